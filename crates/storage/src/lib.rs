@@ -1,0 +1,1 @@
+//! WAL, checkpoints, state pages, log segments and archive.
