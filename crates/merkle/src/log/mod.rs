@@ -1,1 +1,89 @@
 //! The RFC 6962 log tree.
+//!
+//! Provers read the hashes of complete subtrees through a [`HashReader`]; verifiers need no
+//! storage. `docs/log-tree.md` defines the proof formats.
+
+mod consistency;
+mod frontier;
+mod inclusion;
+mod leaves;
+mod memory;
+mod reader;
+mod subtree;
+
+pub use consistency::{prove_consistency, verify_consistency};
+pub use frontier::Frontier;
+pub use inclusion::{prove_inclusion, verify_inclusion};
+pub use leaves::{prove_leaves, verify_leaves};
+pub use memory::{MemoryLog, MemoryTree};
+pub use reader::{HashReader, LeafReader, ReadError, read_frontier};
+use sha2::{Digest, Sha256};
+pub use subtree::Subtree;
+
+use crate::Hash;
+
+/// The root of a tree without leaves: the SHA-256 of the empty string.
+pub const EMPTY_ROOT: Hash = [
+    0xe3, 0xb0, 0xc4, 0x42, 0x98, 0xfc, 0x1c, 0x14, 0x9a, 0xfb, 0xf4, 0xc8, 0x99, 0x6f, 0xb9, 0x24,
+    0x27, 0xae, 0x41, 0xe4, 0x64, 0x9b, 0x93, 0x4c, 0xa4, 0x95, 0x99, 0x1b, 0x78, 0x52, 0xb8, 0x55,
+];
+
+const LEAF_PREFIX: u8 = 0;
+const CHILDREN_PREFIX: u8 = 1;
+
+/// Returns `SHA-256(0x00 || leaf)`.
+pub fn hash_leaf(leaf: &[u8]) -> Hash {
+    Sha256::new().chain_update([LEAF_PREFIX]).chain_update(leaf).finalize().into()
+}
+
+/// Returns `SHA-256(0x01 || left || right)`.
+pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
+    let mut input = [CHILDREN_PREFIX; 65];
+    input[1..33].copy_from_slice(left);
+    input[33..].copy_from_slice(right);
+    Sha256::digest(input).into()
+}
+
+/// The reason why a proof is invalid.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// A leaf index is outside the tree.
+    #[error("leaf index {index} is not below the tree size {size}")]
+    IndexOutOfRange {
+        /// The leaf index.
+        index: u64,
+        /// The tree size.
+        size: u64,
+    },
+    /// The leaf indexes are not strictly increasing.
+    #[error("leaf indexes are not strictly increasing")]
+    UnsortedIndexes,
+    /// The new tree is smaller than the old one.
+    #[error("new_size {new_size} is below old_size {old_size}")]
+    SizeDecreased {
+        /// The size of the old tree.
+        old_size: u64,
+        /// The size of the new tree.
+        new_size: u64,
+    },
+    /// The proof has too few or too many hashes.
+    #[error("the proof has {actual} hashes, expected {expected}")]
+    WrongLength {
+        /// The hash count that the indexes and sizes determine.
+        expected: usize,
+        /// The hash count of the proof.
+        actual: usize,
+    },
+    /// The proof leads to a different root.
+    #[error("the root computed from the proof differs from the expected root")]
+    RootMismatch,
+}
+
+fn check_length(proof: &[Hash], expected: usize) -> Result<(), ProofError> {
+    let actual = proof.len();
+    if actual == expected { Ok(()) } else { Err(ProofError::WrongLength { expected, actual }) }
+}
+
+fn check_root(computed: &Hash, expected: &Hash) -> Result<(), ProofError> {
+    if computed == expected { Ok(()) } else { Err(ProofError::RootMismatch) }
+}

@@ -1,0 +1,86 @@
+//! Inclusion proofs for several leaves, with shared nodes.
+//!
+//! The proof lists, from left to right, the hash of every maximal tree node that covers none of
+//! the proven leaves.
+
+use std::ops::Range;
+
+use super::reader::read_nodes;
+use super::{HashReader, ProofError, ReadError, check_length, check_root, hash_children};
+use crate::Hash;
+
+/// Proves the leaves at the strictly increasing `sorted_indexes` in the tree of the first `size`
+/// leaves. The proof for no leaves is empty.
+pub fn prove_leaves(
+    reader: &(impl HashReader + ?Sized),
+    sorted_indexes: &[u64],
+    size: u64,
+) -> Result<Vec<Hash>, ReadError> {
+    let Some(&index) = sorted_indexes.last() else { return Ok(Vec::new()) };
+    if !sorted_indexes.is_sorted_by(|left, right| left < right) {
+        return Err(ReadError::UnsortedIndexes);
+    }
+    if index >= size {
+        return Err(ReadError::OutOfRange { index, size });
+    }
+    let mut ranges = Vec::new();
+    collect_proof_ranges(0..size, sorted_indexes, &mut ranges);
+    read_nodes(reader, ranges.iter().cloned())
+}
+
+/// Verifies that each `(index, leaf_hash)` of `leaves`, in strictly increasing index order, is in
+/// the tree with `size` and `root`. With no leaves, it establishes nothing about `root`.
+pub fn verify_leaves(
+    leaves: &[(u64, Hash)],
+    size: u64,
+    proof: &[Hash],
+    root: &Hash,
+) -> Result<(), ProofError> {
+    let Some(&(index, _)) = leaves.last() else { return check_length(proof, 0) };
+    if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
+        return Err(ProofError::UnsortedIndexes);
+    }
+    if index >= size {
+        return Err(ProofError::IndexOutOfRange { index, size });
+    }
+    let mut used_count = 0;
+    let computed = compute_node(0..size, leaves, proof, &mut used_count);
+    check_length(proof, used_count)?;
+    check_root(&computed, root)
+}
+
+fn collect_proof_ranges(node: Range<u64>, indexes: &[u64], ranges: &mut Vec<Range<u64>>) {
+    if indexes.is_empty() {
+        ranges.push(node);
+    } else if (indexes.len() as u64) < node.end - node.start {
+        let split = find_split(&node);
+        let (left, right) = indexes.split_at(indexes.partition_point(|&index| index < split));
+        collect_proof_ranges(node.start..split, left, ranges);
+        collect_proof_ranges(split..node.end, right, ranges);
+    }
+}
+
+/// Continues past the end of a short `proof`, so that `used_count` becomes the expected length.
+fn compute_node(
+    node: Range<u64>,
+    leaves: &[(u64, Hash)],
+    proof: &[Hash],
+    used_count: &mut usize,
+) -> Hash {
+    if leaves.is_empty() {
+        *used_count += 1;
+        return proof.get(*used_count - 1).copied().unwrap_or_default();
+    }
+    if node.end - node.start == 1 {
+        return leaves[0].1;
+    }
+    let split = find_split(&node);
+    let (left, right) = leaves.split_at(leaves.partition_point(|&(index, _)| index < split));
+    let left_hash = compute_node(node.start..split, left, proof, used_count);
+    hash_children(&left_hash, &compute_node(split..node.end, right, proof, used_count))
+}
+
+/// Returns the first leaf index of the right child of a node that covers at least two leaves.
+fn find_split(node: &Range<u64>) -> u64 {
+    node.start + (1 << (node.end - node.start - 1).ilog2())
+}

@@ -1,0 +1,129 @@
+//! Log trees held entirely in memory.
+
+use bytes::Bytes;
+
+use super::{HashReader, LeafReader, ReadError, Subtree, hash_children, hash_leaf, read_frontier};
+use crate::Hash;
+
+/// The hashes of all complete subtrees of a tree.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryTree {
+    /// Indexed by level, then by subtree index.
+    levels: Vec<Vec<Hash>>,
+}
+
+impl MemoryTree {
+    /// Builds the tree over `leaf_hashes`.
+    pub fn from_leaf_hashes(leaf_hashes: Vec<Hash>) -> Self {
+        let levels = std::iter::successors(Some(leaf_hashes), |children| {
+            let (pairs, _) = children.as_chunks();
+            let parents = pairs.iter().map(|[left, right]| hash_children(left, right));
+            (!pairs.is_empty()).then(|| parents.collect())
+        });
+        Self { levels: levels.collect() }
+    }
+
+    /// Appends a leaf.
+    pub fn append(&mut self, leaf_hash: Hash) {
+        let mut hash = leaf_hash;
+        for level in &mut self.levels {
+            level.push(hash);
+            if level.len() % 2 == 1 {
+                return;
+            }
+            hash = hash_children(&level[level.len() - 2], &hash);
+        }
+        self.levels.push(vec![hash]);
+    }
+
+    /// Returns the number of leaves.
+    pub fn size(&self) -> u64 {
+        self.levels.first().map_or(0, |leaf_hashes| leaf_hashes.len() as u64)
+    }
+
+    /// Computes the root.
+    pub fn root(&self) -> Hash {
+        read_frontier(self, self.size()).expect("the tree holds its own frontier").root()
+    }
+}
+
+impl HashReader for MemoryTree {
+    fn read_hashes(&self, subtrees: &[Subtree]) -> Result<Vec<Hash>, ReadError> {
+        let mut hashes = Vec::with_capacity(subtrees.len());
+        for subtree in subtrees {
+            let (index, size) = (subtree.leaf_range().end - 1, self.size());
+            if index >= size {
+                return Err(ReadError::OutOfRange { index, size });
+            }
+            hashes.push(self.levels[subtree.level as usize][subtree.index as usize]);
+        }
+        Ok(hashes)
+    }
+}
+
+/// A [`MemoryTree`] together with its leaves.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryLog {
+    tree: MemoryTree,
+    leaves: Vec<Bytes>,
+}
+
+impl MemoryLog {
+    /// Appends a leaf.
+    pub fn append(&mut self, leaf: Bytes) {
+        self.tree.append(hash_leaf(&leaf));
+        self.leaves.push(leaf);
+    }
+
+    /// Returns the number of leaves.
+    pub fn size(&self) -> u64 {
+        self.tree.size()
+    }
+
+    /// Computes the root.
+    pub fn root(&self) -> Hash {
+        self.tree.root()
+    }
+
+    /// Returns all leaves.
+    pub fn leaves(&self) -> &[Bytes] {
+        &self.leaves
+    }
+}
+
+impl FromIterator<Bytes> for MemoryLog {
+    fn from_iter<I: IntoIterator<Item = Bytes>>(leaves: I) -> Self {
+        let mut log = Self::default();
+        leaves.into_iter().for_each(|leaf| log.append(leaf));
+        log
+    }
+}
+
+impl HashReader for MemoryLog {
+    fn read_hashes(&self, subtrees: &[Subtree]) -> Result<Vec<Hash>, ReadError> {
+        self.tree.read_hashes(subtrees)
+    }
+}
+
+impl LeafReader for MemoryLog {
+    fn read_leaves(
+        &self,
+        start: u64,
+        count: u64,
+        bytes_max: usize,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        let (end, size) = (start.saturating_add(count), self.size());
+        if end > size {
+            return Err(ReadError::OutOfRange { index: end - 1, size });
+        }
+        let (mut leaves, mut bytes_total) = (Vec::new(), 0);
+        for leaf in &self.leaves[start as usize..end as usize] {
+            bytes_total += leaf.len();
+            if bytes_total > bytes_max && !leaves.is_empty() {
+                break;
+            }
+            leaves.push(leaf.clone());
+        }
+        Ok(leaves)
+    }
+}
