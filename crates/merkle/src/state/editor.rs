@@ -1,0 +1,215 @@
+//! Copy-on-write changes to a tree, hashed once for each batch.
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::hashing::hash_branch;
+use super::node::Node;
+use super::page::{PAGE_RECORDS_MAX, Page};
+use super::prefix::get_bit;
+use super::{
+    DirtyBytes, EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, PageHandle, StateTree,
+    VALUE_BYTES_MAX,
+};
+use crate::Hash;
+
+/// A batch of changes. Reads see the changes made so far; dropping the editor discards them.
+///
+/// Every method except `finish` may block on page reads. After an error a removal may be
+/// incomplete, so the editor must be dropped.
+pub struct Editor {
+    /// Its hashes are stale until `finish`.
+    tree: StateTree,
+}
+
+impl Editor {
+    pub(super) fn new(tree: StateTree) -> Self {
+        Self { tree }
+    }
+
+    /// Returns the value of `key`.
+    pub fn get(&self, key: &Key) -> Result<Option<Bytes>, PageError> {
+        self.tree.get(key)
+    }
+
+    /// Returns the first `limit` records of `first..=last`, in key order.
+    pub fn scan(
+        &self,
+        first: &Key,
+        last: &Key,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, PageError> {
+        self.tree.scan(first, last, limit)
+    }
+
+    /// Inserts a record or replaces its value.
+    ///
+    /// # Panics
+    /// If `value` is longer than [`VALUE_BYTES_MAX`].
+    pub fn insert(&mut self, key: Key, value: &[u8]) -> Result<(), PageError> {
+        let length = value.len();
+        assert!(length <= VALUE_BYTES_MAX, "value has {length} bytes, limit is {VALUE_BYTES_MAX}");
+        let root = self.tree.root_node.get_or_insert_with(create_empty_node);
+        self.tree.record_count += u64::from(insert_record(root, 0, &key, value)?);
+        Ok(())
+    }
+
+    /// Removes the record of `key`, and returns whether there was one.
+    pub fn remove(&mut self, key: &Key) -> Result<bool, PageError> {
+        Ok(self.remove_range(key, key)? > 0)
+    }
+
+    /// Removes the records of `first..=last` and returns their count. Only the pages at the two
+    /// ends of the range are read.
+    pub fn remove_range(&mut self, first: &Key, last: &Key) -> Result<u64, PageError> {
+        // A removal that changes nothing must not copy a path or make a page dirty.
+        if self.scan(first, last, 1)?.is_empty() {
+            return Ok(0);
+        }
+        let root = self.tree.root_node.as_mut().expect("a tree with a record has a root");
+        let removed_count = remove_records(root, first, last)?;
+        self.tree.record_count -= removed_count;
+        self.tree.root_node.take_if(|root| is_empty(root));
+        Ok(removed_count)
+    }
+
+    /// Hashes every changed node once, and returns the new version.
+    pub fn finish(self) -> StateTree {
+        let mut tree = self.tree;
+        tree.root_hash =
+            tree.root_node.as_mut().map_or(EMPTY_ROOT, |root| finish_node(root, &tree.dirty_bytes));
+        tree
+    }
+}
+
+fn create_empty_node() -> Node {
+    Node::Draft(Box::default())
+}
+
+fn is_empty(node: &Node) -> bool {
+    matches!(node, Node::Draft(page) if page.record_count() == 0)
+}
+
+/// Returns the mutable contents of `node`, which must not be a branch.
+fn make_draft(node: &mut Node) -> Result<&mut Page, PageError> {
+    if let Node::Page(handle) = node {
+        let page = handle.read_page(PageAccess::Load, Page::copy_for_edit)?;
+        handle.discount_dirty_bytes();
+        *node = Node::Draft(Box::new(page));
+    }
+    let Node::Draft(page) = node else { unreachable!("make_draft was called on a branch") };
+    Ok(page)
+}
+
+/// Returns whether `key` is new. `key` shares its first `depth` bits with all keys of `node`.
+fn insert_record(node: &mut Node, depth: u16, key: &Key, value: &[u8]) -> Result<bool, PageError> {
+    let Node::Branch(branch) = node else {
+        let is_new = make_draft(node)?.insert(key, value);
+        split_oversized_page(node);
+        return Ok(is_new);
+    };
+    let bit_count = branch.prefix.bit_count();
+    if bit_count == depth || branch.prefix.locate_key(key).is_eq() {
+        let side = get_bit(key, bit_count);
+        let branch = Arc::make_mut(branch);
+        branch.is_stale[side] = true;
+        return insert_record(&mut branch.children[side], bit_count + 1, key, value);
+    }
+    let mut page = Box::<Page>::default();
+    page.insert(key, value);
+    let mut children = [Node::Draft(page), Node::Branch(Arc::clone(branch))];
+    if branch.prefix.locate_key(key).is_gt() {
+        children.reverse();
+    }
+    *node = Node::new_branch(children);
+    Ok(true)
+}
+
+/// A page splits at its root branch, so an object spans pages only if it exceeds one by itself.
+fn split_oversized_page(node: &mut Node) {
+    if let Node::Draft(page) = node
+        && page.is_oversized()
+    {
+        let right = Box::new(page.split_off_right());
+        let mut children = [Node::Draft(mem::take(page)), Node::Draft(right)];
+        children.iter_mut().for_each(split_oversized_page);
+        *node = Node::new_branch(children);
+    }
+}
+
+/// Returns the number of records removed. Leaves an empty draft if no record remains.
+fn remove_records(node: &mut Node, first: &Key, last: &Key) -> Result<u64, PageError> {
+    let prefix = node.get_prefix();
+    if first <= prefix.first_key() && prefix.last_key() <= *last {
+        return Ok(mem::replace(node, create_empty_node()).count_records());
+    }
+    if !prefix.intersects_range(first, last) {
+        return Ok(0);
+    }
+    let Node::Branch(branch) = node else {
+        let page = make_draft(node)?;
+        let indexes = page.find_range(first, last);
+        page.remove_records(indexes.clone());
+        // The next record loses the key bytes that it shared, which can outweigh a short record.
+        split_oversized_page(node);
+        return Ok(indexes.len() as u64);
+    };
+    let branch = Arc::make_mut(branch);
+    let right_prefix = prefix.append_bit(1);
+    let is_affected = [first < right_prefix.first_key(), last >= right_prefix.first_key()];
+    let mut removed_count = 0;
+    for side in (0..2).filter(|&side| is_affected[side]) {
+        branch.is_stale[side] = true;
+        removed_count += remove_records(&mut branch.children[side], first, last)?;
+    }
+    merge_small_pages(&mut branch.children)?;
+    if let Some(empty_side) = branch.children.iter().position(is_empty) {
+        *node = mem::replace(&mut branch.children[1 - empty_side], create_empty_node());
+    }
+    Ok(removed_count)
+}
+
+/// Moves the right page's records into the left page if they fill at most 3/4 of it together. The
+/// margin keeps alternating inserts and removals from splitting and merging every time.
+fn merge_small_pages([left, right]: &mut [Node; 2]) -> Result<(), PageError> {
+    let get_encoded_bytes = |node: &Node| match node {
+        Node::Page(handle) => usize::from(handle.summary().encoded_bytes),
+        Node::Draft(page) if page.record_count() > 0 => page.encoded_bytes(),
+        Node::Draft(_) | Node::Branch(_) => PAGE_BYTES,
+    };
+    if get_encoded_bytes(left) + get_encoded_bytes(right) <= PAGE_BYTES * 3 / 4
+        && left.count_records() + right.count_records() <= PAGE_RECORDS_MAX as u64 * 3 / 4
+    {
+        let (left, right) = (make_draft(left)?, mem::take(make_draft(right)?));
+        for index in 0..right.record_count() {
+            left.insert(right.get_key(index), right.get_value(index));
+        }
+    }
+    Ok(())
+}
+
+fn finish_node(node: &mut Node, dirty_bytes: &DirtyBytes) -> Hash {
+    match node {
+        Node::Branch(branch) => {
+            if branch.is_stale != [false; 2] {
+                let branch = Arc::get_mut(branch).expect("only the editor holds a stale branch");
+                for side in 0..2 {
+                    if mem::take(&mut branch.is_stale[side]) {
+                        branch.child_hashes[side] =
+                            finish_node(&mut branch.children[side], dirty_bytes);
+                    }
+                }
+            }
+            hash_branch(&branch.prefix, &branch.child_hashes)
+        }
+        Node::Page(handle) => handle.summary().hash,
+        Node::Draft(page) => {
+            let handle = PageHandle::new_dirty(mem::take(&mut **page), dirty_bytes);
+            let hash = handle.summary().hash;
+            *node = Node::Page(Arc::new(handle));
+            hash
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! The in-memory handle of a page, and the interface to the storage behind it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::RwLock;
+
+use super::page::Page;
+use super::{Key, PAGE_BYTES, Prefix};
+use crate::Hash;
+
+/// Whether an operation may block on a disk read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum PageAccess {
+    /// Fail with [`PageError::NotCached`] instead of reading.
+    CachedOnly,
+    /// Read every page that is not resident.
+    Load,
+}
+
+/// Why a page is unavailable.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum PageError {
+    /// The page is not resident. Retry with [`PageAccess::Load`] on a thread that may block.
+    #[error("state page is not cached")]
+    NotCached,
+    /// The page's records do not have the hash that the tree holds for it.
+    #[error("state page in slot {slot} does not match its hash")]
+    Corrupt {
+        /// The page's location in its source.
+        slot: u32,
+    },
+    /// The source could not read the page.
+    #[error("cannot read state page in slot {slot}: {message}")]
+    Io {
+        /// The page's location in its source.
+        slot: u32,
+        /// The operating system's error message.
+        message: String,
+    },
+}
+
+/// Storage for encoded pages in numbered slots, with a cache that decides which stay resident.
+pub trait PageSource: Send + Sync {
+    /// Reads the page in `slot`. The caller verifies it.
+    fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> std::io::Result<()>;
+
+    /// Reports that `page` holds `resident_bytes` of memory until [`PageHandle::evict`].
+    fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize);
+
+    /// Reports an access to a stored page that was resident.
+    fn record_hit(&self);
+
+    /// Reports that no version refers to `slot` any more. `resident_bytes` is the memory freed with
+    /// the page, 0 if it was not resident.
+    fn release_slot(&self, slot: u32, resident_bytes: usize);
+}
+
+/// A live gauge of the memory in unstored pages of a tree's newest version.
+#[derive(Clone, Debug, Default)]
+pub struct DirtyBytes(Arc<AtomicU64>);
+
+impl DirtyBytes {
+    /// Returns the current value.
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+/// What a tree knows about a page without loading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PageSummary {
+    /// The common prefix of the page's keys. The page holds every record with this prefix.
+    pub prefix: Prefix,
+    /// The hash of the page's subtree.
+    pub hash: Hash,
+    /// The number of records.
+    pub record_count: u16,
+    /// The encoded size without padding.
+    pub encoded_bytes: u16,
+}
+
+fn finish_page(page: &mut Page) -> PageSummary {
+    PageSummary {
+        hash: page.finish(),
+        prefix: page.compute_prefix(),
+        record_count: page.record_count() as u16,
+        encoded_bytes: page.encoded_bytes() as u16,
+    }
+}
+
+struct Location {
+    source: Arc<dyn PageSource>,
+    slot: u32,
+}
+
+/// An immutable page, shared by all versions that contain it. It is *dirty*, and always resident,
+/// until [`PageHandle::mark_stored`]. Dropping the handle releases its slot.
+// The fields that every access reads come first, to share a cache line.
+#[repr(C)]
+pub struct PageHandle {
+    resident: RwLock<Option<Page>>,
+    is_referenced: AtomicBool,
+    /// This page's current contribution to `dirty_bytes`.
+    counted_dirty_bytes: AtomicU32,
+    location: OnceLock<Location>,
+    dirty_bytes: Option<DirtyBytes>,
+    summary: PageSummary,
+}
+
+impl PageHandle {
+    pub(super) fn new_dirty(mut page: Page, dirty_bytes: &DirtyBytes) -> Self {
+        let summary = finish_page(&mut page);
+        dirty_bytes.0.fetch_add(page.resident_bytes() as u64, Relaxed);
+        Self {
+            counted_dirty_bytes: AtomicU32::new(page.resident_bytes() as u32),
+            resident: RwLock::new(Some(page)),
+            is_referenced: AtomicBool::new(false),
+            location: OnceLock::new(),
+            dirty_bytes: Some(dirty_bytes.clone()),
+            summary,
+        }
+    }
+
+    /// Creates the handle of a page that `source` holds in `slot`, without reading it.
+    pub fn new_stored(summary: PageSummary, source: Arc<dyn PageSource>, slot: u32) -> Self {
+        Self {
+            counted_dirty_bytes: AtomicU32::new(0),
+            resident: RwLock::new(None),
+            is_referenced: AtomicBool::new(false),
+            location: OnceLock::from(Location { source, slot }),
+            dirty_bytes: None,
+            summary,
+        }
+    }
+
+    /// The page's prefix, hash and size.
+    pub fn summary(&self) -> &PageSummary {
+        &self.summary
+    }
+
+    /// The page's slot, or `None` while it is dirty.
+    pub fn slot(&self) -> Option<u32> {
+        self.location.get().map(|location| location.slot)
+    }
+
+    /// Returns whether the page is stored in `source`.
+    pub fn is_stored_in(&self, source: &dyn PageSource) -> bool {
+        self.location.get().is_some_and(|location| std::ptr::addr_eq(&*location.source, source))
+    }
+
+    /// Calls `reader` with the page's contents.
+    #[inline]
+    pub(super) fn read_page<T>(
+        self: &Arc<Self>,
+        access: PageAccess,
+        reader: impl FnOnce(&Page) -> T,
+    ) -> Result<T, PageError> {
+        if let Some(page) = &*self.resident.read() {
+            self.is_referenced.store(true, Relaxed);
+            if let Some(location) = self.location.get() {
+                location.source.record_hit();
+            }
+            return Ok(reader(page));
+        }
+        if access == PageAccess::CachedOnly {
+            return Err(PageError::NotCached);
+        }
+        // No lock is held during the read, so a cached-only reader never waits for the disk.
+        let location = self.location.get().expect("a dirty page is always resident");
+        let page = self.load_page(location)?;
+        let result = reader(&page);
+        let resident_bytes = page.resident_bytes();
+        let mut resident = self.resident.write();
+        if resident.is_none() {
+            *resident = Some(page);
+            drop(resident);
+            location.source.admit_page(self, resident_bytes);
+        }
+        Ok(result)
+    }
+
+    fn load_page(&self, location: &Location) -> Result<Page, PageError> {
+        let slot = location.slot;
+        let mut buffer = [0; PAGE_BYTES];
+        let result = location.source.read_page(slot, &mut buffer);
+        result.map_err(|error| PageError::Io { slot, message: error.to_string() })?;
+        let page = Page::decode(&buffer).and_then(|page| self.verify_page(page));
+        page.ok_or(PageError::Corrupt { slot })
+    }
+
+    fn verify_page(&self, mut page: Page) -> Option<Page> {
+        (page.record_count() > 0 && finish_page(&mut page) == self.summary).then_some(page)
+    }
+
+    /// Reads and verifies the stored copy, bypassing the cache. A dirty page passes.
+    pub fn verify_stored_copy(&self) -> Result<(), PageError> {
+        self.location.get().map_or(Ok(()), |location| self.load_page(location).map(drop))
+    }
+
+    /// Appends the page's [`PAGE_BYTES`] to `output`. Returns false if it is not resident.
+    #[must_use]
+    pub fn encode_resident(&self, output: &mut Vec<u8>) -> bool {
+        self.resident.read().as_ref().map(|page| page.encode(output)).is_some()
+    }
+
+    /// Appends the page's [`PAGE_BYTES`], rebuilt from untrusted `records`, to `output`. Returns
+    /// false unless they are exactly the page's records, in key order.
+    #[must_use]
+    pub fn encode_records<'a>(
+        &self,
+        records: impl IntoIterator<Item = (&'a Key, &'a [u8])>,
+        output: &mut Vec<u8>,
+    ) -> bool {
+        let mut page = Page::default();
+        let pushed = records.into_iter().try_for_each(|(key, value)| page.try_push(key, value));
+        pushed.and_then(|()| self.verify_page(page)).map(|page| page.encode(output)).is_some()
+    }
+
+    /// Records that `source` now holds this dirty page in `slot`, which makes it evictable.
+    pub fn mark_stored(self: &Arc<Self>, source: Arc<dyn PageSource>, slot: u32) {
+        let resident_bytes = self.resident.read().as_ref().map_or(0, Page::resident_bytes);
+        let location = Location { source: Arc::clone(&source), slot };
+        assert!(self.location.set(location).is_ok(), "the page is already stored");
+        self.discount_dirty_bytes();
+        source.admit_page(self, resident_bytes);
+    }
+
+    /// Removes the page from the dirty gauge, once it is stored, superseded or dropped.
+    pub(super) fn discount_dirty_bytes(&self) {
+        let counted_bytes = self.counted_dirty_bytes.swap(0, Relaxed);
+        if let Some(dirty_bytes) = self.dirty_bytes.as_ref().filter(|_| counted_bytes > 0) {
+            dirty_bytes.0.fetch_sub(u64::from(counted_bytes), Relaxed);
+        }
+    }
+
+    /// Returns whether the resident page was read since the previous call.
+    pub fn take_reference_bit(&self) -> bool {
+        self.is_referenced.swap(false, Relaxed)
+    }
+
+    /// Frees the contents and returns their size, or `None` if the page is dirty, not resident or
+    /// being read.
+    pub fn evict(&self) -> Option<usize> {
+        self.location.get()?;
+        let page = self.resident.try_write()?.take()?;
+        Some(page.resident_bytes())
+    }
+}
+
+impl Drop for PageHandle {
+    fn drop(&mut self) {
+        self.discount_dirty_bytes();
+        if let Some(location) = self.location.get() {
+            let resident_bytes = self.resident.get_mut().as_ref().map_or(0, Page::resident_bytes);
+            location.source.release_slot(location.slot, resident_bytes);
+        }
+    }
+}

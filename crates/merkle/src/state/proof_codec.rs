@@ -1,0 +1,211 @@
+//! The bytes of a state proof. Every node has exactly one accepted encoding.
+
+use super::page::trim_trailing_zeros;
+use super::prefix::{KEY_BITS, get_mask};
+use super::{KEY_MIN, Key, Prefix};
+use crate::Hash;
+
+/// Why a state proof is invalid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProofError {
+    /// The proof ends before the traversal does.
+    #[error("state proof is truncated")]
+    Truncated,
+    /// Bytes or set flags remain after the traversal.
+    #[error("state proof has trailing data")]
+    TrailingData,
+    /// A branch's prefix leaves no key bit to branch on.
+    #[error("state proof has a branch prefix of {bit_count} bits, limit is {}", KEY_BITS - 1)]
+    PrefixTooLong {
+        /// The length of the prefix.
+        bit_count: u16,
+    },
+    /// A node is not in its only permitted encoding.
+    #[error("state proof has a non-canonical node encoding")]
+    NonCanonical,
+    /// The proof does not hash to the expected root.
+    #[error("state proof does not match the state root")]
+    RootMismatch,
+}
+
+/// Returns bits `start..end` of `key` at their own indexes, with all other bits zero.
+#[inline]
+fn select_bits(key: &Key, start: u16, end: u16) -> Key {
+    let (start_mask, end_mask) = (get_mask(start), get_mask(end));
+    std::array::from_fn(|index| key[index] & end_mask[index] & !start_mask[index])
+}
+
+/// In each method, `depth` is the length of the node's position, which the verifier knows.
+pub(super) struct ProofWriter {
+    bytes: Vec<u8>,
+    flag_byte_index: usize,
+    /// The next flag's bit in the current flag byte, or 0 if that byte is full.
+    flag_mask: u8,
+}
+
+impl ProofWriter {
+    pub(super) fn with_capacity(capacity: usize) -> Self {
+        Self { bytes: Vec::with_capacity(capacity), flag_byte_index: 0, flag_mask: 0 }
+    }
+
+    #[inline]
+    fn write_flag(&mut self, flag: bool) {
+        if self.flag_mask == 0 {
+            self.flag_byte_index = self.bytes.len();
+            self.bytes.push(0);
+            self.flag_mask = 1;
+        }
+        if flag {
+            self.bytes[self.flag_byte_index] |= self.flag_mask;
+        }
+        self.flag_mask <<= 1;
+    }
+
+    #[inline]
+    pub(super) fn write_hash(&mut self, hash: &Hash) {
+        self.bytes.extend_from_slice(hash);
+    }
+
+    /// Writes a branch whose prefix equals its position.
+    #[inline]
+    pub(super) fn write_plain_branch(&mut self) {
+        self.write_flag(false);
+    }
+
+    pub(super) fn write_extended_branch(&mut self, depth: u16, prefix: &Prefix, predicted: &Key) {
+        self.write_flag(true);
+        self.write_flag(false);
+        self.bytes.extend_from_slice(&prefix.bit_count().to_le_bytes());
+        self.write_extension(depth, prefix.bit_count(), prefix.first_key(), predicted);
+    }
+
+    pub(super) fn write_leaf(&mut self, depth: u16, key: &Key, value: &[u8], predicted: &Key) {
+        self.write_flag(true);
+        self.write_flag(true);
+        self.write_extension(depth, KEY_BITS, key, predicted);
+        self.bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
+        self.bytes.extend_from_slice(value);
+    }
+
+    fn write_extension(&mut self, depth: u16, bit_count: u16, key: &Key, predicted: &Key) {
+        let extension = select_bits(key, depth, bit_count);
+        let is_literal = extension != select_bits(predicted, depth, bit_count);
+        self.write_flag(is_literal);
+        if is_literal {
+            let literal = trim_trailing_zeros(&extension[usize::from(depth / 8)..]);
+            self.bytes.push(literal.len() as u8);
+            self.bytes.extend_from_slice(literal);
+        }
+    }
+
+    pub(super) fn into_bytes(self) -> Vec<u8> {
+        self.bytes
+    }
+}
+
+/// An expanded node other than a plain branch.
+pub(super) enum ExtendedNode<'a> {
+    Branch(Prefix),
+    Leaf(Key, &'a [u8]),
+}
+
+pub(super) struct ProofReader<'a> {
+    input: &'a [u8],
+    /// The unread flags of the current flag byte, next flag lowest.
+    flags: u8,
+    flag_count: u8,
+}
+
+impl<'a> ProofReader<'a> {
+    pub(super) fn new(input: &'a [u8]) -> Self {
+        Self { input, flags: 0, flag_count: 0 }
+    }
+
+    #[inline]
+    fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], ProofError> {
+        self.input.split_off(..length).ok_or(ProofError::Truncated)
+    }
+
+    #[inline]
+    pub(super) fn read_array<const N: usize>(&mut self) -> Result<&'a [u8; N], ProofError> {
+        self.read_bytes(N)?.first_chunk().ok_or(ProofError::Truncated)
+    }
+
+    #[inline]
+    fn read_flag(&mut self) -> Result<bool, ProofError> {
+        if self.flag_count == 0 {
+            [self.flags] = *self.read_array()?;
+            self.flag_count = 8;
+        }
+        let flag = self.flags & 1 == 1;
+        self.flags >>= 1;
+        self.flag_count -= 1;
+        Ok(flag)
+    }
+
+    /// Reads whether the node at a position of `depth` bits is a plain branch. If it is not,
+    /// `read_extended_node` reads the rest of it.
+    #[inline]
+    pub(super) fn read_plain_branch(&mut self, depth: u16) -> Result<bool, ProofError> {
+        let is_plain = !self.read_flag()?;
+        if is_plain && depth >= KEY_BITS {
+            return Err(ProofError::PrefixTooLong { bit_count: depth });
+        }
+        Ok(is_plain)
+    }
+
+    pub(super) fn read_extended_node(
+        &mut self,
+        position: &Prefix,
+        predicted: &Key,
+    ) -> Result<ExtendedNode<'a>, ProofError> {
+        if self.read_flag()? {
+            let key = self.read_extension(position, KEY_BITS, predicted)?;
+            let value_length = u16::from_le_bytes(*self.read_array()?);
+            return Ok(ExtendedNode::Leaf(key, self.read_bytes(usize::from(value_length))?));
+        }
+        let bit_count = u16::from_le_bytes(*self.read_array()?);
+        if bit_count >= KEY_BITS {
+            return Err(ProofError::PrefixTooLong { bit_count });
+        }
+        if bit_count <= position.bit_count() {
+            return Err(ProofError::NonCanonical);
+        }
+        let bits = self.read_extension(position, bit_count, predicted)?;
+        Ok(ExtendedNode::Branch(Prefix::new(&bits, bit_count)))
+    }
+
+    /// Returns the bits of `position`, extended to `bit_count` bits.
+    fn read_extension(
+        &mut self,
+        position: &Prefix,
+        bit_count: u16,
+        predicted: &Key,
+    ) -> Result<Key, ProofError> {
+        let depth = position.bit_count();
+        let mut extension = select_bits(predicted, depth, bit_count);
+        if self.read_flag()? {
+            let [length] = *self.read_array()?;
+            let bytes = self.read_bytes(usize::from(length))?;
+            let mut literal = KEY_MIN;
+            let target = literal[usize::from(depth / 8)..].get_mut(..bytes.len());
+            target.ok_or(ProofError::NonCanonical)?.copy_from_slice(bytes);
+            if bytes.last() == Some(&0)
+                || literal == extension
+                || literal != select_bits(&literal, depth, bit_count)
+            {
+                return Err(ProofError::NonCanonical);
+            }
+            extension = literal;
+        }
+        Ok(std::array::from_fn(|index| position.first_key()[index] | extension[index]))
+    }
+
+    pub(super) fn finish(self) -> Result<(), ProofError> {
+        if self.input.is_empty() && self.flags == 0 {
+            Ok(())
+        } else {
+            Err(ProofError::TrailingData)
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! One immutable version of the state tree.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use super::node::{Node, RangeScan};
+use super::{DirtyBytes, EMPTY_ROOT, Editor, Key, PageAccess, PageError};
+use crate::Hash;
+
+/// An immutable, authenticated, ordered map. Cloning takes constant time, and versions share all
+/// unchanged nodes.
+#[derive(Clone)]
+pub struct StateTree {
+    pub(super) root_node: Option<Node>,
+    pub(super) root_hash: Hash,
+    pub(super) record_count: u64,
+    pub(super) dirty_bytes: DirtyBytes,
+}
+
+impl StateTree {
+    /// Creates a tree without records.
+    pub fn new() -> Self {
+        let dirty_bytes = DirtyBytes::default();
+        Self { root_node: None, root_hash: EMPTY_ROOT, record_count: 0, dirty_bytes }
+    }
+
+    /// The root hash, a function of the records alone.
+    pub fn root(&self) -> Hash {
+        self.root_hash
+    }
+
+    /// The number of records.
+    pub fn record_count(&self) -> u64 {
+        self.record_count
+    }
+
+    /// The gauge that this version shares with all versions that it was edited from or into.
+    pub fn dirty_bytes(&self) -> &DirtyBytes {
+        &self.dirty_bytes
+    }
+
+    /// Returns the value of `key`. May block on a page read.
+    pub fn get(&self, key: &Key) -> Result<Option<Bytes>, PageError> {
+        self.get_with_access(key, PageAccess::Load)
+    }
+
+    /// Returns the value of `key`, reading a page only if `access` permits it.
+    pub fn get_with_access(
+        &self,
+        key: &Key,
+        access: PageAccess,
+    ) -> Result<Option<Bytes>, PageError> {
+        let mut result = None;
+        let visitor = |_: &Key, value: &[u8]| result = Some(Bytes::copy_from_slice(value));
+        RangeScan { first: key, last: key, remaining_count: 1, access, visitor }
+            .scan_tree(self.root_node.as_ref())?;
+        Ok(result)
+    }
+
+    /// Returns the first `limit` records of `first..=last`, in key order. May block on page reads.
+    pub fn scan(
+        &self,
+        first: &Key,
+        last: &Key,
+        limit: usize,
+    ) -> Result<Vec<(Key, Bytes)>, PageError> {
+        let mut records = Vec::new();
+        let visitor = |key: &Key, value: &[u8]| records.push((*key, Bytes::copy_from_slice(value)));
+        RangeScan { first, last, remaining_count: limit, access: PageAccess::Load, visitor }
+            .scan_tree(self.root_node.as_ref())?;
+        Ok(records)
+    }
+
+    /// Starts a new version. This one does not change.
+    pub fn edit(&self) -> Editor {
+        Editor::new(self.clone())
+    }
+}
+
+impl Default for StateTree {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+impl fmt::Debug for StateTree {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("StateTree")
+            .field("root", &format_args!("{:02x?}", self.root_hash))
+            .field("record_count", &self.record_count)
+            .finish()
+    }
+}
