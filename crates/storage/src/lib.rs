@@ -1,1 +1,8 @@
 //! WAL, checkpoints, state pages, log segments and archive.
+
+mod error;
+pub mod file;
+pub mod mark;
+pub mod wal;
+
+pub use error::StorageError;

@@ -1,0 +1,66 @@
+//! The error type of the WAL, the runtime mark, log segments and the archive.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+/// A failed storage operation.
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// A system call failed. After a failed write or fsync the node must stop, because the kernel
+    /// may have dropped the data while reads still return it.
+    #[error("I/O error on {path:?}: {error}")]
+    Io {
+        /// The file or directory.
+        path: PathBuf,
+        /// The operating system's error.
+        error: io::Error,
+    },
+    /// Stored data is missing, truncated or altered, and must be recovered from peers.
+    #[error("{path:?} is corrupt: {reason}")]
+    Corrupt {
+        /// The file or directory.
+        path: PathBuf,
+        /// The check that failed.
+        reason: String,
+    },
+    /// An intact file has a format that this program cannot read. It must not be discarded.
+    #[error("{path:?} has format version {version}, but this program reads version {supported}")]
+    UnsupportedVersion {
+        /// The file.
+        path: PathBuf,
+        /// The version in the file's header.
+        version: u32,
+        /// The version that this program reads.
+        supported: u32,
+    },
+}
+
+impl StorageError {
+    pub(crate) fn corrupt(path: &Path, reason: impl Into<String>) -> Self {
+        Self::Corrupt { path: path.to_owned(), reason: reason.into() }
+    }
+}
+
+/// Attaches a path to an I/O error.
+pub(crate) trait WithPath<T> {
+    fn with_path(self, path: &Path) -> Result<T, StorageError>;
+
+    /// For a read of data that must exist: a missing or short file is corruption.
+    fn with_required_path(self, path: &Path) -> Result<T, StorageError>;
+}
+
+impl<T> WithPath<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T, StorageError> {
+        self.map_err(|error| StorageError::Io { path: path.to_owned(), error })
+    }
+
+    fn with_required_path(self, path: &Path) -> Result<T, StorageError> {
+        match self.as_ref().map_err(io::Error::kind) {
+            Err(io::ErrorKind::NotFound) => Err(StorageError::corrupt(path, "it does not exist")),
+            Err(io::ErrorKind::UnexpectedEof) => {
+                Err(StorageError::corrupt(path, "it is truncated"))
+            }
+            _ => self.with_path(path),
+        }
+    }
+}

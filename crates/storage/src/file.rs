@@ -1,0 +1,178 @@
+//! Versioned file headers, checksums, and small files that hold one record.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::StorageError;
+use crate::error::WithPath;
+
+pub(crate) const HEADER_BYTES: usize = 16;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
+
+/// The type and version of a file. A file starts with both and with their own checksum, so that a
+/// flipped bit is never mistaken for a newer format.
+#[derive(Clone, Copy, Debug)]
+pub struct FileFormat {
+    /// Identifies the type of file.
+    pub magic: [u8; 8],
+    /// The format version.
+    pub version: u32,
+}
+
+impl FileFormat {
+    pub(crate) fn encode_header(self) -> Vec<u8> {
+        let mut header = [&self.magic[..], &self.version.to_le_bytes()].concat();
+        append_checksum(&mut header, 0, 0);
+        header
+    }
+
+    /// Checks the header at the start of `bytes`, and returns the bytes after it.
+    pub(crate) fn strip_header<'a>(
+        self,
+        bytes: &'a [u8],
+        path: &Path,
+    ) -> Result<&'a [u8], StorageError> {
+        let version = bytes
+            .get(..HEADER_BYTES)
+            .and_then(|header| strip_checksum(header, 0)?.strip_prefix(&self.magic)?.first_chunk())
+            .map(|version| u32::from_le_bytes(*version))
+            .ok_or_else(|| StorageError::corrupt(path, "the file header is invalid"))?;
+        if version != self.version {
+            let (path, supported) = (path.to_owned(), self.version);
+            return Err(StorageError::UnsupportedVersion { path, version, supported });
+        }
+        Ok(&bytes[HEADER_BYTES..])
+    }
+
+    pub(crate) fn encode_record(self, record: &impl BorshSerialize) -> Vec<u8> {
+        let mut bytes = self.encode_header();
+        record.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        append_checksum(&mut bytes, HEADER_BYTES, 0);
+        bytes
+    }
+
+    /// Replaces the file at `path` with `record`, atomically and durably.
+    pub fn write_record(
+        self,
+        path: &Path,
+        record: &impl BorshSerialize,
+    ) -> Result<(), StorageError> {
+        let temporary_path = path.with_extension("tmp");
+        let mut file = File::create(&temporary_path).with_path(&temporary_path)?;
+        file.write_all(&self.encode_record(record)).with_path(&temporary_path)?;
+        file.sync_data().with_path(&temporary_path)?;
+        fs::rename(&temporary_path, path).with_path(path)?;
+        sync_parent_directory(path)
+    }
+
+    /// Reads the record in the file at `path`, or returns `None` if the file does not exist.
+    pub fn read_record<T: BorshDeserialize>(self, path: &Path) -> Result<Option<T>, StorageError> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.with_path(path)?,
+        };
+        let body = strip_checksum(self.strip_header(&bytes, path)?, 0)
+            .ok_or_else(|| StorageError::corrupt(path, "the record checksum does not match"))?;
+        borsh::from_slice(body)
+            .map(Some)
+            .map_err(|error| StorageError::corrupt(path, error.to_string()))
+    }
+}
+
+/// Makes the creation, renaming or removal of `path` durable.
+pub fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    sync_path(parent.unwrap_or(Path::new(".")))
+}
+
+pub(crate) fn sync_path(path: &Path) -> Result<(), StorageError> {
+    File::open(path).and_then(|file| file.sync_all()).with_path(path)
+}
+
+/// Opens or creates a file for positioned writes, and keeps its contents.
+pub(crate) fn open_for_writing(path: &Path) -> Result<File, StorageError> {
+    File::options().write(true).create(true).truncate(false).open(path).with_path(path)
+}
+
+pub(crate) fn remove_file_if_present(path: &Path) -> Result<(), StorageError> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.with_path(path),
+    }
+}
+
+/// Returns, in increasing order, each `NUMBER` for which `directory` holds `NUMBER.extension`.
+pub(crate) fn list_numbered_files(
+    directory: &Path,
+    extension: &str,
+) -> Result<Vec<u64>, StorageError> {
+    let mut numbers = Vec::new();
+    for entry in fs::read_dir(directory).with_required_path(directory)? {
+        let name = entry.with_path(directory)?.file_name();
+        numbers.extend(name.to_str().and_then(|name| parse_file_number(name, extension)));
+    }
+    numbers.sort_unstable();
+    Ok(numbers)
+}
+
+pub(crate) fn format_file_name(number: u64, extension: &str) -> String {
+    format!("{number:012}.{extension}")
+}
+
+pub(crate) fn parse_file_number(name: &str, extension: &str) -> Option<u64> {
+    name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok()
+}
+
+/// Appends the CRC-32 of `buffer[start..]`, with `seed` as the initial value.
+pub(crate) fn append_checksum(buffer: &mut Vec<u8>, start: usize, seed: u32) {
+    let checksum = compute_checksum(&buffer[start..], seed);
+    buffer.extend_from_slice(&checksum);
+}
+
+/// Returns `bytes` without its trailing checksum, if the checksum matches.
+pub(crate) fn strip_checksum(bytes: &[u8], seed: u32) -> Option<&[u8]> {
+    let (body, checksum) = bytes.split_last_chunk()?;
+    (compute_checksum(body, seed) == *checksum).then_some(body)
+}
+
+fn compute_checksum(bytes: &[u8], seed: u32) -> [u8; CHECKSUM_BYTES] {
+    let mut hasher = crc32fast::Hasher::new_with_initial(seed);
+    hasher.update(bytes);
+    hasher.finalize().to_le_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FORMAT: FileFormat = FileFormat { magic: *b"TESTFILE", version: 1 };
+
+    #[test]
+    fn record_distinguishes_absence_corruption_and_a_newer_version() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("record");
+        assert_eq!(FORMAT.read_record::<u64>(&path).unwrap(), None);
+        FORMAT.write_record(&path, &7u64).unwrap();
+        assert_eq!(FORMAT.read_record(&path).unwrap(), Some(7u64));
+
+        let bytes = fs::read(&path).unwrap();
+        for offset in 0..bytes.len() {
+            let mut flipped = bytes.clone();
+            flipped[offset] ^= 2;
+            for altered in [&flipped[..], &bytes[..offset]] {
+                fs::write(&path, altered).unwrap();
+                assert!(matches!(
+                    FORMAT.read_record::<u64>(&path),
+                    Err(StorageError::Corrupt { .. })
+                ));
+            }
+        }
+
+        FileFormat { version: 2, ..FORMAT }.write_record(&path, &7u64).unwrap();
+        let result = FORMAT.read_record::<u64>(&path);
+        assert!(matches!(result, Err(StorageError::UnsupportedVersion { version: 2, .. })));
+    }
+}

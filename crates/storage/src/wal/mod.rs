@@ -1,0 +1,191 @@
+//! The node's write-ahead log: hash-chained frames in preallocated segments.
+//!
+//! Each [`Wal::sync`] writes all records appended since the previous one as one frame, with one
+//! write and one fdatasync. `docs/storage.md` defines the format.
+
+mod allocator;
+mod frame;
+mod replay;
+
+use std::collections::VecDeque;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+
+use self::allocator::Allocator;
+use self::frame::{FrameHeader, WalId, encode_frame};
+pub use self::replay::{WalRecord, WalReplay};
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{
+    format_file_name, list_numbered_files, open_for_writing, sync_parent_directory, sync_path,
+};
+
+/// The preallocated size of a segment. A segment grows beyond it if a frame is larger, or if the
+/// next segment is not ready.
+pub const SEGMENT_BYTES: usize = 4 << 20;
+
+const EXTENSION: &str = "wal";
+
+/// A point in the WAL's history, after an fsync.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalPosition {
+    /// The sequence number of the last durable record. The first record has number 1.
+    pub sequence: u64,
+    /// A hash that depends on the WAL's random identifier and on every record up to `sequence`.
+    pub chain: Hash,
+}
+
+struct SegmentStart {
+    number: u64,
+    /// The sequence number of the last record in earlier segments.
+    previous_sequence: u64,
+}
+
+struct OpenSegment {
+    path: PathBuf,
+    file: File,
+    offset: u64,
+    allocated_bytes: u64,
+}
+
+impl OpenSegment {
+    fn open(directory: &Path, number: u64, offset: u64) -> Result<Self, StorageError> {
+        let path = get_segment_path(directory, number);
+        let file = open_for_writing(&path)?;
+        let allocated_bytes = file.metadata().with_path(&path)?.len();
+        Ok(Self { path, file, offset, allocated_bytes })
+    }
+
+    fn write_frame(&mut self, frame: &[u8]) -> Result<(), StorageError> {
+        self.file.write_all_at(frame, self.offset).with_path(&self.path)?;
+        self.offset += frame.len() as u64;
+        self.file.sync_data().with_path(&self.path)
+    }
+}
+
+/// The single writer of a WAL directory.
+pub struct Wal {
+    directory: PathBuf,
+    wal_id: WalId,
+    position: WalPosition,
+    segments: VecDeque<SegmentStart>,
+    current: OpenSegment,
+    allocator: Allocator,
+    pending_body: Vec<u8>,
+    pending_count: u64,
+    frame_buffer: Vec<u8>,
+    has_failed: bool,
+}
+
+impl Wal {
+    /// Durably creates an empty WAL for [`Self::open`]. Fails if `directory` already holds one.
+    pub fn create(directory: &Path) -> Result<(), StorageError> {
+        fs::create_dir_all(directory).with_path(directory)?;
+        if !list_numbered_files(directory, EXTENSION)?.is_empty() {
+            return Err(io::ErrorKind::AlreadyExists.into()).with_path(directory);
+        }
+        let previous = WalPosition::default();
+        let header =
+            FrameHeader { wal_id: rand::random(), previous, record_count: 0, body_bytes: 0 };
+        let mut frame = Vec::new();
+        encode_frame(&header, &[], &mut frame);
+        OpenSegment::open(directory, 0, 0)?.write_frame(&frame)?;
+        sync_path(directory)?;
+        sync_parent_directory(directory)
+    }
+
+    /// Opens a WAL and returns its records, all of which are durable. A torn last frame is
+    /// discarded. A missing WAL, or damage before the last frame, is [`StorageError::Corrupt`].
+    pub fn open(directory: &Path) -> Result<(Self, WalReplay), StorageError> {
+        let numbers = list_numbered_files(directory, EXTENSION)?;
+        let scan = replay::scan_segments(directory, &numbers)?;
+        let current_number = scan.segments.back().expect("a scan finds at least one frame").number;
+        let mut current = OpenSegment::open(directory, current_number, scan.last_frame_offset)?;
+        // The last frame may be only in the page cache. If its fsync failed, the pages are marked
+        // clean, so another fsync alone would not write them.
+        current.write_frame(&scan.last_frame)?;
+        let spare_numbers = &numbers[numbers.partition_point(|&number| number <= current_number)..];
+        let wal = Self {
+            directory: directory.to_owned(),
+            wal_id: scan.wal_id,
+            position: scan.position,
+            segments: scan.segments,
+            current,
+            allocator: Allocator::start(directory, spare_numbers, numbers[numbers.len() - 1] + 1)?,
+            pending_body: Vec::new(),
+            pending_count: 0,
+            frame_buffer: scan.last_frame,
+            has_failed: false,
+        };
+        Ok((wal, scan.replay))
+    }
+
+    /// Buffers a record until the next [`Self::sync`], and returns its sequence number.
+    pub fn append(&mut self, payload: &[u8]) -> u64 {
+        payload.serialize(&mut self.pending_body).expect("a payload is shorter than 4 GiB");
+        self.pending_count += 1;
+        self.position.sequence + self.pending_count
+    }
+
+    /// Makes all appended records durable, atomically: a crash keeps all of them or none.
+    /// After an error the node must stop; every later call fails too.
+    pub fn sync(&mut self) -> Result<WalPosition, StorageError> {
+        if self.has_failed {
+            return Err(io::Error::other("an earlier WAL write failed")).with_path(&self.directory);
+        }
+        if self.pending_count > 0 {
+            self.write_pending().inspect_err(|_| self.has_failed = true)?;
+        }
+        Ok(self.position)
+    }
+
+    /// Returns the position after the latest fsync.
+    pub fn position(&self) -> WalPosition {
+        self.position
+    }
+
+    /// Returns the number of segments that hold records.
+    pub fn segment_count(&self) -> usize {
+        self.segments.len()
+    }
+
+    /// Removes, in the background, each segment but the last whose records are all below
+    /// `sequence`. A later replay may therefore still start below `sequence`.
+    pub fn remove_segments_below(&mut self, sequence: u64) {
+        while self.segments.get(1).is_some_and(|next| next.previous_sequence < sequence) {
+            self.allocator.release_segment(self.segments[0].number);
+            self.segments.pop_front();
+        }
+    }
+
+    fn write_pending(&mut self) -> Result<(), StorageError> {
+        let header = FrameHeader {
+            wal_id: self.wal_id,
+            previous: self.position,
+            record_count: self.pending_count,
+            body_bytes: self.pending_body.len() as u64,
+        };
+        let position = encode_frame(&header, &self.pending_body, &mut self.frame_buffer);
+        if self.current.offset + self.frame_buffer.len() as u64 > self.current.allocated_bytes
+            && let Some(number) = self.allocator.take_spare()?
+        {
+            self.current = OpenSegment::open(&self.directory, number, 0)?;
+            self.segments
+                .push_back(SegmentStart { number, previous_sequence: self.position.sequence });
+        }
+        self.current.write_frame(&self.frame_buffer)?;
+        self.position = position;
+        self.pending_body.clear();
+        self.pending_count = 0;
+        Ok(())
+    }
+}
+
+fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format_file_name(number, EXTENSION))
+}

@@ -1,0 +1,153 @@
+//! The WAL through restarts, torn writes, corruption and segment recycling.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use freshledger_storage::StorageError;
+use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalPosition};
+
+/// The size on disk of a frame with one short record.
+const FRAME_BYTES: usize = 512;
+
+/// Creates a WAL whose first spare segment is ready, so that the first record starts segment 1.
+fn create_wal(directory: &Path) -> Wal {
+    Wal::create(directory).unwrap();
+    drop(Wal::open(directory).unwrap());
+    Wal::open(directory).unwrap().0
+}
+
+fn commit_record(wal: &mut Wal, payload: &[u8]) -> WalPosition {
+    wal.append(payload);
+    wal.sync().unwrap()
+}
+
+fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{number:012}.wal"))
+}
+
+fn flip_bit(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn read_payloads(directory: &Path) -> Vec<bytes::Bytes> {
+    Wal::open(directory).unwrap().1.records.into_iter().map(|record| record.payload).collect()
+}
+
+fn is_corrupt(directory: &Path) -> bool {
+    matches!(Wal::open(directory), Err(StorageError::Corrupt { .. }))
+}
+
+#[test]
+fn replay_returns_exactly_the_synced_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut wal = create_wal(directory.path());
+    assert_eq!([wal.append(b"first"), wal.append(b"")], [1, 2]);
+    let first = wal.sync().unwrap();
+    assert_eq!(wal.sync().unwrap(), first);
+    let large = vec![7; SEGMENT_BYTES + 1];
+    let second = commit_record(&mut wal, &large);
+    wal.append(b"never synced");
+    drop(wal);
+
+    assert_eq!(read_payloads(directory.path()), [&b"first"[..], b"", &large]);
+    let (wal, replay) = Wal::open(directory.path()).unwrap();
+    assert_eq!((wal.position(), second.sequence), (second, 3));
+    assert!(replay.contains(&first) && replay.contains(&second));
+    assert!(Wal::create(directory.path()).is_err());
+}
+
+#[test]
+fn another_wal_with_equal_records_does_not_contain_the_position() {
+    let directories = [tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap()];
+    let positions = directories
+        .each_ref()
+        .map(|directory| commit_record(&mut create_wal(directory.path()), b"record"));
+    assert!(!Wal::open(directories[0].path()).unwrap().1.contains(&positions[1]));
+}
+
+#[test]
+fn torn_last_frame_is_discarded_as_a_whole_and_overwritten() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut wal = create_wal(directory.path());
+    commit_record(&mut wal, b"durable");
+    wal.append(b"intact part of the torn frame");
+    let torn = commit_record(&mut wal, &[9; 3000]);
+    drop(wal);
+    flip_bit(&get_segment_path(directory.path(), 1), FRAME_BYTES + 2000);
+
+    let (mut wal, replay) = Wal::open(directory.path()).unwrap();
+    assert!(!replay.contains(&torn));
+    wal.append(b"second");
+    assert_eq!(commit_record(&mut wal, b"third").sequence, torn.sequence);
+    drop(wal);
+    assert_eq!(read_payloads(directory.path()), ["durable", "second", "third"]);
+    assert!(!Wal::open(directory.path()).unwrap().1.contains(&torn));
+}
+
+#[test]
+fn damage_before_the_last_frame_is_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut wal = create_wal(directory.path());
+    commit_record(&mut wal, &[1; 300]);
+    commit_record(&mut wal, b"last");
+    drop(wal);
+    let path = get_segment_path(directory.path(), 1);
+    fs::write(&path, &fs::read(&path).unwrap()[..2 * FRAME_BYTES]).unwrap();
+    // The header has 88 bytes, the length prefix 4 and the chain value 32.
+    for offset in (0..88 + 4 + 300 + 32).step_by(3) {
+        flip_bit(&path, offset);
+        assert!(is_corrupt(directory.path()), "offset {offset}");
+        flip_bit(&path, offset);
+    }
+    assert_eq!(read_payloads(directory.path()).len(), 2);
+}
+
+#[test]
+fn missing_directory_or_middle_segment_is_corruption() {
+    let directory = tempfile::tempdir().unwrap();
+    assert!(is_corrupt(directory.path()) && is_corrupt(&directory.path().join("absent")));
+    drop(create_wal(directory.path()));
+    for _ in 0..2 {
+        commit_record(&mut Wal::open(directory.path()).unwrap().0, &vec![1; SEGMENT_BYTES / 2]);
+    }
+    fs::remove_file(get_segment_path(directory.path(), 1)).unwrap();
+    assert!(is_corrupt(directory.path()));
+}
+
+#[test]
+fn recycled_segments_bound_disk_use_and_never_replay_old_records() {
+    let directory = tempfile::tempdir().unwrap();
+    let make_payload =
+        |sequence: u64| vec![sequence as u8; SEGMENT_BYTES / 4 + sequence as usize * 999];
+    let mut wal = create_wal(directory.path());
+    for sequence in 1..=24 {
+        commit_record(&mut wal, &make_payload(sequence));
+        let first_required = sequence.saturating_sub(2).max(1);
+        wal.remove_segments_below(first_required);
+        drop(wal);
+        let replay;
+        (wal, replay) = Wal::open(directory.path()).unwrap();
+        let first = replay.records[0].sequence;
+        assert!(first <= first_required);
+        assert!(replay.records.iter().map(|record| record.sequence).eq(first..=sequence));
+        assert!(
+            replay.records.iter().all(|record| record.payload == make_payload(record.sequence))
+        );
+        assert!(directory.path().read_dir().unwrap().count() <= 6);
+    }
+}
+
+#[test]
+fn sync_keeps_failing_after_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut wal = create_wal(directory.path());
+    let spare_path = get_segment_path(directory.path(), 1);
+    fs::remove_file(&spare_path).unwrap();
+    fs::create_dir(&spare_path).unwrap();
+    wal.append(b"record");
+    assert!(wal.sync().is_err());
+    fs::remove_dir(&spare_path).unwrap();
+    assert!(wal.sync().is_err());
+}
