@@ -1,0 +1,21 @@
+//! The canonical encoding (Borsh) of every hashed, signed, stored and transmitted structure.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Bytes that are not the canonical encoding of the expected type.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("malformed encoding: {0}")]
+pub struct DecodeError(String);
+
+/// Returns the canonical encoding of `value`.
+pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    let length = borsh::object_length(value).expect("every length fits in a u32");
+    let mut bytes = Vec::with_capacity(length);
+    value.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+    bytes
+}
+
+/// Decodes exactly one `T` from `bytes`; trailing bytes are an error.
+pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
+    borsh::from_slice(bytes).map_err(|error| DecodeError(error.to_string()))
+}

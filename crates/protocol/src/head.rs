@@ -1,0 +1,58 @@
+//! Tree heads, and the tree that commits to a round's heads.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{self, MemoryTree};
+use serde::{Deserialize, Serialize};
+
+use crate::{ShardId, encode};
+
+/// A commitment to a shard's whole history and current state.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Head {
+    /// The shard.
+    pub shard: ShardId,
+    /// The epoch whose members may certify this head.
+    pub epoch: u64,
+    /// The number of leaves in the log tree.
+    pub size: u64,
+    /// Root of the log tree.
+    #[serde(with = "hex")]
+    pub log_root: Hash,
+    /// Root of the state tree.
+    #[serde(with = "hex")]
+    pub state_root: Hash,
+}
+
+impl Head {
+    /// Returns the head's leaf hash in a heads tree, where its index is its shard.
+    pub fn hash_leaf(&self) -> Hash {
+        log::hash_leaf(&encode(self))
+    }
+}
+
+/// Builds the tree whose root is a round's `heads_root`.
+///
+/// It has `shard_count` leaves. The leaf hash of a shard without a proposed head is all zeros,
+/// which has no known preimage. Every head's shard must be below `shard_count`.
+pub fn build_heads_tree<'a>(
+    shard_count: u8,
+    heads: impl IntoIterator<Item = &'a Head>,
+) -> MemoryTree {
+    let mut leaf_hashes = vec![[0; 32]; usize::from(shard_count)];
+    for head in heads {
+        leaf_hashes[head.shard.index()] = head.hash_leaf();
+    }
+    MemoryTree::from_leaf_hashes(leaf_hashes)
+}

@@ -1,0 +1,48 @@
+//! Opaque identifiers of documents, groups and accounts.
+
+use std::{fmt, io};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::InputError;
+use crate::limits::IDENTIFIER_BYTES_MAX;
+
+/// A case-sensitive id: 1 to 256 bytes of UTF-8 without control characters.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize)]
+pub struct Identifier(String);
+
+impl Identifier {
+    /// Validates `text`. An error names `field`.
+    pub fn parse(field: &'static str, text: impl Into<String>) -> Result<Self, InputError> {
+        let text = text.into();
+        if text.is_empty() {
+            let reason = format!("the id is empty; expected 1 to {IDENTIFIER_BYTES_MAX} bytes");
+            return Err(InputError::new(field, reason));
+        }
+        InputError::check_limit(field, text.len(), "bytes", IDENTIFIER_BYTES_MAX)?;
+        if let Some((offset, character)) = text.char_indices().find(|(_, c)| c.is_control()) {
+            let code_point = u32::from(character);
+            let reason = format!("control character U+{code_point:04X} at byte {offset} of the id");
+            return Err(InputError::new(field, reason));
+        }
+        Ok(Self(text))
+    }
+
+    /// Returns the id's text.
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl BorshDeserialize for Identifier {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::parse("identifier", String::deserialize_reader(reader)?).map_err(io::Error::other)
+    }
+}
+
+impl fmt::Display for Identifier {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

@@ -1,0 +1,105 @@
+//! Commands of a shard's state machine, and the log leaves that record them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::Serialize;
+
+use crate::{ClusterId, CredentialId, NodeId, ShardId, Signable, Signature, SignedManifest, Write};
+
+/// An input of a shard's state machine. It adds at most one leaf.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Command {
+    /// A client's write, with the credential that the coordinator authenticated.
+    Write(CredentialId, Write),
+    /// Starts the epoch that the manifest gives the shard's cell.
+    Epoch(SignedManifest),
+    /// Activates an epoch, given a quorum of old members' signatures of its [`EpochStatement`].
+    Activation(u64, Vec<(NodeId, Signature)>),
+}
+
+/// One entry of a shard's log tree. Its encoding is the RFC 6962 leaf input.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Leaf {
+    /// Always [`Leaf::FORMAT_VERSION`].
+    pub format_version: u8,
+    /// The leader's Unix time in milliseconds. For audit only: no rule depends on it.
+    pub timestamp_ms: u64,
+    /// What happened.
+    pub content: LeafContent,
+}
+
+impl Leaf {
+    /// The version of the leaf encoding.
+    pub const FORMAT_VERSION: u8 = 1;
+}
+
+/// An applied [`Command`].
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LeafContent {
+    /// A write, accepted or rejected.
+    Write {
+        /// The writer's credential.
+        credential: CredentialId,
+        /// The write as it was sent.
+        write: Write,
+        /// What the state machine did with it.
+        outcome: Outcome,
+        /// Index of the same object's previous leaf.
+        previous_leaf_index: Option<u64>,
+    },
+    /// See [`Command::Epoch`].
+    Epoch(SignedManifest),
+    /// See [`Command::Activation`].
+    Activation(u64, Vec<(NodeId, Signature)>),
+}
+
+/// The result of a write that reached the log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Outcome {
+    /// The write changed the object, whose version is now this leaf's index.
+    Changed,
+    /// The object already was as the write demands.
+    Unchanged,
+    /// The write had no effect.
+    Rejected(Rejection),
+}
+
+/// Why the state machine rejected a write. The first reason that holds is recorded.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, thiserror::Error,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Rejection {
+    /// The writer's credential is revoked on this shard.
+    #[error("the credential is revoked")]
+    CredentialRevoked,
+    /// The document is deleted.
+    #[error("the document is deleted")]
+    DocumentDeleted,
+    /// The object's version differs from `if_version`.
+    #[error("the object's version differs from if_version")]
+    VersionMismatch,
+    /// The write would widen access through a key that was written at or after `base_size`.
+    #[error("the write would widen access through a key written at or after its base_size")]
+    StaleBase,
+    /// The document would hold too many group grants.
+    #[error(
+        "the document would exceed the limit of {} group grants",
+        crate::limits::DOCUMENT_GROUPS_MAX
+    )]
+    TooManyGroups,
+}
+
+/// An old member's statement that it applied the epoch leaf and signs no older epoch again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
+pub struct EpochStatement {
+    /// The cluster.
+    pub cluster_id: ClusterId,
+    /// The shard whose replica applied the leaf.
+    pub shard: ShardId,
+    /// The new epoch.
+    pub epoch: u64,
+}
+
+impl Signable for EpochStatement {
+    const DOMAIN: &[u8] = b"freshledger/v1/epoch\0";
+}

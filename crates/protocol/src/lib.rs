@@ -1,0 +1,38 @@
+//! Records, heads, manifest, certificates and wire types, with their canonical encoding.
+//!
+//! The order of fields and of enum variants is part of the byte formats in `docs/formats.md`.
+
+mod certificate;
+mod credential;
+mod encoding;
+mod error;
+mod head;
+mod identifier;
+mod ids;
+mod leaf;
+pub mod limits;
+mod manifest;
+mod principal;
+mod read;
+mod record;
+mod signing;
+mod status;
+pub mod wire;
+mod write;
+
+pub use certificate::{Certificate, NodeSignature, RoundStatement};
+pub use credential::{Credential, CredentialRole, SignedCredential};
+pub use encoding::{DecodeError, decode, encode};
+pub use error::InputError;
+pub use freshledger_merkle::Hash;
+pub use head::{Head, build_heads_tree};
+pub use identifier::Identifier;
+pub use ids::{ClusterId, CredentialId, NodeId, Nonce, RequestId, ShardId, ShardMask};
+pub use leaf::{Command, EpochStatement, Leaf, LeafContent, Outcome, Rejection};
+pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
+pub use principal::{Principal, Role};
+pub use read::{EntryPosition, LeafRead, Read};
+pub use record::{Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Version};
+pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
+pub use status::{NodeStatus, ReplicaState, ReplicaStatus};
+pub use write::{DocumentChange, GroupChange, Write, WriteBody};

@@ -1,0 +1,35 @@
+//! Fixed sizes of the protocol, and the limits on one request.
+
+/// Replicas of a shard, which is also the number of nodes in a cell.
+pub const CELL_SIZE: usize = 5;
+/// Distinct members whose signatures certify a head.
+pub const QUORUM: usize = 3;
+/// Shards in a cluster: one bit each in a [`ShardMask`](crate::ShardMask).
+pub const SHARD_COUNT_MAX: u8 = 64;
+/// Epoch of every cell when a cluster is created.
+pub const FIRST_EPOCH: u64 = 1;
+/// Default duplicate window in leaves: 13 seconds on a shard that takes 10,000 writes/s.
+pub const WINDOW_DEFAULT: u64 = 131_072;
+
+/// Bytes of UTF-8 in an identifier.
+pub const IDENTIFIER_BYTES_MAX: usize = 256;
+/// Changes in one atomic write.
+pub const WRITE_CHANGES_MAX: usize = 1_000;
+/// Group grants on one document. Every check of the document proves all of them.
+pub const DOCUMENT_GROUPS_MAX: usize = 256;
+
+/// Reads of one shard in one request.
+pub const SHARD_READS_MAX: usize = 512;
+/// Writes to one shard in one request.
+pub const SHARD_WRITES_MAX: usize = 1_024;
+/// Sum of the `limit` of all listings of one shard in one request.
+pub const SHARD_LIST_ENTRIES_MAX: usize = 10_000;
+/// Leaves in one [`LeafRead`](crate::LeafRead).
+pub const LEAF_READ_COUNT_MAX: u32 = 16_384;
+/// A node ends the answer to a [`LeafRead`](crate::LeafRead) once it holds this many bytes.
+pub const LEAF_READ_BYTES_MAX: usize = 2 << 20;
+
+/// Bytes in a frame from a client.
+pub const REQUEST_BYTES_MAX: usize = 1 << 20;
+/// Bytes in a frame to a client. The limits above keep one shard's answer below it.
+pub const RESPONSE_BYTES_MAX: usize = 64 << 20;

@@ -1,0 +1,165 @@
+//! The manifest: cells, members, keys, shard assignment and epochs, signed by the root key.
+
+use std::collections::HashSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX};
+use crate::{ClusterId, InputError, NodeId, PublicKey, ShardId, ShardMask, Signable, Signed};
+
+/// A node, as a member of a cell.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Member {
+    /// The node's id.
+    pub id: NodeId,
+    /// The key that signs the node's statements.
+    pub public_key: PublicKey,
+    /// The node's failure domain.
+    pub zone: String,
+    /// `host:port` for clients.
+    pub address: String,
+    /// `host:port` for peers. It is separate so that a herd cannot fill its listen backlog.
+    pub peer_address: String,
+}
+
+/// Five nodes that host the same shards.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cell {
+    /// Rises by one with each change of `members`.
+    pub epoch: u64,
+    /// The cell's shards.
+    pub shards: ShardMask,
+    /// The members in this epoch.
+    pub members: Vec<Member>,
+}
+
+impl Cell {
+    /// Returns the member with id `node`.
+    pub fn find_member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == node)
+    }
+
+    fn validate(&self, cell_index: usize) -> Result<(), InputError> {
+        let member_count = self.members.len();
+        if member_count != CELL_SIZE {
+            let reason =
+                format!("cell {cell_index} has {member_count} nodes; expected {CELL_SIZE}");
+            return Err(InputError::new("nodes", reason));
+        }
+        if self.shards.is_empty() {
+            return Err(InputError::new("shards", format!("cell {cell_index} has no shard")));
+        }
+        for Member { zone, .. } in &self.members {
+            let node_count = self.members.iter().filter(|member| member.zone == *zone).count();
+            if node_count >= QUORUM {
+                let reason = format!(
+                    "zone {zone:?} holds {node_count} nodes of cell {cell_index}, a majority; the limit is {}",
+                    QUORUM - 1
+                );
+                return Err(InputError::new("zone", reason));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The layout of a cluster.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Manifest {
+    /// The cluster.
+    pub cluster_id: ClusterId,
+    /// Rises by one with each change, from 1.
+    pub version: u64,
+    /// The number of shards. It never changes.
+    pub shard_count: u8,
+    /// The duplicate window in leaves. It never changes, because replay depends on it.
+    pub window: u64,
+    /// The cells. Each shard is in exactly one.
+    pub cells: Vec<Cell>,
+}
+
+impl Signable for Manifest {
+    const DOMAIN: &[u8] = b"freshledger/v1/manifest\0";
+}
+
+impl Manifest {
+    /// Returns all shards of the cluster.
+    pub fn shards(&self) -> ShardMask {
+        (0..self.shard_count).map(ShardId).collect()
+    }
+
+    /// Returns the index of the cell that hosts `shard`.
+    pub fn find_shard_cell(&self, shard: ShardId) -> Option<usize> {
+        self.cells.iter().position(|cell| cell.shards.contains(shard))
+    }
+
+    /// Returns the index of the cell that `node` is a member of.
+    pub fn find_node_cell(&self, node: NodeId) -> Option<usize> {
+        self.cells.iter().position(|cell| cell.find_member(node).is_some())
+    }
+
+    /// Iterates over the members of all cells.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.cells.iter().flat_map(|cell| &cell.members)
+    }
+
+    /// Checks the shard assignment, the zones, and that no id, key or address appears twice.
+    pub fn validate(&self) -> Result<(), InputError> {
+        if !(1..=SHARD_COUNT_MAX).contains(&self.shard_count) {
+            let reason = format!("{} is not between 1 and {SHARD_COUNT_MAX}", self.shard_count);
+            return Err(InputError::new("shards", reason));
+        }
+        if self.window == 0 {
+            return Err(InputError::new("window", "expected at least 1 leaf"));
+        }
+        for (cell_index, cell) in self.cells.iter().enumerate() {
+            cell.validate(cell_index)?;
+        }
+        let assigned = self.cells.iter().fold(ShardMask::EMPTY, |mask, cell| mask | cell.shards);
+        let assignment_count: usize = self.cells.iter().map(|cell| cell.shards.len()).sum();
+        if assigned != self.shards() || assignment_count != assigned.len() {
+            return Err(InputError::new("shards", "each shard must be in exactly one cell"));
+        }
+        let (mut ids, mut keys, mut addresses) = (HashSet::new(), HashSet::new(), HashSet::new());
+        for Member { id, public_key, address, peer_address, .. } in self.members() {
+            if id.0 == 0 || !ids.insert(id) {
+                return Err(InputError::new("id", format!("node id {id} is zero or used twice")));
+            }
+            if !keys.insert(public_key) {
+                return Err(InputError::new("public_key", format!("node {id} shares its key")));
+            }
+            if let Some(repeated) =
+                [address, peer_address].into_iter().find(|a| !addresses.insert(*a))
+            {
+                return Err(InputError::new("address", format!("{repeated:?} is used twice")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A manifest signed by the root key.
+pub type SignedManifest = Signed<Manifest>;
+
+/// Why a signed manifest is not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ManifestError {
+    /// Another key signed it, or it names another cluster.
+    #[error("the manifest does not belong to this cluster's root key")]
+    WrongRootKey,
+    /// Its contents break a rule.
+    #[error(transparent)]
+    Invalid(#[from] InputError),
+}
+
+impl SignedManifest {
+    /// Returns the manifest if `root_key` signed it and it is valid.
+    pub fn open(&self, root_key: &PublicKey) -> Result<&Manifest, ManifestError> {
+        let manifest = self.verify(root_key).map_err(|_| ManifestError::WrongRootKey)?;
+        if manifest.cluster_id != root_key.to_cluster_id() {
+            return Err(ManifestError::WrongRootKey);
+        }
+        manifest.validate()?;
+        Ok(manifest)
+    }
+}

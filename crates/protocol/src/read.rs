@@ -1,0 +1,133 @@
+//! Reads, and the state tree queries that prover and verifier both derive from them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+use freshledger_merkle::state::Query;
+
+use crate::limits::DOCUMENT_GROUPS_MAX;
+use crate::{ObjectKey, Principal};
+
+/// The position of a record inside its object: the last 33 bytes of its state key.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct EntryPosition {
+    /// 0 for the header, 1 for `anyone` and groups, 2 for users, services and links.
+    pub section: u8,
+    /// The principal's digest; zero for the header.
+    pub digest: Hash,
+}
+
+impl EntryPosition {
+    /// The position of the header.
+    pub const HEADER: Self = Self { section: 0, digest: [0; 32] };
+    /// The lowest position of an entry.
+    pub const FIRST: Self = Self { section: 1, digest: [0; 32] };
+    /// The highest position of a grant to `anyone` or to a group.
+    pub const LAST_INDIRECT: Self = Self { section: 1, digest: [0xff; 32] };
+    /// The highest position of an entry.
+    pub const LAST: Self = Self { section: 2, digest: [0xff; 32] };
+
+    /// Returns the position of `principal`'s grant or membership.
+    pub fn for_principal(principal: &Principal) -> Self {
+        let is_indirect = matches!(principal, Principal::Anyone | Principal::Group(_));
+        Self { section: if is_indirect { 1 } else { 2 }, digest: principal.compute_digest() }
+    }
+}
+
+/// A read of one object's current records. Every read proves the object's header too.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Read {
+    /// The header alone. One query.
+    Header {
+        /// The object to read.
+        object: ObjectKey,
+    },
+    /// One grant or membership. Two queries: the header, and the entry.
+    Entry {
+        /// The object to read.
+        object: ObjectKey,
+        /// The entry to read.
+        position: EntryPosition,
+    },
+    /// A document's part of a check. Two queries: the header with all grants to `anyone` and to
+    /// groups, and one principal's grant.
+    Access {
+        /// The document to read.
+        object: ObjectKey,
+        /// The position of the principal that asks for access.
+        position: EntryPosition,
+    },
+    /// One page of entries. Two queries: the header, and the page.
+    List {
+        /// The object to read.
+        object: ObjectKey,
+        /// The first position of the page, inclusive.
+        start: EntryPosition,
+        /// The most entries to return. Fewer entries prove the end of the listing.
+        limit: u32,
+    },
+}
+
+impl Read {
+    /// Returns the object that this read is about.
+    pub fn object(&self) -> &ObjectKey {
+        let (Self::Header { object }
+        | Self::Entry { object, .. }
+        | Self::Access { object, .. }
+        | Self::List { object, .. }) = self;
+        object
+    }
+
+    /// Appends the state tree queries that answer this read.
+    pub fn append_queries(&self, queries: &mut Vec<Query>) {
+        let object = self.object();
+        let build_range = |first: &EntryPosition, last: &EntryPosition, limit| Query {
+            first: object.to_entry_key(first),
+            last: object.to_entry_key(last),
+            limit,
+        };
+        let build_point = |position| build_range(position, position, 1);
+        let header = &EntryPosition::HEADER;
+        match self {
+            Self::Header { .. } => queries.push(build_point(header)),
+            Self::Entry { position, .. } => {
+                queries.extend([build_point(header), build_point(position)])
+            }
+            Self::Access { position, .. } => {
+                // One more than the header, `anyone` and the groups, so the range is proven whole.
+                let limit = DOCUMENT_GROUPS_MAX as u32 + 3;
+                queries.push(build_range(header, &EntryPosition::LAST_INDIRECT, limit));
+                queries.push(build_point(position));
+            }
+            Self::List { start, limit, .. } => {
+                let start = start.max(&EntryPosition::FIRST);
+                queries.extend([
+                    build_point(header),
+                    build_range(start, &EntryPosition::LAST, *limit),
+                ]);
+            }
+        }
+    }
+}
+
+/// A read of log leaves below the certified size.
+///
+/// An answer may end early to bound its bytes, but holds at least one leaf if one exists.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LeafRead {
+    /// Consecutive leaves.
+    Range {
+        /// Index of the first leaf.
+        start: u64,
+        /// The most leaves to return.
+        count: u32,
+    },
+    /// One object's leaves, following `previous_leaf_index` backwards.
+    History {
+        /// Index of the newest leaf to return.
+        start: u64,
+        /// The most leaves to return.
+        count: u32,
+    },
+}

@@ -1,0 +1,14 @@
+//! A node's deterministic logic: state machine, Raft driver, recovery and certification.
+//!
+//! The crate performs no I/O and reads no clock. Inputs are `handle_*` calls and effects are
+//! [`Output`]s, so the server and the simulator run the same code.
+
+mod input;
+mod output;
+mod version;
+
+pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
+pub use output::{CertifiedRound, CertifiedShards, Output};
+pub use version::{
+    AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion, WriteResult,
+};

@@ -1,0 +1,88 @@
+//! Effects that a node asks its runtime to carry out.
+
+use std::sync::Arc;
+
+use freshledger_merkle::log::MemoryTree;
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{Certificate, NodeId, ShardId, ShardMask};
+
+use crate::{CommittedEntry, Mark, RequestHandle, ShardVersion};
+
+/// An effect of the node's inputs.
+#[derive(Debug)]
+pub enum Output {
+    /// Send `frame` to a peer at most once. It may be lost.
+    Send {
+        /// The peer.
+        to: NodeId,
+        /// The encoded frame.
+        frame: Vec<u8>,
+    },
+    /// Append one record to the WAL, sync it, store `mark`, and then report `sequence` as synced.
+    Persist {
+        /// The record's WAL sequence number: one more than that of the record before.
+        sequence: u64,
+        /// The record.
+        record: Vec<u8>,
+        /// The mark that holds once the record is durable.
+        mark: Mark,
+    },
+    /// WAL records below `sequence` are no longer needed.
+    TruncateWal {
+        /// The first record to keep.
+        sequence: u64,
+    },
+    /// Apply `entries` in order, and report each result.
+    Apply {
+        /// The shard.
+        shard: ShardId,
+        /// Consecutive committed entries.
+        entries: Vec<CommittedEntry>,
+    },
+    /// Copy a peer's applied state, make it a durable checkpoint, and report success or failure.
+    FetchSnapshot {
+        /// The shard.
+        shard: ShardId,
+        /// The peer to ask first.
+        from: NodeId,
+        /// The lowest Raft index at which a snapshot is of use.
+        index_min: u64,
+    },
+    /// Answer some shards of a request.
+    Certified(CertifiedShards),
+    /// Refuse some shards of a request.
+    Refused {
+        /// The request.
+        handle: RequestHandle,
+        /// The refused shards.
+        shards: ShardMask,
+        /// The reason.
+        refusal: Refusal,
+    },
+}
+
+/// A certificate with the trees under its roots, shared by all requests of its round.
+#[derive(Debug)]
+pub struct CertifiedRound {
+    /// The certificate.
+    pub certificate: Certificate,
+    /// The tree whose root is `certificate.nonce_root`.
+    pub nonce_tree: Arc<MemoryTree>,
+    /// The tree whose root is `certificate.heads_root`.
+    pub heads_tree: Arc<MemoryTree>,
+}
+
+/// Shards of one request that one certificate covers.
+#[derive(Debug)]
+pub struct CertifiedShards {
+    /// The request.
+    pub handle: RequestHandle,
+    /// The certificate.
+    pub round: Arc<CertifiedRound>,
+    /// Index of the request's nonce in `round.nonce_tree`.
+    pub nonce_index: u32,
+    /// The state at each certified head, in ascending order of shard.
+    pub versions: Vec<Arc<ShardVersion>>,
+    /// The leaf index of each of the request's writes to these shards, in the request's order.
+    pub write_leaf_indexes: Vec<Option<u64>>,
+}

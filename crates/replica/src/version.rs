@@ -1,0 +1,76 @@
+//! What passes between Raft and a shard's state machine.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use freshledger_merkle::state::StateTree;
+use freshledger_protocol::{Head, RequestId};
+
+/// The position of a Raft entry. The order is Raft's "at least as up to date".
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct RaftPosition {
+    /// The entry's term.
+    pub term: u64,
+    /// The entry's index.
+    pub index: u64,
+}
+
+/// The data of a Raft entry that is not empty.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EntryData {
+    /// The leader's Unix time in milliseconds.
+    pub timestamp_ms: u64,
+    /// Encoded [`Command`](freshledger_protocol::Command)s.
+    pub commands: Vec<Vec<u8>>,
+}
+
+/// A committed Raft entry.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CommittedEntry {
+    /// The entry's position.
+    pub position: RaftPosition,
+    /// An encoded [`EntryData`], or nothing.
+    pub data: Bytes,
+}
+
+/// A shard's immutable state after one Raft entry.
+#[derive(Debug, Clone)]
+pub struct ShardVersion {
+    /// The position of the last applied entry.
+    pub position: RaftPosition,
+    /// The head after that entry.
+    pub head: Head,
+    /// The state tree whose root is `head.state_root`.
+    pub state: StateTree,
+}
+
+/// What the state machine decided for one write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct WriteResult {
+    /// The write.
+    pub request_id: RequestId,
+    /// The index of its leaf (the first copy's, for a duplicate), or `None` outside the window.
+    pub leaf_index: Option<u64>,
+}
+
+/// The result of applying one [`CommittedEntry`].
+#[derive(Debug, Clone)]
+pub struct AppliedEntry {
+    /// The state after the entry.
+    pub version: Arc<ShardVersion>,
+    /// The results of the entry's writes.
+    pub results: Vec<WriteResult>,
+}
