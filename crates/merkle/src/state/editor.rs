@@ -190,7 +190,7 @@ fn merge_small_pages([left, right]: &mut [Node; 2]) -> Result<(), PageError> {
     Ok(())
 }
 
-fn finish_node(node: &mut Node, dirty_bytes: &DirtyBytes) -> Hash {
+fn finish_node(node: &mut Node, dirty_bytes: &Arc<DirtyBytes>) -> Hash {
     match node {
         Node::Branch(branch) => {
             if branch.is_stale != [false; 2] {

@@ -25,7 +25,7 @@ pub enum PageError {
     /// The page is not resident. Retry with [`PageAccess::Load`] on a thread that may block.
     #[error("state page is not cached")]
     NotCached,
-    /// The page's records do not have the hash that the tree holds for it.
+    /// The stored page is truncated, or does not have the hash that the tree holds for it.
     #[error("state page in slot {slot} does not match its hash")]
     Corrupt {
         /// The page's location in its source.
@@ -58,8 +58,8 @@ pub trait PageSource: Send + Sync {
 }
 
 /// A live gauge of the memory in unstored pages of a tree's newest version.
-#[derive(Clone, Debug, Default)]
-pub struct DirtyBytes(Arc<AtomicU64>);
+#[derive(Debug, Default)]
+pub struct DirtyBytes(AtomicU64);
 
 impl DirtyBytes {
     /// Returns the current value.
@@ -105,12 +105,12 @@ pub struct PageHandle {
     /// This page's current contribution to `dirty_bytes`.
     counted_dirty_bytes: AtomicU32,
     location: OnceLock<Location>,
-    dirty_bytes: Option<DirtyBytes>,
+    dirty_bytes: Option<Arc<DirtyBytes>>,
     summary: PageSummary,
 }
 
 impl PageHandle {
-    pub(super) fn new_dirty(mut page: Page, dirty_bytes: &DirtyBytes) -> Self {
+    pub(super) fn new_dirty(mut page: Page, dirty_bytes: &Arc<DirtyBytes>) -> Self {
         let summary = finish_page(&mut page);
         dirty_bytes.0.fetch_add(page.resident_bytes() as u64, Relaxed);
         Self {
@@ -184,8 +184,10 @@ impl PageHandle {
     fn load_page(&self, location: &Location) -> Result<Page, PageError> {
         let slot = location.slot;
         let mut buffer = [0; PAGE_BYTES];
-        let result = location.source.read_page(slot, &mut buffer);
-        result.map_err(|error| PageError::Io { slot, message: error.to_string() })?;
+        location.source.read_page(slot, &mut buffer).map_err(|error| match error.kind() {
+            std::io::ErrorKind::UnexpectedEof => PageError::Corrupt { slot },
+            _ => PageError::Io { slot, message: error.to_string() },
+        })?;
         let page = Page::decode(&buffer).and_then(|page| self.verify_page(page));
         page.ok_or(PageError::Corrupt { slot })
     }

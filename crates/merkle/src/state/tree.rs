@@ -1,6 +1,7 @@
 //! One immutable version of the state tree.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -15,13 +16,13 @@ pub struct StateTree {
     pub(super) root_node: Option<Node>,
     pub(super) root_hash: Hash,
     pub(super) record_count: u64,
-    pub(super) dirty_bytes: DirtyBytes,
+    pub(super) dirty_bytes: Arc<DirtyBytes>,
 }
 
 impl StateTree {
     /// Creates a tree without records.
     pub fn new() -> Self {
-        let dirty_bytes = DirtyBytes::default();
+        let dirty_bytes = Arc::default();
         Self { root_node: None, root_hash: EMPTY_ROOT, record_count: 0, dirty_bytes }
     }
 
@@ -36,7 +37,7 @@ impl StateTree {
     }
 
     /// The gauge that this version shares with all versions that it was edited from or into.
-    pub fn dirty_bytes(&self) -> &DirtyBytes {
+    pub fn dirty_bytes(&self) -> &Arc<DirtyBytes> {
         &self.dirty_bytes
     }
 

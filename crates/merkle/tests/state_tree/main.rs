@@ -1,0 +1,6 @@
+//! Tests of the state tree against a `BTreeMap` and a direct reading of the hash definition.
+
+mod model;
+mod paging;
+mod proofs;
+mod reference;

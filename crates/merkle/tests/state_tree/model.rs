@@ -1,0 +1,170 @@
+//! Random batches of changes, applied to the tree and to a `BTreeMap`.
+
+use freshledger_merkle::state::{
+    EMPTY_ROOT, Editor, KEY_MAX, KEY_MIN, Key, PageAccess, Query, StateTree, VALUE_BYTES_MAX,
+    increment_key, verify_proof,
+};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
+use crate::paging::MemorySource;
+use crate::reference::*;
+
+#[derive(Clone, Debug)]
+enum Operation {
+    Insert { key: Key, fill_byte: u8, value_length: usize },
+    Remove(Key),
+    RemoveRange(Key, Key),
+    Scan(Query),
+}
+
+/// Realistic keys, keys that differ in any one bit, and runs of adjacent keys.
+fn generate_key() -> impl Strategy<Value = Key> {
+    prop_oneof![
+        (0..4_u8, 0..12_u32, 0..3_u8, 0..8_u32).prop_map(|(kind, object, section, principal)| {
+            make_key(kind, object, section, principal)
+        }),
+        (select(&[KEY_MIN, KEY_MAX][..]), 0..528_usize).prop_map(|(mut key, index)| {
+            key[index / 8] ^= 0x80 >> (index % 8);
+            key
+        }),
+        (select(&[KEY_MIN, KEY_MAX][..]), any::<u8>()).prop_map(|(mut key, last_byte)| {
+            key[65] = last_byte;
+            key
+        }),
+    ]
+}
+
+fn generate_query() -> impl Strategy<Value = Query> {
+    let limit = prop_oneof![0..4_u32, 0..100_u32, Just(u32::MAX)];
+    prop_oneof![
+        generate_key().prop_map(Query::for_key),
+        (generate_key(), generate_key(), limit).prop_map(|(first, last, limit)| Query {
+            first,
+            last,
+            limit
+        }),
+    ]
+}
+
+fn generate_operation(value_length_max: usize) -> impl Strategy<Value = Operation> {
+    prop_oneof![
+        200 => (generate_key(), any::<u8>(), 0..=value_length_max)
+            .prop_map(|(key, fill_byte, value_length)| {
+                Operation::Insert { key, fill_byte, value_length }
+            }),
+        80 => generate_key().prop_map(Operation::Remove),
+        2 => (generate_key(), generate_key())
+            .prop_map(|(first, last)| Operation::RemoveRange(first, last)),
+        10 => generate_query().prop_map(Operation::Scan),
+    ]
+}
+
+fn generate_batches() -> impl Strategy<Value = Vec<(Vec<Operation>, Vec<Query>, bool)>> {
+    select(&[0, 60, 300, VALUE_BYTES_MAX][..]).prop_flat_map(|length| {
+        let operations = prop_oneof![
+            vec(generate_operation(length), 0..4),
+            vec(generate_operation(length), 0..200)
+        ];
+        vec((operations, vec(generate_query(), 0..6), any::<bool>()), 1..16)
+    })
+}
+
+fn apply_operation(editor: &mut Editor, model: &mut Model, operation: Operation) {
+    match operation {
+        Operation::Insert { key, fill_byte, value_length } => {
+            let value = vec![fill_byte; value_length];
+            let previous = editor.get(&key).unwrap();
+            editor.insert(key, &value).unwrap();
+            assert_eq!(previous.as_deref(), model.insert(key, value).as_deref());
+        }
+        Operation::Remove(key) => {
+            assert_eq!(editor.remove(&key).unwrap(), model.remove(&key).is_some());
+        }
+        Operation::RemoveRange(first, last) => {
+            let expected = model.extract_if(.., |key, _| (first..=last).contains(key)).count();
+            assert_eq!(editor.remove_range(&first, &last).unwrap(), expected as u64);
+        }
+        Operation::Scan(query) => {
+            let records = editor.scan(&query.first, &query.last, query.limit as usize).unwrap();
+            let actual = Vec::from_iter(records.iter().map(|(key, value)| (*key, &value[..])));
+            assert_eq!(actual, evaluate_query(model, &query));
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn every_version_matches_the_model(batches in generate_batches()) {
+        let source = MemorySource::new();
+        let (mut tree, mut model) = (StateTree::new(), Model::new());
+        let mut versions = Vec::new();
+        for (operations, queries, is_evicted) in batches {
+            let mut editor = tree.edit();
+            for operation in operations {
+                apply_operation(&mut editor, &mut model, operation);
+            }
+            tree = editor.finish();
+            if is_evicted {
+                source.store_and_evict_pages(&tree);
+            }
+            versions.push((tree.clone(), model.clone(), queries));
+        }
+        // Checking at the end also shows that later edits left older versions unchanged.
+        for (tree, model, queries) in versions {
+            prop_assert_eq!(tree.root(), compute_root(&model));
+            prop_assert_eq!(tree.record_count(), model.len() as u64);
+            let proof = assert_proven(&tree, &model, &queries);
+            // A tree with another history has other page boundaries, but the same proofs.
+            prop_assert_eq!(proof, assert_proven(&build_tree(&model), &model, &queries));
+        }
+    }
+}
+
+#[test]
+fn verified_chunks_rebuild_the_tree() {
+    let tree = build_tree(&make_documents(2000, 4));
+    let mut copy = StateTree::new();
+    let mut next_key = Some(KEY_MIN);
+    while let Some(first) = next_key {
+        let queries = [Query { first, last: KEY_MAX, limit: 777 }];
+        let proof = tree.prove(&queries, PageAccess::Load).unwrap();
+        let results = verify_proof(&tree.root(), &queries, &proof).unwrap();
+        let mut editor = copy.edit();
+        results[0].iter().for_each(|record| editor.insert(record.key, record.value).unwrap());
+        copy = editor.finish();
+        next_key = results[0].last().and_then(|record| increment_key(&record.key));
+    }
+    assert_eq!((copy.root(), copy.record_count()), (tree.root(), 10_000));
+}
+
+#[test]
+fn tree_of_maximum_depth_is_proven_and_emptied() {
+    let mut model = Model::from([(KEY_MIN, Vec::new())]);
+    for index in 0..528 {
+        let mut key = KEY_MIN;
+        key[index / 8] = 0x80 >> (index % 8);
+        model.insert(key, vec![1; VALUE_BYTES_MAX]);
+    }
+    let tree = build_tree(&model);
+    assert_eq!(tree.root(), compute_root(&model));
+    assert_proven(&tree, &model, &[Query::for_key(KEY_MIN)]);
+    let mut editor = tree.edit();
+    model.keys().for_each(|key| assert!(editor.remove(key).unwrap()));
+    assert_eq!(editor.finish().root(), EMPTY_ROOT);
+}
+
+#[test]
+#[should_panic(expected = "value has 2049 bytes, limit is 2048")]
+fn oversized_value_panics() {
+    StateTree::new().edit().insert(KEY_MIN, &[0; VALUE_BYTES_MAX + 1]).unwrap();
+}
+
+#[test]
+fn increment_key_carries_and_stops_at_the_highest_key() {
+    let (mut key, mut expected) = (KEY_MAX, KEY_MIN);
+    assert_eq!(increment_key(&key), None);
+    (key[0], expected[0]) = (7, 8);
+    assert_eq!(increment_key(&key), Some(expected));
+}
