@@ -1,0 +1,81 @@
+//! A node's configuration file.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::{Path, PathBuf};
+
+use freshledger_protocol::{NodeId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::StorageSettings;
+
+/// A configuration file that cannot be read or parsed.
+#[derive(Debug, thiserror::Error)]
+#[error("invalid node configuration {path:?}: {reason}")]
+pub struct ConfigError {
+    path: PathBuf,
+    reason: String,
+}
+
+/// The contents of `node.toml`. Relative paths resolve against the file's directory.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's id in the manifest.
+    pub id: NodeId,
+    /// The cluster's root public key.
+    pub root_public_key: PublicKey,
+    /// The signed manifest. The node replaces it when it learns a newer one.
+    pub manifest_file: PathBuf,
+    /// The node's private signing key.
+    pub signing_key_file: PathBuf,
+    /// The node's TLS certificate and its private key, as PEM. Reloaded when it changes.
+    pub tls_identity_file: PathBuf,
+    /// Holds the WAL, the checkpoints and the log segments.
+    pub data_directory: PathBuf,
+    /// A memory-backed directory for the runtime mark, which must survive a process restart.
+    pub runtime_directory: PathBuf,
+    /// Where to listen for clients.
+    pub listen_address: SocketAddr,
+    /// Where to listen for peers.
+    pub peer_listen_address: SocketAddr,
+    /// Where to serve `/metrics`, `/health` and `/ready` over plain HTTP.
+    pub metrics_listen_address: SocketAddr,
+    /// Limits on clients.
+    #[serde(default)]
+    pub clients: ClientSettings,
+    /// Caches, checkpoints and the archive.
+    #[serde(default)]
+    pub storage: StorageSettings,
+}
+
+/// The `[clients]` table of a node's configuration.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClientSettings {
+    /// Threads that serve clients. The default is one for each available core, at most 16.
+    pub thread_count: Option<NonZeroUsize>,
+    /// Open client connections. The default is what the process's file limit allows.
+    pub connections_max: Option<NonZeroUsize>,
+}
+
+impl NodeConfig {
+    /// Reads the configuration at `path`.
+    pub fn load(path: &Path) -> Result<Self, ConfigError> {
+        let build_error = |reason: String| ConfigError { path: path.to_owned(), reason };
+        let text = std::fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
+        let mut config: Self =
+            toml::from_str(&text).map_err(|error| build_error(error.to_string()))?;
+        let directory = path.parent().unwrap_or(Path::new(""));
+        for field in [
+            &mut config.manifest_file,
+            &mut config.signing_key_file,
+            &mut config.tls_identity_file,
+            &mut config.data_directory,
+            &mut config.runtime_directory,
+        ] {
+            *field = directory.join(&*field);
+        }
+        Ok(config)
+    }
+}

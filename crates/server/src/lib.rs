@@ -1,0 +1,7 @@
+//! The node: sockets, threads, authentication, admission and metrics.
+
+mod config;
+mod shards;
+
+pub use config::{ClientSettings, ConfigError, NodeConfig};
+pub use shards::StorageSettings;
