@@ -3,6 +3,7 @@
 mod error;
 pub mod file;
 pub mod mark;
+pub mod state;
 pub mod wal;
 
 pub use error::StorageError;

@@ -1,0 +1,151 @@
+//! A shard's file of fixed-size page slots. A slot is written only while nothing refers to it.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use freshledger_merkle::state::{PAGE_BYTES, PageHandle, PageSource};
+use parking_lot::Mutex;
+
+use super::{PageCache, sync_file};
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{FileFormat, HEADER_BYTES, remove_file_if_present};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"FLSTPAGE", version: 1 };
+
+/// Slot 0 holds the file header.
+const FIRST_SLOT: u32 = 1;
+
+/// Bounds the writes that a WAL fsync can find queued ahead of it on the same device.
+const PAGES_PER_SYNC: usize = 1024;
+
+struct SlotAllocator {
+    /// Lowest first, so that a batch is written in file order and adjacent slots coalesce.
+    free_slots: BinaryHeap<Reverse<u32>>,
+    slot_count: u32,
+}
+
+impl SlotAllocator {
+    fn allocate_slot(&mut self) -> u32 {
+        if let Some(Reverse(slot)) = self.free_slots.pop() {
+            return slot;
+        }
+        self.slot_count = self.slot_count.checked_add(1).expect("a page file is below 16 TiB");
+        self.slot_count - 1
+    }
+}
+
+pub(super) struct PageFile {
+    file: File,
+    path: PathBuf,
+    allocator: Mutex<SlotAllocator>,
+    pub(super) cache: Arc<PageCache>,
+}
+
+fn get_slot_offset(slot: u32) -> u64 {
+    u64::from(slot) * PAGE_BYTES as u64
+}
+
+impl PageFile {
+    /// Replaces any file at `path` with an empty one. Versions of a replaced store keep reading
+    /// their own, unlinked file.
+    pub(super) fn create(path: &Path) -> Result<(), StorageError> {
+        remove_file_if_present(path)?;
+        let file = File::create_new(path).with_path(path)?;
+        let mut header = FORMAT.encode_header();
+        header.resize(PAGE_BYTES, 0);
+        file.write_all_at(&header, 0).with_path(path)?;
+        sync_file(&file, path)
+    }
+
+    /// Opens the file. Every slot that `is_slot_used` does not mark is free.
+    pub(super) fn open(
+        path: PathBuf,
+        cache: &Arc<PageCache>,
+        is_slot_used: &[bool],
+    ) -> Result<Arc<Self>, StorageError> {
+        let file = File::options().read(true).write(true).open(&path).with_required_path(&path)?;
+        // Adjacent slots hold unrelated pages, so readahead would only waste bandwidth.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)
+            .map_err(io::Error::from)
+            .with_path(&path)?;
+        let mut header = [0; HEADER_BYTES];
+        file.read_exact_at(&mut header, 0).with_required_path(&path)?;
+        FORMAT.strip_header(&header, &path)?;
+
+        let slot_count = FIRST_SLOT.max(is_slot_used.len() as u32);
+        if file.metadata().with_path(&path)?.len() < get_slot_offset(slot_count) {
+            return Err(StorageError::corrupt(&path, format!("it has under {slot_count} slots")));
+        }
+        let free_slots = (FIRST_SLOT..slot_count).filter(|&slot| !is_slot_used[slot as usize]);
+        let allocator = SlotAllocator { free_slots: free_slots.map(Reverse).collect(), slot_count };
+        Ok(Arc::new(Self { file, path, allocator: Mutex::new(allocator), cache: cache.clone() }))
+    }
+
+    /// Makes dirty `pages` durable and evictable. After an error the unwritten pages stay dirty.
+    pub(super) fn write_pages(
+        self: &Arc<Self>,
+        pages: &[&Arc<PageHandle>],
+    ) -> Result<(), StorageError> {
+        let mut buffer = Vec::with_capacity(pages.len().min(PAGES_PER_SYNC) * PAGE_BYTES);
+        for batch in pages.chunks(PAGES_PER_SYNC) {
+            buffer.clear();
+            for page in batch {
+                assert!(page.encode_resident(&mut buffer), "a dirty page is always resident");
+            }
+            let mut allocator = self.allocator.lock();
+            let slots = Vec::from_iter(batch.iter().map(|_| allocator.allocate_slot()));
+            drop(allocator);
+            if let Err(error) = self.write_slots(&slots, &buffer) {
+                self.allocator.lock().free_slots.extend(slots.into_iter().map(Reverse));
+                return Err(error);
+            }
+            for (page, slot) in batch.iter().zip(slots) {
+                page.mark_stored(self.clone(), slot);
+            }
+        }
+        Ok(())
+    }
+
+    /// Durably writes one page of `encoded` to each of `slots`.
+    pub(super) fn write_slots(
+        &self,
+        slots: &[u32],
+        mut encoded: &[u8],
+    ) -> Result<(), StorageError> {
+        self.cache.record_write(encoded.len());
+        for run in slots.chunk_by(|&slot, &next_slot| slot + 1 == next_slot) {
+            let bytes = encoded.split_off(..run.len() * PAGE_BYTES).expect("each slot has a page");
+            self.file.write_all_at(bytes, get_slot_offset(run[0])).with_path(&self.path)?;
+        }
+        sync_file(&self.file, &self.path)
+    }
+}
+
+impl PageSource for PageFile {
+    fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> io::Result<()> {
+        self.cache.record_miss();
+        self.file.read_exact_at(buffer, get_slot_offset(slot))
+    }
+
+    fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize) {
+        self.cache.admit_page(page, resident_bytes);
+    }
+
+    fn record_hit(&self) {
+        self.cache.record_hit();
+    }
+
+    fn release_slot(&self, slot: u32, resident_bytes: usize) {
+        if resident_bytes > 0 {
+            self.cache.discount_page(resident_bytes);
+        }
+        self.allocator.lock().free_slots.push(Reverse(slot));
+    }
+}

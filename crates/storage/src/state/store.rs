@@ -1,0 +1,182 @@
+//! A shard's durable state: shadow paging, committed by renaming the checkpoint record.
+//!
+//! A slot is freed when its page handle is dropped. The store holds the tree of the durable
+//! checkpoint as any reader holds a version, so no slot that recovery needs is ever overwritten.
+
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+use freshledger_merkle::state::{EMPTY_ROOT, Key, PageDiff, PageHandle, StateTree};
+
+use super::PageCache;
+use super::page_file::PageFile;
+use super::page_index::PageIndex;
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{FileFormat, remove_file_if_present, sync_parent_directory};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"FLSTCKPT", version: 1 };
+pub(super) const CHECKPOINT_FILE_NAME: &str = "checkpoint";
+pub(super) const PAGE_FILE_NAME: &str = "pages";
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct CheckpointRecord {
+    root: Hash,
+    index: PageIndex,
+    metadata: Vec<u8>,
+}
+
+/// The writer of one shard's state directory. At most one may be open for a directory.
+///
+/// Its methods take immutable versions, so they run beside the editors and readers of others.
+pub struct StateStore {
+    directory: PathBuf,
+    page_file: Arc<PageFile>,
+    index: PageIndex,
+    checkpoint_tree: StateTree,
+    /// The last tree whose pages were all written; the next write skips what it shares with it.
+    written_tree: StateTree,
+    /// Set if a commit failed. Either checkpoint may then be durable, so no slot is safe to write.
+    is_commit_uncertain: bool,
+}
+
+impl StateStore {
+    /// Creates `directory` with a checkpoint of the empty tree, replacing any store in it.
+    pub fn create(
+        directory: &Path,
+        cache: &Arc<PageCache>,
+        metadata: &[u8],
+    ) -> Result<(Self, StateTree), StorageError> {
+        fs::create_dir_all(directory).with_path(directory)?;
+        sync_parent_directory(directory)?;
+        // A crash must not leave the old checkpoint beside the new page file.
+        let checkpoint_path = directory.join(CHECKPOINT_FILE_NAME);
+        remove_file_if_present(&checkpoint_path)?;
+        sync_parent_directory(&checkpoint_path)?;
+
+        PageFile::create(&directory.join(PAGE_FILE_NAME))?;
+        let index = PageIndex::new(0).append_delta(directory, &PageDiff::default(), cache)?;
+        let record = CheckpointRecord { root: EMPTY_ROOT, index, metadata: metadata.to_vec() };
+        FORMAT.write_record(&checkpoint_path, &record)?;
+        Self::open(directory, cache).map(|(store, tree, _)| (store, tree))
+    }
+
+    /// Returns the store with the tree and the metadata of its last checkpoint. Reads no page:
+    /// each is verified when it is first loaded.
+    pub fn open(
+        directory: &Path,
+        cache: &Arc<PageCache>,
+    ) -> Result<(Self, StateTree, Vec<u8>), StorageError> {
+        let checkpoint_path = directory.join(CHECKPOINT_FILE_NAME);
+        let CheckpointRecord { root, index, metadata } = FORMAT
+            .read_record(&checkpoint_path)?
+            .ok_or_else(|| StorageError::corrupt(&checkpoint_path, "it does not exist"))?;
+        let slots = index.read_slots(directory)?;
+        let is_slot_used = Vec::from_iter(slots.iter().map(Option::is_some));
+        let page_file = PageFile::open(directory.join(PAGE_FILE_NAME), cache, &is_slot_used)?;
+
+        let mut summaries = Vec::from_iter(
+            slots.iter().zip(0..).filter_map(|(summary, slot)| Some((summary.as_ref()?, slot))),
+        );
+        summaries.sort_unstable_by_key(|&(summary, _)| &summary.prefix);
+        let pages = Vec::from_iter(summaries.into_iter().map(|(summary, slot)| {
+            Arc::new(PageHandle::new_stored(*summary, page_file.clone(), slot))
+        }));
+        drop(slots);
+        let tree =
+            StateTree::from_pages(&pages).filter(|tree| tree.root() == root).ok_or_else(|| {
+                StorageError::corrupt(&checkpoint_path, "the page index has another root hash")
+            })?;
+
+        cache.register_dirty_gauge(tree.dirty_bytes());
+        let store = Self {
+            directory: directory.to_owned(),
+            page_file,
+            index,
+            checkpoint_tree: tree.clone(),
+            written_tree: tree.clone(),
+            is_commit_uncertain: false,
+        };
+        // A crashed process may have renamed this checkpoint without syncing the directory. The
+        // previous checkpoint's slots are free from here on, so it must not come back.
+        sync_parent_directory(&checkpoint_path)?;
+        Ok((store, tree, metadata))
+    }
+
+    /// Writes the dirty pages of `tree`, so that the cache can evict them. The checkpoint does not
+    /// change. The store retains `tree` until the next write or checkpoint.
+    ///
+    /// # Panics
+    /// If `tree` has a page that another store wrote.
+    pub fn write_dirty_pages(&mut self, tree: &StateTree) -> Result<(), StorageError> {
+        self.write_added_pages(tree, &tree.diff_pages(&self.written_tree))
+    }
+
+    fn write_added_pages(&mut self, tree: &StateTree, diff: &PageDiff) -> Result<(), StorageError> {
+        if self.is_commit_uncertain {
+            let error =
+                io::Error::other("an earlier checkpoint failed to commit; reopen the store");
+            return Err(error).with_path(&self.directory);
+        }
+        self.page_file.cache.register_dirty_gauge(tree.dirty_bytes());
+        let pages = Vec::from_iter(diff.added.iter().filter(|page| !self.holds_page(page)));
+        assert!(pages.iter().all(|page| page.slot().is_none()), "tree belongs to another store");
+        self.page_file.write_pages(&pages)?;
+        self.written_tree = tree.clone();
+        Ok(())
+    }
+
+    fn holds_page(&self, page: &PageHandle) -> bool {
+        page.is_stored_in(&*self.page_file)
+    }
+
+    /// Atomically and durably replaces the checkpoint with `tree` and `metadata`. The work is
+    /// proportional to the pages that differ. `tree` need not descend from the last checkpoint.
+    ///
+    /// # Panics
+    /// If `tree` has a page that another store wrote.
+    pub fn save_checkpoint(
+        &mut self,
+        tree: &StateTree,
+        metadata: &[u8],
+    ) -> Result<(), StorageError> {
+        let diff = tree.diff_pages(&self.checkpoint_tree);
+        self.write_added_pages(tree, &diff)?;
+        let (base_index, delta) = match self.index.plan_compaction(&diff) {
+            Some(empty_index) => (empty_index, tree.diff_pages(&StateTree::new())),
+            None => (self.index, diff),
+        };
+        let index = base_index.append_delta(&self.directory, &delta, &self.page_file.cache)?;
+
+        let record = CheckpointRecord { root: tree.root(), index, metadata: metadata.to_vec() };
+        self.is_commit_uncertain = true;
+        FORMAT.write_record(&self.directory.join(CHECKPOINT_FILE_NAME), &record)?;
+        self.is_commit_uncertain = false;
+
+        self.index = index;
+        self.checkpoint_tree = tree.clone();
+        index.remove_other_generations(&self.directory)
+    }
+
+    /// Rewrites the stored copy of `page` from its resident copy, or else from `records`, which
+    /// need not be trusted. Returns false, and writes nothing, if `page` is not in this store, or
+    /// is not resident and `records` are not exactly its records.
+    pub fn repair_page<'a>(
+        &self,
+        page: &PageHandle,
+        records: impl IntoIterator<Item = (&'a Key, &'a [u8])>,
+    ) -> Result<bool, StorageError> {
+        let Some(slot) = page.slot().filter(|_| self.holds_page(page)) else { return Ok(false) };
+        let mut encoded = Vec::new();
+        if !page.encode_resident(&mut encoded) && !page.encode_records(records, &mut encoded) {
+            return Ok(false);
+        }
+        // The encoding is deterministic, so a torn write damages no byte that was intact.
+        self.page_file.write_slots(&[slot], &encoded)?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,46 @@
+//! The budget and the eviction policy.
+
+use freshledger_merkle::state::PageAccess;
+
+use super::*;
+
+#[test]
+fn hot_page_survives_a_scan_within_the_budget() {
+    let budget_bytes = 128 << 10;
+    let (_directory, cache, mut store, tree) = create_store(budget_bytes);
+    let tree = write_records(&tree, 0..20_000, 1);
+    store.save_checkpoint(&tree, b"").unwrap();
+    tree.get(&make_key(0)).unwrap();
+    for index in 1..2000 {
+        assert!(tree.get_with_access(&make_key(0), PageAccess::CachedOnly).unwrap().is_some());
+        assert!(tree.get(&make_key(index)).unwrap().is_some());
+        assert!(cache.get_statistics().resident_bytes <= budget_bytes);
+    }
+    let statistics = cache.get_statistics();
+    assert!(statistics.miss_count > 1500 && statistics.resident_bytes > budget_bytes / 2);
+    assert_eq!(statistics.hit_count + statistics.miss_count, 3999);
+}
+
+#[test]
+fn dirty_pages_count_against_the_budget() {
+    let budget_bytes = 1 << 20;
+    let (_directory, cache, mut store, tree) = create_store(budget_bytes);
+    let tree = write_records(&tree, 0..20_000, 1);
+    store.save_checkpoint(&tree, b"").unwrap();
+    let tree = write_records(&tree, 0..100, 2);
+    read_all_records(&tree);
+    let statistics = cache.get_statistics();
+    assert!(statistics.dirty_bytes > budget_bytes / 4);
+    assert!(statistics.resident_bytes + statistics.dirty_bytes <= budget_bytes);
+}
+
+#[test]
+fn cache_that_never_fills_forgets_dropped_pages() {
+    let (_directory, cache, mut store, mut tree) = create_store(u64::MAX);
+    for round in 0..20 {
+        tree = write_records(&tree, 0..2000, round);
+        store.write_dirty_pages(&tree).unwrap();
+    }
+    assert!(cache.count_queue_entries() < 3 * tree.list_pages(&KEY_MIN, usize::MAX).len());
+    assert_eq!(cache.get_statistics().miss_count, 0);
+}

@@ -1,0 +1,47 @@
+//! Tests of the store on real files.
+
+mod cache;
+mod checkpoint;
+mod corruption;
+pub(super) mod power_loss;
+
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshledger_merkle::state::{KEY_MAX, KEY_MIN, Key, StateTree};
+use tempfile::TempDir;
+
+use super::{PageCache, StateStore};
+
+fn make_key(index: u32) -> Key {
+    let mut key = [index as u8; 66];
+    key[..4].copy_from_slice(&index.wrapping_mul(0x9e37_79b1).to_be_bytes());
+    key
+}
+
+/// Returns `tree` with the value of each key in `indexes` filled with `fill_byte`.
+fn write_records(tree: &StateTree, indexes: Range<u32>, fill_byte: u8) -> StateTree {
+    let mut editor = tree.edit();
+    indexes.for_each(|index| editor.insert(make_key(index), &[fill_byte; 46]).unwrap());
+    editor.finish()
+}
+
+fn read_all_records(tree: &StateTree) -> Vec<(Key, Bytes)> {
+    tree.scan(&KEY_MIN, &KEY_MAX, usize::MAX).unwrap()
+}
+
+fn create_store(budget_bytes: u64) -> (TempDir, Arc<PageCache>, StateStore, StateTree) {
+    let (directory, cache) = (tempfile::tempdir().unwrap(), PageCache::new(budget_bytes));
+    let (store, tree) = StateStore::create(directory.path(), &cache, b"created").unwrap();
+    (directory, cache, store, tree)
+}
+
+fn assert_recovers(directory: &Path, expected_tree: &StateTree, expected_metadata: &[u8]) {
+    let (_, tree, metadata) = StateStore::open(directory, &PageCache::new(0)).unwrap();
+    assert_eq!(metadata, expected_metadata);
+    assert_eq!(tree.root(), expected_tree.root());
+    assert_eq!(tree.record_count(), expected_tree.record_count());
+    assert!(read_all_records(&tree) == read_all_records(expected_tree));
+}
