@@ -1,7 +1,9 @@
 //! WAL, checkpoints, state pages, log segments and archive.
 
+pub mod archive;
 mod error;
 pub mod file;
+pub mod log;
 pub mod mark;
 pub mod state;
 pub mod wal;

@@ -41,6 +41,11 @@ impl MemoryTree {
         self.levels.first().map_or(0, |leaf_hashes| leaf_hashes.len() as u64)
     }
 
+    /// Returns the hash of `subtree`, if it is complete.
+    pub fn get_hash(&self, subtree: Subtree) -> Option<Hash> {
+        self.levels.get(subtree.level as usize)?.get(usize::try_from(subtree.index).ok()?).copied()
+    }
+
     /// Computes the root.
     pub fn root(&self) -> Hash {
         read_frontier(self, self.size()).expect("the tree holds its own frontier").root()
@@ -50,12 +55,11 @@ impl MemoryTree {
 impl HashReader for MemoryTree {
     fn read_hashes(&self, subtrees: &[Subtree]) -> Result<Vec<Hash>, ReadError> {
         let mut hashes = Vec::with_capacity(subtrees.len());
-        for subtree in subtrees {
-            let (index, size) = (subtree.leaf_range().end - 1, self.size());
-            if index >= size {
-                return Err(ReadError::OutOfRange { index, size });
-            }
-            hashes.push(self.levels[subtree.level as usize][subtree.index as usize]);
+        for &subtree in subtrees {
+            hashes.push(self.get_hash(subtree).ok_or_else(|| ReadError::OutOfRange {
+                index: subtree.leaf_range().end - 1,
+                size: self.size(),
+            })?);
         }
         Ok(hashes)
     }

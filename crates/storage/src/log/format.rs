@@ -1,0 +1,248 @@
+//! The two files of a segment. Both are a deterministic function of the segment's leaves, so every
+//! replica stores the same bytes, and rewriting a file in place is idempotent.
+//!
+//! The leaves file holds length-prefixed leaves. The hashes file holds checksummed tiles in the
+//! order of their completion. A tile of tier `t` covers the levels `4t..4t + 4` under one node of
+//! level `4t + 4`, so a path through a segment touches one tile of each of the four tiers.
+
+use std::io::{self, Read};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{Frontier, Subtree, hash_children, hash_leaf};
+
+use super::{SEGMENT_LEAF_COUNT, SEGMENT_LEVEL};
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{
+    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, format_file_name, strip_checksum,
+};
+
+const TILE_HEIGHT: u32 = 4;
+pub(super) const TILE_WIDTH: u64 = 1 << TILE_HEIGHT;
+pub(super) const TIER_COUNT: usize = (SEGMENT_LEVEL / TILE_HEIGHT) as usize;
+const TILE_NODE_COUNT: usize = 2 * TILE_WIDTH as usize - 2;
+
+/// Tier 0 is 15/16 of all tiles, so it stores only the leaf hashes, and then the byte range of
+/// those leaves. The other tiers store all four levels.
+const LEAF_HASHES_BYTES: usize = TILE_WIDTH as usize * size_of::<Hash>();
+const LEAF_TILE_BYTES: usize = LEAF_HASHES_BYTES + 2 * size_of::<u64>() + CHECKSUM_BYTES;
+const UPPER_TILE_BYTES: usize = TILE_NODE_COUNT * size_of::<Hash>() + CHECKSUM_BYTES;
+
+pub(super) const LENGTH_PREFIX_BYTES: usize = size_of::<u32>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FileKind {
+    Leaves,
+    Hashes,
+}
+
+impl FileKind {
+    pub(super) const ALL: [Self; 2] = [Self::Leaves, Self::Hashes];
+
+    pub(super) fn extension(self) -> &'static str {
+        match self {
+            Self::Leaves => "leaves",
+            Self::Hashes => "hashes",
+        }
+    }
+
+    pub(super) fn format(self) -> FileFormat {
+        match self {
+            Self::Leaves => FileFormat { magic: *b"FLDGLEAF", version: 1 },
+            Self::Hashes => FileFormat { magic: *b"FLDGHASH", version: 1 },
+        }
+    }
+
+    pub(super) fn get_name(self, segment: u64) -> String {
+        format_file_name(segment, self.extension())
+    }
+
+    pub(super) fn get_path(self, directory: &Path, segment: u64) -> PathBuf {
+        directory.join(self.get_name(segment))
+    }
+}
+
+/// Returns the length of the hashes file of a sealed segment.
+pub(super) fn get_sealed_hashes_bytes() -> u64 {
+    TileId { tier: TIER_COUNT - 1, index: 0 }.get_end_offset()
+}
+
+/// A tile's tier, and its index among that tier's tiles in the whole log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct TileId {
+    pub(super) tier: usize,
+    pub(super) index: u64,
+}
+
+impl TileId {
+    pub(super) fn from_subtree(subtree: Subtree) -> Self {
+        let tier = (subtree.level / TILE_HEIGHT) as usize;
+        Self { tier, index: subtree.index >> (get_parent_level(tier) - subtree.level) }
+    }
+
+    pub(super) fn segment(self) -> u64 {
+        self.index >> (SEGMENT_LEVEL - get_parent_level(self.tier))
+    }
+
+    fn get_end_offset(self) -> u64 {
+        let last_leaf =
+            (((self.index + 1) << get_parent_level(self.tier)) - 1) % SEGMENT_LEAF_COUNT;
+        let tier_bytes = (0..TIER_COUNT).map(|tier| {
+            // Of the tiles that one leaf completes, those of lower tiers come first.
+            let tile_count = (last_leaf + u64::from(tier <= self.tier)) >> get_parent_level(tier);
+            tile_count * get_tile_bytes(tier) as u64
+        });
+        HEADER_BYTES as u64 + tier_bytes.sum::<u64>()
+    }
+
+    /// The seed makes an intact tile fail its checksum at any other position.
+    fn get_checksum_seed(self) -> u32 {
+        (self.index * TIER_COUNT as u64 + self.tier as u64) as u32
+    }
+}
+
+fn get_parent_level(tier: usize) -> u32 {
+    (tier as u32 + 1) * TILE_HEIGHT
+}
+
+fn get_tile_bytes(tier: usize) -> usize {
+    if tier == 0 { LEAF_TILE_BYTES } else { UPPER_TILE_BYTES }
+}
+
+/// Returns the index of `subtree` among its tile's nodes, which are ordered by level.
+fn get_node_index(subtree: Subtree) -> usize {
+    let level_width = TILE_WIDTH >> (subtree.level % TILE_HEIGHT);
+    (2 * (TILE_WIDTH - level_width) + subtree.index % level_width) as usize
+}
+
+/// A tile whose checksum has been verified.
+pub(super) struct Tile {
+    pub(super) id: TileId,
+    bytes: [u8; UPPER_TILE_BYTES],
+}
+
+impl Tile {
+    /// `read_at` fills a buffer from an offset in the hashes file.
+    pub(super) fn read(
+        id: TileId,
+        read_at: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let mut tile = Self { id, bytes: [0; UPPER_TILE_BYTES] };
+        let bytes = &mut tile.bytes[..get_tile_bytes(id.tier)];
+        let offset = id.get_end_offset() - bytes.len() as u64;
+        read_at(bytes, offset)?;
+        if strip_checksum(bytes, id.get_checksum_seed()).is_none() {
+            return Err(io::Error::other(format!(
+                "the tile at offset {offset} fails its checksum"
+            )));
+        }
+        Ok(tile)
+    }
+
+    /// Returns the hash of `subtree`, which must belong to this tile.
+    pub(super) fn get_hash(&self, subtree: Subtree) -> Hash {
+        if self.id.tier > 0 || subtree.level == 0 {
+            return self.bytes.as_chunks().0[get_node_index(subtree)];
+        }
+        let left = Subtree { level: subtree.level - 1, index: subtree.index * 2 };
+        hash_children(
+            &self.get_hash(left),
+            &self.get_hash(Subtree { index: left.index + 1, ..left }),
+        )
+    }
+
+    /// Returns the byte range, in the leaves file, of the leaves under a tile of tier 0.
+    pub(super) fn get_leaves_range(&self) -> Range<u64> {
+        let (offsets, _) = self.bytes[LEAF_HASHES_BYTES..].as_chunks();
+        u64::from_le_bytes(offsets[0])..u64::from_le_bytes(offsets[1])
+    }
+}
+
+/// Computes a segment's hashes file and root from its leaves.
+pub(super) struct TileEncoder {
+    pub(super) segment: u64,
+    /// The frontier of the segment's own leaves.
+    pub(super) frontier: Frontier,
+    /// The length of the leaves file.
+    pub(super) leaves_bytes: u64,
+    /// The bytes of the hashes file that the caller has not yet taken.
+    pub(super) output: Vec<u8>,
+    tile_leaves_offset: u64,
+    partial_tiles: Box<[[Hash; TILE_NODE_COUNT]; TIER_COUNT]>,
+}
+
+impl TileEncoder {
+    pub(super) fn new(segment: u64) -> Self {
+        Self {
+            segment,
+            frontier: Frontier::default(),
+            leaves_bytes: HEADER_BYTES as u64,
+            output: FileKind::Hashes.format().encode_header(),
+            tile_leaves_offset: HEADER_BYTES as u64,
+            partial_tiles: Box::default(),
+        }
+    }
+
+    /// Calls `visit` with the level and hash of each subtree below the segment's root that the
+    /// leaf completes.
+    pub(super) fn append(
+        &mut self,
+        leaf_bytes: usize,
+        leaf_hash: Hash,
+        mut visit: impl FnMut(u32, &Hash),
+    ) {
+        assert!(self.frontier.size() < SEGMENT_LEAF_COUNT, "segment {} is full", self.segment);
+        let leaf_index = self.segment * SEGMENT_LEAF_COUNT + self.frontier.size();
+        self.leaves_bytes += (LENGTH_PREFIX_BYTES + leaf_bytes) as u64;
+        self.frontier.append_and_visit(leaf_hash, |subtree, hash| {
+            if subtree.level < SEGMENT_LEVEL {
+                self.partial_tiles[TileId::from_subtree(subtree).tier][get_node_index(subtree)] =
+                    *hash;
+                visit(subtree.level, hash);
+            }
+        });
+        for tier in 0..(self.frontier.size().trailing_zeros() / TILE_HEIGHT) as usize {
+            self.encode_tile(TileId { tier, index: leaf_index >> get_parent_level(tier) });
+        }
+    }
+
+    fn encode_tile(&mut self, id: TileId) {
+        let start = self.output.len();
+        let nodes = self.partial_tiles[id.tier].as_flattened();
+        if id.tier == 0 {
+            self.output.extend_from_slice(&nodes[..LEAF_HASHES_BYTES]);
+            self.output.extend_from_slice(&self.tile_leaves_offset.to_le_bytes());
+            self.output.extend_from_slice(&self.leaves_bytes.to_le_bytes());
+            self.tile_leaves_offset = self.leaves_bytes;
+        } else {
+            self.output.extend_from_slice(nodes);
+        }
+        append_checksum(&mut self.output, start, id.get_checksum_seed());
+    }
+}
+
+/// Calls `visit` with each of the first `count` leaves of a leaves file, and with its hash.
+pub(super) fn scan_leaves(
+    mut file: impl Read,
+    path: &Path,
+    count: u64,
+    mut visit: impl FnMut(&[u8], Hash),
+) -> Result<(), StorageError> {
+    let mut header = [0; HEADER_BYTES];
+    file.read_exact(&mut header).with_required_path(path)?;
+    FileKind::Leaves.format().strip_header(&header, path)?;
+    let (mut prefix, mut leaf) = ([0; LENGTH_PREFIX_BYTES], Vec::new());
+    for _ in 0..count {
+        file.read_exact(&mut prefix).with_required_path(path)?;
+        let length = u32::from_le_bytes(prefix) as usize;
+        if length > super::LEAF_BYTES_MAX {
+            return Err(StorageError::corrupt(path, format!("a leaf has length {length}")));
+        }
+        leaf.resize(length, 0);
+        file.read_exact(&mut leaf).with_required_path(path)?;
+        visit(&leaf, hash_leaf(&leaf));
+    }
+    Ok(())
+}

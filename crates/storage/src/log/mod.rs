@@ -1,0 +1,245 @@
+//! One shard's leaves and log tree, in segments of [`SEGMENT_LEAF_COUNT`] leaves.
+//!
+//! A replica always has the root of every sealed segment and all leaves of the active one. The
+//! files of a sealed segment may be local, archived, or not yet backfilled; its root verifies any
+//! copy. Only committed leaves are appended, so stored leaves are never replaced by different ones.
+//! `docs/storage.md` defines the formats.
+
+mod file_cache;
+mod format;
+mod memory;
+mod reader;
+mod repair;
+mod retention;
+mod roots;
+mod writer;
+
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use bytes::Bytes;
+use freshledger_merkle::Hash;
+use parking_lot::{Mutex, RwLock};
+
+use self::file_cache::{FileCache, ReadMode};
+use self::format::{FileKind, TileEncoder, scan_leaves};
+use self::memory::{Memory, SealedSegments};
+pub use self::reader::LogReader;
+pub use self::retention::Retention;
+pub use self::roots::SealedSegment;
+use self::writer::OutputFile;
+pub use self::writer::SegmentWriter;
+use crate::StorageError;
+use crate::archive::Archive;
+use crate::error::WithPath;
+use crate::file::{list_numbered_files, remove_file_if_present, sync_path};
+
+/// The level of a segment's root in the log tree.
+const SEGMENT_LEVEL: u32 = 16;
+/// The number of leaves in a sealed segment.
+pub const SEGMENT_LEAF_COUNT: u64 = 1 << SEGMENT_LEVEL;
+/// The maximum length of a leaf. It bounds the allocation for a corrupt length prefix.
+pub const LEAF_BYTES_MAX: usize = 16 << 20;
+
+/// A cheaply cloneable handle to a stored log. After a failed append or sync the node must stop.
+#[derive(Clone)]
+pub struct Log {
+    shared: Arc<Shared>,
+}
+
+/// Lock order: `synced_segment_count` or `restore_lock`, then `appender`, then `memory`.
+struct Shared {
+    directory: PathBuf,
+    archive: Archive,
+    /// Never held during a system call.
+    memory: RwLock<Memory>,
+    appender: Mutex<Appender>,
+    /// The number of durable records in the roots file. The lock serializes syncs.
+    synced_segment_count: Mutex<u64>,
+    /// Held while segment files are restored or removed.
+    restore_lock: Mutex<()>,
+    files: FileCache,
+    damaged_segments: Mutex<std::collections::BTreeSet<u64>>,
+}
+
+struct Appender {
+    writer: SegmentWriter,
+    /// The files of the segments sealed since the last sync.
+    unsynced_files: Vec<Arc<OutputFile>>,
+    is_directory_synced: bool,
+}
+
+impl Log {
+    /// Opens the log at a checkpoint's `size` and `root`, and discards all later leaves. With size
+    /// 0 it creates an empty log.
+    ///
+    /// The segment roots and the active segment are verified against `root`; sealed segments are
+    /// verified when they are read.
+    pub fn open(
+        directory: &Path,
+        size: u64,
+        root: &Hash,
+        archive: Archive,
+    ) -> Result<Self, StorageError> {
+        std::fs::create_dir_all(directory).with_path(directory)?;
+        for kind in FileKind::ALL {
+            let segments = list_numbered_files(directory, kind.extension())?;
+            for segment in
+                segments.into_iter().filter(|&segment| segment >= size.div_ceil(SEGMENT_LEAF_COUNT))
+            {
+                remove_file_if_present(&kind.get_path(directory, segment))?;
+            }
+        }
+        let sealed_count = size / SEGMENT_LEAF_COUNT;
+        let (memory, writer) = load_active_segment(
+            directory,
+            roots::read_roots(directory, sealed_count)?,
+            size,
+            root,
+        )?;
+        let shared = Shared {
+            directory: directory.to_owned(),
+            archive,
+            memory: RwLock::new(memory),
+            appender: Mutex::new(Appender {
+                writer,
+                unsynced_files: Vec::new(),
+                is_directory_synced: false,
+            }),
+            synced_segment_count: Mutex::new(sealed_count),
+            restore_lock: Mutex::default(),
+            files: FileCache::default(),
+            damaged_segments: Mutex::default(),
+        };
+        Ok(Self { shared: Arc::new(shared) })
+    }
+
+    /// Returns the number of leaves.
+    pub fn size(&self) -> u64 {
+        self.shared.memory.read().size
+    }
+
+    /// Returns a reader that may wait for the disk or the archive. It must not run in an async task.
+    pub fn blocking_reader(&self) -> LogReader {
+        LogReader { log: self.clone(), mode: ReadMode::Blocking }
+    }
+
+    /// Returns a reader that fails with `ReadError::NotCached` instead of waiting for the disk.
+    pub fn cached_reader(&self) -> LogReader {
+        LogReader { log: self.clone(), mode: ReadMode::CachedOnly }
+    }
+
+    /// Appends a leaf, whose hash must be `leaf_hash`. Readers see it at once; it is written in a
+    /// batch later.
+    pub fn append(&self, leaf: Bytes, leaf_hash: Hash) -> Result<(), StorageError> {
+        let appender = &mut *self.shared.appender.lock();
+        let writer = &mut appender.writer;
+        let mut memory = self.shared.memory.write();
+        writer.buffer_leaf(&leaf, leaf_hash, |level, hash| memory.push_hash(level, hash));
+        memory.push_leaf(leaf, writer.get_readable_size());
+        if !writer.is_full() {
+            drop(memory);
+            return writer.flush_if_due();
+        }
+        let sealed_unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        memory
+            .sealed
+            .push(&SealedSegment { root: writer.encoder.frontier.root(), sealed_unix_seconds });
+        drop(memory);
+        writer.flush()?;
+        let next = SegmentWriter::create(&self.shared.directory, writer.encoder.segment + 1)?;
+        let full = std::mem::replace(writer, next);
+        appender.unsynced_files.extend([full.leaves_file, full.hashes_file]);
+        appender.is_directory_synced = false;
+        Ok(())
+    }
+
+    /// Makes every leaf appended before the call durable. Appends continue during the fsyncs.
+    pub fn sync(&self) -> Result<(), StorageError> {
+        let mut synced_segment_count = self.shared.synced_segment_count.lock();
+        let mut appender = self.shared.appender.lock();
+        appender.writer.flush()?;
+        let mut files = std::mem::take(&mut appender.unsynced_files);
+        // The active segment's hashes need no fsync, because `open` recomputes them.
+        files.push(appender.writer.leaves_file.clone());
+        let was_directory_synced = std::mem::replace(&mut appender.is_directory_synced, true);
+        let new_segments = self.list_sealed_segments(*synced_segment_count..u64::MAX);
+        drop(appender);
+
+        files.iter().try_for_each(|file| file.sync())?;
+        if !new_segments.is_empty() {
+            roots::write_roots(&self.shared.directory, *synced_segment_count, &new_segments)?;
+            *synced_segment_count += new_segments.len() as u64;
+        }
+        if was_directory_synced { Ok(()) } else { sync_path(&self.shared.directory) }
+    }
+
+    /// Returns those of `segments` that are sealed.
+    pub fn list_sealed_segments(&self, segments: Range<u64>) -> Vec<SealedSegment> {
+        self.shared.memory.read().sealed.list_range(segments)
+    }
+
+    /// Starts to write `segment` from verified leaves: to backfill or repair it, or to prepare
+    /// [`Self::advance_to`]. Concurrent reads and appends are safe, since the bytes are the same.
+    pub fn create_segment_writer(&self, segment: u64) -> Result<SegmentWriter, StorageError> {
+        SegmentWriter::create(&self.shared.directory, segment)
+    }
+
+    /// Extends the log to `size` and `root` without the leaves in between, unless it is already
+    /// that long. `segments` are all sealed segments from `first_segment`, which must not exceed
+    /// the current sealed count. The new active segment must already be written up to `size`.
+    pub fn advance_to(
+        &self,
+        first_segment: u64,
+        segments: &[SealedSegment],
+        size: u64,
+        root: &Hash,
+    ) -> Result<(), StorageError> {
+        let appender = &mut *self.shared.appender.lock();
+        if size <= self.size() {
+            return Ok(());
+        }
+        appender.writer.flush()?;
+        let mut sealed = self.shared.memory.read().sealed.clone();
+        let known_count = (sealed.count() - first_segment) as usize;
+        segments.iter().skip(known_count).for_each(|segment| sealed.push(segment));
+        let (memory, writer) = load_active_segment(&self.shared.directory, sealed, size, root)?;
+        let _previous = std::mem::replace(&mut *self.shared.memory.write(), memory);
+        // A checkpoint at an earlier size may still be in progress, and depends on this file.
+        appender.unsynced_files.push(std::mem::replace(&mut appender.writer, writer).leaves_file);
+        appender.is_directory_synced = false;
+        Ok(())
+    }
+
+    fn get_path(&self, kind: FileKind, segment: u64) -> PathBuf {
+        kind.get_path(&self.shared.directory, segment)
+    }
+}
+
+/// Reads the leaves between the end of `sealed` and `size`, and verifies the log's `root`.
+fn load_active_segment(
+    directory: &Path,
+    sealed: SealedSegments,
+    size: u64,
+    root: &Hash,
+) -> Result<(Memory, SegmentWriter), StorageError> {
+    let (segment, leaf_count) = (size / SEGMENT_LEAF_COUNT, size % SEGMENT_LEAF_COUNT);
+    assert_eq!(sealed.count(), segment, "wrong number of sealed segments for size {size}");
+    let (mut memory, mut encoder) = (Memory::new(sealed), TileEncoder::new(segment));
+    if leaf_count > 0 {
+        let path = FileKind::Leaves.get_path(directory, segment);
+        scan_leaves(repair::open_for_scan(&path)?, &path, leaf_count, |leaf, leaf_hash| {
+            encoder.append(leaf.len(), leaf_hash, |level, hash| memory.push_hash(level, hash));
+            memory.push_leaf(Bytes::copy_from_slice(leaf), size - size % format::TILE_WIDTH);
+        })?;
+    }
+    if memory.sealed.compute_log_root(&encoder.frontier) != *root {
+        return Err(StorageError::corrupt(
+            directory,
+            format!("the log does not have the expected root at size {size}"),
+        ));
+    }
+    Ok((memory, SegmentWriter::resume(directory, encoder)?))
+}

@@ -1,0 +1,121 @@
+//! Verification of whole segments against their roots, and repair from the archive.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::path::Path;
+
+use freshledger_merkle::Hash;
+
+use super::format::{FileKind, TileEncoder, scan_leaves};
+use super::writer::repair_hashes_file;
+use super::{Log, SEGMENT_LEAF_COUNT};
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::sync_path;
+
+const SCAN_BUFFER_BYTES: usize = 256 << 10;
+
+impl Log {
+    /// Verifies the leaves of `segment` against the tree, and returns their length in bytes.
+    ///
+    /// It reads the local leaves, or else the archived ones. It repairs local leaves from the
+    /// archive and hashes from the leaves; a segment that is only archived gets a hashes file if it
+    /// was sealed at or after `horizon_unix_seconds`. [`StorageError::Corrupt`] means that the
+    /// segment must be fetched from a peer.
+    pub fn scrub_segment(
+        &self,
+        segment: u64,
+        horizon_unix_seconds: u64,
+    ) -> Result<u64, StorageError> {
+        if !self.get_path(FileKind::Leaves, segment).exists() {
+            let encoder = self.verify_archived_leaves(segment)?;
+            if self.is_within_horizon(segment, horizon_unix_seconds) {
+                self.store_hashes(&encoder)?;
+            }
+            return Ok(encoder.leaves_bytes);
+        }
+        match self.verify_local_leaves(segment) {
+            Ok(encoder) => self.store_hashes(&encoder).map(|()| encoder.leaves_bytes),
+            Err(error @ StorageError::UnsupportedVersion { .. }) => Err(error),
+            Err(error) => {
+                let _guard = self.shared.restore_lock.lock();
+                self.restore_segment(segment)
+                    .map_err(|_| StorageError::corrupt(&self.shared.directory, error.to_string()))
+            }
+        }
+    }
+
+    /// Returns and forgets the segments that a read or an upload found missing or damaged.
+    pub fn take_damaged_segments(&self) -> Vec<u64> {
+        std::mem::take(&mut *self.shared.damaged_segments.lock()).into_iter().collect()
+    }
+
+    /// Replaces the local files of `segment` with the verified archived copy, and returns its
+    /// length. The caller holds `restore_lock`.
+    pub(super) fn restore_segment(&self, segment: u64) -> Result<u64, StorageError> {
+        let name = FileKind::Leaves.get_name(segment);
+        let mut object = self.shared.archive.open_object(&name)?;
+        let temporary_path = self.shared.directory.join("restore.tmp");
+        let mut file = File::create(&temporary_path).with_path(&temporary_path)?;
+        io::copy(&mut object, &mut file)
+            .and_then(|_| file.sync_data())
+            .with_path(&temporary_path)?;
+        let location = self.shared.archive.get_location(&name);
+        let encoder = self.verify_leaves(segment, open_for_scan(&temporary_path)?, &location)?;
+        fs::rename(&temporary_path, self.get_path(FileKind::Leaves, segment))
+            .with_path(&temporary_path)?;
+        self.store_hashes(&encoder)?;
+        self.shared.files.evict_segment(segment);
+        Ok(encoder.leaves_bytes)
+    }
+
+    pub(super) fn verify_local_leaves(&self, segment: u64) -> Result<TileEncoder, StorageError> {
+        let path = self.get_path(FileKind::Leaves, segment);
+        self.verify_leaves(segment, open_for_scan(&path)?, &path)
+    }
+
+    pub(super) fn verify_archived_leaves(&self, segment: u64) -> Result<TileEncoder, StorageError> {
+        let (archive, name) = (&self.shared.archive, FileKind::Leaves.get_name(segment));
+        self.verify_leaves(segment, archive.open_object(&name)?, &archive.get_location(&name))
+    }
+
+    fn verify_leaves(
+        &self,
+        segment: u64,
+        file: impl Read,
+        path: &Path,
+    ) -> Result<TileEncoder, StorageError> {
+        let (leaf_count, root) = self.flush_segment(segment)?;
+        let mut encoder = TileEncoder::new(segment);
+        scan_leaves(file, path, leaf_count, |leaf, hash| {
+            encoder.append(leaf.len(), hash, |_, _| {})
+        })?;
+        if encoder.frontier.root() != root {
+            return Err(StorageError::corrupt(path, "the leaves do not match the segment's root"));
+        }
+        Ok(encoder)
+    }
+
+    /// Writes any buffered leaves of `segment`, and returns its leaf count and root.
+    fn flush_segment(&self, segment: u64) -> Result<(u64, Hash), StorageError> {
+        let writer = &mut self.shared.appender.lock().writer;
+        if let Some(sealed) = self.shared.memory.read().sealed.get(segment) {
+            return Ok((SEGMENT_LEAF_COUNT, sealed.root));
+        }
+        assert_eq!(segment, writer.encoder.segment, "the segment is beyond the log");
+        writer.flush()?;
+        Ok((writer.encoder.frontier.size(), writer.encoder.frontier.root()))
+    }
+
+    fn store_hashes(&self, encoder: &TileEncoder) -> Result<(), StorageError> {
+        let Some(file) = repair_hashes_file(&self.shared.directory, encoder)? else {
+            return Ok(());
+        };
+        file.sync()?;
+        sync_path(&self.shared.directory)
+    }
+}
+
+pub(super) fn open_for_scan(path: &Path) -> Result<BufReader<File>, StorageError> {
+    Ok(BufReader::with_capacity(SCAN_BUFFER_BYTES, File::open(path).with_required_path(path)?))
+}

@@ -1,0 +1,121 @@
+//! Decides which segment files belong on the local disk, and moves the others to the archive.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use super::format::{FileKind, get_sealed_hashes_bytes};
+use super::repair::open_for_scan;
+use super::{Log, SEGMENT_LEAF_COUNT};
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{list_numbered_files, parse_file_number, remove_file_if_present};
+
+/// What one log keeps on the local disk.
+#[derive(Clone, Copy, Debug)]
+pub struct Retention {
+    /// The newest leaves files stay local up to this total length.
+    pub local_leaves_bytes_max: u64,
+    /// The leaves from this index stay local in any case. It must not exceed the size of the
+    /// newest durable checkpoint, which [`Log::open`] will be given.
+    pub first_required_index: u64,
+    /// The hashes of segments sealed at or after this time stay local.
+    pub horizon_unix_seconds: u64,
+}
+
+impl Log {
+    /// Removes the local files that `retention` does not keep, each only after the archived copy of
+    /// its segment has been read back and verified. Returns the number of removed files.
+    pub fn apply_retention(&self, retention: &Retention) -> Result<u64, StorageError> {
+        let first_required_segment =
+            retention.first_required_index.min(self.size()) / SEGMENT_LEAF_COUNT;
+        let (mut local_bytes, mut removed_count) = (0, 0);
+        for segment in self.list_local_segments(FileKind::Leaves)?.into_iter().rev() {
+            let path = self.get_path(FileKind::Leaves, segment);
+            local_bytes += fs::metadata(&path).with_path(&path)?.len();
+            if segment < first_required_segment && local_bytes > retention.local_leaves_bytes_max {
+                removed_count += u64::from(self.archive_and_remove(FileKind::Leaves, segment)?);
+            }
+        }
+        for segment in self.list_local_segments(FileKind::Hashes)? {
+            if segment < first_required_segment
+                && !self.is_within_horizon(segment, retention.horizon_unix_seconds)
+                && !self.get_path(FileKind::Leaves, segment).exists()
+            {
+                removed_count += u64::from(self.archive_and_remove(FileKind::Hashes, segment)?);
+            }
+        }
+        Ok(removed_count)
+    }
+
+    /// Returns the sealed segments that need a backfill: those that are neither local nor archived,
+    /// and those sealed at or after `horizon_unix_seconds` that have no local hashes.
+    /// While the archive is unreachable, it is assumed to be complete.
+    pub fn find_missing_segments(
+        &self,
+        horizon_unix_seconds: u64,
+    ) -> Result<Vec<u64>, StorageError> {
+        let sealed_count = self.size() / SEGMENT_LEAF_COUNT;
+        let local = self.list_local_segments(FileKind::Leaves)?;
+        let archived = std::cell::LazyCell::new(|| {
+            self.list_archived_segments()
+                .inspect_err(|error| tracing::warn!(%error, "cannot list the archive"))
+        });
+        let is_missing = |segment: &u64| {
+            let metadata = fs::metadata(self.get_path(FileKind::Hashes, *segment));
+            let has_hashes =
+                metadata.is_ok_and(|metadata| metadata.len() >= get_sealed_hashes_bytes());
+            if local.binary_search(segment).is_ok() {
+                return !has_hashes;
+            }
+            (!has_hashes && self.is_within_horizon(*segment, horizon_unix_seconds))
+                || archived.as_ref().is_ok_and(|archived| !archived.contains(segment))
+        };
+        Ok((0..sealed_count).filter(is_missing).collect())
+    }
+
+    pub(super) fn is_within_horizon(&self, segment: u64, horizon_unix_seconds: u64) -> bool {
+        let sealed = self.shared.memory.read().sealed.get(segment);
+        sealed.is_none_or(|sealed| sealed.sealed_unix_seconds >= horizon_unix_seconds)
+    }
+
+    /// Returns whether the file was removed. A segment without an intact copy is reported for
+    /// repair instead.
+    fn archive_and_remove(&self, kind: FileKind, segment: u64) -> Result<bool, StorageError> {
+        match self.archive_segment(segment) {
+            Err(error @ StorageError::Corrupt { .. }) => {
+                tracing::warn!(%error, "cannot archive a log segment");
+                self.shared.damaged_segments.lock().insert(segment);
+                return Ok(false);
+            }
+            result => result?,
+        }
+        let _guard = self.shared.restore_lock.lock();
+        remove_file_if_present(&self.get_path(kind, segment))?;
+        self.shared.files.evict_segment(segment);
+        Ok(true)
+    }
+
+    fn archive_segment(&self, segment: u64) -> Result<(), StorageError> {
+        match self.verify_archived_leaves(segment) {
+            Err(StorageError::Corrupt { .. }) => {}
+            result => return result.map(drop),
+        }
+        // Replicas may share an archive, so a damaged local copy must never be uploaded.
+        self.verify_local_leaves(segment)?;
+        let mut file = open_for_scan(&self.get_path(FileKind::Leaves, segment))?;
+        self.shared.archive.write_object(&FileKind::Leaves.get_name(segment), &mut file)?;
+        self.verify_archived_leaves(segment).map(drop)
+    }
+
+    fn list_local_segments(&self, kind: FileKind) -> Result<Vec<u64>, StorageError> {
+        list_numbered_files(&self.shared.directory, kind.extension())
+    }
+
+    fn list_archived_segments(&self) -> Result<BTreeSet<u64>, StorageError> {
+        let names = self.shared.archive.list_object_names()?;
+        Ok(names
+            .iter()
+            .filter_map(|name| parse_file_number(name, FileKind::Leaves.extension()))
+            .collect())
+    }
+}

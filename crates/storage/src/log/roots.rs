@@ -1,0 +1,64 @@
+//! The append-only file that lists a log's sealed segments.
+
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+
+use super::memory::SealedSegments;
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{
+    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, open_for_writing, strip_checksum,
+};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"FLDGROOT", version: 1 };
+const FILE_NAME: &str = "roots";
+const RECORD_BYTES: usize = size_of::<Hash>() + size_of::<u64>() + CHECKSUM_BYTES;
+
+/// What a replica keeps of a full segment for ever.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealedSegment {
+    /// The hash of the segment's subtree. It verifies any copy of the segment.
+    pub root: Hash,
+    /// The time of the segment's last append. No head inside the segment is newer.
+    pub sealed_unix_seconds: u64,
+}
+
+/// Reads the first `count` records.
+pub(super) fn read_roots(directory: &Path, count: u64) -> Result<SealedSegments, StorageError> {
+    let mut sealed = SealedSegments::default();
+    if count == 0 {
+        return Ok(sealed);
+    }
+    let path = directory.join(FILE_NAME);
+    let bytes = std::fs::read(&path).with_required_path(&path)?;
+    let mut records = FORMAT.strip_header(&bytes, &path)?.chunks_exact(RECORD_BYTES);
+    for segment in 0..count {
+        let record =
+            records.next().and_then(|record| borsh::from_slice(strip_checksum(record, 0)?).ok());
+        sealed.push(&record.ok_or_else(|| {
+            StorageError::corrupt(&path, format!("the record of segment {segment} is invalid"))
+        })?);
+    }
+    Ok(sealed)
+}
+
+/// Writes and syncs the records that start at `first_segment`.
+pub(super) fn write_roots(
+    directory: &Path,
+    first_segment: u64,
+    records: &[SealedSegment],
+) -> Result<(), StorageError> {
+    let mut bytes = if first_segment == 0 { FORMAT.encode_header() } else { Vec::new() };
+    let offset = (HEADER_BYTES - bytes.len()) as u64 + first_segment * RECORD_BYTES as u64;
+    for record in records {
+        let start = bytes.len();
+        record.serialize(&mut bytes).expect("writing to a Vec cannot fail");
+        append_checksum(&mut bytes, start, 0);
+    }
+    let path = directory.join(FILE_NAME);
+    let file = open_for_writing(&path)?;
+    file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()).with_path(&path)
+}

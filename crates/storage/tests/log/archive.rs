@@ -1,0 +1,103 @@
+//! Retention and reads with an archive in a local directory.
+
+use std::fs;
+
+use freshledger_merkle::log::*;
+use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
+
+use crate::fixture::*;
+
+/// Archives both sealed segments, restarts, and reads the whole log back.
+pub(crate) fn assert_round_trip(fixture: &Fixture) {
+    assert_eq!(fixture.create_log(SIZE).apply_retention(&MINIMAL_RETENTION).unwrap(), 4);
+    assert!(!fixture.get_path(0, "leaves").exists() && !fixture.get_path(1, "hashes").exists());
+    let log = fixture.open_log(SIZE).unwrap();
+    assert!(log.find_missing_segments(u64::MAX).unwrap().is_empty());
+    assert_eq!(prove_consistency(&log.cached_reader(), 3, SIZE), Err(ReadError::NotCached));
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+    assert_eq!(log.apply_retention(&MINIMAL_RETENTION).unwrap(), 4);
+}
+
+#[test]
+fn archived_segments_are_restored_on_demand() {
+    assert_round_trip(&Fixture::new());
+}
+
+#[test]
+fn leaves_stay_local_if_they_are_required_or_within_the_budget() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    let total_bytes =
+        (0..3).map(|segment| fixture.get_path(segment, "leaves").metadata().unwrap().len()).sum();
+    let apply = |retention| log.apply_retention(&retention).unwrap();
+    assert_eq!(
+        apply(Retention { first_required_index: SEGMENT_LEAF_COUNT - 1, ..MINIMAL_RETENTION }),
+        0
+    );
+    assert_eq!(apply(Retention { local_leaves_bytes_max: total_bytes, ..MINIMAL_RETENTION }), 0);
+    assert_eq!(
+        apply(Retention { local_leaves_bytes_max: total_bytes - 1, ..MINIMAL_RETENTION }),
+        2
+    );
+    assert!(!fixture.get_path(0, "leaves").exists() && fixture.get_path(1, "leaves").exists());
+}
+
+#[test]
+fn archive_outage_removes_nothing_and_spares_proofs_within_the_horizon() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    let horizon_unix_seconds = log.list_sealed_segments(0..1)[0].sealed_unix_seconds;
+    let retention = Retention {
+        first_required_index: SEGMENT_LEAF_COUNT,
+        horizon_unix_seconds,
+        ..MINIMAL_RETENTION
+    };
+    assert_eq!(log.apply_retention(&retention).unwrap(), 1);
+
+    let archive_directory = fixture.directory.path().join("archive");
+    fs::remove_dir_all(&archive_directory).unwrap();
+    fs::write(&archive_directory, "not a directory").unwrap();
+    assert!(log.apply_retention(&MINIMAL_RETENTION).is_err());
+    assert!(is_unavailable(log.blocking_reader().read_leaves(3, 1, 0)));
+    assert_eq!(
+        prove_consistency(&log.blocking_reader(), 3, SIZE),
+        prove_consistency(&*EXPECTED, 3, SIZE)
+    );
+    assert_readable(&log.blocking_reader(), SEGMENT_LEAF_COUNT..SIZE);
+}
+
+#[test]
+fn damaged_archived_segment_is_refused_and_replaced_after_repair() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    log.apply_retention(&MINIMAL_RETENTION).unwrap();
+    flip_bit(&fixture.get_archived_path(0), 26);
+    assert!(is_unavailable(log.blocking_reader().read_leaves(1, 1, 0)));
+    assert!(is_corrupt(log.scrub_segment(0, u64::MAX)));
+    write_segment(&log, 0);
+    assert_eq!(log.apply_retention(&MINIMAL_RETENTION).unwrap(), 2);
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+}
+
+#[test]
+fn damaged_local_segment_is_neither_uploaded_nor_removed() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    flip_bit(&fixture.get_path(0, "leaves"), 26);
+    assert_eq!(log.apply_retention(&MINIMAL_RETENTION).unwrap(), 2);
+    assert!(fixture.get_path(0, "leaves").exists() && !fixture.get_archived_path(0).exists());
+    assert_eq!(log.take_damaged_segments(), [0]);
+}
+
+#[test]
+fn longer_horizon_brings_hashes_back_and_a_lost_object_is_noticed() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    log.apply_retention(&MINIMAL_RETENTION).unwrap();
+    assert_eq!(log.find_missing_segments(0).unwrap(), [0, 1]);
+    log.scrub_segment(0, 0).unwrap();
+    log.scrub_segment(1, 0).unwrap();
+    assert!(log.find_missing_segments(0).unwrap().is_empty());
+    fs::remove_file(fixture.get_archived_path(1)).unwrap();
+    assert_eq!(log.find_missing_segments(0).unwrap(), [1]);
+}

@@ -1,0 +1,106 @@
+//! The archive on a real S3-compatible server: the SeaweedFS program that
+//! `FRESHLEDGER_SEAWEEDFS` names, started on loopback.
+
+use std::ffi::OsStr;
+use std::io::Write;
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use freshledger_merkle::log::prove_consistency;
+use freshledger_storage::archive::Archive;
+
+use crate::archive::assert_round_trip;
+use crate::fixture::*;
+
+const PROGRAM_VARIABLE: &str = "FRESHLEDGER_SEAWEEDFS";
+const START_TIMEOUT: Duration = Duration::from_secs(120);
+const S3_CONFIG: &str = r#"{"identities": [{"name": "test", "actions": ["Admin"],
+    "credentials": [{"accessKey": "test", "secretKey": "test-secret"}]}]}"#;
+
+struct Server {
+    process: Child,
+    s3_port: u16,
+    /// The Unix sockets that the server creates outside its directory.
+    socket_paths: Vec<String>,
+}
+
+impl Server {
+    fn start(program: &OsStr, directory: &Path) -> Self {
+        let mut ports = (rand::random_range(10_000..30_000u16)..)
+            .filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
+        let http_ports @ [_, _, filer_port, s3_port] = [(); 4].map(|()| ports.next().unwrap());
+        std::fs::write(directory.join("s3.json"), S3_CONFIG).unwrap();
+        let mut command = Command::new(program);
+        command.args(["server", "-dir=.", "-ip=127.0.0.1", "-ip.bind=127.0.0.1"]);
+        command.args(["-master.peers=none", "-master.telemetry=false", "-volume.minFreeSpace=0"]);
+        command.args(["-s3", "-s3.config=s3.json", "-s3.port.iceberg=0"]);
+        command.args(["-s3.localSocket=s3.sock", "-filer.localSocket=filer.sock"]);
+        let mut socket_paths = Vec::new();
+        for (service, port) in ["master", "volume", "filer", "s3"].into_iter().zip(http_ports) {
+            let grpc_port = ports.next().unwrap();
+            command.arg(format!("-{service}.port={port}"));
+            command.arg(format!("-{service}.port.grpc={grpc_port}"));
+            socket_paths.push(format!("/tmp/seaweedfs-{service}-grpc-{grpc_port}.sock"));
+        }
+        command.current_dir(directory).stdout(Stdio::null()).stderr(Stdio::null());
+        let mut server = Self { process: command.spawn().unwrap(), s3_port, socket_paths };
+        let deadline = Instant::now() + START_TIMEOUT;
+        while TcpStream::connect(("127.0.0.1", s3_port)).is_err() {
+            assert_eq!(server.process.try_wait().unwrap(), None, "SeaweedFS exited");
+            assert!(Instant::now() < deadline, "SeaweedFS did not start within {START_TIMEOUT:?}");
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        create_bucket(filer_port);
+        server
+    }
+}
+
+/// In SeaweedFS, a bucket is a directory under `/buckets`.
+fn create_bucket(filer_port: u16) {
+    let mut stream = TcpStream::connect(("127.0.0.1", filer_port)).unwrap();
+    stream.write_all(b"POST /buckets/ledger/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
+    let response = std::io::read_to_string(stream).unwrap();
+    assert!(response.starts_with("HTTP/1.0 201"), "{response}");
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        self.process.kill().unwrap();
+        self.process.wait().unwrap();
+        for path in &self.socket_paths {
+            let _ = std::fs::remove_file(path);
+        }
+    }
+}
+
+#[test]
+fn segments_survive_a_round_trip_through_s3() {
+    let Some(program) = std::env::var_os(PROGRAM_VARIABLE) else {
+        eprintln!("skipped the S3 test: {PROGRAM_VARIABLE} is not set");
+        return;
+    };
+    let server_directory = tempfile::tempdir().unwrap();
+    let server = Server::start(&program, server_directory.path());
+    let endpoint = format!("http://127.0.0.1:{}", server.s3_port);
+    // The S3-specific endpoint takes precedence over any endpoint in the environment.
+    let options = [
+        ("aws_endpoint_url_s3", &*endpoint),
+        ("allow_http", "true"),
+        ("access_key_id", "test"),
+        ("secret_access_key", "test-secret"),
+    ];
+    let options = options.map(|(key, value)| (key.to_owned(), value.to_owned())).into();
+    let archive =
+        Archive::open_s3("s3://ledger/prefix", &options, RUNTIME.handle().clone()).unwrap();
+    let fixture = Fixture { archive: archive.join("shard"), ..Fixture::new() };
+    assert_round_trip(&fixture);
+
+    drop(server);
+    assert!(is_unavailable(prove_consistency(
+        &fixture.open_log(SIZE).unwrap().blocking_reader(),
+        3,
+        SIZE
+    )));
+}

@@ -1,0 +1,140 @@
+//! Appends, restarts, damage and backfill, without an archive.
+
+use std::fs;
+
+use freshledger_merkle::log::*;
+use freshledger_storage::log::SEGMENT_LEAF_COUNT;
+
+use crate::fixture::*;
+
+#[test]
+fn restart_at_each_checkpoint_discards_later_leaves() {
+    let fixture = Fixture::new();
+    let mut log = fixture.create_log(0);
+    let boundary = SEGMENT_LEAF_COUNT;
+    for size in
+        [0, 1, 16, 17, 512, 5000, boundary - 1, boundary, boundary + 1, boundary + 150, SIZE]
+    {
+        append_until(&log, size);
+        assert_readable(&log.blocking_reader(), 0..size);
+        log.sync().unwrap();
+        append_until(&log, SIZE.min(size + 700));
+        drop(log);
+        log = fixture.open_log(size).unwrap();
+        assert_readable(&log.blocking_reader(), 0..size);
+        let expected = Err(ReadError::OutOfRange { index: size, size });
+        assert_eq!(log.blocking_reader().read_leaves(size, 1, 0), expected);
+        assert!(read_frontier(&log.blocking_reader(), size + 1).is_err());
+    }
+}
+
+#[test]
+fn reads_syncs_and_scrubs_run_during_appends() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(0);
+    std::thread::scope(|scope| {
+        let appender = scope.spawn(|| append_until(&log, SIZE));
+        while !appender.is_finished() {
+            let size = log.size();
+            assert_readable(&log.blocking_reader(), size.saturating_sub(1500)..size);
+            log.sync().unwrap();
+            log.scrub_segment(size / SEGMENT_LEAF_COUNT, 0).unwrap();
+        }
+    });
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+}
+
+#[test]
+fn cached_reader_serves_recent_leaves_without_files() {
+    let fixture = Fixture::new();
+    let reader = fixture.create_log(SIZE).cached_reader();
+    fs::remove_dir_all(fixture.directory.path().join("log")).unwrap();
+    assert_readable(&reader, SIZE - 1000..SIZE);
+    assert_eq!(prove_consistency(&reader, 5, SIZE), Err(ReadError::NotCached));
+    assert_eq!(reader.read_leaves(5, 1, 0), Err(ReadError::NotCached));
+}
+
+#[test]
+fn open_detects_damaged_roots_and_active_leaves_and_recomputes_active_hashes() {
+    let fixture = Fixture::new();
+    drop(fixture.create_log(SIZE));
+    for path in [fixture.directory.path().join("log/roots"), fixture.get_path(2, "leaves")] {
+        let original = fs::read(&path).unwrap();
+        for offset in [0, 8, 16, 19, 30, 50, original.len() - 1] {
+            flip_bit(&path, offset);
+            assert!(is_corrupt(fixture.open_log(SIZE)), "{path:?} at offset {offset}");
+            flip_bit(&path, offset);
+        }
+        fs::write(&path, &original[..original.len() - 1]).unwrap();
+        assert!(is_corrupt(fixture.open_log(SIZE)));
+        fs::remove_file(&path).unwrap();
+        assert!(is_corrupt(fixture.open_log(SIZE)));
+        fs::write(&path, original).unwrap();
+    }
+    fs::remove_file(fixture.get_path(2, "hashes")).unwrap();
+    assert_readable(&fixture.open_log(SIZE).unwrap().blocking_reader(), 0..SIZE);
+}
+
+#[test]
+fn damaged_or_misplaced_hashes_are_refused_and_recomputed() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    fs::copy(fixture.get_path(0, "hashes"), fixture.get_path(1, "hashes")).unwrap();
+    flip_bit(&fixture.get_path(0, "hashes"), 20);
+    for segment in [0, 1] {
+        assert!(is_unavailable(prove_consistency(
+            &log.blocking_reader(),
+            segment * SEGMENT_LEAF_COUNT + 3,
+            SIZE
+        )));
+        assert_eq!(log.take_damaged_segments(), [segment]);
+        log.scrub_segment(segment, 0).unwrap();
+    }
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+}
+
+#[test]
+fn damaged_leaves_are_refused_until_the_segment_is_rewritten() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    for segment in [0, 2] {
+        flip_bit(&fixture.get_path(segment, "leaves"), 26);
+        assert!(is_unavailable(log.blocking_reader().read_leaves(
+            segment * SEGMENT_LEAF_COUNT,
+            16,
+            usize::MAX
+        )));
+        assert!(is_corrupt(log.scrub_segment(segment, 0)));
+        write_segment(&log, segment);
+        log.scrub_segment(segment, 0).unwrap();
+    }
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+}
+
+#[test]
+fn log_advances_over_a_gap_that_is_backfilled_later() {
+    let segments = Fixture::new().create_log(SIZE).list_sealed_segments(0..u64::MAX);
+    let fixture = Fixture::new();
+    let log = fixture.create_log(3000);
+    write_segment(&log, 2);
+    assert!(is_corrupt(log.advance_to(0, &[segments[1], segments[0]], SIZE, &get_root(SIZE))));
+    assert_eq!(log.size(), 3000);
+    log.advance_to(0, &segments, SIZE, &get_root(SIZE)).unwrap();
+    drop(log);
+
+    // A crash before the next checkpoint returns to the previous one.
+    let log = fixture.open_log(3000).unwrap();
+    write_segment(&log, 2);
+    log.advance_to(0, &segments, SIZE, &get_root(SIZE)).unwrap();
+    log.sync().unwrap();
+    drop(log);
+
+    let log = fixture.open_log(SIZE).unwrap();
+    assert_readable(&log.blocking_reader(), 2 * SEGMENT_LEAF_COUNT..SIZE);
+    assert!(is_unavailable(prove_consistency(&log.blocking_reader(), 70_001, SIZE)));
+    assert_eq!(log.find_missing_segments(u64::MAX).unwrap(), [0, 1]);
+    write_segment(&log, 1);
+    write_segment(&log, 0);
+    assert!(log.find_missing_segments(0).unwrap().is_empty());
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+}
