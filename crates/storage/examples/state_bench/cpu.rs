@@ -1,0 +1,122 @@
+//! The CPU cost of each tree operation, with every page resident.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use freshledger_merkle::state::{
+    KEY_MAX, KEY_MIN, PageAccess, Query, StateTree, increment_key, verify_proof,
+};
+
+use crate::workload::{Dataset, SKEWS, Traffic, insert_documents};
+
+/// Each figure is the median of this many samples, which hides preemption on a shared machine.
+const SAMPLE_COUNT: usize = 1000;
+
+/// The mean duration of an operation in each sample.
+#[derive(Default)]
+struct Samples(Vec<Duration>);
+
+impl Samples {
+    fn measure<T>(&mut self, operation_count: usize, function: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = function();
+        self.0.push(start.elapsed() / operation_count as u32);
+        result
+    }
+
+    fn compute_median_nanoseconds(mut self) -> u128 {
+        self.0.sort_unstable();
+        self.0[self.0.len() / 2].as_nanos()
+    }
+}
+
+pub(crate) fn measure_operations(dataset: Dataset) -> Result<()> {
+    let mut trees = (0..dataset.shard_count)
+        .map(|shard| insert_documents(&StateTree::new(), &dataset.list_documents(shard)))
+        .collect::<Result<Vec<_>>>()?;
+    measure_rebuild(&trees[0])?;
+    for (name, exponent) in SKEWS.into_iter().rev() {
+        let mut traffic = Traffic::new(dataset, exponent)?;
+        for batch_size in [1024, 1] {
+            let mut samples = Samples::default();
+            for shard in (0..trees.len()).cycle().take(SAMPLE_COUNT.max(100_000 / batch_size)) {
+                samples.measure(batch_size, || {
+                    let tree = traffic.apply_writes(&trees[shard], shard, batch_size);
+                    tree.map(|tree| trees[shard] = tree)
+                })?;
+            }
+            let write_ns = samples.compute_median_nanoseconds();
+            println!("writes {name}: batch_size={batch_size} write_ns={write_ns}");
+        }
+        for batch_size in [1, 4, 64] {
+            measure_checks(name, &trees, &mut traffic, batch_size)?;
+        }
+    }
+    Ok(())
+}
+
+/// One sample is a request with `batch_size` checks on each shard.
+fn measure_checks(
+    name: &str,
+    trees: &[StateTree],
+    traffic: &mut Traffic,
+    batch_size: usize,
+) -> Result<()> {
+    let [mut proving, mut verifying] = <[Samples; 2]>::default();
+    let (check_count, mut proof_bytes) = (batch_size * trees.len(), 0);
+    let sample_count = SAMPLE_COUNT / batch_size.isqrt();
+    for _ in 0..sample_count {
+        let requests = Vec::from_iter(
+            trees
+                .iter()
+                .zip(0..)
+                .map(|(tree, shard)| (tree, traffic.draw_checks(shard, batch_size))),
+        );
+        let proofs = proving.measure(check_count, || {
+            requests
+                .iter()
+                .map(|(tree, checks)| tree.prove(&checks.queries, PageAccess::CachedOnly))
+                .collect::<Result<Vec<_>, _>>()
+        })?;
+        verifying.measure(check_count, || {
+            requests.iter().zip(&proofs).try_for_each(|((tree, checks), proof)| {
+                checks.compare_results(&verify_proof(&tree.root(), &checks.queries, proof)?)
+            })
+        })?;
+        proof_bytes += proofs.iter().map(Vec::len).sum::<usize>();
+    }
+    let [prove_ns, verify_ns] = [proving, verifying].map(Samples::compute_median_nanoseconds);
+    println!(
+        "checks {name}: batch_size={batch_size} prove_ns={prove_ns} verify_ns={verify_ns} \
+         proof_bytes={}",
+        proof_bytes / (check_count * sample_count)
+    );
+    Ok(())
+}
+
+fn measure_rebuild(tree: &StateTree) -> Result<()> {
+    const CHUNK_RECORDS: usize = 4096;
+    let [mut proving, mut verifying, mut inserting] = <[Samples; 3]>::default();
+    let (mut copy, mut next_key, mut proof_bytes) = (StateTree::new(), Some(KEY_MIN), 0);
+    while let Some(first) = next_key {
+        let queries = [Query { first, last: KEY_MAX, limit: CHUNK_RECORDS as u32 }];
+        let proof = proving.measure(CHUNK_RECORDS, || tree.prove(&queries, PageAccess::Load))?;
+        let results =
+            verifying.measure(CHUNK_RECORDS, || verify_proof(&tree.root(), &queries, &proof))?;
+        copy = inserting.measure(CHUNK_RECORDS, || {
+            let mut editor = copy.edit();
+            results[0].iter().try_for_each(|record| editor.insert(record.key, record.value))?;
+            anyhow::Ok(editor.finish())
+        })?;
+        next_key = results[0].last().and_then(|record| increment_key(&record.key));
+        proof_bytes += proof.len() as u64;
+    }
+    ensure!(copy.root() == tree.root(), "the rebuilt tree has another root");
+    let [prove_ns, verify_ns, insert_ns] =
+        [proving, verifying, inserting].map(Samples::compute_median_nanoseconds);
+    println!(
+        "rebuild: prove_ns={prove_ns} verify_ns={verify_ns} insert_ns={insert_ns} proof_bytes={}",
+        proof_bytes / tree.record_count()
+    );
+    Ok(())
+}
