@@ -1,0 +1,17 @@
+//! Length-prefixed frames over TLS 1.3, and the text files that hold keys, credentials and manifests.
+//!
+//! The cluster's Ed25519 root key is the only certificate authority.
+
+mod files;
+mod frame;
+mod identity;
+mod socket;
+mod tls;
+
+pub use files::{
+    FileAccess, FileError, PrivateKey, TextFile, read_text_file, write_file_atomically,
+};
+pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
+pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
+pub use socket::Socket;
+pub use tls::{ClientTls, NodeTls, TlsError, TlsStream};

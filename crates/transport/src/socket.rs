@@ -1,0 +1,88 @@
+//! A TCP stream that reads ahead while data is plentiful.
+
+use std::io::{self, IoSlice};
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+
+const READ_AHEAD_BYTES: usize = 64 << 10;
+
+/// The stream below TLS.
+///
+/// rustls reads 4 KiB at a time, which would cost a restoring client about 100 system calls. After
+/// a read that fills its buffer, this stream reads 64 KiB at once. It holds no buffer while idle.
+#[derive(Debug)]
+pub struct Socket {
+    stream: TcpStream,
+    read_ahead: Vec<u8>,
+    /// Offset of the first byte in `read_ahead` that has not been returned.
+    offset: usize,
+    was_last_read_full: bool,
+}
+
+impl Socket {
+    pub(crate) fn new(stream: TcpStream) -> io::Result<Self> {
+        // Writers coalesce frames themselves, so Nagle's algorithm would only add delay.
+        stream.set_nodelay(true)?;
+        Ok(Self { stream, read_ahead: Vec::new(), offset: 0, was_last_read_full: false })
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        output: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.read_ahead.is_empty() {
+            if !self.was_last_read_full {
+                ready!(Pin::new(&mut self.stream).poll_read(context, output))?;
+                self.was_last_read_full = output.remaining() == 0;
+                return Poll::Ready(Ok(()));
+            }
+            let mut buffer = Vec::with_capacity(READ_AHEAD_BYTES);
+            ready!(pin!(self.stream.read_buf(&mut buffer)).poll(context))?;
+            self.was_last_read_full = buffer.len() == READ_AHEAD_BYTES;
+            self.read_ahead = buffer;
+        }
+        let end = self.read_ahead.len().min(self.offset + output.remaining());
+        output.put_slice(&self.read_ahead[self.offset..end]);
+        self.offset = end;
+        if end == self.read_ahead.len() {
+            (self.read_ahead, self.offset) = (Vec::new(), 0);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

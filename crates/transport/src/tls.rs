@@ -1,0 +1,201 @@
+//! TLS 1.3 handshakes of clients and nodes. `journal/tls.md` measures the choices.
+//!
+//! No function here has a timeout: the caller bounds each handshake.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use freshledger_protocol::{NodeId, PublicKey};
+use parking_lot::RwLock;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{ResolvesClientCert, Resumption, WantsClientCert, WebPkiServerVerifier};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
+use rustls::pki_types::UnixTime;
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{
+    ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
+};
+use rustls::sign::CertifiedKey;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
+use crate::{Socket, TlsIdentity};
+
+/// An established connection, in either direction. `tokio::io::split` yields its two halves.
+pub type TlsStream = tokio_rustls::TlsStream<Socket>;
+
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![kx_group::X25519],
+        ..default_provider()
+    })
+});
+
+/// Why a node cannot use a [`TlsIdentity`].
+#[derive(Debug, Clone, PartialEq, thiserror::Error)]
+pub enum TlsError {
+    /// The certificate has expired, has another issuer, or does not match the private key.
+    #[error("the TLS identity is not valid under the cluster's root key: {0}")]
+    InvalidIdentity(#[from] rustls::Error),
+    /// The certificate belongs to another node.
+    #[error("the TLS certificate names node {actual}; expected node {expected}")]
+    WrongNode {
+        /// The running node.
+        expected: NodeId,
+        /// The node in the certificate.
+        actual: NodeId,
+    },
+}
+
+/// A client's TLS configuration. It is cheap to create and to clone.
+#[derive(Debug, Clone)]
+pub struct ClientTls(Arc<ClientConfig>);
+
+impl ClientTls {
+    /// Creates a configuration that trusts only certificates issued by `root_key`.
+    pub fn new(root_key: &PublicKey) -> Self {
+        Self::from_config(start_client_config(root_key).with_no_client_auth())
+    }
+
+    fn from_config(mut config: ClientConfig) -> Self {
+        config.resumption = Resumption::disabled();
+        config.enable_sni = false;
+        Self(Arc::new(config))
+    }
+
+    /// Runs the handshake on `stream`. The server must be `node`, or with `None` any node.
+    pub async fn connect(&self, stream: TcpStream, node: Option<NodeId>) -> io::Result<TlsStream> {
+        let connector = TlsConnector::from(self.0.clone());
+        Ok(connector.connect(build_server_name(node), Socket::new(stream)?).await?.into())
+    }
+}
+
+/// A node's TLS configuration for clients and peers. Clones share one replaceable certificate.
+#[derive(Debug, Clone)]
+pub struct NodeTls {
+    root_key: PublicKey,
+    node: NodeId,
+    resolver: Arc<CertificateResolver>,
+    client_acceptor: Arc<ServerConfig>,
+    peer_acceptor: Arc<ServerConfig>,
+    peer_connector: ClientTls,
+}
+
+impl NodeTls {
+    /// Creates the configuration, after checking that `root_key` issued `identity`.
+    pub fn new(root_key: &PublicKey, identity: &TlsIdentity) -> Result<Self, TlsError> {
+        let resolver = Arc::new(CertificateResolver(verify_identity(root_key, identity)?.into()));
+        let peer_verifier =
+            WebPkiClientVerifier::builder_with_provider(build_roots(root_key), PROVIDER.clone())
+                .build()
+                .expect("the root store is not empty");
+        let peer_config = start_client_config(root_key).with_client_cert_resolver(resolver.clone());
+        Ok(Self {
+            root_key: *root_key,
+            node: identity.node(),
+            client_acceptor: build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver),
+            peer_acceptor: build_server_config(peer_verifier, &resolver),
+            peer_connector: ClientTls::from_config(peer_config),
+            resolver,
+        })
+    }
+
+    /// Uses `identity` for all later handshakes. After an error the previous one stays in use.
+    pub fn replace_identity(&self, identity: &TlsIdentity) -> Result<(), TlsError> {
+        if identity.node() != self.node {
+            return Err(TlsError::WrongNode { expected: self.node, actual: identity.node() });
+        }
+        *self.resolver.0.write() = verify_identity(&self.root_key, identity)?;
+        Ok(())
+    }
+
+    /// Runs the handshake with a client, which authenticates afterwards with its credential.
+    pub async fn accept_client(&self, stream: TcpStream) -> io::Result<TlsStream> {
+        let acceptor = TlsAcceptor::from(self.client_acceptor.clone());
+        Ok(acceptor.accept(Socket::new(stream)?).await?.into())
+    }
+
+    /// Runs the mutual handshake with a peer, and returns its authenticated id.
+    ///
+    /// A retired node's certificate stays valid, so the caller checks the id against its manifest.
+    pub async fn accept_peer(&self, stream: TcpStream) -> io::Result<(NodeId, TlsStream)> {
+        let acceptor = TlsAcceptor::from(self.peer_acceptor.clone());
+        let stream = acceptor.accept(Socket::new(stream)?).await?;
+        let certificates = stream.get_ref().1.peer_certificates();
+        let peer = certificates
+            .and_then(|chain| parse_node_id(chain.first()?))
+            .ok_or_else(|| io::Error::other("the peer's certificate names no node"))?;
+        Ok((peer, stream.into()))
+    }
+
+    /// Connects to `address` and runs the mutual handshake. The server must be `peer`.
+    pub async fn connect_peer(&self, address: &str, peer: NodeId) -> io::Result<TlsStream> {
+        self.peer_connector.connect(TcpStream::connect(address).await?, Some(peer)).await
+    }
+}
+
+#[derive(Debug)]
+struct CertificateResolver(RwLock<Arc<CertifiedKey>>);
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
+}
+
+impl ResolvesClientCert for CertificateResolver {
+    fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.read().clone())
+    }
+
+    fn has_certs(&self) -> bool {
+        true
+    }
+}
+
+fn verify_identity(
+    root_key: &PublicKey,
+    identity: &TlsIdentity,
+) -> Result<Arc<CertifiedKey>, rustls::Error> {
+    let TlsIdentity { certificate, key, .. } = identity;
+    let name = build_server_name(Some(identity.node()));
+    build_verifier(root_key).verify_server_cert(certificate, &[], &name, &[], UnixTime::now())?;
+    CertifiedKey::from_der(vec![certificate.clone()], key.clone_key(), &PROVIDER).map(Arc::new)
+}
+
+fn build_roots(root_key: &PublicKey) -> Arc<RootCertStore> {
+    Arc::new(RootCertStore { roots: vec![build_trust_anchor(root_key)] })
+}
+
+fn build_verifier(root_key: &PublicKey) -> Arc<WebPkiServerVerifier> {
+    WebPkiServerVerifier::builder_with_provider(build_roots(root_key), PROVIDER.clone())
+        .build()
+        .expect("the root store is not empty")
+}
+
+fn start_client_config(root_key: &PublicKey) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider supports TLS 1.3")
+        .with_webpki_verifier(build_verifier(root_key))
+}
+
+fn build_server_config(
+    verifier: Arc<dyn ClientCertVerifier>,
+    resolver: &Arc<CertificateResolver>,
+) -> Arc<ServerConfig> {
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider supports TLS 1.3")
+        .with_client_cert_verifier(verifier)
+        .with_cert_resolver(resolver.clone());
+    // A restored client holds no ticket, and a running one keeps its connections.
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    Arc::new(config)
+}

@@ -1,0 +1,113 @@
+//! Handshakes over loopback, and the text files.
+
+use std::os::unix::fs::PermissionsExt;
+
+use freshledger_protocol::{NodeId, SignedManifest};
+use freshledger_transport::{
+    CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FrameReader, FrameWriter, NodeTls, PrivateKey,
+    TextFile, TlsError, TlsIdentity, TlsStream,
+};
+use tokio::net::{TcpListener, TcpStream};
+
+fn issue_identity(root_key: &PrivateKey, node: u32) -> TlsIdentity {
+    TlsIdentity::issue(root_key, NodeId(node), CERTIFICATE_VALIDITY_DEFAULT)
+}
+
+fn create_node(root_key: &PrivateKey, node: u32) -> NodeTls {
+    NodeTls::new(&root_key.to_public_key(), &issue_identity(root_key, node)).unwrap()
+}
+
+async fn create_socket_pair() -> (TcpStream, TcpStream) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    (client, listener.accept().await.unwrap().0)
+}
+
+async fn connect_client(
+    root_key: &PrivateKey,
+    server: &NodeTls,
+    expected: Option<u32>,
+) -> std::io::Result<(TlsStream, TlsStream)> {
+    let (near, far) = create_socket_pair().await;
+    let client = ClientTls::new(&root_key.to_public_key());
+    tokio::try_join!(client.connect(near, expected.map(NodeId)), server.accept_client(far))
+}
+
+#[tokio::test]
+async fn client_accepts_only_the_expected_node_of_its_cluster() {
+    let root_key = PrivateKey::generate();
+    let server = create_node(&root_key, 7);
+    assert!(connect_client(&root_key, &server, Some(7)).await.is_ok());
+    assert!(connect_client(&root_key, &server, None).await.is_ok());
+    assert!(connect_client(&root_key, &server, Some(8)).await.is_err());
+    assert!(connect_client(&PrivateKey::generate(), &server, None).await.is_err());
+}
+
+#[tokio::test]
+async fn frames_of_every_size_cross_tls() {
+    let root_key = PrivateKey::generate();
+    let (near, far) = connect_client(&root_key, &create_node(&root_key, 1), None).await.unwrap();
+    let messages: Vec<Vec<u32>> = (0..20).map(|exponent| (0..1 << exponent).collect()).collect();
+    let (mut writer, mut reader) = (FrameWriter::new(far), FrameReader::new(near, 4 << 20));
+    for message in &messages {
+        writer.queue_message(message);
+    }
+    let read_all = async {
+        let mut received = Vec::new();
+        while let Some(message) = reader.read_message::<Vec<u32>>().await.unwrap() {
+            received.push(message);
+        }
+        received
+    };
+    assert!(tokio::join!(writer.shutdown(), read_all).1 == messages);
+}
+
+#[tokio::test]
+async fn peer_acceptor_requires_a_node_certificate() {
+    let root_key = PrivateKey::generate();
+    let (first, second) = (create_node(&root_key, 1), create_node(&root_key, 2));
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let accept = async { second.accept_peer(listener.accept().await?.0).await };
+    let (_, (peer, _)) = tokio::try_join!(first.connect_peer(&address, NodeId(2)), accept).unwrap();
+    assert_eq!(peer, NodeId(1));
+
+    let (near, far) = create_socket_pair().await;
+    let client = ClientTls::new(&root_key.to_public_key());
+    assert!(tokio::join!(client.connect(near, None), second.accept_peer(far)).1.is_err());
+}
+
+#[tokio::test]
+async fn only_a_valid_identity_replaces_the_certificate() {
+    let root_key = PrivateKey::generate();
+    let server = create_node(&root_key, 1);
+    let fetch_certificate = async || {
+        let (stream, _) = connect_client(&root_key, &server, Some(1)).await.unwrap();
+        stream.get_ref().1.peer_certificates().unwrap().to_vec()
+    };
+    let original = fetch_certificate().await;
+    let result = server.replace_identity(&issue_identity(&root_key, 2));
+    assert!(matches!(result, Err(TlsError::WrongNode { .. })));
+    let result = server.replace_identity(&issue_identity(&PrivateKey::generate(), 1));
+    assert!(matches!(result, Err(TlsError::InvalidIdentity(_))));
+    assert_eq!(fetch_certificate().await, original);
+    server.clone().replace_identity(&issue_identity(&root_key, 1)).unwrap();
+    assert_ne!(fetch_certificate().await, original);
+}
+
+#[test]
+fn private_files_round_trip_with_mode_0600() {
+    let directory = tempfile::tempdir().unwrap();
+    let (key_path, identity_path) = (directory.path().join("key"), directory.path().join("tls"));
+    let key = PrivateKey::generate();
+    key.save(&key_path).unwrap();
+    issue_identity(&key, 3).save(&identity_path).unwrap();
+    assert_eq!(PrivateKey::load(&key_path).unwrap().to_public_key(), key.to_public_key());
+    assert_eq!(TlsIdentity::load(&identity_path).unwrap().node(), NodeId(3));
+    for path in [&key_path, &identity_path] {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    let reason = SignedManifest::load(&key_path).unwrap_err().reason;
+    assert_eq!(reason, "expected one line of the form `freshledger-manifest v1 HEX`");
+    assert!(PrivateKey::from_text(&key.to_text().replace(" v1 ", " v2 ")).is_err());
+}
