@@ -40,6 +40,9 @@ pub struct EncodedWrite {
 /// The part of a client's request that certification needs. The runtime keeps the reads.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ClientRequest {
+    /// The runtime's name for the client's connection. The node avoids certifying one connection's
+    /// requests for a shard out of order, so that the runtime rarely has to certify one again.
+    pub connection_id: u64,
     /// The client's nonce.
     pub nonce: Nonce,
     /// The shards to certify: not empty, and all in this node's cell.

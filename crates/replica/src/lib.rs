@@ -3,6 +3,7 @@
 //! The crate performs no I/O and reads no clock. Inputs are `handle_*` calls and effects are
 //! [`Output`]s, so the server and the simulator run the same code.
 
+pub mod certification;
 mod input;
 mod output;
 mod version;

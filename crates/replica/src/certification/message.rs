@@ -1,0 +1,63 @@
+//! Messages between a round's coordinator and its peers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{Hash, Head, ShardId, ShardMask, Signature};
+
+use crate::{RaftPosition, ShardVersion};
+
+/// A certification message, carried in a peer frame.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum CertificationMessage {
+    /// From the coordinator.
+    Proposal(Proposal),
+    /// To the coordinator.
+    Reply(Reply),
+}
+
+/// An applied head with its commit hint.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct CommittedHead {
+    pub(super) head: Head,
+    pub(super) position: RaftPosition,
+}
+
+impl From<&ShardVersion> for CommittedHead {
+    fn from(version: &ShardVersion) -> Self {
+        Self { head: version.head, position: version.position }
+    }
+}
+
+/// Asks a peer to sign `heads` for the nonces under `nonce_root`.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proposal {
+    pub(super) nonce_root: Hash,
+    /// In strictly ascending order of shard.
+    pub(super) heads: Vec<CommittedHead>,
+}
+
+/// Answers a [`Proposal`]. A peer that must first apply entries replies more than once.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reply {
+    pub(super) nonce_root: Hash,
+    /// The floors of the sender's active replicas, in ascending order of shard. Only the first
+    /// reply to a proposal has them. A floor is a whole head, so that the coordinator can propose
+    /// it before applying it.
+    pub(super) floors: Option<Vec<CommittedHead>>,
+    /// The shards whose proposed head the sender does not expect to sign soon.
+    pub(super) stalled_shards: ShardMask,
+    pub(super) signature: Option<ProposalSignature>,
+}
+
+/// A signature with the fields of its statement that the enclosing [`Reply`] does not imply.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ProposalSignature {
+    pub(super) heads_root: Hash,
+    pub(super) shard_mask: ShardMask,
+    pub(super) signature: Signature,
+}
+
+/// Returns the head of `shard` in `heads`, which are in ascending order of shard.
+pub(super) fn find_head(heads: &[CommittedHead], shard: ShardId) -> Option<&CommittedHead> {
+    let index = heads.binary_search_by_key(&shard, |committed| committed.head.shard).ok()?;
+    Some(&heads[index])
+}

@@ -1,0 +1,5 @@
+//! Certification.
+
+mod message;
+
+pub use message::CertificationMessage;
