@@ -14,6 +14,18 @@ pub enum CertificationMessage {
     Reply(Reply),
 }
 
+impl CertificationMessage {
+    /// Returns whether the message's heads are in strictly ascending order and in `cell_shards`.
+    pub(super) fn is_well_formed(&self, cell_shards: ShardMask) -> bool {
+        let heads = match self {
+            Self::Proposal(proposal) => &proposal.heads,
+            Self::Reply(reply) => reply.floors.as_deref().unwrap_or_default(),
+        };
+        heads.is_sorted_by(|a, b| a.head.shard < b.head.shard)
+            && heads.iter().all(|committed| cell_shards.contains(committed.head.shard))
+    }
+}
+
 /// An applied head with its commit hint.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct CommittedHead {

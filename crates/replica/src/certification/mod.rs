@@ -1,5 +1,135 @@
-//! Certification.
+//! Certification: the one mechanism that answers reads and acknowledges writes.
+//!
+//! A coordinator batches nonces into a round and proposes a head for each requested shard. A
+//! replica signs a head only if it has applied it, and the head is not below the commit position
+//! that the replica had when it first saw the round: its floor. Any head that a client accepted
+//! before a nonce existed was applied by three replicas, one of which is among the nonce's three
+//! signers, so the head certified for the nonce extends it. `docs/protocol.md` has the full rules.
 
+mod attempt;
+mod context;
+mod coordinator;
+mod floors;
+mod history;
 mod message;
+mod requests;
+mod round;
+mod signer;
+#[cfg(test)]
+mod tests;
+mod tuning;
 
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use context::CertificationMetrics;
+pub(crate) use context::{Identity, RaftAccess};
+use freshledger_protocol::NodeId;
 pub use message::CertificationMessage;
+pub use tuning::CertificationTuning;
+
+use self::context::Context;
+use self::coordinator::Coordinator;
+use self::requests::Requests;
+use self::signer::Signer;
+use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion};
+
+/// One node's part in certification, as a coordinator and as a signer.
+pub(crate) struct Certification {
+    context: Context,
+    requests: Requests,
+    coordinator: Coordinator,
+    signer: Signer,
+}
+
+impl Certification {
+    /// Starts from `versions`, which holds the applied state of each of the node's shards.
+    pub(crate) fn new(
+        identity: Identity,
+        tuning: CertificationTuning,
+        seed: [u8; 32],
+        now: Duration,
+        versions: &[Arc<ShardVersion>],
+    ) -> Self {
+        Self {
+            context: Context::new(identity, tuning, now, versions),
+            requests: Requests::new(),
+            coordinator: Coordinator::new(seed),
+            signer: Signer::default(),
+        }
+    }
+
+    pub(crate) fn handle_time(&mut self, now: Duration) {
+        self.context.now = now;
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        raft: &mut impl RaftAccess,
+        handle: RequestHandle,
+        request: ClientRequest,
+    ) {
+        self.requests.admit_request(&mut self.context, raft, handle, request);
+    }
+
+    pub(crate) fn cancel_request(&mut self, handle: RequestHandle) {
+        self.requests.remove_request(handle);
+    }
+
+    pub(crate) fn handle_message(
+        &mut self,
+        raft: &mut impl RaftAccess,
+        from: NodeId,
+        message: CertificationMessage,
+    ) {
+        if !message.is_well_formed(raft.cell().shards) {
+            tracing::warn!(peer = %from, "dropped a certification message with invalid shards");
+            return;
+        }
+        match message {
+            CertificationMessage::Proposal(proposal) => {
+                self.signer.handle_proposal(&mut self.context, raft, from, proposal);
+            }
+            CertificationMessage::Reply(reply) => {
+                self.coordinator.handle_reply(&self.context, raft, from, reply);
+            }
+        }
+    }
+
+    pub(crate) fn handle_applied(&mut self, entry: AppliedEntry) {
+        let shard = entry.version.head.shard;
+        let size_min = self.coordinator.find_lowest_floor(shard);
+        self.context.push_version(entry.version, size_min);
+        for result in entry.results {
+            self.requests.handle_write_result(&self.context, shard, result);
+        }
+    }
+
+    pub(crate) fn handle_snapshot_installed(&mut self, version: Arc<ShardVersion>) {
+        self.context.push_version(version, None);
+    }
+
+    /// Acts on the inputs since the last call. Messages and proposals go to `raft`.
+    pub(crate) fn flush(&mut self, raft: &mut impl RaftAccess, outputs: &mut Vec<Output>) {
+        self.signer.advance_proposals(&mut self.context, raft);
+        self.requests.advance_requests(&mut self.context, raft);
+        self.coordinator.advance_rounds(&mut self.context, raft, &mut self.requests);
+        self.context.finish_flush(outputs);
+    }
+
+    pub(crate) fn next_deadline(&self) -> Option<Duration> {
+        let coordinator_deadline = self.coordinator.next_deadline(&self.context, &self.requests);
+        [self.signer.next_deadline(), self.requests.next_deadline(), coordinator_deadline]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub(crate) fn metrics(&self) -> CertificationMetrics {
+        CertificationMetrics {
+            live_request_count: self.requests.len() as u64,
+            live_round_count: self.coordinator.round_count() as u64,
+            ..self.context.metrics
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! What the coordinator and the signer of one node share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{
+    Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, Signature, SigningKey,
+};
+
+use super::history::History;
+use super::message::CommittedHead;
+use super::{CertificationMessage, CertificationTuning};
+use crate::{Output, RaftPosition, RequestHandle, ShardVersion};
+
+/// What certification needs from the node's Raft groups.
+pub(crate) trait RaftAccess {
+    fn cell(&self) -> &Cell;
+    /// Returns whether the replica may record floors, sign and answer.
+    fn is_active(&self, shard: ShardId) -> bool;
+    fn leader(&self, shard: ShardId) -> Option<NodeId>;
+    /// Hands `command` to the shard's leader. It may be lost.
+    fn propose(&mut self, shard: ShardId, command: Vec<u8>);
+    fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
+    fn send(&mut self, to: NodeId, message: CertificationMessage);
+
+    /// Returns those of `shards` whose replica is not active.
+    fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {
+        shards.iter().filter(|shard| !self.is_active(*shard)).collect()
+    }
+}
+
+/// The signing node and its cluster.
+pub(crate) struct Identity {
+    pub(crate) node: NodeId,
+    pub(crate) signing_key: SigningKey,
+    pub(crate) cluster_id: ClusterId,
+    pub(crate) shard_count: u8,
+}
+
+/// Counters since the node started, and two gauges.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CertificationMetrics {
+    /// Rounds that this node coordinated.
+    pub round_count: u64,
+    /// Client nonces in those rounds.
+    pub nonce_count: u64,
+    /// Proposals in those rounds after the first.
+    pub reproposal_count: u64,
+    /// Times that one of those rounds reached its `proposal_timeout`.
+    pub proposal_timeout_count: u64,
+    /// Signatures made, as a coordinator or for one.
+    pub signature_count: u64,
+    /// Writes proposed again after a leader change or a timeout.
+    pub write_retry_count: u64,
+    /// Requests that are not yet fully answered.
+    pub live_request_count: u64,
+    /// Rounds that are not yet finished.
+    pub live_round_count: u64,
+}
+
+pub(super) struct Context {
+    pub(super) identity: Identity,
+    pub(super) tuning: CertificationTuning,
+    pub(super) now: Duration,
+    pub(super) metrics: CertificationMetrics,
+    /// The shards that applied an entry since the last flush.
+    pub(super) advanced_shards: ShardMask,
+    pub(super) outputs: Vec<Output>,
+    /// Indexed by shard; `None` for the shards of other cells.
+    histories: Vec<Option<History>>,
+}
+
+impl Context {
+    pub(super) fn new(
+        identity: Identity,
+        tuning: CertificationTuning,
+        now: Duration,
+        versions: &[Arc<ShardVersion>],
+    ) -> Self {
+        let mut histories: Vec<_> = (0..identity.shard_count).map(|_| None).collect();
+        for version in versions {
+            histories[version.head.shard.index()] = Some(History::new(Arc::clone(version)));
+        }
+        Self {
+            identity,
+            tuning,
+            now,
+            metrics: CertificationMetrics::default(),
+            advanced_shards: ShardMask::EMPTY,
+            outputs: Vec::new(),
+            histories,
+        }
+    }
+
+    pub(super) fn history(&self, shard: ShardId) -> &History {
+        self.histories[shard.index()].as_ref().expect("the shard is in this node's cell")
+    }
+
+    /// See [`History::push_version`].
+    pub(super) fn push_version(&mut self, version: Arc<ShardVersion>, size_min: Option<u64>) {
+        let shard = version.head.shard;
+        self.advanced_shards.insert(shard);
+        let history = self.histories[shard.index()].as_mut();
+        history.expect("the shard is in this node's cell").push_version(version, size_min);
+    }
+
+    /// Returns whether the commit position is at least `committed`'s size.
+    pub(super) fn has_reached(&self, committed: &CommittedHead) -> bool {
+        committed.head.size <= self.history(committed.head.shard).newest().head.size
+    }
+
+    /// Passes on the commit hints of those `heads` that are above the commit position.
+    pub(super) fn forward_commit_hints(&self, raft: &mut impl RaftAccess, heads: &[CommittedHead]) {
+        for committed in heads.iter().filter(|committed| !self.has_reached(committed)) {
+            raft.handle_commit_hint(committed.head.shard, committed.position);
+        }
+    }
+
+    pub(super) fn sign_statement(
+        &mut self,
+        nonce_root: Hash,
+        heads_root: Hash,
+        shard_mask: ShardMask,
+    ) -> Signature {
+        self.metrics.signature_count += 1;
+        let cluster_id = self.identity.cluster_id;
+        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+        self.identity.signing_key.sign(&statement)
+    }
+
+    pub(super) fn emit_refusal(
+        &mut self,
+        handle: RequestHandle,
+        shards: ShardMask,
+        refusal: Refusal,
+    ) {
+        if !shards.is_empty() {
+            self.outputs.push(Output::Refused { handle, shards, refusal });
+        }
+    }
+
+    pub(super) fn finish_flush(&mut self, outputs: &mut Vec<Output>) {
+        self.advanced_shards = ShardMask::EMPTY;
+        outputs.append(&mut self.outputs);
+    }
+}

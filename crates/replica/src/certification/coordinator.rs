@@ -1,0 +1,144 @@
+//! The rounds that a node coordinates: when they start, and when they end.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
+
+use super::context::{Context, RaftAccess};
+use super::message::{CommittedHead, Reply};
+use super::requests::{QueuedRequest, Requests};
+use super::round::Round;
+
+pub(super) struct Coordinator {
+    /// The secret from which the salts derive.
+    seed: [u8; 32],
+    /// The unfinished rounds, oldest first.
+    rounds: Vec<Round>,
+    /// When the last round started.
+    started_at: Duration,
+    /// The least time from `started_at` to the next round.
+    spacing: Duration,
+    /// Floors that were not reached within `lag_timeout`. Their shards are refused until they are.
+    overdue_floors: BTreeMap<ShardId, CommittedHead>,
+}
+
+impl Coordinator {
+    pub(super) fn new(seed: [u8; 32]) -> Self {
+        Self {
+            seed,
+            rounds: Vec::new(),
+            started_at: Duration::ZERO,
+            spacing: Duration::ZERO,
+            overdue_floors: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn round_count(&self) -> usize {
+        self.rounds.len()
+    }
+
+    /// Returns the lowest size of `shard` that a round may still propose.
+    pub(super) fn find_lowest_floor(&self, shard: ShardId) -> Option<u64> {
+        self.rounds.iter().find_map(|round| round.find_floor(shard))
+    }
+
+    pub(super) fn handle_reply(
+        &mut self,
+        context: &Context,
+        raft: &mut impl RaftAccess,
+        from: NodeId,
+        reply: Reply,
+    ) {
+        context.forward_commit_hints(raft, reply.floors.as_deref().unwrap_or_default());
+        if let Some(round) = self.rounds.iter_mut().rfind(|r| r.nonce_root == reply.nonce_root) {
+            round.handle_reply(context, from, reply);
+        }
+    }
+
+    pub(super) fn advance_rounds(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        requests: &mut Requests,
+    ) {
+        self.overdue_floors.retain(|_, floor| !context.has_reached(floor));
+        for index in 0..self.rounds.len() {
+            let (earlier_rounds, later_rounds) = self.rounds.split_at_mut(index);
+            let round = &mut later_rounds[0];
+            for floor in round.find_overdue_floors(context) {
+                round.refuse_shards(context, requests, floor.head.shard.into(), &Refusal::Lagging);
+                self.overdue_floors.insert(floor.head.shard, floor);
+            }
+            round.advance(context, raft, requests, earlier_rounds);
+        }
+        for round in self.rounds.extract_if(.., |round| round.is_finished(context)) {
+            round.requeue_waiters(requests);
+        }
+        if self.find_start_time(context, requests).is_some_and(|time| time <= context.now) {
+            self.start_round(context, raft, requests);
+        }
+    }
+
+    pub(super) fn next_deadline(&self, context: &Context, requests: &Requests) -> Option<Duration> {
+        let start_time = self.find_start_time(context, requests);
+        self.rounds.iter().map(Round::next_deadline).chain(start_time).min()
+    }
+
+    /// Returns when the next round may start; `None` if no nonce waits or the pipeline is full.
+    ///
+    /// A round leaves the pipeline when a quorum has replied, so a stalled shard never fills it.
+    fn find_start_time(&self, context: &Context, requests: &Requests) -> Option<Duration> {
+        if !requests.has_queued_request() {
+            return None;
+        }
+        let spacing = match self.rounds.iter().filter(|r| r.is_awaiting_replies()).count() {
+            0 => self.spacing,
+            count if count >= context.tuning.pipeline_depth => return None,
+            _ => self.spacing.max(context.tuning.pipeline_spacing),
+        };
+        Some(self.started_at + spacing)
+    }
+
+    fn start_round(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        requests: &mut Requests,
+    ) {
+        if self.rounds.len() >= context.tuning.round_count_max {
+            // The oldest rounds are the first that a lagging peer will sign, and the newest are
+            // on their second trip.
+            self.rounds.remove(self.rounds.len() / 2).requeue_waiters(requests);
+        }
+        let mut batch = requests.take_queue();
+        let shards = batch.iter().fold(ShardMask::EMPTY, |mask, request| mask | request.shards);
+        let inactive_shards = raft.find_inactive_shards(shards);
+        let lagging_shards = self.overdue_floors.keys().copied().collect();
+        batch.retain_mut(|request| {
+            requests.refuse_shards(context, request, inactive_shards, &Refusal::NotActive);
+            requests.refuse_shards(context, request, lagging_shards, &Refusal::Lagging);
+            !request.shards.is_empty()
+        });
+        if batch.is_empty() {
+            return;
+        }
+        context.metrics.round_count += 1;
+        context.metrics.nonce_count += batch.len() as u64;
+        (self.started_at, self.spacing) = (context.now, compute_spacing(context, &batch));
+        let salt = hash_leaf(&encode(&("round salt", self.seed, context.metrics.round_count)));
+        self.rounds.push(Round::start(context, raft, batch, salt));
+    }
+}
+
+/// Returns the least time from the round of `batch` to the next. One client never waits for it.
+fn compute_spacing(context: &Context, batch: &[QueuedRequest]) -> Duration {
+    if batch.len() == 1 {
+        return Duration::ZERO;
+    }
+    let answer_count: usize = batch.iter().map(|request| request.shards.len()).sum();
+    let spacing = context.tuning.round_spacing_unit * answer_count.isqrt() as u32;
+    spacing.min(context.tuning.round_spacing_max)
+}

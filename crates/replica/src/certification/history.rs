@@ -1,0 +1,76 @@
+//! A shard's recently applied heads and states.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use freshledger_protocol::Head;
+
+use super::message::CommittedHead;
+use crate::ShardVersion;
+
+/// A second proposal arrives one round trip after the first: far fewer entries than this.
+const HEAD_COUNT_MAX: usize = 512;
+/// Each version pins about 10 KB for every write that follows it.
+const VERSION_COUNT_MAX: usize = 128;
+
+/// Both queues are in strictly ascending order of size, and end with the commit position.
+pub(super) struct History {
+    /// What the node compares a peer's proposal with. Each head keeps the first position that
+    /// produced it, because that is the entry which the most replicas hold.
+    heads: VecDeque<CommittedHead>,
+    /// What the node can answer from as a coordinator.
+    versions: VecDeque<Arc<ShardVersion>>,
+}
+
+impl History {
+    pub(super) fn new(version: Arc<ShardVersion>) -> Self {
+        Self { heads: [CommittedHead::from(&*version)].into(), versions: [version].into() }
+    }
+
+    /// Appends the newest version, and keeps the older ones from `size_min` on.
+    pub(super) fn push_version(&mut self, version: Arc<ShardVersion>, size_min: Option<u64>) {
+        let (size, newest_size) = (version.head.size, self.newest().head.size);
+        assert!(size >= newest_size, "the commit position fell from {newest_size} to {size}");
+        if size == newest_size {
+            self.versions.pop_back();
+        } else {
+            if self.heads.len() == HEAD_COUNT_MAX {
+                self.heads.pop_front();
+            }
+            self.heads.push_back(CommittedHead::from(&*version));
+        }
+        let size_min = size_min.unwrap_or(size);
+        while self.versions.len() >= VERSION_COUNT_MAX
+            || self.versions.front().is_some_and(|oldest| oldest.head.size < size_min)
+        {
+            self.versions.pop_front();
+        }
+        self.versions.push_back(version);
+    }
+
+    /// Returns the head at the commit position.
+    pub(super) fn newest(&self) -> &CommittedHead {
+        self.heads.back().expect("a history is never empty")
+    }
+
+    /// Returns whether the head at `size`, if there was one, is no longer retained.
+    pub(super) fn is_forgotten(&self, size: u64) -> bool {
+        size < self.heads[0].head.size
+    }
+
+    /// Returns the first retained head whose size is at least `size`.
+    pub(super) fn find_head(&self, size: u64) -> Option<&CommittedHead> {
+        self.heads.get(self.heads.partition_point(|committed| committed.head.size < size))
+    }
+
+    /// Returns whether this replica computed exactly `head`.
+    pub(super) fn contains_head(&self, head: &Head) -> bool {
+        self.newest().head == *head
+            || self.find_head(head.size).is_some_and(|own| own.head == *head)
+    }
+
+    /// Returns the first retained version whose size is at least `size`.
+    pub(super) fn find_version(&self, size: u64) -> Option<&Arc<ShardVersion>> {
+        self.versions.get(self.versions.partition_point(|version| version.head.size < size))
+    }
+}

@@ -1,0 +1,316 @@
+//! Live client requests: admission, the Raft phase of their writes, and the queue for rounds.
+//!
+//! Each shard of a request is in exactly one stage: undecided (a write is not yet applied here),
+//! decided, queued, in a round, or finished.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshledger_protocol::limits::SHARD_COUNT_MAX;
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{NodeId, Nonce, RequestId, ShardId, ShardMask};
+
+use super::context::{Context, RaftAccess};
+use crate::{ClientRequest, RequestHandle, WriteResult};
+
+/// About the time that a full queue needs to drain once peers answer.
+const RETRY_AFTER_MS: u32 = 50;
+
+/// The shards of one request that wait for a certificate.
+pub(super) struct QueuedRequest {
+    pub(super) handle: RequestHandle,
+    pub(super) connection_id: u64,
+    pub(super) nonce: Nonce,
+    pub(super) shards: ShardMask,
+}
+
+struct LiveRequest {
+    /// Its `shards` are those not yet finished.
+    request: ClientRequest,
+    /// The result of each write, once it is decided.
+    results: Vec<Option<WriteResult>>,
+    /// The number of undecided writes of each shard that has any.
+    undecided_counts: BTreeMap<ShardId, usize>,
+    /// Shards that wait until `decided_deadline` for the undecided ones, to share their round.
+    decided_shards: ShardMask,
+    decided_deadline: Duration,
+    retry_deadline: Duration,
+    admitted_at: Duration,
+    /// The request's key in `Requests::timers`.
+    timer: Duration,
+}
+
+/// The undecided writes to one shard.
+#[derive(Default)]
+struct ShardWrites {
+    /// The leader when they were last proposed.
+    leader: Option<NodeId>,
+    /// The id, the request and the index in that request of each.
+    undecided: BTreeSet<(RequestId, RequestHandle, usize)>,
+}
+
+pub(super) struct Requests {
+    live: BTreeMap<RequestHandle, Box<LiveRequest>>,
+    /// The shards of each request that will join the next round.
+    queue: BTreeMap<RequestHandle, ShardMask>,
+    /// One deadline for each live request.
+    timers: BTreeSet<(Duration, RequestHandle)>,
+    /// Indexed by shard.
+    shard_writes: Vec<ShardWrites>,
+    read_request_count: usize,
+    write_count: usize,
+    write_bytes: usize,
+}
+
+impl Requests {
+    pub(super) fn new() -> Self {
+        Self {
+            live: BTreeMap::new(),
+            queue: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            shard_writes: (0..SHARD_COUNT_MAX).map(|_| ShardWrites::default()).collect(),
+            read_request_count: 0,
+            write_count: 0,
+            write_bytes: 0,
+        }
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.live.len()
+    }
+
+    pub(super) fn contains(&self, handle: RequestHandle) -> bool {
+        self.live.contains_key(&handle)
+    }
+
+    pub(super) fn has_queued_request(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<Duration> {
+        self.timers.first().map(|(deadline, _)| *deadline)
+    }
+
+    /// Refuses `request`, or proposes its writes and queues its other shards.
+    pub(super) fn admit_request(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        handle: RequestHandle,
+        mut request: ClientRequest,
+    ) {
+        let inactive_shards = raft.find_inactive_shards(request.shards);
+        context.emit_refusal(handle, inactive_shards, Refusal::NotActive);
+        request.shards = request.shards - inactive_shards;
+        request.writes.retain(|write| request.shards.contains(write.shard));
+        if request.shards.is_empty() || !self.reserve_capacity(context, &request) {
+            let refusal = Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS };
+            return context.emit_refusal(handle, request.shards, refusal);
+        }
+        let mut undecided_counts = BTreeMap::new();
+        for (index, write) in request.writes.iter().enumerate() {
+            *undecided_counts.entry(write.shard).or_default() += 1;
+            let shard_writes = &mut self.shard_writes[write.shard.index()];
+            if shard_writes.undecided.is_empty() {
+                shard_writes.leader = raft.leader(write.shard);
+            }
+            shard_writes.undecided.insert((write.request_id, handle, index));
+            raft.propose(write.shard, write.command.clone());
+        }
+        let read_shards = request.shards - undecided_counts.keys().copied().collect();
+        let live = LiveRequest {
+            results: vec![None; request.writes.len()],
+            request,
+            undecided_counts,
+            decided_shards: ShardMask::EMPTY,
+            decided_deadline: Duration::MAX,
+            retry_deadline: context.now + context.tuning.write_retry_timeout,
+            admitted_at: context.now,
+            timer: Duration::MAX,
+        };
+        assert!(self.live.insert(handle, Box::new(live)).is_none(), "{handle:?} is already live");
+        self.reset_timer(context, handle);
+        self.enqueue_shards(handle, read_shards);
+    }
+
+    fn reserve_capacity(&mut self, context: &Context, request: &ClientRequest) -> bool {
+        let read_request_count = self.read_request_count + usize::from(request.writes.is_empty());
+        let write_count = self.write_count + request.writes.len();
+        let write_bytes = self.write_bytes + count_write_bytes(request);
+        let has_capacity = read_request_count <= context.tuning.read_request_count_max
+            && write_count <= context.tuning.write_count_max
+            && write_bytes <= context.tuning.write_bytes_max;
+        if has_capacity {
+            self.read_request_count = read_request_count;
+            (self.write_count, self.write_bytes) = (write_count, write_bytes);
+        }
+        has_capacity
+    }
+
+    /// Forgets a request, if it is live. None of its writes is proposed again.
+    pub(super) fn remove_request(&mut self, handle: RequestHandle) {
+        let Some(live) = self.live.remove(&handle) else { return };
+        self.queue.remove(&handle);
+        self.timers.remove(&(live.timer, handle));
+        self.read_request_count -= usize::from(live.request.writes.is_empty());
+        self.write_count -= live.request.writes.len();
+        self.write_bytes -= count_write_bytes(&live.request);
+        for (index, write) in live.request.writes.iter().enumerate() {
+            if live.results[index].is_none() {
+                let undecided = &mut self.shard_writes[write.shard.index()].undecided;
+                undecided.remove(&(write.request_id, handle, index));
+            }
+        }
+    }
+
+    /// Records `result` in every request that waits for that write.
+    pub(super) fn handle_write_result(
+        &mut self,
+        context: &Context,
+        shard: ShardId,
+        result: WriteResult,
+    ) {
+        let first_key = (result.request_id, RequestHandle(0), 0);
+        loop {
+            let undecided = &mut self.shard_writes[shard.index()].undecided;
+            let next_key = undecided.range(first_key..).next();
+            let Some(&key) = next_key.filter(|(id, ..)| *id == result.request_id) else { return };
+            undecided.remove(&key);
+            let (_, handle, index) = key;
+            let live = self.live.get_mut(&handle).expect("an undecided write has a live request");
+            live.results[index] = Some(result);
+            let count = live.undecided_counts.get_mut(&shard).expect("the write was counted");
+            *count -= 1;
+            if *count == 0 {
+                live.undecided_counts.remove(&shard);
+                live.decided_shards.insert(shard);
+                let deadline = context.now + context.tuning.apply_timeout;
+                live.decided_deadline = live.decided_deadline.min(deadline);
+                self.release_decided_shards(context, handle);
+            }
+        }
+    }
+
+    /// Queues the request's decided shards if they have nothing left to wait for.
+    fn release_decided_shards(&mut self, context: &Context, handle: RequestHandle) {
+        let live = self.live.get_mut(&handle).expect("the request is live");
+        if live.undecided_counts.is_empty() || live.decided_deadline <= context.now {
+            live.decided_deadline = Duration::MAX;
+            let shards = std::mem::take(&mut live.decided_shards);
+            self.enqueue_shards(handle, shards);
+        }
+        self.reset_timer(context, handle);
+    }
+
+    fn reset_timer(&mut self, context: &Context, handle: RequestHandle) {
+        let live = self.live.get_mut(&handle).expect("the request is live");
+        let mut timer = live.admitted_at + context.tuning.request_timeout;
+        if !live.undecided_counts.is_empty() {
+            timer = timer.min(live.retry_deadline).min(live.decided_deadline);
+        }
+        if timer != live.timer {
+            self.timers.remove(&(live.timer, handle));
+            self.timers.insert((timer, handle));
+            live.timer = timer;
+        }
+    }
+
+    /// Handles expired timers, and proposes undecided writes to new leaders.
+    pub(super) fn advance_requests(&mut self, context: &mut Context, raft: &mut impl RaftAccess) {
+        while let Some(&(_, handle)) = self.timers.first().filter(|(time, _)| *time <= context.now)
+        {
+            self.handle_timer(context, raft, handle);
+        }
+        for (shard, writes) in (0..SHARD_COUNT_MAX).map(ShardId).zip(&mut self.shard_writes) {
+            if writes.undecided.is_empty() || writes.leader == raft.leader(shard) {
+                continue;
+            }
+            writes.leader = raft.leader(shard);
+            if writes.leader.is_some() {
+                context.metrics.write_retry_count += writes.undecided.len() as u64;
+                for (_, handle, index) in &writes.undecided {
+                    raft.propose(shard, self.live[handle].request.writes[*index].command.clone());
+                }
+            }
+        }
+    }
+
+    fn handle_timer(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        handle: RequestHandle,
+    ) {
+        let live = self.live.get_mut(&handle).expect("a timer has a live request");
+        let age = context.now - live.admitted_at;
+        if age >= context.tuning.request_timeout {
+            context.emit_refusal(handle, live.request.shards, Refusal::NoQuorum);
+            return self.remove_request(handle);
+        }
+        if live.retry_deadline <= context.now {
+            live.retry_deadline = context.now + age + context.tuning.write_retry_timeout;
+            for (write, result) in live.request.writes.iter().zip(&live.results) {
+                if result.is_none() {
+                    context.metrics.write_retry_count += 1;
+                    raft.propose(write.shard, write.command.clone());
+                }
+            }
+        }
+        self.release_decided_shards(context, handle);
+    }
+
+    /// Adds `shards` to the next round, if the request is live.
+    pub(super) fn enqueue_shards(&mut self, handle: RequestHandle, shards: ShardMask) {
+        if !shards.is_empty() && self.contains(handle) {
+            let queued_shards = self.queue.entry(handle).or_default();
+            *queued_shards = *queued_shards | shards;
+        }
+    }
+
+    pub(super) fn take_queue(&mut self) -> Vec<QueuedRequest> {
+        let queued = std::mem::take(&mut self.queue).into_iter().map(|(handle, shards)| {
+            let ClientRequest { connection_id, nonce, .. } = self.live[&handle].request;
+            QueuedRequest { handle, connection_id, nonce, shards }
+        });
+        queued.collect()
+    }
+
+    /// Marks the decided `shards` as finished, and returns the leaf indexes of their writes.
+    /// Returns `None` if the request was canceled or has timed out.
+    pub(super) fn finish_shards(
+        &mut self,
+        handle: RequestHandle,
+        shards: ShardMask,
+    ) -> Option<Vec<Option<u64>>> {
+        let live = self.live.get_mut(&handle)?;
+        assert!((shards - live.request.shards).is_empty(), "{handle:?} finished {shards:?} twice");
+        let leaf_indexes = (live.request.writes.iter().zip(&live.results))
+            .filter(|(write, _)| shards.contains(write.shard))
+            .map(|(_, result)| result.expect("only decided shards join a round").leaf_index)
+            .collect();
+        live.request.shards = live.request.shards - shards;
+        if live.request.shards.is_empty() {
+            self.remove_request(handle);
+        }
+        Some(leaf_indexes)
+    }
+
+    /// Refuses those of `shards` that `request` waits for, and removes them from it.
+    pub(super) fn refuse_shards(
+        &mut self,
+        context: &mut Context,
+        request: &mut QueuedRequest,
+        shards: ShardMask,
+        refusal: &Refusal,
+    ) {
+        let shards = request.shards & shards;
+        request.shards = request.shards - shards;
+        if !shards.is_empty() && self.finish_shards(request.handle, shards).is_some() {
+            context.emit_refusal(request.handle, shards, refusal.clone());
+        }
+    }
+}
+
+fn count_write_bytes(request: &ClientRequest) -> usize {
+    request.writes.iter().map(|write| write.command.len()).sum()
+}

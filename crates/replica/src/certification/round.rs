@@ -1,0 +1,315 @@
+//! One round at its coordinator: a closed batch of nonces, and the proposals made for it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_merkle::log::MemoryTree;
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{Hash, NodeId, NodeSignature, ShardId, ShardMask};
+
+use super::attempt::Attempt;
+use super::context::{Context, RaftAccess};
+use super::floors::PeerFloors;
+use super::message::{CommittedHead, Proposal, ProposalSignature, Reply};
+use super::requests::{QueuedRequest, Requests};
+use crate::{CertifiedShards, Output};
+
+/// Proposals in one round. Four floors cause at most three; the rest is slack for forgotten floors.
+const ATTEMPT_COUNT_MAX: usize = 8;
+
+pub(super) struct Round {
+    pub(super) nonce_root: Hash,
+    nonce_tree: Arc<MemoryTree>,
+    /// The unanswered part of each request with its nonce index, ordered by connection.
+    waiters: Vec<(QueuedRequest, u32)>,
+    /// The union of the waiters' shards.
+    pending_shards: ShardMask,
+    /// The first proposes the coordinator's floors.
+    attempts: Vec<Attempt>,
+    peer_floors: PeerFloors,
+    started_at: Duration,
+    /// When a quorum had replied.
+    replied_at: Option<Duration>,
+    proposal_deadline: Duration,
+    /// Until then, a request waits for one certificate of all its shards, and later requests of
+    /// its connection wait for it.
+    hold_deadline: Option<Duration>,
+    has_new_floors: bool,
+    /// Whether a waiter may have become answerable.
+    has_progress: bool,
+}
+
+impl Round {
+    /// Closes `batch`, records the coordinator's floors, and sends the first proposal.
+    ///
+    /// Every shard of `batch` must be active. A write joins a batch only after this node applied
+    /// it, so the floors include every write that the round acknowledges.
+    pub(super) fn start(
+        context: &Context,
+        raft: &mut impl RaftAccess,
+        mut batch: Vec<QueuedRequest>,
+        salt: Hash,
+    ) -> Self {
+        batch.sort_by_key(|request| request.connection_id);
+        let leaf_hashes = batch.iter().map(|request| request.nonce.hash_leaf()).chain([salt]);
+        let nonce_tree = MemoryTree::from_leaf_hashes(leaf_hashes.collect());
+        let proposal_deadline = context.now + context.tuning.proposal_timeout;
+        let mut round = Self {
+            nonce_root: nonce_tree.root(),
+            nonce_tree: Arc::new(nonce_tree),
+            waiters: batch.into_iter().zip(0..).collect(),
+            pending_shards: ShardMask::EMPTY,
+            attempts: Vec::new(),
+            peer_floors: PeerFloors::default(),
+            started_at: context.now,
+            replied_at: None,
+            proposal_deadline,
+            hold_deadline: Some(proposal_deadline),
+            has_new_floors: false,
+            has_progress: false,
+        };
+        round.remove_finished_waiters();
+        let floors = round.pending_shards.iter().map(|shard| *context.history(shard).newest());
+        round.propose_heads(context, raft, floors.collect());
+        round
+    }
+
+    /// Returns the coordinator's floor for `shard`, if the round still needs that shard.
+    pub(super) fn find_floor(&self, shard: ShardId) -> Option<u64> {
+        self.pending_shards.contains(shard).then(|| self.attempts[0].head(shard).head.size)
+    }
+
+    pub(super) fn is_awaiting_replies(&self) -> bool {
+        self.replied_at.is_none()
+    }
+
+    pub(super) fn is_finished(&self, context: &Context) -> bool {
+        self.waiters.is_empty()
+            || self.attempts.len() > ATTEMPT_COUNT_MAX
+            || self.started_at + context.tuning.round_timeout <= context.now
+    }
+
+    pub(super) fn next_deadline(&self) -> Duration {
+        self.hold_deadline.map_or(self.proposal_deadline, |hold| hold.min(self.proposal_deadline))
+    }
+
+    /// Ends the round, and queues its unanswered shards for a new one.
+    pub(super) fn requeue_waiters(self, requests: &mut Requests) {
+        for (waiter, _) in self.waiters {
+            requests.enqueue_shards(waiter.handle, waiter.shards);
+        }
+    }
+
+    pub(super) fn handle_reply(&mut self, context: &Context, from: NodeId, reply: Reply) {
+        self.peer_floors.record_reply(from, reply.floors, reply.stalled_shards);
+        (self.has_new_floors, self.has_progress) = (true, true);
+        if self.replied_at.is_none() && self.peer_floors.has_quorum() {
+            self.replied_at = Some(context.now);
+            // Long enough for a second trip that is twice as slow as the first.
+            let hold = (context.now - self.started_at + context.tuning.apply_timeout) * 2;
+            self.hold_deadline = Some(context.now + hold.min(context.tuning.proposal_timeout));
+        }
+        if let Some(ProposalSignature { heads_root, shard_mask, signature }) = reply.signature {
+            for attempt in self.attempts.iter_mut().filter(|a| a.heads_root == heads_root) {
+                attempt.add_signature(NodeSignature { node: from, shard_mask, signature });
+            }
+        }
+    }
+
+    /// Answers what is certified, and proposes again where that is needed.
+    pub(super) fn advance(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        requests: &mut Requests,
+        earlier_rounds: &[Round],
+    ) {
+        for attempt in &mut self.attempts {
+            self.has_progress |= attempt.pin_versions(context, context.advanced_shards);
+        }
+        self.has_progress |= self.hold_deadline.take_if(|hold| *hold <= context.now).is_some();
+        let is_timed_out = self.proposal_deadline <= context.now;
+        if !std::mem::take(&mut self.has_progress) && !is_timed_out {
+            return;
+        }
+        if is_timed_out {
+            self.waiters.retain(|(waiter, _)| requests.contains(waiter.handle));
+        }
+        let inactive_shards = raft.find_inactive_shards(self.pending_shards);
+        self.refuse_shards(context, requests, inactive_shards, &Refusal::NotActive);
+        self.answer_waiters(context, raft, requests, earlier_rounds);
+        if !self.is_finished(context) && (std::mem::take(&mut self.has_new_floors) || is_timed_out)
+        {
+            self.propose_again(context, raft, is_timed_out);
+        }
+    }
+
+    fn latest_attempt(&self) -> &Attempt {
+        self.attempts.last().expect("a round starts with an attempt")
+    }
+
+    fn find_uncertified_shards(&self) -> ShardMask {
+        self.attempts.iter().fold(self.pending_shards, |mask, a| mask - a.certified_shards())
+    }
+
+    fn propose_heads(
+        &mut self,
+        context: &Context,
+        raft: &mut impl RaftAccess,
+        heads: Vec<CommittedHead>,
+    ) {
+        let proposal = Proposal { nonce_root: self.nonce_root, heads };
+        let attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
+        attempt.send_proposal(context, raft, self.pending_shards);
+        self.attempts.push(attempt);
+    }
+
+    /// Proposes again if the floors or a timeout call for other heads. The proposal repeats the
+    /// unchanged heads of all unanswered shards, so that one certificate covers a whole request.
+    fn propose_again(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        is_timed_out: bool,
+    ) {
+        let uncertified_shards = self.find_uncertified_shards();
+        let mut has_changed = false;
+        let heads = self.pending_shards.iter().map(|shard| {
+            let proposed = *self.latest_attempt().head(shard);
+            let floor = match (uncertified_shards.contains(shard), is_timed_out) {
+                (false, _) => None,
+                (true, true) => self.find_timeout_floor(context, shard),
+                (true, false) => (self.peer_floors.find_quorum_floor(shard))
+                    .filter(|floor| floor.head.size > proposed.head.size),
+            };
+            let chosen = floor.map_or(proposed, |floor| self.choose_head(context, floor));
+            has_changed |= chosen.head != proposed.head;
+            chosen
+        });
+        let heads = heads.collect();
+        if has_changed {
+            context.metrics.reproposal_count += 1;
+            self.propose_heads(context, raft, heads);
+        } else if is_timed_out {
+            self.latest_attempt().send_proposal(context, raft, uncertified_shards);
+        }
+        if is_timed_out {
+            context.metrics.proposal_timeout_count += 1;
+            self.proposal_deadline = context.now + context.tuning.proposal_timeout;
+        }
+    }
+
+    /// Returns the highest floor, which every peer heard can sign, in case one of those with lower
+    /// floors has failed. A floor above the quorum floor counts only once the coordinator has
+    /// reached it, because the replica that reported it may be the one that failed.
+    fn find_timeout_floor(&self, context: &Context, shard: ShardId) -> Option<&CommittedHead> {
+        let floors = self.peer_floors.iter(shard).map(|(_, floor)| floor);
+        let reached_floors = floors.filter(|floor| context.has_reached(floor));
+        reached_floors
+            .chain(self.peer_floors.find_quorum_floor(shard))
+            .max_by_key(|floor| floor.head.size)
+    }
+
+    /// Returns the lowest head that the coordinator can answer from, now or after applying, and
+    /// that is below neither `peer_floor` nor the coordinator's own floor.
+    fn choose_head(&self, context: &Context, peer_floor: &CommittedHead) -> CommittedHead {
+        let shard = peer_floor.head.shard;
+        let history = context.history(shard);
+        let size_min = peer_floor.head.size.max(self.attempts[0].head(shard).head.size);
+        match history.find_version(size_min) {
+            Some(version) => *history.find_head(version.head.size).expect("heads outlive versions"),
+            None => *peer_floor,
+        }
+    }
+
+    fn answer_waiters(
+        &mut self,
+        context: &mut Context,
+        raft: &impl RaftAccess,
+        requests: &mut Requests,
+        earlier_rounds: &[Round],
+    ) {
+        let uncertified_shards = self.find_uncertified_shards();
+        let expected_shards = match self.hold_deadline {
+            Some(_) => {
+                uncertified_shards - self.peer_floors.find_stalled_shards(uncertified_shards)
+            }
+            None => ShardMask::EMPTY,
+        };
+        let holding_rounds: Vec<&Round> =
+            earlier_rounds.iter().filter(|round| round.hold_deadline.is_some()).collect();
+        for (waiter, nonce_index) in &mut self.waiters {
+            let mut ready_shards = waiter.shards - uncertified_shards;
+            if ready_shards.is_empty() || !(waiter.shards & expected_shards).is_empty() {
+                continue;
+            }
+            if holding_rounds.iter().any(|r| r.has_waiter(waiter.connection_id, ready_shards)) {
+                self.has_progress = true;
+                continue;
+            }
+            waiter.shards = waiter.shards - ready_shards;
+            while !ready_shards.is_empty() {
+                // The earliest attempt wins a tie: a later round's heads are never below its heads.
+                let attempt = (self.attempts.iter_mut().rev())
+                    .max_by_key(|attempt| (attempt.certified_shards() & ready_shards).len())
+                    .expect("a round starts with an attempt");
+                let shards = attempt.certified_shards() & ready_shards;
+                ready_shards = ready_shards - shards;
+                let Some(write_leaf_indexes) = requests.finish_shards(waiter.handle, shards) else {
+                    break;
+                };
+                let round = attempt.build_certificate(context, raft, shards);
+                context.outputs.push(Output::Certified(CertifiedShards {
+                    handle: waiter.handle,
+                    round,
+                    nonce_index: *nonce_index,
+                    versions: attempt.collect_versions(shards),
+                    write_leaf_indexes,
+                }));
+            }
+        }
+        self.remove_finished_waiters();
+    }
+
+    /// Returns whether a request of the connection still waits for any of `shards`.
+    fn has_waiter(&self, connection_id: u64, shards: ShardMask) -> bool {
+        let start =
+            self.waiters.partition_point(|(waiter, _)| waiter.connection_id < connection_id);
+        (self.waiters[start..].iter())
+            .take_while(|(waiter, _)| waiter.connection_id == connection_id)
+            .any(|(waiter, _)| !(waiter.shards & shards).is_empty())
+    }
+
+    /// Returns the quorum floors that the coordinator has not reached within `lag_timeout`.
+    pub(super) fn find_overdue_floors(&self, context: &Context) -> Vec<CommittedHead> {
+        let lag_deadline = self.replied_at.map(|replied| replied + context.tuning.lag_timeout);
+        if lag_deadline.is_none_or(|deadline| context.now < deadline.max(self.proposal_deadline)) {
+            return Vec::new();
+        }
+        let shards = self.find_uncertified_shards().iter();
+        let floors = shards.filter_map(|shard| self.peer_floors.find_quorum_floor(shard));
+        floors.filter(|floor| !context.has_reached(floor)).copied().collect()
+    }
+
+    pub(super) fn refuse_shards(
+        &mut self,
+        context: &mut Context,
+        requests: &mut Requests,
+        shards: ShardMask,
+        refusal: &Refusal,
+    ) {
+        if !(shards & self.pending_shards).is_empty() {
+            for (waiter, _) in &mut self.waiters {
+                requests.refuse_shards(context, waiter, shards, refusal);
+            }
+            self.remove_finished_waiters();
+            self.has_progress = true;
+        }
+    }
+
+    fn remove_finished_waiters(&mut self) {
+        self.waiters.retain(|(waiter, _)| !waiter.shards.is_empty());
+        self.pending_shards =
+            self.waiters.iter().fold(ShardMask::EMPTY, |mask, (waiter, _)| mask | waiter.shards);
+    }
+}

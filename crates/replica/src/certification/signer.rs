@@ -1,0 +1,210 @@
+//! A node's answers to other coordinators: recording floors and signing proposals.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use freshledger_protocol::{Hash, NodeId, ShardMask, build_heads_tree};
+
+use super::context::{Context, RaftAccess};
+use super::message::{
+    CertificationMessage, CommittedHead, Proposal, ProposalSignature, Reply, find_head,
+};
+
+/// Rounds whose floors are remembered. Forgetting is safe, because new floors are never lower.
+const ROUND_COUNT_MAX: usize = 256;
+/// Proposals that wait for entries to be applied.
+const PENDING_COUNT_MAX: usize = 512;
+
+#[derive(Default)]
+pub(super) struct Signer {
+    /// The floors of each recent `nonce_root`, oldest first.
+    rounds: VecDeque<(Hash, Vec<CommittedHead>)>,
+    pending: Vec<PendingProposal>,
+    /// Shards that last missed the `apply_timeout`. No signature waits for them.
+    lagging_shards: ShardMask,
+}
+
+struct PendingProposal {
+    coordinator: NodeId,
+    proposal: Proposal,
+    received_at: Duration,
+    /// The proposed head is at or above the floor, and not yet applied.
+    waiting_shards: ShardMask,
+    /// The proposed head is at or above the floor, and equals this replica's head at that size.
+    matching_shards: ShardMask,
+    /// The proposed head differs from this replica's.
+    diverged_shards: ShardMask,
+    /// `matching_shards` at the time of the last signature.
+    signed_shards: ShardMask,
+    /// When to reply without the `waiting_shards`.
+    reply_deadline: Option<Duration>,
+}
+
+impl Signer {
+    pub(super) fn handle_proposal(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        coordinator: NodeId,
+        proposal: Proposal,
+    ) {
+        let floors = self.record_floors(context, raft, &proposal);
+        context.forward_commit_hints(raft, &proposal.heads);
+        let is_fresh = |proposed: &&CommittedHead| {
+            find_head(&floors, proposed.head.shard)
+                .is_some_and(|floor| floor.head.size <= proposed.head.size)
+        };
+        let fresh_heads = proposal.heads.iter().filter(is_fresh);
+        self.pending.retain(|pending| pending.proposal != proposal);
+        let mut pending = PendingProposal {
+            coordinator,
+            received_at: context.now,
+            waiting_shards: fresh_heads.map(|proposed| proposed.head.shard).collect(),
+            matching_shards: ShardMask::EMPTY,
+            diverged_shards: ShardMask::EMPTY,
+            signed_shards: ShardMask::EMPTY,
+            reply_deadline: Some(context.now + context.tuning.apply_timeout),
+            proposal,
+        };
+        pending.compare_heads(context, pending.waiting_shards, &mut self.lagging_shards);
+        // The floors never wait for the signature, so that a second proposal overlaps the apply.
+        let is_due = pending.is_reply_due(context, self.lagging_shards);
+        let signature = if is_due { pending.sign_matching_shards(context, raft) } else { None };
+        pending.send_reply(raft, Some(floors), self.lagging_shards, signature);
+        if !pending.waiting_shards.is_empty() {
+            if self.pending.len() == PENDING_COUNT_MAX {
+                // Evicting the oldest would starve a replica whose lag is constant.
+                self.pending.remove(PENDING_COUNT_MAX / 2);
+            }
+            self.pending.push(pending);
+        }
+    }
+
+    /// Returns the round's floor for each proposed shard whose replica is active.
+    fn record_floors(
+        &mut self,
+        context: &Context,
+        raft: &impl RaftAccess,
+        proposal: &Proposal,
+    ) -> Vec<CommittedHead> {
+        let round_index = self.rounds.iter().rposition(|(root, _)| *root == proposal.nonce_root);
+        let (_, recorded) =
+            round_index.and_then(|index| self.rounds.remove(index)).unwrap_or_default();
+        let mut floors = Vec::with_capacity(proposal.heads.len());
+        for CommittedHead { head, .. } in &proposal.heads {
+            if raft.is_active(head.shard) {
+                let history = context.history(head.shard);
+                // A forgotten head cannot be compared. A new floor prompts a newer proposal.
+                let floor =
+                    find_head(&recorded, head.shard).filter(|_| !history.is_forgotten(head.size));
+                floors.push(*floor.unwrap_or(history.newest()));
+            }
+        }
+        if self.rounds.len() == ROUND_COUNT_MAX {
+            self.rounds.pop_front();
+        }
+        self.rounds.push_back((proposal.nonce_root, floors.clone()));
+        floors
+    }
+
+    /// Signs the pending proposals that newly applied entries or a timeout have made due.
+    pub(super) fn advance_proposals(&mut self, context: &mut Context, raft: &mut impl RaftAccess) {
+        let lagging_shards = &mut self.lagging_shards;
+        self.pending.retain_mut(|pending| {
+            let advanced_shards = pending.waiting_shards & context.advanced_shards;
+            pending.compare_heads(context, advanced_shards, lagging_shards);
+            let is_late = pending.reply_deadline.is_some_and(|deadline| deadline <= context.now);
+            if is_late {
+                *lagging_shards = *lagging_shards | pending.waiting_shards;
+            }
+            if is_late || pending.is_reply_due(context, *lagging_shards) {
+                let signature = pending.sign_matching_shards(context, raft);
+                pending.send_reply(raft, None, *lagging_shards, signature);
+            }
+            !pending.waiting_shards.is_empty()
+                && context.now < pending.received_at + context.tuning.round_timeout
+        });
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<Duration> {
+        self.pending.iter().filter_map(|pending| pending.reply_deadline).min()
+    }
+}
+
+impl PendingProposal {
+    /// Classifies those of the waiting `shards` whose proposed size has been applied.
+    fn compare_heads(
+        &mut self,
+        context: &Context,
+        shards: ShardMask,
+        lagging_shards: &mut ShardMask,
+    ) {
+        for shard in shards.iter() {
+            let proposed = find_head(&self.proposal.heads, shard).expect("the shard was proposed");
+            if !context.has_reached(proposed) {
+                continue;
+            }
+            self.waiting_shards.remove(shard);
+            self.reply_deadline.get_or_insert(context.now + context.tuning.apply_timeout);
+            if self.is_recent(context) {
+                lagging_shards.remove(shard);
+            }
+            if context.history(shard).contains_head(&proposed.head) {
+                self.matching_shards.insert(shard);
+            } else {
+                self.diverged_shards.insert(shard);
+                report_divergence(context, self.coordinator, proposed);
+            }
+        }
+    }
+
+    fn is_recent(&self, context: &Context) -> bool {
+        context.now < self.received_at + context.tuning.apply_timeout
+    }
+
+    /// Returns whether waiting until `reply_deadline` could not save a signature.
+    fn is_reply_due(&self, context: &Context, lagging_shards: ShardMask) -> bool {
+        let is_first = self.signed_shards.is_empty() && self.is_recent(context);
+        let ignored_shards = if is_first { lagging_shards } else { ShardMask::EMPTY };
+        self.reply_deadline.is_some() && (self.waiting_shards - ignored_shards).is_empty()
+    }
+
+    /// Signs all matching shards, so that the signature replaces any earlier one.
+    fn sign_matching_shards(
+        &mut self,
+        context: &mut Context,
+        raft: &impl RaftAccess,
+    ) -> Option<ProposalSignature> {
+        self.reply_deadline = None;
+        let shard_mask = self.matching_shards - raft.find_inactive_shards(self.matching_shards);
+        if (shard_mask - self.signed_shards).is_empty() {
+            return None;
+        }
+        self.signed_shards = shard_mask;
+        let heads = self.proposal.heads.iter().map(|proposed| &proposed.head);
+        let heads_root = build_heads_tree(context.identity.shard_count, heads).root();
+        let signature = context.sign_statement(self.proposal.nonce_root, heads_root, shard_mask);
+        Some(ProposalSignature { heads_root, shard_mask, signature })
+    }
+
+    fn send_reply(
+        &self,
+        raft: &mut impl RaftAccess,
+        floors: Option<Vec<CommittedHead>>,
+        lagging_shards: ShardMask,
+        signature: Option<ProposalSignature>,
+    ) {
+        let stalled_shards = (self.waiting_shards & lagging_shards) | self.diverged_shards;
+        let nonce_root = self.proposal.nonce_root;
+        let reply = Reply { nonce_root, floors, stalled_shards, signature };
+        raft.send(self.coordinator, CertificationMessage::Reply(reply));
+    }
+}
+
+/// Logs two different heads of one size. A size that a snapshot skipped is no evidence of a fault.
+fn report_divergence(context: &Context, coordinator: NodeId, proposed: &CommittedHead) {
+    let (shard, size) = (proposed.head.shard, proposed.head.size);
+    if context.history(shard).find_head(size).is_some_and(|own| own.head.size == size) {
+        tracing::error!(%coordinator, %shard, size, "a proposed head differs from this replica's");
+    }
+}

@@ -1,0 +1,60 @@
+//! Timeouts and limits of certification.
+
+use std::time::Duration;
+
+/// Timeouts and limits of certification. They affect latency and memory, never safety.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct CertificationTuning {
+    /// After a round of several nonces and `n` shard answers, the next round starts no sooner than
+    /// `sqrt(n)` times this. At `r` answers a second the spacing settles at `r * unit²`.
+    pub round_spacing_unit: Duration,
+    /// Upper bound of that spacing.
+    pub round_spacing_max: Duration,
+    /// Spacing of rounds while an earlier round waits for its first replies.
+    pub pipeline_spacing: Duration,
+    /// Rounds that may wait for their first replies at one time. Later nonces accumulate and then
+    /// share one round.
+    pub pipeline_depth: usize,
+    /// How long a shard that is ready waits for others to be applied, so that they share a
+    /// signature or a round.
+    pub apply_timeout: Duration,
+    /// Interval at which an unfinished round proposes again.
+    pub proposal_timeout: Duration,
+    /// How long a coordinator that is behind its peers' floors waits before it refuses.
+    pub lag_timeout: Duration,
+    /// Lifetime of a round. Its unanswered nonces then join a new one.
+    pub round_timeout: Duration,
+    /// Delay before an undecided write is proposed again under the same leader. It doubles.
+    pub write_retry_timeout: Duration,
+    /// Lifetime of a request. It outlasts an election, or a peer's pause of 2 seconds.
+    pub request_timeout: Duration,
+    /// Unfinished rounds.
+    pub round_count_max: usize,
+    /// Live requests without writes.
+    pub read_request_count_max: usize,
+    /// Writes in live requests. Reads never use this share.
+    pub write_count_max: usize,
+    /// Bytes of writes in live requests.
+    pub write_bytes_max: usize,
+}
+
+impl Default for CertificationTuning {
+    fn default() -> Self {
+        Self {
+            round_spacing_unit: Duration::from_micros(200),
+            round_spacing_max: Duration::from_millis(3),
+            pipeline_spacing: Duration::from_micros(750),
+            pipeline_depth: 4,
+            apply_timeout: Duration::from_millis(2),
+            proposal_timeout: Duration::from_millis(50),
+            lag_timeout: Duration::from_millis(150),
+            round_timeout: Duration::from_secs(1),
+            write_retry_timeout: Duration::from_millis(500),
+            request_timeout: Duration::from_secs(4),
+            round_count_max: 256,
+            read_request_count_max: 32_768,
+            write_count_max: 131_072,
+            write_bytes_max: 64 << 20,
+        }
+    }
+}
