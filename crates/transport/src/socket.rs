@@ -3,11 +3,21 @@
 use std::io::{self, IoSlice};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
+const CLIENT_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(30)).with_interval(Duration::from_secs(5));
+const PEER_KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(2)).with_interval(Duration::from_secs(1));
+/// Ends a peer connection whose data stays unacknowledged, so that a healed partition does not wait
+/// for TCP's exponential backoff.
+#[cfg(target_os = "linux")]
+const PEER_USER_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The stream below TLS.
 ///
@@ -23,7 +33,18 @@ pub struct Socket {
 }
 
 impl Socket {
-    pub(crate) fn new(stream: TcpStream) -> io::Result<Self> {
+    pub(crate) fn for_client(stream: TcpStream) -> io::Result<Self> {
+        Self::new(stream, &CLIENT_KEEPALIVE)
+    }
+
+    pub(crate) fn for_peer(stream: TcpStream) -> io::Result<Self> {
+        #[cfg(target_os = "linux")]
+        SockRef::from(&stream).set_tcp_user_timeout(Some(PEER_USER_TIMEOUT))?;
+        Self::new(stream, &PEER_KEEPALIVE)
+    }
+
+    fn new(stream: TcpStream, keepalive: &TcpKeepalive) -> io::Result<Self> {
+        SockRef::from(&stream).set_tcp_keepalive(keepalive)?;
         // Writers coalesce frames themselves, so Nagle's algorithm would only add delay.
         stream.set_nodelay(true)?;
         Ok(Self { stream, read_ahead: Vec::new(), offset: 0, was_last_read_full: false })

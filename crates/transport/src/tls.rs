@@ -70,8 +70,12 @@ impl ClientTls {
 
     /// Runs the handshake on `stream`. The server must be `node`, or with `None` any node.
     pub async fn connect(&self, stream: TcpStream, node: Option<NodeId>) -> io::Result<TlsStream> {
+        self.run_handshake(Socket::for_client(stream)?, node).await
+    }
+
+    async fn run_handshake(&self, socket: Socket, node: Option<NodeId>) -> io::Result<TlsStream> {
         let connector = TlsConnector::from(self.0.clone());
-        Ok(connector.connect(build_server_name(node), Socket::new(stream)?).await?.into())
+        Ok(connector.connect(build_server_name(node), socket).await?.into())
     }
 }
 
@@ -117,7 +121,7 @@ impl NodeTls {
     /// Runs the handshake with a client, which authenticates afterwards with its credential.
     pub async fn accept_client(&self, stream: TcpStream) -> io::Result<TlsStream> {
         let acceptor = TlsAcceptor::from(self.client_acceptor.clone());
-        Ok(acceptor.accept(Socket::new(stream)?).await?.into())
+        Ok(acceptor.accept(Socket::for_client(stream)?).await?.into())
     }
 
     /// Runs the mutual handshake with a peer, and returns its authenticated id.
@@ -125,7 +129,7 @@ impl NodeTls {
     /// A retired node's certificate stays valid, so the caller checks the id against its manifest.
     pub async fn accept_peer(&self, stream: TcpStream) -> io::Result<(NodeId, TlsStream)> {
         let acceptor = TlsAcceptor::from(self.peer_acceptor.clone());
-        let stream = acceptor.accept(Socket::new(stream)?).await?;
+        let stream = acceptor.accept(Socket::for_peer(stream)?).await?;
         let certificates = stream.get_ref().1.peer_certificates();
         let peer = certificates
             .and_then(|chain| parse_node_id(chain.first()?))
@@ -135,7 +139,8 @@ impl NodeTls {
 
     /// Connects to `address` and runs the mutual handshake. The server must be `peer`.
     pub async fn connect_peer(&self, address: &str, peer: NodeId) -> io::Result<TlsStream> {
-        self.peer_connector.connect(TcpStream::connect(address).await?, Some(peer)).await
+        let socket = Socket::for_peer(TcpStream::connect(address).await?)?;
+        self.peer_connector.run_handshake(socket, Some(peer)).await
     }
 }
 
