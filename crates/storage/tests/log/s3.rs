@@ -47,22 +47,21 @@ impl Server {
         command.current_dir(directory).stdout(Stdio::null()).stderr(Stdio::null());
         let mut server = Self { process: command.spawn().unwrap(), s3_port, socket_paths };
         let deadline = Instant::now() + START_TIMEOUT;
-        while TcpStream::connect(("127.0.0.1", s3_port)).is_err() {
+        while TcpStream::connect(("127.0.0.1", s3_port)).is_err() || !create_bucket(filer_port) {
             assert_eq!(server.process.try_wait().unwrap(), None, "SeaweedFS exited");
             assert!(Instant::now() < deadline, "SeaweedFS did not start within {START_TIMEOUT:?}");
             std::thread::sleep(Duration::from_millis(100));
         }
-        create_bucket(filer_port);
         server
     }
 }
 
-/// In SeaweedFS, a bucket is a directory under `/buckets`.
-fn create_bucket(filer_port: u16) {
+/// Creates the bucket by storing a file in its directory, and returns whether that succeeded. The
+/// server accepts connections about 15 seconds before it accepts data.
+fn create_bucket(filer_port: u16) -> bool {
     let mut stream = TcpStream::connect(("127.0.0.1", filer_port)).unwrap();
-    stream.write_all(b"POST /buckets/ledger/ HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
-    let response = std::io::read_to_string(stream).unwrap();
-    assert!(response.starts_with("HTTP/1.0 201"), "{response}");
+    stream.write_all(b"PUT /buckets/ledger/ready HTTP/1.0\r\nContent-Length: 1\r\n\r\n1").unwrap();
+    std::io::read_to_string(stream).unwrap().starts_with("HTTP/1.0 201")
 }
 
 impl Drop for Server {
