@@ -3,11 +3,14 @@
 //! The crate performs no I/O and reads no clock. Inputs are `handle_*` calls and effects are
 //! [`Output`]s, so the server and the simulator run the same code.
 
+mod broken_variant;
 pub mod certification;
+pub mod consensus;
 mod input;
 mod output;
 mod version;
 
+pub use broken_variant::BrokenVariant;
 pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
 pub use output::{CertifiedRound, CertifiedShards, Output};
 pub use version::{

@@ -1,0 +1,81 @@
+//! Switches that each remove one safety rule, to prove that the tests detect its absence.
+//!
+//! Without the `broken-variants` feature every check is the constant `false`.
+
+#[cfg(all(feature = "broken-variants", not(debug_assertions)))]
+compile_error!("the broken-variants feature removes safety rules and requires debug assertions");
+
+macro_rules! define_variants {
+    ($($(#[$doc:meta])* $variant:ident,)*) => {
+        /// A version of the protocol that lacks one rule.
+        #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+        pub enum BrokenVariant {
+            $($(#[$doc])* $variant,)*
+        }
+
+        impl BrokenVariant {
+            /// Every variant.
+            pub const ALL: &[Self] = &[$(Self::$variant,)*];
+
+            /// Returns the variant's identifier.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => stringify!($variant),)*
+                }
+            }
+        }
+    };
+}
+
+define_variants! {
+    /// A write is acknowledged when Raft commits it, without a certificate.
+    AcknowledgeAtRaftCommit,
+    /// A replica signs a head below its floor.
+    NoFloorCheck,
+    /// A replica that is not active records a floor.
+    FloorWhileInactive,
+    /// A replica is active as soon as it has passed gate 1.
+    NoGate2,
+    /// A replica passes gate 1 without reaching its recovery target.
+    NoRecoveryTarget,
+    /// Peers that have not passed gate 1 count in case b.
+    CountRecoveringPeers,
+    /// The incarnation vector of a frame neither drops it nor cancels acknowledgements.
+    NoIncarnationVector,
+    /// A recovering replica may vote in the term that it adopted.
+    VoteInAdoptedTerm,
+    /// A frame that names an older incarnation of the receiver is accepted.
+    AcceptFrameForOlderIncarnation,
+    /// A recovery target is kept even if no leader appears.
+    StoreRecoveryTarget,
+    /// A recovering replica reports its target instead of its log.
+    PassOnRecoveryTarget,
+    /// A replica answers heartbeats before it has adopted a term.
+    AnswerHeartbeatsBeforeTerm,
+    /// Recovery answers are kept when a newer incarnation becomes known.
+    KeepAnswersAcrossIncarnations,
+    /// A node that sees a higher incarnation of itself does not repeat gate 1.
+    IgnoreHigherOwnIncarnation,
+}
+
+#[cfg(feature = "broken-variants")]
+thread_local! {
+    static ENABLED: std::cell::Cell<Option<BrokenVariant>> = const { std::cell::Cell::new(None) };
+}
+
+impl BrokenVariant {
+    /// Selects the variant that nodes on the calling thread run; `None` is the real protocol.
+    #[cfg(feature = "broken-variants")]
+    pub fn set_enabled(variant: Option<Self>) {
+        ENABLED.set(variant);
+    }
+
+    /// Returns whether nodes on the calling thread run this variant.
+    #[inline]
+    pub fn is_enabled(self) -> bool {
+        #[cfg(feature = "broken-variants")]
+        return ENABLED.get() == Some(self);
+        #[cfg(not(feature = "broken-variants"))]
+        false
+    }
+}

@@ -1,0 +1,43 @@
+//! The state that all replicas of a node share.
+
+use freshledger_protocol::{Cell, NodeId};
+use rand::rngs::StdRng;
+
+use super::Tuning;
+use super::outbox::Outbox;
+use super::placement::FailureDetector;
+use super::wal_tracker::WalTracker;
+use crate::Time;
+
+/// Totals for metrics.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ConsensusCounters {
+    /// Elections that this node won, including those of leadership transfers.
+    pub election_count: u64,
+    /// Leadership transfers that this node started.
+    pub transfer_count: u64,
+    /// Entries that this node appended as a leader.
+    pub proposed_entry_count: u64,
+    /// Commands dropped because their queue was full or their shard had no leader.
+    pub dropped_command_count: u64,
+    /// Snapshots that this node installed.
+    pub snapshot_count: u64,
+}
+
+pub(super) struct Context {
+    pub(super) node: NodeId,
+    pub(super) cell: Cell,
+    pub(super) manifest_version: u64,
+    pub(super) tuning: Tuning,
+    pub(super) rng: StdRng,
+    pub(super) now: Time,
+    /// Ticks since the start. It does not advance while the node is stalled.
+    pub(super) tick: u64,
+    pub(super) wal: WalTracker,
+    pub(super) outbox: Outbox,
+    pub(super) detector: FailureDetector,
+    pub(super) counters: ConsensusCounters,
+    /// Bytes of the commands in all replicas' queues.
+    pub(super) queued_bytes: u64,
+    pub(super) is_stopping: bool,
+}

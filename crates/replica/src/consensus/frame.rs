@@ -1,0 +1,81 @@
+//! The peer frame: the sender's incarnation vector and messages for any number of shards.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{DecodeError, NodeId, ShardId, ShardMask, decode};
+
+use super::incarnation::IncarnationVector;
+use super::raft_message::RaftMessage;
+use super::recovery::{RecoveryNonce, ReplicaReport};
+use crate::RaftPosition;
+use crate::certification::CertificationMessage;
+
+/// No frame that a node emits is longer.
+pub const PEER_FRAME_BYTES_MAX: usize = 16 << 20;
+
+/// A frame that was rejected as a whole, with no effect.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FrameError {
+    /// The bytes are not a frame.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// The sender is not a peer of this node.
+    #[error("node {0} is not a peer in this cell")]
+    UnknownPeer(NodeId),
+    /// A message names a shard of another cell.
+    #[error("shard {0} is not in this cell")]
+    UnknownShard(ShardId),
+    /// A message holds terms or indexes that no Raft log can have.
+    #[error("a message for shard {0} has inconsistent terms or indexes")]
+    InvalidPosition(ShardId),
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum PeerMessage {
+    Raft(ShardId, RaftMessage),
+    /// A committed position. Unlike an empty append, it causes no response.
+    Commit(ShardId, RaftPosition),
+    /// Commands for the shard's leader.
+    Forward(ShardId, Vec<Vec<u8>>),
+    Certification(CertificationMessage),
+    Ping {
+        tick: u64,
+    },
+    /// Echoes a ping's `tick`, with the shards that the sender is able to lead.
+    Pong {
+        tick: u64,
+        eligible_shards: ShardMask,
+    },
+    RecoveryRequest(RecoveryNonce),
+    RecoveryAnswer(RecoveryNonce, Vec<ReplicaReport>),
+}
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Frame {
+    pub(super) incarnations: IncarnationVector,
+    pub(super) messages: Vec<PeerMessage>,
+}
+
+impl Frame {
+    /// Decodes a frame whose messages are all well formed and concern only `shards`.
+    pub(super) fn decode(bytes: &[u8], shards: ShardMask) -> Result<Self, FrameError> {
+        let frame: Self = decode(bytes)?;
+        let check_shard = |shard: ShardId, is_valid: bool| match shards.contains(shard) {
+            false => Err(FrameError::UnknownShard(shard)),
+            true if !is_valid => Err(FrameError::InvalidPosition(shard)),
+            true => Ok(()),
+        };
+        for message in &frame.messages {
+            match message {
+                PeerMessage::Raft(shard, message) => check_shard(*shard, message.is_valid())?,
+                PeerMessage::Commit(shard, _) | PeerMessage::Forward(shard, _) => {
+                    check_shard(*shard, true)?;
+                }
+                PeerMessage::RecoveryAnswer(_, reports) => reports
+                    .iter()
+                    .try_for_each(|report| check_shard(report.shard, report.is_valid()))?,
+                _ => {}
+            }
+        }
+        Ok(frame)
+    }
+}

@@ -1,0 +1,128 @@
+//! The node's side of gate 1: the incarnation rules for frames, and recovery requests.
+
+use std::collections::BTreeSet;
+
+use freshledger_protocol::{NodeId, ReplicaState};
+use rand::RngExt;
+
+use super::Consensus;
+use super::frame::{Frame, PeerMessage};
+use super::incarnation::Incarnation;
+use super::recovery::{RecoveryNonce, RecoveryRound, ReplicaReport};
+use crate::BrokenVariant;
+
+impl Consensus {
+    /// Takes an incarnation above `known` and sends every replica through gate 1.
+    ///
+    /// No replica may skip it: the answers also prove that three peers have stored the
+    /// incarnation, which is what forces the next one to be higher.
+    pub(super) fn start_incarnation(&mut self, known: Incarnation) {
+        let incarnation = known.compute_successor(self.context.rng.random());
+        tracing::info!(incarnation = incarnation.counter(), "recovering from peers");
+        self.node_state.incarnations.set(self.context.node, incarnation);
+        self.is_node_state_dirty = true;
+        self.incarnation_sequence = self.context.wal.next_sequence();
+        self.context.outbox.purge_all();
+        for shard in self.context.cell.shards.iter() {
+            self.replicas.get_mut(shard).restart_gate_1();
+        }
+        self.recovery = None;
+        self.request_recovery();
+    }
+
+    /// Merges the frame's vector, and returns whether its messages may be handled.
+    pub(super) fn admit_frame(&mut self, from: NodeId, frame: &Frame) -> bool {
+        let own_id = self.context.node;
+        for (node, incarnation) in frame.incarnations.iter() {
+            if incarnation <= self.node_state.incarnations.get(node) {
+                continue;
+            }
+            if self.is_peer(node) {
+                self.handle_newer_incarnation(node, incarnation);
+            } else if node == own_id && !BrokenVariant::IgnoreHigherOwnIncarnation.is_enabled() {
+                self.start_incarnation(incarnation);
+            }
+        }
+        let is_current =
+            |node| frame.incarnations.get(node) >= self.node_state.incarnations.get(node);
+        let is_admitted = is_current(from)
+            && (is_current(own_id) || BrokenVariant::AcceptFrameForOlderIncarnation.is_enabled());
+        if !is_admitted && !frame.messages.is_empty() {
+            self.context.outbox.send_vector(from);
+        }
+        is_admitted || BrokenVariant::NoIncarnationVector.is_enabled()
+    }
+
+    fn handle_newer_incarnation(&mut self, peer: NodeId, incarnation: Incarnation) {
+        self.node_state.incarnations.set(peer, incarnation);
+        self.is_node_state_dirty = true;
+        if BrokenVariant::NoIncarnationVector.is_enabled() {
+            return;
+        }
+        self.context.outbox.purge_peer(peer);
+        for shard in self.context.cell.shards.iter() {
+            self.replicas.get_mut(shard).forget_peer(peer);
+        }
+        if !BrokenVariant::KeepAnswersAcrossIncarnations.is_enabled() {
+            self.recovery = None;
+        }
+        self.request_recovery();
+    }
+
+    /// Asks every peer for its reports if a replica needs a target. Peers that have answered are
+    /// asked again, because they may have passed gate 1 since.
+    pub(super) fn request_recovery(&mut self) {
+        if !self.replicas.iter().any(|replica| replica.needs_target()) {
+            self.recovery = None;
+            return;
+        }
+        let rng = &mut self.context.rng;
+        let nonce = self.recovery.get_or_insert_with(|| RecoveryRound::new(rng.random())).nonce;
+        self.broadcast(&PeerMessage::RecoveryRequest(nonce));
+    }
+
+    pub(super) fn answer_recovery_request(&mut self, from: NodeId, nonce: RecoveryNonce) {
+        let damaged_shards = self.node_state.damaged_shards;
+        let reports = self.replicas.iter().map(|replica| replica.build_report(damaged_shards));
+        let answer = PeerMessage::RecoveryAnswer(nonce, reports.collect());
+        // The asker's incarnation and everything reported must be durable first.
+        self.context.outbox.send_after_flush(from, answer);
+    }
+
+    pub(super) fn handle_recovery_answer(
+        &mut self,
+        from: NodeId,
+        nonce: RecoveryNonce,
+        reports: Vec<ReplicaReport>,
+    ) {
+        let voters = self.list_members();
+        let Some(round) = self.recovery.as_mut().filter(|round| round.nonce == nonce) else {
+            return;
+        };
+        let own_id = self.context.node;
+        for report in reports {
+            let replica = self.replicas.get_mut(report.shard);
+            if !replica.needs_target() {
+                continue;
+            }
+            round.record_report(from, report);
+            round.record_report(own_id, replica.build_report(self.node_state.damaged_shards));
+            let is_vouched = self.vouched_shards.contains(report.shard);
+            if let Some(target) = round.find_target(own_id, report.shard, &voters, is_vouched) {
+                replica.adopt_target(target);
+                round.discard_reports(report.shard);
+            }
+        }
+    }
+
+    /// Returns the peers that keep a replica from obtaining its recovery target.
+    pub(super) fn list_awaited_peers(&self) -> Vec<NodeId> {
+        let Some(round) = &self.recovery else { return Vec::new() };
+        let peers: Vec<NodeId> = self.list_peers();
+        let waiting =
+            self.replicas.iter().filter(|replica| replica.state() == ReplicaState::Waiting);
+        let awaited: BTreeSet<NodeId> =
+            waiting.flat_map(|replica| round.list_blocking(replica.shard(), &peers)).collect();
+        awaited.into_iter().collect()
+    }
+}

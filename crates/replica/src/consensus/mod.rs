@@ -1,0 +1,315 @@
+//! Raft for all of a node's shards, both recovery gates, WAL records and peer frames.
+//!
+//! Inputs only change memory. [`Consensus::flush`] turns everything since the previous flush into
+//! one WAL record and one frame for each peer. `docs/recovery.md` states the rules.
+
+mod context;
+mod frame;
+mod gate1;
+mod incarnation;
+mod log;
+mod outbox;
+mod placement;
+mod raft_message;
+mod recovery;
+mod replica;
+mod replica_set;
+mod startup;
+mod tuning;
+mod wal_record;
+mod wal_tracker;
+
+use std::time::Duration;
+
+use freshledger_protocol::{Cell, NodeId, NodeStatus, ReplicaState, ShardId, ShardMask};
+
+pub use self::context::ConsensusCounters;
+use self::context::Context;
+use self::frame::{Frame, PeerMessage};
+pub use self::frame::{FrameError, PEER_FRAME_BYTES_MAX};
+use self::incarnation::Incarnation;
+use self::recovery::RecoveryRound;
+use self::replica_set::ReplicaSet;
+pub use self::startup::{Startup, StartupError};
+pub use self::tuning::Tuning;
+use self::tuning::{HEARTBEAT_TICKS, RETRY_TICKS};
+use self::wal_record::{NodeState, WalRecord};
+pub use self::wal_record::{WalError, WalReplay, format_record};
+use self::wal_tracker::UnsyncedRecord;
+use crate::certification::CertificationMessage;
+use crate::{Mark, Output, RaftPosition, ShardVersion, Time};
+
+/// The multi-group Raft driver of one node.
+pub struct Consensus {
+    context: Context,
+    replicas: ReplicaSet,
+    next_tick_time: Duration,
+    node_state: NodeState,
+    /// Whether the next flush must write `node_state`, and with it the mark.
+    is_node_state_dirty: bool,
+    /// The WAL record that holds the node's incarnation. No frame leaves before it is synced.
+    incarnation_sequence: u64,
+    /// The shards that the newest mark covers.
+    passed_shards: ShardMask,
+    /// The shards for which the operator's voucher is still unused.
+    vouched_shards: ShardMask,
+    recovery: Option<RecoveryRound>,
+    is_base_record_due: bool,
+}
+
+impl Consensus {
+    /// Advances the clock. Call it before each batch of inputs and at [`Self::next_deadline`].
+    pub fn handle_time(&mut self, now: Time) {
+        self.context.now = now;
+        if now.monotonic < self.next_tick_time {
+            return;
+        }
+        // Missed ticks are skipped: the node's own stall says nothing about its peers.
+        self.next_tick_time = now.monotonic + self.context.tuning.tick_interval();
+        self.context.tick += 1;
+        let tick = self.context.tick;
+        for shard in self.context.cell.shards.iter() {
+            self.replicas.get_mut(shard).handle_tick(&mut self.context);
+        }
+        self.replicas.compact_logs(self.context.tuning.retained_bytes_max);
+        if tick.is_multiple_of(HEARTBEAT_TICKS) {
+            self.broadcast(&PeerMessage::Ping { tick });
+        }
+        if tick.is_multiple_of(RETRY_TICKS) {
+            self.request_recovery();
+        }
+    }
+
+    /// Returns the monotonic time at which [`Self::handle_time`] is due.
+    pub fn next_deadline(&self) -> Duration {
+        self.next_tick_time
+    }
+
+    /// Handles a frame from the authenticated peer `from`. Returns its certification messages,
+    /// or none if the frame names an outdated incarnation.
+    pub fn handle_peer_frame(
+        &mut self,
+        from: NodeId,
+        frame: &[u8],
+    ) -> Result<Vec<CertificationMessage>, FrameError> {
+        let frame = Frame::decode(frame, self.context.cell.shards)?;
+        if !self.is_peer(from) {
+            return Err(FrameError::UnknownPeer(from));
+        }
+        if !self.admit_frame(from, &frame) {
+            return Ok(Vec::new());
+        }
+        let mut certification_messages = Vec::new();
+        for message in frame.messages {
+            let context = &mut self.context;
+            match message {
+                PeerMessage::Raft(shard, message) => {
+                    self.replicas.get_mut(shard).handle_message(context, from, message);
+                }
+                PeerMessage::Commit(shard, position) => self.handle_commit_hint(shard, position),
+                PeerMessage::Forward(shard, commands) => {
+                    if self.replicas.get(shard).is_leader() {
+                        commands.into_iter().for_each(|command| self.propose(shard, command));
+                    }
+                }
+                PeerMessage::Certification(message) => certification_messages.push(message),
+                PeerMessage::Ping { tick } => {
+                    let eligible = self.replicas.iter().filter(|replica| replica.can_lead(context));
+                    let eligible_shards = eligible.map(|replica| replica.shard()).collect();
+                    context.outbox.send(from, PeerMessage::Pong { tick, eligible_shards });
+                }
+                PeerMessage::Pong { tick, eligible_shards } => {
+                    context.detector.record_pong(from, tick, eligible_shards, context.tick);
+                }
+                PeerMessage::RecoveryRequest(nonce) => self.answer_recovery_request(from, nonce),
+                PeerMessage::RecoveryAnswer(nonce, reports) => {
+                    self.handle_recovery_answer(from, nonce, reports);
+                }
+            }
+        }
+        Ok(certification_messages)
+    }
+
+    /// Notes that the connection to `peer` closed, so its shards need not wait for a timeout.
+    pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.context.detector.record_failure(peer);
+        for shard in self.context.cell.shards.iter() {
+            self.replicas.get_mut(shard).handle_peer_disconnected(peer);
+        }
+    }
+
+    /// Notes that all WAL records up to `sequence` are durable and their mark is stored.
+    pub fn handle_wal_synced(&mut self, sequence: u64) {
+        while let Some(record) = self.context.wal.pop_synced(sequence) {
+            for (shard, position) in record.positions {
+                self.replicas.get_mut(shard).handle_persisted(position);
+            }
+        }
+        self.context.outbox.release_synced(self.context.wal.synced_sequence());
+    }
+
+    /// Notes that a shard's state machine has reached `version`.
+    pub fn handle_applied(&mut self, version: &ShardVersion) {
+        self.replicas.get_mut(version.head.shard).handle_applied(version);
+    }
+
+    /// Notes that a checkpoint of `shard` at `position` is durable.
+    pub fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
+        self.replicas.get_mut(shard).handle_checkpoint_saved(position.index);
+        self.is_base_record_due = true;
+    }
+
+    /// Completes an [`Output::FetchSnapshot`]: `version` is the state and a durable checkpoint.
+    pub fn handle_snapshot_installed(&mut self, version: &ShardVersion) {
+        self.context.counters.snapshot_count += 1;
+        self.replicas.get_mut(version.head.shard).handle_snapshot_installed(version);
+        self.handle_checkpoint_saved(version.head.shard, version.position);
+    }
+
+    /// Completes an [`Output::FetchSnapshot`] that left the shard's state unchanged.
+    pub fn handle_snapshot_failed(&mut self, shard: ShardId) {
+        self.replicas.get_mut(shard).handle_snapshot_failed(self.context.tick);
+    }
+
+    /// Notes that the state of `shard` is unreadable: nothing is applied until a snapshot is.
+    pub fn handle_snapshot_required(&mut self, shard: ShardId) {
+        self.replicas.get_mut(shard).handle_snapshot_required();
+    }
+
+    /// Hands over every leadership and stops campaigning. See [`Self::count_led_shards`].
+    pub fn begin_shutdown(&mut self) {
+        self.context.is_stopping = true;
+    }
+
+    /// Queues an encoded command for the leader of `shard`. It is dropped if there is no leader,
+    /// if the leader changes, or if the queue is full.
+    pub fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
+        self.replicas.get_mut(shard).queue_command(&mut self.context, command);
+    }
+
+    /// Commits up to `position`, which must be committed, if the replica holds that entry.
+    pub fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition) {
+        if self.replicas.find(shard).is_some_and(|replica| position.index > replica.commit_index())
+        {
+            self.replicas.get_mut(shard).handle_commit_hint(position);
+        }
+    }
+
+    /// Queues a certification message for the next flush.
+    pub fn send(&mut self, to: NodeId, message: CertificationMessage) {
+        self.context.outbox.send(to, PeerMessage::Certification(message));
+    }
+
+    /// Emits the effects of all inputs since the previous call.
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        // Until then the previous process's mark is in place, and must not come to cover a base
+        // record that hides the loss of data.
+        let is_incarnation_durable =
+            self.incarnation_sequence <= self.context.wal.synced_sequence();
+        let is_base = is_incarnation_durable && std::mem::take(&mut self.is_base_record_due);
+        let mut record = WalRecord { is_base, ..WalRecord::default() };
+        let mut passed_shards = self.passed_shards;
+        for replica in self.replicas.take_dirty(is_base) {
+            record.updates.extend(replica.flush(&mut self.context, is_base, outputs));
+            match replica.has_passed_gate_1() {
+                true => passed_shards.insert(replica.shard()),
+                false => passed_shards.remove(replica.shard()),
+            }
+        }
+        if passed_shards != self.passed_shards {
+            self.passed_shards = passed_shards;
+            self.vouched_shards = self.vouched_shards - passed_shards;
+            self.node_state.damaged_shards = self.node_state.damaged_shards - passed_shards;
+            self.is_node_state_dirty = true;
+        }
+        if std::mem::take(&mut self.is_node_state_dirty) || is_base {
+            record.node_state = Some(self.node_state.clone());
+        }
+        if record.node_state.is_some() || !record.updates.is_empty() {
+            self.emit_record(&record, outputs);
+        }
+        if let Some(sequence) = self.context.wal.take_truncation() {
+            outputs.push(Output::TruncateWal { sequence });
+        }
+        self.context.outbox.finish_flush(self.context.wal.next_sequence() - 1);
+        if is_incarnation_durable {
+            self.context.outbox.emit_frames(&self.node_state.incarnations, outputs);
+        }
+    }
+
+    /// Returns whether the replica of `shard` has passed both gates.
+    pub fn is_active(&self, shard: ShardId) -> bool {
+        self.replicas.find(shard).is_some_and(|replica| replica.state() == ReplicaState::Active)
+    }
+
+    /// Returns the leader of `shard`, as far as this node knows.
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.replicas.find(shard)?.leader()
+    }
+
+    /// Returns the number of shards that this node leads.
+    pub fn count_led_shards(&self) -> usize {
+        self.replicas.iter().filter(|replica| replica.is_leader()).count()
+    }
+
+    /// Returns the node's cell in its newest manifest.
+    pub fn cell(&self) -> &Cell {
+        &self.context.cell
+    }
+
+    /// Returns the node's report to operators.
+    pub fn status(&self) -> NodeStatus {
+        NodeStatus {
+            node: self.context.node,
+            incarnation: self.get_incarnation().counter().into(),
+            manifest_version: self.context.manifest_version,
+            waiting_for: self.list_awaited_peers(),
+            replicas: self.replicas.iter().map(|replica| replica.build_status()).collect(),
+        }
+    }
+
+    /// Returns the totals since the process started.
+    pub fn counters(&self) -> ConsensusCounters {
+        self.context.counters
+    }
+
+    fn emit_record(&mut self, record: &WalRecord, outputs: &mut Vec<Output>) {
+        let sequence = self.context.wal.next_sequence();
+        let bytes = record.encode();
+        let shards = record.updates.iter().map(|update| update.shard);
+        self.context.wal.push(UnsyncedRecord {
+            byte_count: bytes.len() as u64,
+            positions: shards
+                .map(|shard| (shard, self.replicas.get(shard).last_position()))
+                .collect(),
+            truncation_sequence: record
+                .is_base
+                .then(|| self.replicas.find_first_needed_record().unwrap_or(sequence)),
+        });
+        let mark =
+            Mark { incarnation: self.get_incarnation().0, passed_shards: self.passed_shards };
+        outputs.push(Output::Persist { sequence, record: bytes, mark });
+    }
+
+    fn get_incarnation(&self) -> Incarnation {
+        self.node_state.incarnations.get(self.context.node)
+    }
+
+    fn list_members(&self) -> Vec<NodeId> {
+        self.context.cell.members.iter().map(|member| member.id).collect()
+    }
+
+    fn list_peers(&self) -> Vec<NodeId> {
+        self.list_members().into_iter().filter(|&node| node != self.context.node).collect()
+    }
+
+    fn is_peer(&self, node: NodeId) -> bool {
+        node != self.context.node && self.context.cell.find_member(node).is_some()
+    }
+
+    fn broadcast(&mut self, message: &PeerMessage) {
+        for peer in self.list_peers() {
+            self.context.outbox.send_after_sync(self.incarnation_sequence, peer, message.clone());
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Outgoing messages, withheld until the WAL record that they depend on is synced.
+//!
+//! A frame is stamped when it leaves. That is equivalent to stamping each message at its creation,
+//! because a newer incarnation of the sender or the receiver purges the queued messages.
+
+use std::collections::BTreeMap;
+
+use freshledger_protocol::{NodeId, encode};
+
+use super::frame::PeerMessage;
+use super::incarnation::IncarnationVector;
+use crate::Output;
+
+/// Messages for one peer that may wait for a stalled WAL. Further ones are dropped.
+const WITHHELD_COUNT_MAX: usize = 16_384;
+/// A frame is closed once its messages take this many bytes.
+const FRAME_BYTES_TARGET: usize = 1 << 20;
+
+#[derive(Debug, Default)]
+struct PeerQueue {
+    sendable: Vec<PeerMessage>,
+    withheld: Vec<(u64, PeerMessage)>,
+    awaiting_flush: Option<PeerMessage>,
+    is_vector_due: bool,
+}
+
+impl PeerQueue {
+    fn push(&mut self, required_sequence: u64, synced_sequence: u64, message: PeerMessage) {
+        if required_sequence <= synced_sequence {
+            self.sendable.push(message);
+        } else if self.withheld.len() < WITHHELD_COUNT_MAX {
+            self.withheld.push((required_sequence, message));
+        }
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Outbox {
+    queues: BTreeMap<NodeId, PeerQueue>,
+    synced_sequence: u64,
+}
+
+impl Outbox {
+    pub(super) fn send(&mut self, to: NodeId, message: PeerMessage) {
+        self.send_after_sync(0, to, message);
+    }
+
+    /// Queues `message` until WAL record `sequence` is durable.
+    pub(super) fn send_after_sync(&mut self, sequence: u64, to: NodeId, message: PeerMessage) {
+        self.queues.entry(to).or_default().push(sequence, self.synced_sequence, message);
+    }
+
+    /// Queues `message` until all of the node's present state is durable. It replaces an earlier
+    /// such message of the same flush.
+    pub(super) fn send_after_flush(&mut self, to: NodeId, message: PeerMessage) {
+        self.queues.entry(to).or_default().awaiting_flush = Some(message);
+    }
+
+    /// Notes that the records up to `sequence` hold all of the node's state.
+    pub(super) fn finish_flush(&mut self, sequence: u64) {
+        for queue in self.queues.values_mut() {
+            if let Some(message) = queue.awaiting_flush.take() {
+                queue.push(sequence, self.synced_sequence, message);
+            }
+        }
+    }
+
+    /// Makes the next flush send a frame to `to`, even one without messages.
+    pub(super) fn send_vector(&mut self, to: NodeId) {
+        self.queues.entry(to).or_default().is_vector_due = true;
+    }
+
+    pub(super) fn release_synced(&mut self, sequence: u64) {
+        self.synced_sequence = sequence;
+        for queue in self.queues.values_mut() {
+            let released = queue.withheld.extract_if(.., |(required, _)| *required <= sequence);
+            queue.sendable.extend(released.map(|(_, message)| message));
+        }
+    }
+
+    pub(super) fn purge_peer(&mut self, peer: NodeId) {
+        self.queues.remove(&peer);
+    }
+
+    pub(super) fn purge_all(&mut self) {
+        self.queues.clear();
+    }
+
+    /// Emits the sendable messages in the encoding of [`Frame`](super::frame::Frame).
+    pub(super) fn emit_frames(&mut self, vector: &IncarnationVector, outputs: &mut Vec<Output>) {
+        for (&to, queue) in &mut self.queues {
+            let mut remaining = &queue.sendable[..];
+            while std::mem::take(&mut queue.is_vector_due) || !remaining.is_empty() {
+                let mut byte_count = 0;
+                let fits = |message: &&PeerMessage| {
+                    let has_room = byte_count < FRAME_BYTES_TARGET;
+                    byte_count += borsh::object_length(message).expect("lengths fit in a u32");
+                    has_room
+                };
+                let (messages, rest) =
+                    remaining.split_at(remaining.iter().take_while(fits).count());
+                outputs.push(Output::Send { to, frame: encode(&(vector, messages)) });
+                remaining = rest;
+            }
+            queue.sendable.clear();
+        }
+    }
+}

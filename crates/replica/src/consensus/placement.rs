@@ -1,0 +1,85 @@
+//! Where leaders belong: a fixed order of succession for each shard, and the health of peers.
+
+use std::collections::BTreeMap;
+
+use freshledger_protocol::limits::CELL_SIZE;
+use freshledger_protocol::{Cell, NodeId, ShardId, ShardMask};
+
+use super::tuning::ELECTION_TICKS;
+
+/// A peer counts as down if it has answered no ping of the last this many ticks.
+const PONG_TIMEOUT_TICKS: u64 = ELECTION_TICKS - 2;
+/// A peer receives leaderships only after it has been up this long, in case it is flapping.
+const STABLE_TICKS: u64 = 4 * ELECTION_TICKS;
+
+/// Returns the cell's members in the order in which they should lead `shard`.
+///
+/// First choices rotate over the members. The stride varies between the shards of one first
+/// choice, so a failed node's shards spread over all survivors. [`CELL_SIZE`] is prime, so every
+/// stride visits every member.
+pub(super) fn list_succession(cell: &Cell, shard: ShardId) -> impl Iterator<Item = NodeId> {
+    let ordinal = ShardMask(cell.shards.0 & (ShardMask::from(shard).0 - 1)).len();
+    let stride = 1 + ordinal / CELL_SIZE % (CELL_SIZE - 1);
+    (0..CELL_SIZE).map(move |rank| cell.members[(ordinal + rank * stride) % CELL_SIZE].id)
+}
+
+#[derive(Debug, Clone, Copy)]
+struct PeerHealth {
+    up_since_tick: u64,
+    expiry_tick: u64,
+    eligible_shards: ShardMask,
+}
+
+impl Default for PeerHealth {
+    /// Peers count as up at first, so that nodes that start together do not all campaign at once.
+    fn default() -> Self {
+        Self {
+            up_since_tick: 0,
+            expiry_tick: PONG_TIMEOUT_TICKS,
+            eligible_shards: ShardMask::EMPTY,
+        }
+    }
+}
+
+/// Tracks peers by round trips, so a peer behind a slow or one-way link counts as down.
+#[derive(Debug, Default)]
+pub(super) struct FailureDetector {
+    peers: BTreeMap<NodeId, PeerHealth>,
+}
+
+impl FailureDetector {
+    pub(super) fn record_pong(
+        &mut self,
+        peer: NodeId,
+        ping_tick: u64,
+        shards: ShardMask,
+        tick: u64,
+    ) {
+        let health = self.peers.entry(peer).or_default();
+        if tick >= health.expiry_tick {
+            health.up_since_tick = tick;
+        }
+        health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
+        health.eligible_shards = shards;
+    }
+
+    pub(super) fn record_failure(&mut self, peer: NodeId) {
+        self.peers.entry(peer).or_default().expiry_tick = 0;
+    }
+
+    pub(super) fn is_up(&self, peer: NodeId, tick: u64) -> bool {
+        tick < self.get_health(peer).expiry_tick
+    }
+
+    pub(super) fn can_lead(&self, peer: NodeId, shard: ShardId, tick: u64) -> bool {
+        self.is_up(peer, tick) && self.get_health(peer).eligible_shards.contains(shard)
+    }
+
+    pub(super) fn is_stable(&self, peer: NodeId, tick: u64) -> bool {
+        tick >= self.get_health(peer).up_since_tick + STABLE_TICKS
+    }
+
+    fn get_health(&self, peer: NodeId) -> PeerHealth {
+        self.peers.get(&peer).copied().unwrap_or_default()
+    }
+}

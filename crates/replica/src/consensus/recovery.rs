@@ -1,0 +1,125 @@
+//! Gate 1, cases b to d: the answers to one recovery request, and what they allow.
+//!
+//! All answers to one nonce come from incarnations that the asker knew when it created the nonce,
+//! since a newer one replaces the round. So no answering disk lost data between that instant and
+//! its answer, and at that instant at most two disks were bad. Any vote or commit involved three
+//! nodes, hence two peers of the asker. Three peers that have passed gate 1 include one of those
+//! two (case b), and all five disks include a good one of the three (case c).
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_protocol::{NodeId, ShardId};
+
+use super::raft_message::COUNTER_MAX;
+use crate::{BrokenVariant, RaftPosition};
+
+pub(super) type RecoveryNonce = [u8; 16];
+
+/// What a replica tells a recovering peer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ReplicaReport {
+    pub(super) shard: ShardId,
+    pub(super) has_passed_gate_1: bool,
+    /// Whether the replica is known to have lost data.
+    pub(super) is_damaged: bool,
+    pub(super) term: u64,
+    pub(super) last: RaftPosition,
+}
+
+impl ReplicaReport {
+    pub(super) fn is_valid(&self) -> bool {
+        self.term < COUNTER_MAX && self.last.term <= self.term
+    }
+}
+
+/// The term to adopt, and the position that the log must reach.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct RecoveryTarget {
+    pub(super) term: u64,
+    pub(super) position: RaftPosition,
+}
+
+/// The answers to one nonce.
+#[derive(Debug)]
+pub(super) struct RecoveryRound {
+    pub(super) nonce: RecoveryNonce,
+    reports: BTreeMap<(ShardId, NodeId), ReplicaReport>,
+}
+
+impl RecoveryRound {
+    pub(super) fn new(nonce: RecoveryNonce) -> Self {
+        Self { nonce, reports: BTreeMap::new() }
+    }
+
+    pub(super) fn record_report(&mut self, node: NodeId, report: ReplicaReport) {
+        self.reports.insert((report.shard, node), report);
+    }
+
+    /// Discards the reports of `shard`, so that a replacement of its target uses new ones.
+    pub(super) fn discard_reports(&mut self, shard: ShardId) {
+        self.reports.retain(|(reported_shard, _), _| *reported_shard != shard);
+    }
+
+    /// Returns the target of `asker`'s replica of `shard`, if the answers suffice. The asker's own
+    /// report must have been recorded.
+    pub(super) fn find_target(
+        &self,
+        asker: NodeId,
+        shard: ShardId,
+        voters: &[NodeId],
+        is_vouched: bool,
+    ) -> Option<RecoveryTarget> {
+        if !self.has_quorum(asker, shard, voters, is_vouched) {
+            return None;
+        }
+        let reports = || self.list_reports(shard, voters).map(|(_, report)| report);
+        Some(RecoveryTarget {
+            term: reports().map(|report| report.term).max()?,
+            position: reports().map(|report| report.last).max()?,
+        })
+    }
+
+    /// Returns the `voters` that have not answered or, if all have, those with damaged disks.
+    pub(super) fn list_blocking(&self, shard: ShardId, voters: &[NodeId]) -> Vec<NodeId> {
+        let is_missing = |voter: &NodeId| !self.reports.contains_key(&(shard, *voter));
+        if voters.iter().any(is_missing) {
+            return voters.iter().copied().filter(is_missing).collect();
+        }
+        let damaged = self.list_reports(shard, voters).filter(|(_, report)| report.is_damaged);
+        damaged.map(|(node, _)| node).collect()
+    }
+
+    fn has_quorum(
+        &self,
+        asker: NodeId,
+        shard: ShardId,
+        voters: &[NodeId],
+        is_vouched: bool,
+    ) -> bool {
+        let (mut report_count, mut passed_count, mut damaged_count) = (0, 0, 0);
+        for (node, report) in self.list_reports(shard, voters) {
+            let has_passed =
+                report.has_passed_gate_1 || BrokenVariant::CountRecoveringPeers.is_enabled();
+            report_count += 1;
+            passed_count += usize::from(has_passed && node != asker);
+            damaged_count += usize::from(report.is_damaged);
+        }
+        let is_complete = report_count == CELL_SIZE;
+        let is_case_b = passed_count >= QUORUM;
+        let is_case_c = is_complete && damaged_count < QUORUM;
+        // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
+        let is_case_d = is_vouched
+            && (report_count - damaged_count >= QUORUM || is_complete && damaged_count < CELL_SIZE);
+        is_case_b || is_case_c || is_case_d
+    }
+
+    fn list_reports(
+        &self,
+        shard: ShardId,
+        voters: &[NodeId],
+    ) -> impl Iterator<Item = (NodeId, &ReplicaReport)> {
+        voters.iter().filter_map(move |&node| Some((node, self.reports.get(&(shard, node))?)))
+    }
+}

@@ -1,0 +1,174 @@
+//! A replica's progress through the two recovery gates.
+
+use std::collections::VecDeque;
+
+use freshledger_protocol::{NodeId, ReplicaState, ShardMask};
+use raft::{INVALID_ID, Progress, StateRole};
+use rand::RngExt;
+
+use super::{INFLIGHT_APPENDS_MAX, Replica};
+use crate::consensus::context::Context;
+use crate::consensus::raft_message::{RaftBody, RaftMessage, ReadContext};
+use crate::consensus::recovery::{RecoveryTarget, ReplicaReport};
+use crate::consensus::tuning::{ELECTION_TICKS, RETRY_TICKS};
+use crate::{BrokenVariant, RaftPosition};
+
+/// Ticks without a leader after which a target is replaced: its holder may have lost it.
+const TARGET_TIMEOUT_TICKS: u64 = 3 * ELECTION_TICKS;
+/// ReadIndex attempts whose responses are still accepted, so that a slow link cannot starve them.
+const READ_CONTEXTS_MAX: usize = 128;
+
+#[derive(Debug)]
+pub(super) enum Gate {
+    /// Has no recovery target, and handles no Raft message or commit hint.
+    Waiting,
+    /// Accepts entries and does not campaign until its durable log reaches `target`.
+    Recovering {
+        target: RaftPosition,
+        leaderless_ticks: u64,
+    },
+    /// Has passed gate 1, and waits for the response to any of `contexts`.
+    ReadingIndex {
+        contexts: VecDeque<ReadContext>,
+        retry_tick: u64,
+    },
+    /// Waits until the state machine reaches `read_index`.
+    Applying {
+        read_index: u64,
+    },
+    Active,
+}
+
+impl Replica {
+    pub(crate) fn state(&self) -> ReplicaState {
+        match self.gate {
+            Gate::Waiting => ReplicaState::Waiting,
+            Gate::Recovering { .. } => ReplicaState::Recovering,
+            Gate::ReadingIndex { .. } | Gate::Applying { .. } => ReplicaState::CatchingUp,
+            Gate::Active => ReplicaState::Active,
+        }
+    }
+
+    pub(crate) fn has_passed_gate_1(&self) -> bool {
+        self.state() >= ReplicaState::CatchingUp
+    }
+
+    pub(crate) fn restart_gate_1(&mut self) {
+        self.step_down();
+        self.raft.msgs.clear();
+        self.gate = Gate::Waiting;
+    }
+
+    pub(crate) fn pass_gate_1(&mut self) {
+        self.gate = match BrokenVariant::NoGate2.is_enabled() {
+            false => Gate::ReadingIndex { contexts: VecDeque::new(), retry_tick: 0 },
+            true => Gate::Active,
+        };
+    }
+
+    pub(crate) fn needs_target(&self) -> bool {
+        match self.gate {
+            Gate::Waiting => true,
+            Gate::Recovering { leaderless_ticks, .. } => {
+                leaderless_ticks >= TARGET_TIMEOUT_TICKS
+                    && !BrokenVariant::StoreRecoveryTarget.is_enabled()
+            }
+            _ => false,
+        }
+    }
+
+    pub(crate) fn adopt_target(&mut self, target: RecoveryTarget) {
+        self.raft.become_follower(target.term.max(self.raft.term), INVALID_ID);
+        // An earlier incarnation may have voted in this term. A vote for itself blocks any other.
+        if !BrokenVariant::VoteInAdoptedTerm.is_enabled() {
+            self.raft.vote = self.raft.id;
+        }
+        self.gate = Gate::Recovering { target: target.position, leaderless_ticks: 0 };
+        if BrokenVariant::NoRecoveryTarget.is_enabled() {
+            self.pass_gate_1();
+        }
+    }
+
+    pub(crate) fn build_report(&self, damaged_shards: ShardMask) -> ReplicaReport {
+        let last = match self.gate {
+            Gate::Recovering { target, .. } if BrokenVariant::PassOnRecoveryTarget.is_enabled() => {
+                target
+            }
+            _ => self.last_position(),
+        };
+        ReplicaReport {
+            shard: self.shard(),
+            has_passed_gate_1: self.has_passed_gate_1(),
+            is_damaged: damaged_shards.contains(self.shard()),
+            term: self.raft.term,
+            last,
+        }
+    }
+
+    /// Cancels everything that rests on what an earlier incarnation of `peer` said.
+    pub(crate) fn forget_peer(&mut self, peer: NodeId) {
+        let id = u64::from(peer.0);
+        self.raft.msgs.retain(|message| message.to != id);
+        match self.raft.state {
+            StateRole::Follower => {}
+            StateRole::Candidate | StateRole::PreCandidate => self.step_down(),
+            StateRole::Leader => {
+                let next_index = self.raft.raft_log.last_index() + 1;
+                if let Some(progress) = self.raft.mut_prs().get_mut(id) {
+                    *progress = Progress::new(next_index, INFLIGHT_APPENDS_MAX);
+                    progress.recent_active = true;
+                }
+                for read in self.raft.read_only.pending_read_index.values_mut() {
+                    read.acks.remove(&id);
+                }
+            }
+        }
+    }
+
+    pub(super) fn count_leaderless_tick(&mut self) {
+        let has_leader = self.leader().is_some();
+        if let Gate::Recovering { leaderless_ticks, .. } = &mut self.gate {
+            *leaderless_ticks = if has_leader { 0 } else { *leaderless_ticks + 1 };
+        }
+    }
+
+    pub(super) fn advance_gates(&mut self, context: &mut Context) {
+        if let Gate::Recovering { target, .. } = self.gate {
+            let index = self.raft.raft_log.persisted;
+            let term = self.raft.store().find_term(index).expect("the log has its durable entry");
+            if (RaftPosition { term, index }) >= target {
+                self.pass_gate_1();
+            }
+        }
+        for read in std::mem::take(&mut self.raft.read_states) {
+            if let Gate::ReadingIndex { contexts, .. } = &self.gate
+                && contexts.iter().any(|context| read.request_ctx == context)
+            {
+                self.gate = Gate::Applying { read_index: read.index };
+            }
+        }
+        match self.gate {
+            Gate::ReadingIndex { .. } if self.leader().is_some() => {
+                self.request_read_index(context)
+            }
+            Gate::Applying { read_index } if self.raft.raft_log.applied >= read_index => {
+                self.gate = Gate::Active;
+            }
+            _ => {}
+        }
+    }
+
+    fn request_read_index(&mut self, context: &mut Context) {
+        let Gate::ReadingIndex { contexts, retry_tick } = &mut self.gate else { return };
+        if context.tick < *retry_tick {
+            return;
+        }
+        *retry_tick = context.tick + RETRY_TICKS;
+        // With a reused context, delayed heartbeat responses could confirm a deposed leader.
+        let read_context = context.rng.random();
+        contexts.truncate(READ_CONTEXTS_MAX - 1);
+        contexts.push_front(read_context);
+        let body = RaftBody::ReadIndex { context: read_context };
+        self.step_raft(RaftMessage { term: 0, body }.into_raft(context.node));
+    }
+}

@@ -1,0 +1,77 @@
+//! The filters between a peer's Raft message and raft-rs.
+
+use freshledger_protocol::NodeId;
+use raft::StateRole;
+use raft::eraftpb::Message;
+
+use super::{Gate, Replica};
+use crate::consensus::context::Context;
+use crate::consensus::raft_message::{RaftBody, RaftMessage};
+use crate::{BrokenVariant, RaftPosition};
+
+impl Replica {
+    pub(crate) fn handle_message(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        mut message: RaftMessage,
+    ) {
+        if !self.accepts_message(context, &message.body) {
+            return;
+        }
+        let term = message.term;
+        match &mut message.body {
+            RaftBody::Snapshot { position } => return self.handle_snapshot(from, term, *position),
+            RaftBody::Heartbeat { commit, replicated_index, .. } => {
+                // raft-rs trusts this index. Clamping it to the log would commit a divergent tail.
+                if !self.raft.raft_log.match_term(*commit, term) {
+                    *commit = 0;
+                }
+                self.replicated_index = *replicated_index;
+            }
+            _ => {}
+        }
+        let was_leader = self.is_leader();
+        self.step_raft(message.into_raft(from));
+        if self.is_leader() && !was_leader {
+            context.counters.election_count += 1;
+            self.timers.start_leadership(context.tick);
+            tracing::debug!(shard = %self.shard(), term, "elected leader");
+        }
+    }
+
+    pub(crate) fn handle_commit_hint(&mut self, position: RaftPosition) {
+        // raft-rs reports term 0 for any index outside the log.
+        if matches!(self.gate, Gate::Waiting) || position.term == 0 || self.is_leader() {
+            return;
+        }
+        // The newly committed entries may change the voters that a candidate is counting.
+        if self.raft.raft_log.maybe_commit(position.index, position.term)
+            && self.raft.state != StateRole::Follower
+        {
+            self.step_down();
+        }
+    }
+
+    pub(super) fn step_raft(&mut self, message: Message) {
+        self.raft.step(message).expect("raft-rs fails only proposals, which bypass step");
+    }
+
+    fn accepts_message(&self, context: &Context, body: &RaftBody) -> bool {
+        match (&self.gate, body) {
+            (Gate::Waiting, RaftBody::Heartbeat { .. }) => {
+                BrokenVariant::AnswerHeartbeatsBeforeTerm.is_enabled()
+            }
+            (Gate::Waiting, _) => false,
+            (Gate::Recovering { target, .. }, RaftBody::VoteRequest { last, .. }) => last >= target,
+            (_, RaftBody::TimeoutNow) => self.can_campaign(context),
+            // Only the leader answers; forwarding would lose the identity of the asker.
+            (_, RaftBody::ReadIndex { .. }) => self.is_leader(),
+            (_, RaftBody::Append { .. }) => !self.is_backlogged(context),
+            // A follower reports its commit index, which can exceed a deposed leader's log. The
+            // leader learns of its successor from the next heartbeat response or by check-quorum.
+            (_, RaftBody::AppendAccepted { index }) => *index <= self.raft.raft_log.last_index(),
+            _ => true,
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! One shard on one node: a raft-rs instance behind the recovery gates.
+//!
+//! The replica drives `raft::Raft` directly, not through `RawNode`: it decides for each message
+//! which WAL record it depends on, and it runs the timers itself, from the node's seed.
+
+mod election;
+mod gates;
+mod inbound;
+mod outbound;
+mod proposals;
+mod snapshot;
+
+use std::collections::VecDeque;
+
+use freshledger_protocol::{Head, NodeId, ReplicaStatus, ShardId};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use raft::{Config, INVALID_ID, Raft, StateRole};
+
+use self::election::{LEASE_TICKS, Timers};
+use self::gates::Gate;
+use self::snapshot::SnapshotFetch;
+use super::context::Context;
+use super::log::MemoryLog;
+use super::wal_record::{HardState, ReplayedShard};
+use super::wal_tracker::EntryLocations;
+use crate::{RaftPosition, ShardVersion};
+
+/// Unacknowledged appends to one follower. With [`APPEND_BYTES_MAX`] it bounds what a follower that
+/// is catching up puts ahead of other shards' heartbeats on the connection.
+const INFLIGHT_APPENDS_MAX: usize = 32;
+/// Bytes in one append, unless a single entry is larger.
+const APPEND_BYTES_MAX: u64 = 32 << 10;
+
+pub(super) struct Replica {
+    raft: Raft<MemoryLog>,
+    gate: Gate,
+    timers: Timers,
+    fetch: SnapshotFetch,
+    /// The newest applied head.
+    head: Head,
+    /// Commands that wait to be appended or forwarded.
+    commands: VecDeque<Vec<u8>>,
+    /// The last index handed to the state machine.
+    dispatched_index: u64,
+    /// The commit index that this replica, as a leader, last told its followers.
+    announced_index: u64,
+    /// An index that every voter's log has reached.
+    replicated_index: u64,
+    checkpoint_index: u64,
+    locations: EntryLocations,
+    /// The hard state in WAL record `hard_state_sequence`.
+    written_hard_state: HardState,
+    hard_state_sequence: u64,
+    /// The last WAL record with an update for this shard.
+    update_sequence: u64,
+}
+
+impl Replica {
+    pub(super) fn new(
+        context: &Context,
+        replayed: ReplayedShard,
+        checkpoint: &ShardVersion,
+    ) -> Self {
+        let ReplayedShard { hard_state, commit, mut log, locations } = replayed;
+        let applied = checkpoint.position;
+        if !log.contains(applied) {
+            log.truncate_after(applied);
+        }
+        let last = log.last_position();
+        let config = Config {
+            id: context.node.0.into(),
+            election_tick: LEASE_TICKS as usize,
+            check_quorum: true,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            max_size_per_msg: APPEND_BYTES_MAX,
+            max_inflight_msgs: INFLIGHT_APPENDS_MAX,
+            ..Config::default()
+        };
+        let logger = slog::Logger::root(slog::Discard, slog::o!());
+        let mut raft = Raft::new(&config, log, &logger).expect("the Raft configuration is valid");
+        for member in &context.cell.members {
+            let mut change = ConfChangeV2::default();
+            change.changes.push(ConfChangeSingle {
+                change_type: ConfChangeType::AddNode,
+                node_id: member.id.0.into(),
+                ..ConfChangeSingle::default()
+            });
+            raft.apply_conf_change(&change).expect("adding one voter is valid");
+        }
+        (raft.term, raft.vote) = (hard_state.term, hard_state.vote.into());
+        if last.term > raft.term {
+            raft.become_follower(last.term, INVALID_ID);
+        }
+        raft.raft_log.committed = commit.clamp(applied.index, last.index);
+        raft.raft_log.applied = applied.index;
+        Self {
+            written_hard_state: get_hard_state(&raft),
+            raft,
+            gate: Gate::Waiting,
+            timers: Timers::default(),
+            fetch: SnapshotFetch::default(),
+            head: checkpoint.head,
+            commands: VecDeque::new(),
+            dispatched_index: applied.index,
+            announced_index: 0,
+            replicated_index: 0,
+            checkpoint_index: applied.index,
+            locations,
+            hard_state_sequence: 0,
+            update_sequence: 0,
+        }
+    }
+
+    pub(super) fn shard(&self) -> ShardId {
+        self.head.shard
+    }
+
+    pub(super) fn is_leader(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    pub(super) fn leader(&self) -> Option<NodeId> {
+        (self.raft.leader_id != INVALID_ID).then(|| to_node_id(self.raft.leader_id))
+    }
+
+    pub(super) fn commit_index(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    pub(super) fn last_position(&self) -> RaftPosition {
+        let log = &self.raft.raft_log;
+        RaftPosition { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub(super) fn build_status(&self) -> ReplicaStatus {
+        ReplicaStatus {
+            shard: self.shard(),
+            state: self.state(),
+            leader: self.leader(),
+            term: self.raft.term,
+            epoch: self.head.epoch,
+            size: self.head.size,
+            unapplied_entry_count: self.commit_index() - self.raft.raft_log.applied,
+        }
+    }
+
+    pub(super) fn handle_persisted(&mut self, position: RaftPosition) {
+        self.raft.on_persist_entries(position.index, position.term);
+    }
+
+    pub(super) fn handle_applied(&mut self, version: &ShardVersion) {
+        // Assigned directly, because `commit_apply` rejects an index above the local durable log.
+        // A committed entry is durable on a majority, so a slow local disk need not delay it.
+        if version.position.index > self.raft.raft_log.applied {
+            self.raft.raft_log.applied = version.position.index;
+            self.head = version.head;
+        }
+    }
+
+    pub(super) fn handle_checkpoint_saved(&mut self, index: u64) {
+        self.checkpoint_index = self.checkpoint_index.max(index);
+    }
+
+    /// Returns the first WAL record that this shard still needs.
+    pub(super) fn release_records(&mut self) -> Option<u64> {
+        self.locations.release_through(self.checkpoint_index)
+    }
+
+    /// Returns the memory taken by applied entries.
+    pub(super) fn count_retained_bytes(&self) -> u64 {
+        self.raft.store().count_bytes(0, self.raft.raft_log.applied)
+    }
+
+    /// Frees up to about `byte_count` bytes of applied, durable entries at or below `index`.
+    pub(super) fn compact_log(&mut self, index: u64, byte_count: u64) {
+        let log = &mut self.raft.raft_log;
+        log.store.compact(index.min(log.applied).min(log.persisted), byte_count);
+    }
+
+    /// Returns whether the WAL or the state machine is too far behind to accept more entries.
+    fn is_backlogged(&self, context: &Context) -> bool {
+        let log = &self.raft.raft_log;
+        context.wal.unsynced_bytes() > context.tuning.unsynced_bytes_max
+            || log.store.count_bytes(log.applied, log.committed)
+                > context.tuning.unapplied_bytes_max
+    }
+
+    /// Gives up any leadership or candidacy. The vote is kept.
+    fn step_down(&mut self) {
+        self.raft.become_follower(self.raft.term, INVALID_ID);
+    }
+}
+
+fn get_hard_state(raft: &Raft<MemoryLog>) -> HardState {
+    HardState { term: raft.term, vote: to_node_id(raft.vote).0 }
+}
+
+fn to_node_id(raft_id: u64) -> NodeId {
+    NodeId(raft_id.try_into().expect("every Raft id is a node id"))
+}

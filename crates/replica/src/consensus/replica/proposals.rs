@@ -1,0 +1,70 @@
+//! Batches commands into entries on the leader, and forwards them from followers.
+
+use freshledger_protocol::encode;
+use raft::eraftpb::Entry;
+
+use super::Replica;
+use crate::EntryData;
+use crate::consensus::context::Context;
+use crate::consensus::frame::PeerMessage;
+
+/// A batch is closed once its commands take this many bytes.
+const BATCH_BYTES_TARGET: u64 = 256 << 10;
+/// Uncommitted entries of one shard. At the limit commands wait and share the next entry, so the
+/// cost for each command falls as the load rises.
+const UNCOMMITTED_ENTRIES_MAX: u64 = 8;
+
+impl Replica {
+    pub(crate) fn queue_command(&mut self, context: &mut Context, command: Vec<u8>) {
+        // A shard with a queue may use only half the limit, so that it cannot starve the others.
+        let divisor = if self.commands.len() < 64 { 1 } else { 2 };
+        if context.queued_bytes > context.tuning.unsynced_bytes_max / divisor {
+            context.counters.dropped_command_count += 1;
+            return;
+        }
+        context.queued_bytes += command.len() as u64;
+        self.commands.push_back(command);
+    }
+
+    pub(super) fn flush_commands(&mut self, context: &mut Context) {
+        while !self.commands.is_empty() {
+            if self.is_leader() && !self.can_append(context) {
+                return;
+            }
+            let commands = self.take_batch(context);
+            match self.leader() {
+                Some(_) if self.is_leader() => self.append_commands(context, commands),
+                Some(leader) => {
+                    context.outbox.send(leader, PeerMessage::Forward(self.shard(), commands));
+                }
+                None => context.counters.dropped_command_count += commands.len() as u64,
+            }
+        }
+    }
+
+    fn can_append(&self, context: &Context) -> bool {
+        self.raft.lead_transferee.is_none()
+            && self.raft.raft_log.last_index() - self.commit_index() < UNCOMMITTED_ENTRIES_MAX
+            && !self.is_backlogged(context)
+    }
+
+    fn take_batch(&mut self, context: &mut Context) -> Vec<Vec<u8>> {
+        let (mut batch, mut byte_count) = (Vec::new(), 0);
+        while byte_count < BATCH_BYTES_TARGET
+            && let Some(command) = self.commands.pop_front()
+        {
+            byte_count += command.len() as u64;
+            batch.push(command);
+        }
+        context.queued_bytes -= byte_count;
+        batch
+    }
+
+    fn append_commands(&mut self, context: &mut Context, commands: Vec<Vec<u8>>) {
+        let data = encode(&EntryData { timestamp_ms: context.now.unix_ms, commands }).into();
+        let is_appended = self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]);
+        assert!(is_appended, "max_uncommitted_size is unlimited");
+        self.raft.bcast_append();
+        context.counters.proposed_entry_count += 1;
+    }
+}

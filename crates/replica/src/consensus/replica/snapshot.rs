@@ -1,0 +1,96 @@
+//! Catch-up from a peer's state, which the runtime copies outside the core.
+
+use freshledger_protocol::NodeId;
+use raft::INVALID_ID;
+use rand::seq::IteratorRandom;
+
+use super::{Replica, to_node_id};
+use crate::consensus::context::Context;
+use crate::consensus::raft_message::{RaftBody, RaftMessage};
+use crate::consensus::tuning::RETRY_TICKS;
+use crate::{Output, RaftPosition, ShardVersion};
+
+#[derive(Debug, Default)]
+pub(super) struct SnapshotFetch {
+    /// The index before the leader's first entry, from its latest snapshot message.
+    offered_index: Option<u64>,
+    /// Whether the local state is unreadable, so that only a snapshot can advance it.
+    is_required: bool,
+    is_outstanding: bool,
+    retry_tick: u64,
+}
+
+impl SnapshotFetch {
+    pub(super) fn blocks_apply(&self) -> bool {
+        self.is_required || self.is_outstanding
+    }
+}
+
+impl Replica {
+    pub(crate) fn handle_snapshot_required(&mut self) {
+        self.fetch.is_required = true;
+    }
+
+    pub(crate) fn handle_snapshot_failed(&mut self, tick: u64) {
+        self.fetch.is_outstanding = false;
+        self.fetch.retry_tick = tick + RETRY_TICKS;
+    }
+
+    pub(crate) fn handle_snapshot_installed(&mut self, version: &ShardVersion) {
+        let position = version.position;
+        assert!(position.index >= self.dispatched_index, "the snapshot is below index_min");
+        self.fetch = SnapshotFetch::default();
+        if position.term > self.raft.term {
+            self.raft.become_follower(position.term, INVALID_ID);
+        }
+        // A log that contains the position keeps its later entries, which it may have acknowledged.
+        if !self.raft.raft_log.match_term(position.index, position.term) {
+            self.step_down();
+            let log = &mut self.raft.raft_log;
+            assert!(
+                position.index > log.committed,
+                "the snapshot conflicts with a committed entry"
+            );
+            log.store = Default::default();
+            log.store.truncate_after(position);
+            log.unstable.entries.clear();
+            (log.unstable.entries_size, log.unstable.offset) = (0, position.index + 1);
+            log.persisted = position.index;
+        }
+        self.raft.raft_log.commit_to(position.index);
+        self.dispatched_index = position.index;
+        self.handle_applied(version);
+    }
+
+    /// Handles the message by which the leader `from` says that its log starts after `position`.
+    pub(super) fn handle_snapshot(&mut self, from: NodeId, term: u64, position: RaftPosition) {
+        if term < self.raft.term {
+            return;
+        }
+        self.raft.become_follower(term, from.0.into());
+        self.handle_commit_hint(position);
+        let index = self.commit_index();
+        if index < position.index {
+            self.fetch.offered_index = Some(position.index);
+            return;
+        }
+        let response = RaftMessage { term, body: RaftBody::AppendAccepted { index } };
+        let mut response = response.into_raft(to_node_id(self.raft.id));
+        response.to = from.0.into();
+        self.raft.msgs.push(response);
+    }
+
+    pub(super) fn start_fetch(&mut self, context: &mut Context) -> Option<Output> {
+        let index = self.fetch.offered_index.take().or(self.fetch.is_required.then_some(0))?;
+        if self.fetch.is_outstanding || context.tick < self.fetch.retry_tick {
+            return None;
+        }
+        let is_peer = |node: &NodeId| *node != context.node;
+        let members = context.cell.members.iter().map(|member| member.id);
+        let leader = self.leader().filter(is_peer);
+        let from = leader.or_else(|| members.filter(is_peer).choose(&mut context.rng))?;
+        self.fetch.is_outstanding = true;
+        let index_min = index.max(self.dispatched_index);
+        Some(Output::FetchSnapshot { shard: self.shard(), from, index_min })
+    }
+}

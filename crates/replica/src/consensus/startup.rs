@@ -1,0 +1,151 @@
+//! Builds the driver from what the runtime found on disk, and decides gate 1 case a.
+
+use std::sync::Arc;
+
+use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::{
+    ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
+};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::context::Context;
+use super::incarnation::Incarnation;
+use super::replica::Replica;
+use super::replica_set::ReplicaSet;
+use super::wal_record::{NodeState, WalReplay};
+use super::wal_tracker::WalTracker;
+use super::{Consensus, Tuning};
+use crate::{Mark, ShardVersion, Time};
+
+/// Everything that a node starts from.
+#[derive(Debug, Clone)]
+pub struct Startup {
+    /// The node's id.
+    pub node: NodeId,
+    /// The node's key.
+    pub signing_key: SigningKey,
+    /// The cluster's root public key.
+    pub root_key: PublicKey,
+    /// The newest manifest that the node has stored.
+    pub manifest: SignedManifest,
+    /// Timeouts and memory limits.
+    pub tuning: Tuning,
+    /// The only source of randomness. It must be new at every start.
+    pub seed: [u8; 32],
+    /// The current time.
+    pub now: Time,
+    /// The replayed WAL; the default for an empty or corrupt disk.
+    pub wal: WalReplay,
+    /// The sequence number of the next WAL record, at least 1.
+    pub next_wal_sequence: u64,
+    /// The checkpoint of each of the cell's shards; the empty state if it has none.
+    pub checkpoints: Vec<Arc<ShardVersion>>,
+    /// The runtime mark, only if it is from this boot and matches the WAL.
+    pub mark: Option<Mark>,
+    /// Whether an operator asserts that the disk is current (gate 1 case d).
+    pub is_vouched: bool,
+}
+
+/// Why a node cannot start.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StartupError {
+    /// The manifest is not valid.
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+    /// The manifest does not list the node with its key.
+    #[error("the manifest has no member with id {0} and this node's key")]
+    NotMember(NodeId),
+    /// Another node wrote the WAL.
+    #[error("the data directory belongs to node {0}")]
+    WrongNode(NodeId),
+    /// A node of another cluster wrote the WAL.
+    #[error("the data directory belongs to another cluster")]
+    WrongCluster,
+}
+
+impl Startup {
+    fn take_node_state(&mut self) -> Result<NodeState, StartupError> {
+        let (cluster_id, node) = (self.root_key.to_cluster_id(), self.node);
+        match self.wal.node_state.take() {
+            Some(state) if state.cluster_id != cluster_id => Err(StartupError::WrongCluster),
+            Some(state) if state.node != node => Err(StartupError::WrongNode(state.node)),
+            state => Ok(state.unwrap_or_else(|| NodeState::new(cluster_id, node))),
+        }
+    }
+
+    fn build_context(&self) -> Result<Context, StartupError> {
+        let manifest = self.manifest.open(&self.root_key)?;
+        let public_key = self.signing_key.public_key();
+        let cell = manifest.cells.iter().find(|cell| {
+            cell.find_member(self.node).is_some_and(|member| member.public_key == public_key)
+        });
+        let mut context = Context {
+            node: self.node,
+            cell: cell.ok_or(StartupError::NotMember(self.node))?.clone(),
+            manifest_version: manifest.version,
+            tuning: self.tuning,
+            // Certification publishes values that it derives from the same seed.
+            rng: StdRng::from_seed(hash_leaf(&[&b"consensus"[..], &self.seed].concat())),
+            now: self.now,
+            tick: 0,
+            wal: WalTracker::new(self.next_wal_sequence),
+            outbox: Default::default(),
+            detector: Default::default(),
+            counters: Default::default(),
+            queued_bytes: 0,
+            is_stopping: false,
+        };
+        context.outbox.release_synced(context.wal.synced_sequence());
+        Ok(context)
+    }
+}
+
+impl Consensus {
+    /// Restores a node. Call [`Self::flush`] next.
+    pub fn new(mut startup: Startup) -> Result<Self, StartupError> {
+        let context = startup.build_context()?;
+        let mut node_state = startup.take_node_state()?;
+        let shards = context.cell.shards;
+        let mut lost_shards = if startup.wal.has_base { ShardMask::EMPTY } else { shards };
+        let mut replicas = ReplicaSet::default();
+        for shard in shards.iter() {
+            let checkpoint = startup.checkpoints.iter().find(|version| version.head.shard == shard);
+            let checkpoint = checkpoint.expect("checkpoints holds every shard of the cell");
+            let replayed = startup.wal.shards.remove(&shard).unwrap_or_default();
+            if replayed.log.base().index > checkpoint.position.index {
+                tracing::warn!(%shard, "the checkpoint is older than the start of the WAL");
+                lost_shards.insert(shard);
+            }
+            replicas.insert(Replica::new(&context, replayed, checkpoint));
+        }
+        node_state.damaged_shards = node_state.damaged_shards | lost_shards;
+        let mut consensus = Self {
+            next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
+            context,
+            replicas,
+            node_state,
+            is_node_state_dirty: false,
+            incarnation_sequence: 0,
+            passed_shards: ShardMask::EMPTY,
+            vouched_shards: if startup.is_vouched { shards } else { ShardMask::EMPTY },
+            recovery: None,
+            is_base_record_due: true,
+        };
+        // The mark covers only the WAL, so it proves nothing about a disk that lost other files.
+        match startup.mark.filter(|_| lost_shards.is_empty()) {
+            Some(mark) => consensus.resume_incarnation(mark),
+            None => consensus.start_incarnation(consensus.get_incarnation()),
+        }
+        Ok(consensus)
+    }
+
+    /// Gate 1 case a. The WAL may hold a newer incarnation than `mark`, but no frame has named it.
+    fn resume_incarnation(&mut self, mark: Mark) {
+        self.node_state.incarnations.set(self.context.node, Incarnation(mark.incarnation));
+        for shard in (mark.passed_shards & self.context.cell.shards).iter() {
+            self.replicas.get_mut(shard).pass_gate_1();
+        }
+        self.request_recovery();
+    }
+}

@@ -1,0 +1,42 @@
+//! Timeouts and memory limits. No safety rule depends on them.
+
+use std::time::Duration;
+
+/// Ticks between heartbeats.
+pub(super) const HEARTBEAT_TICKS: u64 = 2;
+/// Ticks in [`Tuning::election_timeout`].
+pub(super) const ELECTION_TICKS: u64 = 12;
+/// Ticks between attempts of a recovery request, a ReadIndex or a snapshot fetch.
+pub(super) const RETRY_TICKS: u64 = 4;
+
+/// Settings of the Raft driver.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Tuning {
+    /// Time without a message from the leader after which its first successor campaigns. Every
+    /// other interval is proportional to it; heartbeats are six times as frequent.
+    pub election_timeout: Duration,
+    /// Memory for applied entries that a lagging peer still needs, over all shards. The default
+    /// covers 5 s at 200,000 writes/s. A peer that is further behind fetches a snapshot.
+    pub retained_bytes_max: u64,
+    /// Unsynced WAL bytes above which the node accepts no entries. Also limits queued proposals.
+    pub unsynced_bytes_max: u64,
+    /// Committed but unapplied bytes of one shard above which its replica accepts no entries.
+    pub unapplied_bytes_max: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            election_timeout: Duration::from_millis(300),
+            retained_bytes_max: 256 << 20,
+            unsynced_bytes_max: 32 << 20,
+            unapplied_bytes_max: 4 << 20,
+        }
+    }
+}
+
+impl Tuning {
+    pub(super) fn tick_interval(&self) -> Duration {
+        self.election_timeout / ELECTION_TICKS as u32
+    }
+}

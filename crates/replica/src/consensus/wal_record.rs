@@ -1,0 +1,127 @@
+//! The format of WAL records, and their replay.
+//!
+//! Any suffix of the WAL that includes a base record restores every term, vote, last position and
+//! incarnation, so truncation has to consider only entries that no checkpoint covers.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{ClusterId, DecodeError, NodeId, ShardId, ShardMask, decode, encode};
+
+use super::incarnation::IncarnationVector;
+use super::log::{LogEntry, MemoryLog};
+use super::raft_message::COUNTER_MAX;
+use super::wal_tracker::EntryLocations;
+use crate::RaftPosition;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Durable state that belongs to no single shard.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct NodeState {
+    pub(super) cluster_id: ClusterId,
+    pub(super) node: NodeId,
+    pub(super) incarnations: IncarnationVector,
+    /// Shards that are known to have lost data and have not passed gate 1 since.
+    pub(super) damaged_shards: ShardMask,
+}
+
+impl NodeState {
+    pub(super) fn new(cluster_id: ClusterId, node: NodeId) -> Self {
+        let incarnations = IncarnationVector::default();
+        Self { cluster_id, node, incarnations, damaged_shards: ShardMask::EMPTY }
+    }
+}
+
+/// A replica's term and vote.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct HardState {
+    pub(super) term: u64,
+    /// The candidate's node id, or 0.
+    pub(super) vote: u32,
+}
+
+/// Replaces a shard's hard state, and everything after `previous` in its log.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ShardUpdate {
+    pub(super) shard: ShardId,
+    pub(super) hard_state: HardState,
+    pub(super) commit: u64,
+    pub(super) previous: RaftPosition,
+    pub(super) entries: Vec<LogEntry>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct WalRecord {
+    /// Whether the record holds the node state and an update for every shard that has any state.
+    pub(super) is_base: bool,
+    pub(super) node_state: Option<NodeState>,
+    pub(super) updates: Vec<ShardUpdate>,
+}
+
+impl WalRecord {
+    pub(super) fn encode(&self) -> Vec<u8> {
+        encode(&(FORMAT_VERSION, self))
+    }
+}
+
+/// Returns the first WAL record of a founding member. Only the explicit format at cluster creation
+/// may write it: it asserts that the node has never acknowledged anything.
+pub fn format_record(cluster_id: ClusterId, node: NodeId) -> Vec<u8> {
+    let state = NodeState::new(cluster_id, node);
+    WalRecord { is_base: true, node_state: Some(state), updates: Vec::new() }.encode()
+}
+
+/// A WAL record that cannot be replayed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum WalError {
+    /// Another version of the program wrote the record.
+    #[error("WAL record {0} has format version {1}; expected {FORMAT_VERSION}")]
+    UnsupportedVersion(u64, u8),
+    /// The bytes are not a record.
+    #[error("WAL record {0}: {1}")]
+    Malformed(u64, DecodeError),
+    /// The record holds an index that no Raft log can have.
+    #[error("WAL record {0} has a log index of {COUNTER_MAX} or more")]
+    InvalidIndex(u64),
+}
+
+#[derive(Debug, Clone, Default)]
+pub(super) struct ReplayedShard {
+    pub(super) hard_state: HardState,
+    pub(super) commit: u64,
+    pub(super) log: MemoryLog,
+    pub(super) locations: EntryLocations,
+}
+
+/// The state that a WAL's records add up to. The default is that of an empty disk.
+#[derive(Debug, Clone, Default)]
+pub struct WalReplay {
+    pub(super) has_base: bool,
+    pub(super) node_state: Option<NodeState>,
+    pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
+}
+
+impl WalReplay {
+    /// Replays the next record, whose WAL sequence number is `sequence`.
+    pub fn push(&mut self, sequence: u64, record: &[u8]) -> Result<(), WalError> {
+        if let Some(&version) = record.first().filter(|&&version| version != FORMAT_VERSION) {
+            return Err(WalError::UnsupportedVersion(sequence, version));
+        }
+        let (_, record): (u8, WalRecord) =
+            decode(record).map_err(|error| WalError::Malformed(sequence, error))?;
+        if record.updates.iter().any(|update| update.previous.index >= COUNTER_MAX) {
+            return Err(WalError::InvalidIndex(sequence));
+        }
+        self.has_base |= record.is_base;
+        self.node_state = record.node_state.or(self.node_state.take());
+        for update in record.updates {
+            let shard = self.shards.entry(update.shard).or_default();
+            (shard.hard_state, shard.commit) = (update.hard_state, update.commit);
+            shard.locations.record_update(sequence, &update);
+            shard.log.truncate_after(update.previous);
+            update.entries.into_iter().for_each(|entry| shard.log.push(entry));
+        }
+        Ok(())
+    }
+}
