@@ -30,6 +30,14 @@ pub struct Leaf {
 impl Leaf {
     /// The version of the leaf encoding.
     pub const FORMAT_VERSION: u8 = 1;
+
+    /// Returns the index of the previous leaf of the object that this leaf wrote, if there is one.
+    pub fn previous_leaf_index(&self) -> Option<u64> {
+        match self.content {
+            LeafContent::Write { previous_leaf_index, .. } => previous_leaf_index,
+            LeafContent::Epoch(_) | LeafContent::Activation(..) => None,
+        }
+    }
 }
 
 /// An applied [`Command`].

@@ -128,4 +128,6 @@ pub struct Entry {
     pub principal: Principal,
     /// The granted role; `None` for a group's member.
     pub role: Option<Role>,
+    /// Index of the leaf since which a group's member has been one; `None` for a grant.
+    pub added_index: Option<u64>,
 }

@@ -63,6 +63,18 @@ pub fn verify_consistency(
     check_root(&new_hash, new_root)
 }
 
+/// Returns the only `old_root` for which [`verify_consistency`] can accept `proof`. It verifies
+/// nothing. Returns `None` if `old_size` is a power of two, because the proof then omits that root.
+pub fn derive_old_root(old_size: u64, new_size: u64, proof: &[Hash]) -> Option<Hash> {
+    if old_size.count_ones() < 2 || old_size >= new_size {
+        return None;
+    }
+    let (first, path) = proof.split_first()?;
+    let siblings = find_last_subtree(old_size).list_siblings(new_size).zip(path);
+    let left_siblings = siblings.filter(|(range, _)| range.start < old_size);
+    Some(left_siblings.fold(*first, |hash, (_, sibling)| hash_children(sibling, &hash)))
+}
+
 /// Returns the largest complete subtree that ends at the nonzero `size`.
 fn find_last_subtree(size: u64) -> Subtree {
     let level = size.trailing_zeros();

@@ -1,0 +1,184 @@
+//! The file of a head store or a cursor.
+
+use borsh::BorshSerialize;
+use freshledger_merkle::Hash;
+use freshledger_protocol::{PublicKey, ShardId, SignedManifest, encode};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use super::{Encoded, Envelope, FileError, format_file};
+use crate::certified_head::Certification;
+use crate::{CertifiedHead, InvalidProof, SignatureCache, TrustedManifest, VerifyError};
+
+const FORMAT: &str = "freshledger-heads";
+
+/// A manifest and at most one certified head for each shard.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct SavedHeads {
+    manifest: TrustedManifest,
+    heads: Vec<CertifiedHead>,
+}
+
+impl SavedHeads {
+    /// Keeps the largest of `heads` for each shard, without linking them, and the newest of
+    /// `manifest` and the heads' manifests.
+    ///
+    /// # Panics
+    /// If a head belongs to another cluster than `manifest`.
+    pub fn new(
+        mut manifest: TrustedManifest,
+        heads: impl IntoIterator<Item = CertifiedHead>,
+    ) -> Self {
+        let mut heads: Vec<_> = heads.into_iter().collect();
+        heads.sort_by_key(|head| (head.shard, std::cmp::Reverse(head.size)));
+        heads.dedup_by_key(|head| head.shard);
+        for head in &heads {
+            assert_eq!(head.manifest().cluster_id, manifest.cluster_id, "head of another cluster");
+            if head.manifest().is_successor_of(&manifest) {
+                manifest = head.manifest().clone();
+            }
+        }
+        Self { manifest, heads }
+    }
+
+    /// Returns the manifest.
+    pub fn manifest(&self) -> &TrustedManifest {
+        &self.manifest
+    }
+
+    /// Returns the heads in ascending order of shard.
+    pub fn heads(&self) -> &[CertifiedHead] {
+        &self.heads
+    }
+
+    /// Returns the head of `shard`.
+    pub fn get_head(&self, shard: ShardId) -> Option<&CertifiedHead> {
+        self.heads.iter().find(|head| head.shard == shard)
+    }
+
+    /// Returns the file's text.
+    pub fn to_json(&self) -> String {
+        format_file(FORMAT, &HeadTable::new(&self.manifest, &self.heads))
+    }
+
+    /// Parses a file from any source, and verifies every certificate in it.
+    pub fn from_json(text: &str, root_key: &PublicKey) -> Result<Self, FileError> {
+        let table: HeadTable = Envelope::parse(text)?.into_body(FORMAT)?;
+        let (manifest, heads) = table.verify_heads(root_key)?;
+        Ok(Self::new(manifest, heads))
+    }
+
+    /// Parses the client's own head store. It verifies the checksum and the manifests, but not the
+    /// certificates again, which would cost a starting client up to 192 signature checks.
+    pub fn from_trusted_json(text: &str, root_key: &PublicKey) -> Result<Self, FileError> {
+        let table: HeadTable = Envelope::parse(text)?.into_body(FORMAT)?;
+        let (manifest, heads) = table.load_heads(root_key, |certification, manifest| {
+            Ok(certification.assume_verified(manifest))
+        })?;
+        Ok(Self::new(manifest, heads))
+    }
+}
+
+/// Certified heads, with each manifest and certification stored once.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct HeadTable {
+    heads: Vec<HeadRow>,
+    certifications: Vec<CertificationRow>,
+    /// The first is the newest that the file's author knew.
+    manifests: Vec<Encoded<SignedManifest>>,
+    checksum: Encoded<Hash>,
+}
+
+#[derive(Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+struct HeadRow {
+    shard: ShardId,
+    size: u64,
+    certification_index: usize,
+}
+
+#[derive(Serialize, Deserialize, BorshSerialize)]
+#[serde(deny_unknown_fields)]
+struct CertificationRow {
+    manifest_index: usize,
+    certification: Encoded<Certification>,
+}
+
+impl HeadTable {
+    pub(super) fn new(newest_manifest: &TrustedManifest, heads: &[CertifiedHead]) -> Self {
+        let (mut manifests, mut certifications) = (vec![newest_manifest], Vec::new());
+        let mut rows = Vec::with_capacity(heads.len());
+        for head in heads {
+            let manifest_index = intern_value(&mut manifests, head.manifest());
+            let certification_index =
+                intern_value(&mut certifications, (manifest_index, head.certification()));
+            rows.push(HeadRow { shard: head.shard, size: head.size, certification_index });
+        }
+        let certifications = certifications.into_iter().map(|(manifest_index, certification)| {
+            CertificationRow { manifest_index, certification: Encoded(certification.clone()) }
+        });
+        let mut table = Self {
+            heads: rows,
+            certifications: certifications.collect(),
+            manifests: manifests
+                .iter()
+                .map(|manifest| Encoded(manifest.signed().clone()))
+                .collect(),
+            checksum: Encoded(Hash::default()),
+        };
+        table.checksum = Encoded(table.compute_checksum());
+        table
+    }
+
+    fn compute_checksum(&self) -> Hash {
+        Sha256::digest(encode(&(&self.heads, &self.certifications, &self.manifests))).into()
+    }
+
+    /// Returns the first manifest and the heads, after checking every signature.
+    pub(super) fn verify_heads(
+        self,
+        root_key: &PublicKey,
+    ) -> Result<(TrustedManifest, Vec<CertifiedHead>), FileError> {
+        let cache = SignatureCache::default();
+        self.load_heads(root_key, |certification, manifest| {
+            certification.verify_heads(manifest, &cache)
+        })
+    }
+
+    fn load_heads(
+        self,
+        root_key: &PublicKey,
+        open: impl Fn(Certification, &TrustedManifest) -> Result<Vec<CertifiedHead>, VerifyError>,
+    ) -> Result<(TrustedManifest, Vec<CertifiedHead>), FileError> {
+        if self.checksum.0 != self.compute_checksum() {
+            return Err(FileError::Malformed("the checksum does not match the contents".into()));
+        }
+        let mut manifests = Vec::new();
+        for Encoded(signed) in self.manifests {
+            manifests.push(TrustedManifest::open(root_key, signed).map_err(InvalidProof::from)?);
+        }
+        let get_manifest =
+            |index: usize| manifests.get(index).ok_or(InvalidProof::FieldMismatch("manifests"));
+        let mut certified = Vec::new();
+        for row in self.certifications {
+            certified.push(open(row.certification.0, get_manifest(row.manifest_index)?)?);
+        }
+        let manifest = get_manifest(0)?.clone();
+        let find_head = |row: &HeadRow| {
+            let mut heads = certified.get(row.certification_index)?.iter();
+            let head = heads.find(|head| (head.shard, head.size) == (row.shard, row.size));
+            head.filter(|head| head.shard.0 < manifest.shard_count).cloned()
+        };
+        let heads = self.heads.iter().map(find_head).collect::<Option<_>>();
+        Ok((manifest, heads.ok_or(InvalidProof::FieldMismatch("heads"))?))
+    }
+}
+
+/// Returns the index of `value` in `values`, after appending it if it is new.
+fn intern_value<T: PartialEq>(values: &mut Vec<T>, value: T) -> usize {
+    values.iter().position(|existing| *existing == value).unwrap_or_else(|| {
+        values.push(value);
+        values.len() - 1
+    })
+}

@@ -1,0 +1,124 @@
+//! Versioned JSON files: saved heads, saved checks and fork evidence.
+//!
+//! Signed and hashed structures appear as the hex of their canonical encoding.
+
+mod check;
+mod evidence;
+mod heads;
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+pub use check::{CheckRecorder, SavedCheck};
+use freshledger_protocol::{Nonce, PublicKey, decode, encode};
+pub use heads::SavedHeads;
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{ForkEvidence, ForkKind, InvalidProof, VerifyError};
+
+const FORMAT_VERSION: u32 = 1;
+
+/// Why a file is not accepted.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum FileError {
+    /// The text is not a file of the expected format and version.
+    #[error("malformed file: {}", .0.escape_debug())]
+    Malformed(String),
+    /// The file is a saved check, which means nothing without the verifier's own nonce.
+    #[error("a saved check can only be verified for a nonce")]
+    MissingNonce,
+    /// The file is well formed, but its proofs fail.
+    #[error(transparent)]
+    Verify(#[from] VerifyError),
+}
+
+impl From<InvalidProof> for FileError {
+    fn from(error: InvalidProof) -> Self {
+        Self::Verify(error.into())
+    }
+}
+
+impl From<serde_json::Error> for FileError {
+    fn from(error: serde_json::Error) -> Self {
+        Self::Malformed(error.to_string())
+    }
+}
+
+/// What a file proves.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum VerifiedFile {
+    /// A decision that is fresh for the given nonce.
+    Check(Box<SavedCheck>),
+    /// Quorums signed two heads that cannot belong to one log.
+    Fork(Arc<ForkEvidence>),
+    /// Quorums signed both heads. That the smaller came later is only the claim of the file's author.
+    ReportedRollback(Arc<ForkEvidence>),
+}
+
+/// Verifies a saved check for `nonce`, or fork evidence, offline. It trusts only `root_key`.
+pub fn verify_file(
+    text: &str,
+    root_key: &PublicKey,
+    nonce: Option<Nonce>,
+) -> Result<VerifiedFile, FileError> {
+    let envelope = Envelope::parse(text)?;
+    if envelope.format == evidence::FORMAT {
+        let evidence = evidence::verify_evidence(envelope.into_body(evidence::FORMAT)?, root_key)?;
+        return Ok(match evidence.kind() {
+            ForkKind::Rollback => VerifiedFile::ReportedRollback(evidence),
+            _ => VerifiedFile::Fork(evidence),
+        });
+    }
+    let file = envelope.into_body(check::FORMAT)?;
+    let saved = check::verify_check(&file, root_key, nonce.ok_or(FileError::MissingNonce)?)?;
+    Ok(VerifiedFile::Check(Box::new(saved)))
+}
+
+/// The fields that every file starts with, and the rest.
+#[derive(Serialize, Deserialize)]
+struct Envelope<T> {
+    format: String,
+    format_version: u32,
+    #[serde(flatten)]
+    body: T,
+}
+
+impl Envelope<serde_json::Value> {
+    fn parse(text: &str) -> Result<Self, FileError> {
+        Ok(serde_json::from_str(text)?)
+    }
+
+    fn into_body<T: DeserializeOwned>(self, expected_format: &str) -> Result<T, FileError> {
+        let Self { format, format_version, body } = self;
+        if format != expected_format || format_version != FORMAT_VERSION {
+            return Err(FileError::Malformed(format!(
+                "the format is {format} version {format_version}; \
+                 expected {expected_format} version {FORMAT_VERSION}"
+            )));
+        }
+        Ok(serde_json::from_value(body)?)
+    }
+}
+
+fn format_file(format: &str, body: &impl Serialize) -> String {
+    let envelope = Envelope { format: format.to_owned(), format_version: FORMAT_VERSION, body };
+    serde_json::to_string_pretty(&envelope).expect("every key is a string") + "\n"
+}
+
+/// A value that JSON holds as the hex of its canonical encoding.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize)]
+struct Encoded<T>(T);
+
+impl<T: BorshSerialize> Serialize for Encoded<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        hex::serialize(encode(&self.0), serializer)
+    }
+}
+
+impl<'de, T: BorshDeserialize> Deserialize<'de> for Encoded<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = hex::deserialize(deserializer)?;
+        decode(&bytes).map(Self).map_err(D::Error::custom)
+    }
+}

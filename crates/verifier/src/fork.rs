@@ -1,0 +1,149 @@
+//! Compares two certified heads of one shard, and keeps them as evidence if they conflict.
+
+use std::fmt;
+use std::sync::Arc;
+
+use freshledger_merkle::{Hash, log};
+use freshledger_protocol::wire::Request;
+
+use crate::{CertifiedHead, InvalidProof, VerifyError};
+
+/// How two certified heads conflict.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum ForkKind {
+    /// The heads differ at one size, or the larger one has the lower epoch.
+    ConflictingHeads,
+    /// The larger log starts with other leaves than the smaller one.
+    DivergentPrefix {
+        /// The root that the larger log had at the smaller size.
+        prefix_root: Hash,
+        /// The consistency proof from `prefix_root` to the larger head.
+        proof: Vec<Hash>,
+    },
+    /// The smaller head was certified for a nonce that was sent after the larger one was accepted.
+    /// Only the client that sent the nonce knows that order; a third party cannot check it.
+    Rollback,
+}
+
+/// Two certified heads of one shard that a correct cluster never produces.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub struct ForkEvidence {
+    heads: HeadPair,
+    kind: ForkKind,
+}
+
+impl ForkEvidence {
+    /// Returns the two heads.
+    pub fn heads(&self) -> &HeadPair {
+        &self.heads
+    }
+
+    /// Returns how they conflict.
+    pub fn kind(&self) -> &ForkKind {
+        &self.kind
+    }
+}
+
+impl fmt::Display for ForkEvidence {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let HeadPair { smaller, larger } = &self.heads;
+        let (shard, smaller, larger) = (smaller.shard, smaller.size, larger.size);
+        match self.kind {
+            ForkKind::Rollback => write!(
+                formatter,
+                "rollback on shard {shard}: size {smaller} was certified after size {larger}"
+            ),
+            _ => write!(
+                formatter,
+                "fork on shard {shard}: the certified heads of sizes {smaller} and {larger} conflict"
+            ),
+        }
+    }
+}
+
+/// Two certified heads of one shard, which a consistency proof may link.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct HeadPair {
+    smaller: CertifiedHead,
+    larger: CertifiedHead,
+}
+
+impl HeadPair {
+    /// Orders two heads by size. Fails if they conflict in a way that needs no proof.
+    pub fn new(first: CertifiedHead, second: CertifiedHead) -> Result<Self, VerifyError> {
+        if first.shard != second.shard {
+            return Err(InvalidProof::UnexpectedShard(second.shard).into());
+        }
+        check_conflict(&first, &second)?;
+        Ok(Self::order_heads(first, second))
+    }
+
+    pub(crate) fn order_heads(first: CertifiedHead, second: CertifiedHead) -> Self {
+        if first.size <= second.size {
+            Self { smaller: first, larger: second }
+        } else {
+            Self { smaller: second, larger: first }
+        }
+    }
+
+    /// Returns the head with the smaller size.
+    pub fn smaller(&self) -> &CertifiedHead {
+        &self.smaller
+    }
+
+    /// Returns the head with the larger size.
+    pub fn larger(&self) -> &CertifiedHead {
+        &self.larger
+    }
+
+    /// Returns the request for the proof that [`Self::verify_link`] needs.
+    pub fn to_request(&self) -> Request {
+        let (shard, from, to) = (self.smaller.shard, self.smaller.size, self.larger.size);
+        Request::GetConsistencyProof { shard, from, to }
+    }
+
+    /// Checks that the larger head extends the smaller one.
+    ///
+    /// A proof that merely fails is invalid, since anyone can make one. It is evidence of a fork
+    /// only if it links the larger head to another root at the smaller size.
+    pub fn verify_link(&self, proof: &[Hash]) -> Result<(), VerifyError> {
+        self.verify_prefix(&self.smaller.log_root, proof).or_else(|error| {
+            let prefix_root = log::derive_old_root(self.smaller.size, self.larger.size, proof);
+            self.verify_prefix(&prefix_root.ok_or(error)?, proof)
+        })
+    }
+
+    /// Checks `proof` that the larger log had `prefix_root` at the smaller size, and reports a fork
+    /// if that is not the smaller head's root.
+    pub fn verify_prefix(&self, prefix_root: &Hash, proof: &[Hash]) -> Result<(), VerifyError> {
+        let Self { smaller, larger } = self;
+        log::verify_consistency(smaller.size, prefix_root, larger.size, &larger.log_root, proof)
+            .map_err(|error| InvalidProof::Consistency(smaller.shard, error))?;
+        if *prefix_root == smaller.log_root {
+            return Ok(());
+        }
+        let kind = ForkKind::DivergentPrefix { prefix_root: *prefix_root, proof: proof.to_vec() };
+        Err(self.clone().into_error(kind))
+    }
+
+    pub(crate) fn into_error(self, kind: ForkKind) -> VerifyError {
+        VerifyError::Fork(Arc::new(ForkEvidence { heads: self, kind }))
+    }
+}
+
+/// Fails if two heads of one shard are [`ForkKind::ConflictingHeads`].
+pub(crate) fn check_conflict(
+    first: &CertifiedHead,
+    second: &CertifiedHead,
+) -> Result<(), VerifyError> {
+    let is_conflict = if first.size == second.size {
+        first.head() != second.head()
+    } else {
+        first.size.cmp(&second.size) == second.epoch.cmp(&first.epoch)
+    };
+    if is_conflict {
+        let heads = HeadPair::order_heads(first.clone(), second.clone());
+        return Err(heads.into_error(ForkKind::ConflictingHeads));
+    }
+    Ok(())
+}

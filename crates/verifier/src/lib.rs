@@ -1,0 +1,34 @@
+//! Turns a response, a nonce and trusted heads into a verified answer.
+//!
+//! The crate performs no I/O, reads no clock and generates no randomness. One request takes three
+//! calls, of which only the first and the last need the shared [`HeadTracker`]:
+//!
+//! 1. [`HeadTracker::begin_request`] binds a nonce to the heads known before it is sent.
+//! 2. [`PendingRequest::verify_response`] checks signatures and proofs. Its result is unreadable.
+//! 3. [`HeadTracker::accept_answer`] advances the head and returns the [`CertifiedAnswer`].
+
+mod answer;
+mod certified_head;
+mod check;
+mod error;
+mod file;
+mod fork;
+mod leaves;
+mod manifest;
+mod quorum;
+mod reads;
+mod request;
+mod tracker;
+
+pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
+pub use certified_head::CertifiedHead;
+pub use check::{Check, CheckResult, Decision};
+pub use error::{InvalidProof, VerifyError};
+pub use file::{CheckRecorder, FileError, SavedCheck, SavedHeads, VerifiedFile, verify_file};
+pub use fork::{ForkEvidence, ForkKind, HeadPair};
+pub use leaves::{ProvenLeaf, WriteReceipt};
+pub use manifest::TrustedManifest;
+pub use quorum::SignatureCache;
+pub use reads::ProvenRead;
+pub use request::PendingRequest;
+pub use tracker::{Acceptance, HeadTracker, UnlinkedAnswer};

@@ -1,0 +1,63 @@
+//! A manifest whose signature has been checked.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use freshledger_protocol::{
+    Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey, ShardId, SignedManifest,
+};
+
+/// A valid manifest that the root key signed. Clones share it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TrustedManifest(Arc<Contents>);
+
+#[derive(Debug, PartialEq, Eq)]
+struct Contents {
+    root_key: PublicKey,
+    signed: SignedManifest,
+    manifest: Manifest,
+}
+
+impl TrustedManifest {
+    /// Checks that `root_key` signed `signed` and that it is valid.
+    pub fn open(root_key: &PublicKey, signed: SignedManifest) -> Result<Self, ManifestError> {
+        let manifest = signed.open(root_key)?.clone();
+        Ok(Self(Arc::new(Contents { root_key: *root_key, signed, manifest })))
+    }
+
+    /// Returns the cluster's root public key.
+    pub fn root_key(&self) -> &PublicKey {
+        &self.0.root_key
+    }
+
+    /// Returns the manifest with its signature.
+    pub fn signed(&self) -> &SignedManifest {
+        &self.0.signed
+    }
+
+    pub(crate) fn get_epoch(&self, shard: ShardId) -> Option<u64> {
+        Some(self.cells[self.find_shard_cell(shard)?].epoch)
+    }
+
+    /// Returns whether this is a higher version of `older` in which no shard's epoch is lower.
+    pub(crate) fn is_successor_of(&self, older: &Self) -> bool {
+        self.version > older.version
+            && (self.cluster_id, self.shard_count, self.window)
+                == (older.cluster_id, older.shard_count, older.window)
+            && self.shards().iter().all(|shard| self.get_epoch(shard) >= older.get_epoch(shard))
+    }
+
+    /// Returns whether `shard` holds the records of `object`.
+    pub(crate) fn is_on_shard(&self, object: &ObjectKey, shard: ShardId) -> bool {
+        matches!(object.kind, ObjectKind::Credential | ObjectKind::Membership)
+            || object.compute_shard(self.shard_count) == shard
+    }
+}
+
+impl Deref for TrustedManifest {
+    type Target = Manifest;
+
+    fn deref(&self) -> &Manifest {
+        &self.0.manifest
+    }
+}

@@ -1,0 +1,75 @@
+//! Checks that three distinct members signed for each shard.
+
+use std::collections::VecDeque;
+
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{
+    Cell, Certificate, ClusterId, NodeSignature, PublicKey, RoundStatement, ShardMask, Signature,
+};
+use parking_lot::Mutex;
+
+use crate::InvalidProof;
+
+/// The responses of one round arrive together, so about 20 recent certificates are enough.
+const CACHED_SIGNATURES_MAX: usize = 64;
+
+/// One client's recently verified signatures, so that responses which share a certificate pay for
+/// it once. Its lock is never held while a signature is verified.
+#[derive(Debug, Default)]
+pub struct SignatureCache(Mutex<VecDeque<(Signature, PublicKey, RoundStatement)>>);
+
+impl SignatureCache {
+    fn verify_signature(
+        &self,
+        key: PublicKey,
+        statement: RoundStatement,
+        signer: &NodeSignature,
+    ) -> Result<(), InvalidProof> {
+        let entry = (signer.signature, key, statement);
+        if self.0.lock().contains(&entry) {
+            return Ok(());
+        }
+        key.verify(&statement, &signer.signature)
+            .map_err(|_| InvalidProof::Signature(signer.node))?;
+        let mut entries = self.0.lock();
+        entries.truncate(CACHED_SIGNATURES_MAX - 1);
+        entries.push_front(entry);
+        Ok(())
+    }
+}
+
+/// Checks that `certificate` certifies all `shards` of `cell`, and removes the signatures that this
+/// does not need. They are not errors: they may serve other shards, even in another epoch.
+pub(crate) fn verify_quorum(
+    certificate: &mut Certificate,
+    cluster_id: ClusterId,
+    cell: &Cell,
+    shards: ShardMask,
+    cache: &SignatureCache,
+) -> Result<(), InvalidProof> {
+    if !certificate.signatures.is_sorted_by(|left, right| left.node < right.node) {
+        return Err(InvalidProof::UnsortedSigners);
+    }
+    // Element `n` holds the shards with more than `n` signatures.
+    let mut signed_shards = [ShardMask::EMPTY; QUORUM];
+    certificate.signatures.retain(|signer| {
+        let mut carry = (signer.shard_mask & shards) - signed_shards[QUORUM - 1];
+        if carry.is_empty() || cell.find_member(signer.node).is_none() {
+            return false;
+        }
+        for mask in &mut signed_shards {
+            (*mask, carry) = (*mask | carry, *mask & carry);
+        }
+        true
+    });
+    if let Some(shard) = (shards - signed_shards[QUORUM - 1]).iter().next() {
+        return Err(InvalidProof::NoQuorum(shard));
+    }
+    let Certificate { nonce_root, heads_root, .. } = *certificate;
+    certificate.signatures.iter().try_for_each(|signer| {
+        let member = cell.find_member(signer.node).expect("only members were retained");
+        let shard_mask = signer.shard_mask;
+        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+        cache.verify_signature(member.public_key, statement, signer)
+    })
+}

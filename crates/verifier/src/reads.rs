@@ -1,0 +1,127 @@
+//! Checks that a state proof answers exactly the requested reads.
+
+use std::sync::Arc;
+
+use freshledger_merkle::state::{self, Record};
+use freshledger_protocol::{
+    Entry, EntryPosition, Header, Nonce, ObjectStatus, Read, ShardId, Version, decode,
+};
+
+use crate::request::RequestStart;
+use crate::{CertifiedHead, InvalidProof};
+
+/// The proven result of one [`Read`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ProvenRead {
+    read: Read,
+    header: Option<Header>,
+    entries: Vec<Entry>,
+    shard: ShardId,
+    size: u64,
+    start: Arc<RequestStart>,
+}
+
+impl ProvenRead {
+    /// Returns the read that this answers.
+    pub fn read(&self) -> &Read {
+        &self.read
+    }
+
+    /// Returns the object's header, or `None` if the object was never written.
+    pub fn header(&self) -> Option<&Header> {
+        self.header.as_ref()
+    }
+
+    /// Returns the object's status.
+    pub fn status(&self) -> ObjectStatus {
+        self.header.map(|header| header.status).unwrap_or_default()
+    }
+
+    /// Returns the object's version.
+    pub fn version(&self) -> Version {
+        self.header?.version
+    }
+
+    /// Returns every entry that the read covers, in order of position. For [`Read::Access`] these
+    /// are the grants to `anyone`, to groups and to the principal.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    /// Returns [`Self::entries`] without copying them.
+    pub fn into_entries(self) -> Vec<Entry> {
+        self.entries
+    }
+
+    /// Returns the `start` of the next page of a [`Read::List`], or `None` after the last page.
+    pub fn find_next_start(&self) -> Option<EntryPosition> {
+        let Read::List { object, limit, .. } = self.read else { return None };
+        let last_entry = self.entries.last().filter(|_| self.entries.len() == limit as usize)?;
+        let last_key = object.to_entry_key(&EntryPosition::for_principal(&last_entry.principal));
+        let next_key = state::increment_key(&last_key)?;
+        let position = &next_key[next_key.len() - size_of::<EntryPosition>()..];
+        Some(decode(position).expect("a state key ends with a position"))
+    }
+
+    /// Returns the object's shard.
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// Returns the size of the head at which the result holds.
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    /// Returns the nonce for which that head was certified.
+    pub fn nonce(&self) -> Nonce {
+        self.start.nonce
+    }
+
+    /// Returns a size of `shard` that was certified before this read's nonce was sent.
+    pub(crate) fn get_known_size(&self, shard: ShardId) -> u64 {
+        self.start.known_sizes[shard.index()]
+    }
+}
+
+/// Verifies `proof` against `head`, for the queries that the client derives from its own `reads`.
+pub(crate) fn verify_reads(
+    reads: &[Read],
+    head: &CertifiedHead,
+    proof: &[u8],
+    start: &Arc<RequestStart>,
+) -> Result<Vec<ProvenRead>, InvalidProof> {
+    let (shard, size) = (head.shard, head.size);
+    if reads.is_empty() {
+        return proof.is_empty().then(Vec::new).ok_or(InvalidProof::UnrequestedData(shard));
+    }
+    let mut queries = Vec::with_capacity(2 * reads.len());
+    reads.iter().for_each(|read| read.append_queries(&mut queries));
+    let records = state::verify_proof(&head.state_root, &queries, proof)
+        .map_err(|error| InvalidProof::State(shard, error))?;
+    let mut query_results = records.iter();
+    let mut take_result = || query_results.next().expect("each query has a result");
+    let mut proven_reads = Vec::with_capacity(reads.len());
+    for &read in reads {
+        let first = take_result();
+        let second = if matches!(read, Read::Header { .. }) { &[] } else { take_result() };
+        let (header, entries) = decode_records(&read, first, second)?;
+        let start = Arc::clone(start);
+        proven_reads.push(ProvenRead { read, header, entries, shard, size, start });
+    }
+    Ok(proven_reads)
+}
+
+/// Decodes the results of a read's `first` query, which starts at the header, and its `second`.
+fn decode_records(
+    read: &Read,
+    first: &[Record],
+    second: &[Record],
+) -> Result<(Option<Header>, Vec<Entry>), InvalidProof> {
+    // The queries overlap when `anyone` or a group asks for access.
+    let is_new = |record: &&Record| first.last().is_none_or(|last| last.key < record.key);
+    let mut records = first.iter().chain(second.iter().filter(is_new)).peekable();
+    let header = records.next_if(|record| record.key == read.object().to_header_key());
+    let header = header.map(|record| decode(record.value)).transpose()?;
+    Ok((header, records.map(|record| decode(record.value)).collect::<Result<_, _>>()?))
+}

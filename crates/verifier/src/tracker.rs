@@ -1,0 +1,169 @@
+//! A client's newest manifest and heads, and the rule that only extensions of them are delivered.
+
+use std::sync::Arc;
+
+use freshledger_merkle::Hash;
+use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
+use freshledger_protocol::{Nonce, ShardId};
+
+use crate::answer::Link;
+use crate::fork::check_conflict;
+use crate::request::{KnownSizes, RequestStart};
+use crate::{
+    CertifiedAnswer, CertifiedHead, HeadPair, PendingRequest, SavedHeads, TrustedManifest,
+    VerifiedAnswer, VerifyError,
+};
+
+/// What the tracker decided for a [`VerifiedAnswer`].
+#[derive(Debug)]
+#[must_use]
+pub enum Acceptance {
+    /// The answer's head is now the newest. Deliver the answer.
+    Delivered(CertifiedAnswer),
+    /// The answer crossed with another reply. Link it, then pass it to the tracker again.
+    NeedsLink(UnlinkedAnswer),
+    /// A newer head or epoch was accepted meanwhile, so repeat the work with a new nonce. If there
+    /// is a pair of heads, link it too, to detect a fork.
+    Superseded(Option<HeadPair>),
+}
+
+/// An answer whose head is larger than the newest head, but not proven to extend it.
+#[derive(Debug)]
+pub struct UnlinkedAnswer {
+    answer: VerifiedAnswer,
+    heads: HeadPair,
+}
+
+impl UnlinkedAnswer {
+    /// Returns the request for the proof that [`Self::verify_link`] needs.
+    pub fn to_request(&self) -> Request {
+        self.heads.to_request()
+    }
+
+    /// Checks the consistency `proof`. It needs no access to the tracker.
+    pub fn verify_link(self, proof: &[Hash]) -> Result<VerifiedAnswer, VerifyError> {
+        self.heads.verify_link(proof)?;
+        let smaller = self.heads.smaller();
+        let link = Link::Proven { size: smaller.size, log_root: smaller.log_root };
+        Ok(VerifiedAnswer { link, ..self.answer })
+    }
+}
+
+/// The newest manifest, and the newest head of each shard, that one client has accepted.
+#[derive(Debug, Clone)]
+pub struct HeadTracker {
+    manifest: TrustedManifest,
+    heads: Vec<Option<CertifiedHead>>,
+    /// The sizes of `heads`, kept flat because every request copies them.
+    sizes: KnownSizes,
+}
+
+impl HeadTracker {
+    /// Creates a tracker that has seen no head.
+    pub fn new(manifest: TrustedManifest) -> Self {
+        Self { heads: vec![None; manifest.shard_count.into()], sizes: [0; _], manifest }
+    }
+
+    /// Creates a tracker that continues from `saved`.
+    pub fn from_saved(saved: &SavedHeads) -> Self {
+        let mut tracker = Self::new(saved.manifest().clone());
+        saved.heads().iter().for_each(|head| tracker.set_head(head.clone()));
+        tracker
+    }
+
+    /// Returns the manifest and the heads, for a head store or a cursor.
+    pub fn to_saved(&self) -> SavedHeads {
+        SavedHeads::new(self.manifest.clone(), self.heads.iter().flatten().cloned())
+    }
+
+    /// Returns the newest manifest.
+    pub fn manifest(&self) -> &TrustedManifest {
+        &self.manifest
+    }
+
+    /// Returns the newest head of `shard`.
+    pub fn get_head(&self, shard: ShardId) -> Option<&CertifiedHead> {
+        self.heads.get(shard.index())?.as_ref()
+    }
+
+    /// Adopts `manifest` if it succeeds the current one, and returns whether it did.
+    pub fn update_manifest(&mut self, manifest: TrustedManifest) -> bool {
+        let is_successor = manifest.is_successor_of(&self.manifest);
+        if is_successor {
+            self.manifest = manifest;
+        }
+        is_successor
+    }
+
+    /// Builds the request for `shards`, which must be distinct and in one cell. It sorts them and
+    /// sets each `known_size`.
+    ///
+    /// `nonce` must be unpredictable, created after every call that the request serves began, and
+    /// not yet sent to any node: a head below the tracker's present one counts as a rollback.
+    ///
+    /// # Panics
+    /// If a read is on another shard than its object, where a proof of absence would be misleading.
+    pub fn begin_request(
+        &self,
+        nonce: Nonce,
+        is_bulk: bool,
+        mut shards: Vec<ShardRequest>,
+    ) -> PendingRequest {
+        shards.sort_unstable_by_key(|request| request.shard);
+        for ShardRequest { shard, known_size, reads, .. } in &mut shards {
+            *known_size = self.sizes[shard.index()];
+            let is_on_shard =
+                reads.iter().all(|read| self.manifest.is_on_shard(read.object(), *shard));
+            assert!(is_on_shard, "a read for shard {shard} names an object of another shard");
+        }
+        let known_heads = shards.iter().map(|request| self.get_head(request.shard).cloned());
+        let manifest_version = self.manifest.version;
+        PendingRequest {
+            known_heads: known_heads.collect(),
+            request: CertifiedRequest { nonce, manifest_version, is_bulk, shards },
+            manifest: self.manifest.clone(),
+            start: Arc::new(RequestStart { nonce, known_sizes: self.sizes }),
+        }
+    }
+
+    /// Compares the answer to one of this tracker's requests with the newest head of its shard.
+    ///
+    /// Pass a connection's answers in the order of arrival, even those that no caller awaits any
+    /// more: each is linked to the one before.
+    pub fn accept_answer(&mut self, answer: VerifiedAnswer) -> Result<Acceptance, VerifyError> {
+        let head = &answer.unlinked.head;
+        if let Some(newest) = self.get_head(head.shard) {
+            check_conflict(newest, head)?;
+            let pair_heads = || HeadPair::order_heads(newest.clone(), head.clone());
+            if head.size < newest.size {
+                let is_linked = matches!(answer.link, Link::KnownHead) || head.size == 0;
+                return Ok(Acceptance::Superseded((!is_linked).then(pair_heads)));
+            }
+            match &answer.link {
+                _ if newest.size == head.size || newest.size == 0 => {}
+                Link::Proven { size, log_root }
+                    if *size == newest.size && *log_root == newest.log_root => {}
+                Link::Deferred { size, proof } if *size == newest.size => {
+                    pair_heads().verify_link(proof)?;
+                }
+                _ => {
+                    return Ok(Acceptance::NeedsLink(UnlinkedAnswer {
+                        heads: pair_heads(),
+                        answer,
+                    }));
+                }
+            }
+        }
+        if Some(head.epoch) < self.manifest.get_epoch(head.shard) {
+            return Ok(Acceptance::Superseded(None));
+        }
+        self.set_head(head.clone());
+        Ok(Acceptance::Delivered(answer.unlinked))
+    }
+
+    pub(crate) fn set_head(&mut self, head: CertifiedHead) {
+        let index = head.shard.index();
+        self.sizes[index] = head.size;
+        self.heads[index] = Some(head);
+    }
+}
