@@ -7,11 +7,13 @@ mod broken_variant;
 pub mod certification;
 pub mod consensus;
 mod input;
+mod node;
 mod output;
 mod version;
 
 pub use broken_variant::BrokenVariant;
 pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
+pub use node::{Node, NodeMetrics};
 pub use output::{CertifiedRound, CertifiedShards, Output};
 pub use version::{
     AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion, WriteResult,

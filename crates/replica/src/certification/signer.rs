@@ -9,6 +9,7 @@ use super::context::{Context, RaftAccess};
 use super::message::{
     CertificationMessage, CommittedHead, Proposal, ProposalSignature, Reply, find_head,
 };
+use crate::BrokenVariant;
 
 /// Rounds whose floors are remembered. Forgetting is safe, because new floors are never lower.
 const ROUND_COUNT_MAX: usize = 256;
@@ -51,8 +52,9 @@ impl Signer {
         let floors = self.record_floors(context, raft, &proposal);
         context.forward_commit_hints(raft, &proposal.heads);
         let is_fresh = |proposed: &&CommittedHead| {
-            find_head(&floors, proposed.head.shard)
-                .is_some_and(|floor| floor.head.size <= proposed.head.size)
+            find_head(&floors, proposed.head.shard).is_some_and(|floor| {
+                floor.head.size <= proposed.head.size || BrokenVariant::NoFloorCheck.is_enabled()
+            })
         };
         let fresh_heads = proposal.heads.iter().filter(is_fresh);
         self.pending.retain(|pending| pending.proposal != proposal);
@@ -92,7 +94,7 @@ impl Signer {
             round_index.and_then(|index| self.rounds.remove(index)).unwrap_or_default();
         let mut floors = Vec::with_capacity(proposal.heads.len());
         for CommittedHead { head, .. } in &proposal.heads {
-            if raft.is_active(head.shard) {
+            if raft.is_active(head.shard) || BrokenVariant::FloorWhileInactive.is_enabled() {
                 let history = context.history(head.shard);
                 // A forgotten head cannot be compared. A new floor prompts a newer proposal.
                 let floor =

@@ -1,0 +1,171 @@
+//! One node: consensus and certification behind a single set of inputs and outputs.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::{Cell, NodeId, NodeStatus, ShardId};
+
+use crate::certification::{
+    Certification, CertificationMessage, CertificationMetrics, CertificationTuning, Identity,
+    RaftAccess,
+};
+use crate::consensus::{Consensus, ConsensusCounters, FrameError, Startup, StartupError};
+use crate::{AppliedEntry, ClientRequest, Output, RaftPosition, RequestHandle, ShardVersion, Time};
+
+/// The deterministic core of a node.
+///
+/// The runtime calls [`Self::handle_time`], passes a batch of inputs, calls [`Self::flush`] and
+/// carries out the outputs. It does so again on the next input, or at [`Self::next_deadline`].
+pub struct Node {
+    consensus: Consensus,
+    certification: Certification,
+}
+
+/// A node's counters and gauges.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct NodeMetrics {
+    /// Elections, entries and snapshots.
+    pub consensus: ConsensusCounters,
+    /// Rounds, nonces and signatures.
+    pub certification: CertificationMetrics,
+}
+
+impl Node {
+    /// Restores a node. Call [`Self::flush`] next.
+    pub fn new(startup: Startup, tuning: CertificationTuning) -> Result<Self, StartupError> {
+        let manifest = startup.manifest.open(&startup.root_key)?;
+        let identity = Identity {
+            node: startup.node,
+            signing_key: startup.signing_key.clone(),
+            cluster_id: manifest.cluster_id,
+            shard_count: manifest.shard_count,
+        };
+        let now = startup.now.monotonic;
+        let certification =
+            Certification::new(identity, tuning, startup.seed, now, &startup.checkpoints);
+        Ok(Self { consensus: Consensus::new(startup)?, certification })
+    }
+
+    /// Advances the clock. `now.monotonic` must not decrease.
+    pub fn handle_time(&mut self, now: Time) {
+        self.consensus.handle_time(now);
+        self.certification.handle_time(now.monotonic);
+    }
+
+    /// Returns the monotonic time at which [`Self::handle_time`] and a flush are due.
+    pub fn next_deadline(&self) -> Duration {
+        let deadline = self.certification.next_deadline().unwrap_or(Duration::MAX);
+        deadline.min(self.consensus.next_deadline())
+    }
+
+    /// Starts a client's request. Unless it is canceled, each of its shards ends in exactly one
+    /// [`Output::Certified`] or [`Output::Refused`] within `request_timeout`.
+    pub fn handle_request(&mut self, handle: RequestHandle, request: ClientRequest) {
+        self.certification.handle_request(&mut self.consensus, handle, request);
+    }
+
+    /// Forgets a request, if it is live. Writes that were already proposed may still be applied.
+    pub fn cancel_request(&mut self, handle: RequestHandle) {
+        self.certification.cancel_request(handle);
+    }
+
+    /// Handles a frame from the authenticated peer `from`.
+    pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), FrameError> {
+        for message in self.consensus.handle_peer_frame(from, frame)? {
+            self.certification.handle_message(&mut self.consensus, from, message);
+        }
+        Ok(())
+    }
+
+    /// Notes that the connection to `peer` closed.
+    pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.consensus.handle_peer_disconnected(peer);
+    }
+
+    /// Notes that all WAL records up to `sequence` are durable and their mark is stored.
+    pub fn handle_wal_synced(&mut self, sequence: u64) {
+        self.consensus.handle_wal_synced(sequence);
+    }
+
+    /// Takes the result of one entry of an [`Output::Apply`].
+    pub fn handle_applied(&mut self, entry: AppliedEntry) {
+        self.consensus.handle_applied(&entry.version);
+        self.certification.handle_applied(entry);
+    }
+
+    /// Notes that a checkpoint of `shard` at `position` is durable.
+    pub fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
+        self.consensus.handle_checkpoint_saved(shard, position);
+    }
+
+    /// Completes an [`Output::FetchSnapshot`]: `version` is the state and a durable checkpoint.
+    pub fn handle_snapshot_installed(&mut self, version: Arc<ShardVersion>) {
+        self.consensus.handle_snapshot_installed(&version);
+        self.certification.handle_snapshot_installed(version);
+    }
+
+    /// Completes an [`Output::FetchSnapshot`] that left the shard's state unchanged.
+    pub fn handle_snapshot_failed(&mut self, shard: ShardId) {
+        self.consensus.handle_snapshot_failed(shard);
+    }
+
+    /// Notes that the state of `shard` is unreadable: nothing is applied until a snapshot is.
+    pub fn handle_snapshot_required(&mut self, shard: ShardId) {
+        self.consensus.handle_snapshot_required(shard);
+    }
+
+    /// Hands over every leadership and stops campaigning. The node still signs and answers.
+    pub fn begin_shutdown(&mut self) {
+        self.consensus.begin_shutdown();
+    }
+
+    /// Appends the effects of all inputs since the previous call to `outputs`.
+    pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        self.certification.flush(&mut self.consensus, outputs);
+        self.consensus.flush(outputs);
+    }
+
+    /// Returns the number of shards that this node leads.
+    pub fn count_led_shards(&self) -> usize {
+        self.consensus.count_led_shards()
+    }
+
+    /// Returns the node's report to operators.
+    pub fn status(&self) -> NodeStatus {
+        self.consensus.status()
+    }
+
+    /// Returns the node's counters and gauges.
+    pub fn metrics(&self) -> NodeMetrics {
+        NodeMetrics {
+            consensus: self.consensus.counters(),
+            certification: self.certification.metrics(),
+        }
+    }
+}
+
+impl RaftAccess for Consensus {
+    fn cell(&self) -> &Cell {
+        Consensus::cell(self)
+    }
+
+    fn is_active(&self, shard: ShardId) -> bool {
+        Consensus::is_active(self, shard)
+    }
+
+    fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        Consensus::leader(self, shard)
+    }
+
+    fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
+        Consensus::propose(self, shard, command);
+    }
+
+    fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition) {
+        Consensus::handle_commit_hint(self, shard, position);
+    }
+
+    fn send(&mut self, to: NodeId, message: CertificationMessage) {
+        Consensus::send(self, to, message);
+    }
+}
