@@ -5,6 +5,7 @@
 mod files;
 mod frame;
 mod identity;
+mod provider;
 mod socket;
 mod tls;
 

@@ -3,14 +3,12 @@
 //! No function here has a timeout: the caller bounds each handshake.
 
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use freshledger_protocol::{NodeId, PublicKey};
 use parking_lot::RwLock;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{ResolvesClientCert, Resumption, WantsClientCert, WebPkiServerVerifier};
-use rustls::crypto::CryptoProvider;
-use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider, kx_group};
 use rustls::pki_types::UnixTime;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{
@@ -23,18 +21,11 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
+use crate::provider::PROVIDER;
 use crate::{Socket, TlsIdentity};
 
 /// An established connection, in either direction. `tokio::io::split` yields its two halves.
 pub type TlsStream = tokio_rustls::TlsStream<Socket>;
-
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    Arc::new(CryptoProvider {
-        cipher_suites: vec![cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![kx_group::X25519],
-        ..default_provider()
-    })
-});
 
 /// Why a node cannot use a [`TlsIdentity`].
 #[derive(Debug, Clone, PartialEq, thiserror::Error)]
