@@ -10,6 +10,7 @@ mod node;
 mod page;
 mod page_handle;
 mod persistence;
+mod prefetch;
 mod prefix;
 mod proof_codec;
 mod prove;

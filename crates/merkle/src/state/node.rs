@@ -36,6 +36,11 @@ impl Node {
         Self::Branch(Arc::new(branch))
     }
 
+    #[inline]
+    pub(super) fn as_branch(&self) -> Option<&Branch> {
+        if let Self::Branch(branch) = self { Some(branch) } else { None }
+    }
+
     pub(super) fn get_prefix(&self) -> Prefix {
         match self {
             Self::Branch(branch) => branch.prefix,

@@ -1,12 +1,12 @@
 //! A resident page: one subtree as a flat, sorted array of records and their hashes.
 //!
-//! A trie of `n` leaves has one branch between each two adjacent leaves, so the array needs no
-//! pointers: the root of any subtree is the branch with the shortest prefix in its index range.
+//! A trie of `n` leaves has one branch between each two adjacent leaves, so each record also
+//! holds a branch. The root of a subtree is the branch with the shortest prefix in its index range.
 
 use std::ops::Range;
 
 use super::hashing::{hash_branch, hash_leaf};
-use super::prefix::count_common_bits;
+use super::prefix::{KEY_BITS, compare_keys, count_common_bits};
 use super::{KEY_BYTES, KEY_MIN, Key, Prefix, VALUE_BYTES_MAX};
 use crate::Hash;
 
@@ -30,12 +30,15 @@ const ENCODED_RECORD_HEADER_BYTES: usize = 4;
 const SPARE_RECORD_COUNT: usize = 2;
 const SPARE_BYTES: usize = SPARE_RECORD_COUNT * (VALUE_OFFSET + 40);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Entry {
     /// The start of the record in `Page::data`.
     offset: u16,
     /// The number of key bits shared with the previous record; 0 for the first record.
     common_bit_count: u16,
+    /// For the branch before this record, the distance in records to each child that is a branch.
+    /// Being relative, it stays valid until its own subtree changes.
+    child_distances: [u8; 2],
     /// Whether the hashes of this leaf and its ancestors must be recomputed.
     is_stale: bool,
 }
@@ -44,7 +47,24 @@ struct Entry {
 pub(super) struct Page {
     entries: Vec<Entry>,
     data: Vec<u8>,
-    encoded_record_bytes: usize,
+    encoded_record_bytes: u32,
+    /// [`Subtree::middle`] of the whole page, set by `finish`.
+    root_middle: u8,
+}
+
+/// The records `start..end` of a finished page, which are all the leaves below one node.
+#[derive(Clone, Copy)]
+pub(super) struct Subtree {
+    pub(super) start: usize,
+    /// The first record of the right child. Meaningless for a leaf.
+    middle: usize,
+    end: usize,
+}
+
+impl Subtree {
+    pub(super) fn is_leaf(self) -> bool {
+        self.end - self.start == 1
+    }
 }
 
 impl Page {
@@ -53,7 +73,7 @@ impl Page {
     }
 
     pub(super) fn encoded_bytes(&self) -> usize {
-        ENCODED_PAGE_HEADER_BYTES + self.encoded_record_bytes
+        ENCODED_PAGE_HEADER_BYTES + self.encoded_record_bytes as usize
     }
 
     pub(super) fn resident_bytes(&self) -> usize {
@@ -75,14 +95,9 @@ impl Page {
     }
 
     #[inline]
-    fn get_field<const N: usize>(&self, index: usize, field_offset: usize) -> &[u8; N] {
-        let start = usize::from(self.entries[index].offset) + field_offset;
-        self.data[start..].first_chunk().expect("a record holds all fixed-size fields")
-    }
-
-    #[inline]
     pub(super) fn get_key(&self, index: usize) -> &Key {
-        self.get_field(index, KEY_OFFSET)
+        let start = usize::from(self.entries[index].offset) + KEY_OFFSET;
+        self.data[start..].first_chunk().expect("a record holds its key")
     }
 
     #[inline]
@@ -98,15 +113,18 @@ impl Page {
 
     /// Returns the indexes of the records in `first..=last`.
     pub(super) fn find_range(&self, first: &Key, last: &Key) -> Range<usize> {
-        let (Ok(start) | Err(start)) = self.search_key(first);
-        let end = (start..self.record_count()).find(|&index| self.get_key(index) > last);
-        start..end.unwrap_or(self.record_count())
+        // On a page outside the CPU cache, the loads of a linear search overlap.
+        let count = self.record_count();
+        let start = (0..count).find(|&index| compare_keys(self.get_key(index), first).is_ge());
+        let start = start.unwrap_or(count);
+        let end = (start..count).find(|&index| compare_keys(self.get_key(index), last).is_gt());
+        start..end.unwrap_or(count)
     }
 
     /// For the subtree of two or more records at `indexes`, returns the first index of the right
     /// child and the length of the branch's prefix.
     #[inline]
-    pub(super) fn find_branch(&self, indexes: Range<usize>) -> (usize, u16) {
+    fn find_branch(&self, indexes: Range<usize>) -> (usize, u16) {
         let candidates = self.entries[indexes.start + 1..indexes.end].iter().zip(1_u32..);
         // Packing the index below the length makes the search a branch-free minimum.
         let packed =
@@ -115,13 +133,46 @@ impl Page {
         (indexes.start + (minimum & 0xffff) as usize, (minimum >> 16) as u16)
     }
 
-    /// Returns the stored hash of the subtree at `indexes`.
     #[inline]
-    pub(super) fn get_hash(&self, indexes: Range<usize>) -> &Hash {
-        if indexes.len() == 1 {
-            self.get_field(indexes.start, 0)
-        } else {
-            self.get_field(self.find_branch(indexes).0, BRANCH_HASH_OFFSET)
+    pub(super) fn get_root(&self) -> Subtree {
+        Subtree { start: 0, middle: usize::from(self.root_middle), end: self.record_count() }
+    }
+
+    /// Returns the length of the prefix of `branch`.
+    #[inline]
+    pub(super) fn get_bit_count(&self, branch: Subtree) -> u16 {
+        self.entries[branch.middle].common_bit_count
+    }
+
+    #[inline]
+    pub(super) fn get_child(&self, branch: Subtree, side: usize) -> Subtree {
+        let Subtree { start, middle, end } = branch;
+        let distance = usize::from(self.entries[middle].child_distances[side]);
+        let select = |left, right| std::hint::select_unpredictable(side == 0, left, right);
+        Subtree {
+            start: select(start, middle),
+            middle: select(middle.wrapping_sub(distance), middle + distance),
+            end: select(middle, end),
+        }
+    }
+
+    #[inline]
+    pub(super) fn get_hash(&self, subtree: Subtree) -> &Hash {
+        self.data[self.get_hash_offset(subtree)..].first_chunk().expect("a record holds its hashes")
+    }
+
+    #[inline]
+    fn get_hash_offset(&self, subtree: Subtree) -> usize {
+        let index =
+            std::hint::select_unpredictable(subtree.is_leaf(), subtree.start, subtree.middle);
+        self.get_offset(index) + usize::from(!subtree.is_leaf()) * BRANCH_HASH_OFFSET
+    }
+
+    /// Reads each cache line of the entries.
+    #[inline]
+    pub(super) fn prefetch_entries(&self) {
+        for entry in self.entries.iter().step_by(64 / size_of::<Entry>()) {
+            std::hint::black_box(entry.offset);
         }
     }
 
@@ -130,7 +181,7 @@ impl Page {
         entries.extend_from_slice(&self.entries);
         let mut data = Vec::with_capacity(self.data.len() + SPARE_BYTES);
         data.extend_from_slice(&self.data);
-        Self { entries, data, encoded_record_bytes: self.encoded_record_bytes }
+        Self { entries, data, ..*self }
     }
 
     /// Inserts or replaces a record, and returns whether `key` is new.
@@ -183,7 +234,7 @@ impl Page {
         if let Some((key, value)) = record {
             self.data[start + KEY_OFFSET..start + VALUE_OFFSET].copy_from_slice(key);
             self.data[start + VALUE_OFFSET..new_end].copy_from_slice(value);
-            let entry = Entry { offset: start as u16, common_bit_count: 0, is_stale: true };
+            let entry = Entry { offset: start as u16, is_stale: true, ..Entry::default() };
             self.entries.insert(index, entry);
         }
 
@@ -204,7 +255,7 @@ impl Page {
         let mut right = Self {
             entries: self.entries.split_off(middle),
             data: self.data.split_off(usize::from(offset)),
-            encoded_record_bytes: 0,
+            ..Self::default()
         };
         right.entries.iter_mut().for_each(|entry| entry.offset -= offset);
         right.entries[0].common_bit_count = 0;
@@ -219,25 +270,34 @@ impl Page {
         if self.data.capacity() - self.data.len() > 2 * SPARE_BYTES {
             *self = self.clone();
         }
-        self.update_hashes(0..self.record_count())
+        let root = self.update_subtree(0..self.record_count());
+        self.root_middle = root.middle as u8;
+        *self.get_hash(root)
     }
 
-    fn update_hashes(&mut self, indexes: Range<usize>) -> Hash {
+    /// Recomputes the stale hashes and child distances of the subtree at `indexes`.
+    fn update_subtree(&mut self, indexes: Range<usize>) -> Subtree {
         let Range { start, end } = indexes;
+        let (middle, bit_count) =
+            if indexes.len() == 1 { (start, KEY_BITS) } else { self.find_branch(indexes) };
+        let subtree = Subtree { start, middle, end };
         if !self.entries[start..end].iter().any(|entry| entry.is_stale) {
-            return *self.get_hash(indexes);
+            return subtree;
         }
-        let (hash, offset) = if indexes.len() == 1 {
+        let hash = if subtree.is_leaf() {
             self.entries[start].is_stale = false;
-            (hash_leaf(self.get_key(start), self.get_value(start)), self.get_offset(start))
+            hash_leaf(self.get_key(start), self.get_value(start))
         } else {
-            let (middle, bit_count) = self.find_branch(indexes);
-            let child_hashes = [self.update_hashes(start..middle), self.update_hashes(middle..end)];
-            let hash = hash_branch(&Prefix::new(self.get_key(middle), bit_count), &child_hashes);
-            (hash, self.get_offset(middle) + BRANCH_HASH_OFFSET)
+            let (left, right) =
+                (self.update_subtree(start..middle), self.update_subtree(middle..end));
+            self.entries[middle].child_distances =
+                [(middle - left.middle) as u8, (right.middle - middle) as u8];
+            let prefix = Prefix::new(self.get_key(middle), bit_count);
+            hash_branch(&prefix, &[*self.get_hash(left), *self.get_hash(right)])
         };
+        let offset = self.get_hash_offset(subtree);
         self.data[offset..offset + hash.len()].copy_from_slice(&hash);
-        hash
+        subtree
     }
 
     /// Returns the number of key bytes shared with the previous record, and the remaining key
@@ -248,10 +308,10 @@ impl Page {
     }
 
     /// Sums the encoded sizes of the records at `indexes`, which may extend past the last record.
-    fn count_encoded_bytes(&self, indexes: Range<usize>) -> usize {
+    fn count_encoded_bytes(&self, indexes: Range<usize>) -> u32 {
         (indexes.start..indexes.end.min(self.record_count()))
             .map(|index| self.compress_key(index).1.len() + self.get_value(index).len())
-            .map(|length| ENCODED_RECORD_HEADER_BYTES + length)
+            .map(|length| (ENCODED_RECORD_HEADER_BYTES + length) as u32)
             .sum()
     }
 
@@ -280,7 +340,7 @@ impl Page {
         let mut page = Self {
             entries: Vec::with_capacity(record_count),
             data: Vec::with_capacity(record_count * VALUE_OFFSET + PAGE_BYTES),
-            encoded_record_bytes: 0,
+            ..Self::default()
         };
         let mut key = KEY_MIN;
         for _ in 0..record_count {

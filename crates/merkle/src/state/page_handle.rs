@@ -100,7 +100,7 @@ struct Location {
 // The fields that every access reads come first, to share a cache line.
 #[repr(C)]
 pub struct PageHandle {
-    resident: RwLock<Option<Page>>,
+    pub(super) resident: RwLock<Option<Page>>,
     is_referenced: AtomicBool,
     /// This page's current contribution to `dirty_bytes`.
     counted_dirty_bytes: AtomicU32,

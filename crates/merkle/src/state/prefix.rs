@@ -12,18 +12,48 @@ pub(super) fn get_bit(key: &Key, index: u16) -> usize {
     usize::from(key[usize::from(index / 8)] >> (7 - index % 8) & 1)
 }
 
+/// Sets bit `index` of `key` to `side`.
+#[inline]
+pub(super) fn set_bit(key: &mut Key, index: u16, side: usize) {
+    let (byte, shift) = (&mut key[usize::from(index / 8)], 7 - index % 8);
+    *byte = *byte & !(1 << shift) | (side as u8) << shift;
+}
+
+/// Returns the byte offset and both values of the first big-endian word in which the keys differ.
+#[inline]
+fn find_different_word(left: &Key, right: &Key) -> Option<(usize, u64, u64)> {
+    // The last word overlaps the one before it, because KEY_BYTES is not a multiple of 8.
+    for offset in [0, 8, 16, 24, 32, 40, 48, 56, KEY_BYTES - 8] {
+        let read_word = |key: &Key| u64::from_be_bytes(*key[offset..].first_chunk().unwrap());
+        if read_word(left) != read_word(right) {
+            return Some((offset, read_word(left), read_word(right)));
+        }
+    }
+    None
+}
+
 /// Returns the number of leading bits that `left` and `right` share.
 #[inline]
 pub(super) fn count_common_bits(left: &Key, right: &Key) -> u16 {
-    // The last word overlaps the one before it, because KEY_BYTES is not a multiple of 8.
-    for offset in [0, 8, 16, 24, 32, 40, 48, 56, KEY_BYTES - 8] {
-        let read_word = |key: &Key| u64::from_be_bytes(std::array::from_fn(|i| key[offset + i]));
-        let difference = read_word(left) ^ read_word(right);
-        if difference != 0 {
-            return offset as u16 * 8 + difference.leading_zeros() as u16;
-        }
+    find_different_word(left, right).map_or(KEY_BITS, |(offset, left, right)| {
+        offset as u16 * 8 + (left ^ right).leading_zeros() as u16
+    })
+}
+
+/// Compares keys. Most differ in their first word, which this decides without calling `memcmp`.
+#[inline]
+pub(super) fn compare_keys(left: &Key, right: &Key) -> Ordering {
+    find_different_word(left, right).map_or(Ordering::Equal, |(_, left, right)| left.cmp(&right))
+}
+
+/// Applies `operator` to each pair of bytes. Unlike `array::from_fn`, this loop is vectorized.
+#[inline(always)]
+pub(super) fn combine_keys(left: &Key, right: &Key, operator: impl Fn(u8, u8) -> u8) -> Key {
+    let mut result = KEY_MIN;
+    for index in 0..KEY_BYTES {
+        result[index] = operator(left[index], right[index]);
     }
-    KEY_BITS
+    result
 }
 
 /// Returns a key whose first `bit_count` bits are ones and whose other bits are zeros.
@@ -55,14 +85,11 @@ pub struct Prefix {
 }
 
 impl Prefix {
-    pub(super) const EMPTY: Self = Self { bit_count: 0, bits: KEY_MIN };
-
     /// Returns the first `bit_count` bits of `key`, or all of them if `bit_count` is larger.
     #[inline]
     pub fn new(key: &Key, bit_count: u16) -> Self {
         let bit_count = bit_count.min(KEY_BITS);
-        let mask = get_mask(bit_count);
-        Self { bit_count, bits: std::array::from_fn(|index| key[index] & mask[index]) }
+        Self { bit_count, bits: combine_keys(key, get_mask(bit_count), |key, mask| key & mask) }
     }
 
     /// Returns the longest prefix of both `left` and `right`.
@@ -90,8 +117,7 @@ impl Prefix {
 
     /// The highest key with this prefix.
     pub fn last_key(&self) -> Key {
-        let mask = get_mask(self.bit_count);
-        std::array::from_fn(|index| self.bits[index] | !mask[index])
+        combine_keys(&self.bits, get_mask(self.bit_count), |bits, mask| bits | !mask)
     }
 
     /// Returns whether `key` is below, among or above the keys with this prefix.
@@ -116,7 +142,7 @@ impl Prefix {
     #[inline]
     pub(super) fn append_bit(&self, side: usize) -> Self {
         let mut bits = self.bits;
-        bits[usize::from(self.bit_count / 8)] |= (side as u8) << (7 - self.bit_count % 8);
+        set_bit(&mut bits, self.bit_count, side);
         Self { bit_count: self.bit_count + 1, bits }
     }
 }

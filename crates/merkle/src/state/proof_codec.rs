@@ -1,7 +1,7 @@
 //! The bytes of a state proof. Every node has exactly one accepted encoding.
 
 use super::page::trim_trailing_zeros;
-use super::prefix::{KEY_BITS, get_mask};
+use super::prefix::{KEY_BITS, combine_keys, count_common_bits, get_mask};
 use super::{KEY_MIN, Key, Prefix};
 use crate::Hash;
 
@@ -31,8 +31,8 @@ pub enum ProofError {
 /// Returns bits `start..end` of `key` at their own indexes, with all other bits zero.
 #[inline]
 fn select_bits(key: &Key, start: u16, end: u16) -> Key {
-    let (start_mask, end_mask) = (get_mask(start), get_mask(end));
-    std::array::from_fn(|index| key[index] & end_mask[index] & !start_mask[index])
+    let bits = combine_keys(key, get_mask(end), |key, mask| key & mask);
+    combine_keys(&bits, get_mask(start), |bits, mask| bits & !mask)
 }
 
 /// In each method, `depth` is the length of the node's position, which the verifier knows.
@@ -66,17 +66,16 @@ impl ProofWriter {
         self.bytes.extend_from_slice(hash);
     }
 
-    /// Writes a branch whose prefix equals its position.
+    /// Writes the branch whose prefix is the first `bit_count` bits of `key`.
     #[inline]
-    pub(super) fn write_plain_branch(&mut self) {
-        self.write_flag(false);
-    }
-
-    pub(super) fn write_extended_branch(&mut self, depth: u16, prefix: &Prefix, predicted: &Key) {
+    pub(super) fn write_branch(&mut self, depth: u16, key: &Key, bit_count: u16, predicted: &Key) {
+        if bit_count == depth {
+            return self.write_flag(false);
+        }
         self.write_flag(true);
         self.write_flag(false);
-        self.bytes.extend_from_slice(&prefix.bit_count().to_le_bytes());
-        self.write_extension(depth, prefix.bit_count(), prefix.first_key(), predicted);
+        self.bytes.extend_from_slice(&bit_count.to_le_bytes());
+        self.write_extension(depth, bit_count, key, predicted);
     }
 
     pub(super) fn write_leaf(&mut self, depth: u16, key: &Key, value: &[u8], predicted: &Key) {
@@ -88,6 +87,9 @@ impl ProofWriter {
     }
 
     fn write_extension(&mut self, depth: u16, bit_count: u16, key: &Key, predicted: &Key) {
+        if count_common_bits(key, predicted) >= bit_count {
+            return self.write_flag(false);
+        }
         let extension = select_bits(key, depth, bit_count);
         let is_literal = extension != select_bits(predicted, depth, bit_count);
         self.write_flag(is_literal);
@@ -103,10 +105,10 @@ impl ProofWriter {
     }
 }
 
-/// An expanded node other than a plain branch.
-pub(super) enum ExtendedNode<'a> {
-    Branch(Prefix),
-    Leaf(Key, &'a [u8]),
+/// The start of an expanded node.
+pub(super) enum NodeHeader<'a> {
+    Branch { bit_count: u16 },
+    Leaf { value: &'a [u8] },
 }
 
 pub(super) struct ProofReader<'a> {
@@ -143,46 +145,43 @@ impl<'a> ProofReader<'a> {
         Ok(flag)
     }
 
-    /// Reads whether the node at a position of `depth` bits is a plain branch. If it is not,
-    /// `read_extended_node` reads the rest of it.
+    /// Reads the node whose position is the first `depth` bits of `key`, and stores the rest of its
+    /// prefix or key in the following bits.
     #[inline]
-    pub(super) fn read_plain_branch(&mut self, depth: u16) -> Result<bool, ProofError> {
-        let is_plain = !self.read_flag()?;
-        if is_plain && depth >= KEY_BITS {
-            return Err(ProofError::PrefixTooLong { bit_count: depth });
-        }
-        Ok(is_plain)
-    }
-
-    pub(super) fn read_extended_node(
+    pub(super) fn read_node(
         &mut self,
-        position: &Prefix,
+        depth: u16,
+        key: &mut Key,
         predicted: &Key,
-    ) -> Result<ExtendedNode<'a>, ProofError> {
-        if self.read_flag()? {
-            let key = self.read_extension(position, KEY_BITS, predicted)?;
+    ) -> Result<NodeHeader<'a>, ProofError> {
+        let is_plain_branch = !self.read_flag()?;
+        if !is_plain_branch && self.read_flag()? {
+            self.read_extension(depth, KEY_BITS, key, predicted)?;
             let value_length = u16::from_le_bytes(*self.read_array()?);
-            return Ok(ExtendedNode::Leaf(key, self.read_bytes(usize::from(value_length))?));
+            return Ok(NodeHeader::Leaf { value: self.read_bytes(usize::from(value_length))? });
         }
-        let bit_count = u16::from_le_bytes(*self.read_array()?);
+        let bit_count =
+            if is_plain_branch { depth } else { u16::from_le_bytes(*self.read_array()?) };
         if bit_count >= KEY_BITS {
             return Err(ProofError::PrefixTooLong { bit_count });
         }
-        if bit_count <= position.bit_count() {
-            return Err(ProofError::NonCanonical);
+        if !is_plain_branch {
+            if bit_count <= depth {
+                return Err(ProofError::NonCanonical);
+            }
+            self.read_extension(depth, bit_count, key, predicted)?;
         }
-        let bits = self.read_extension(position, bit_count, predicted)?;
-        Ok(ExtendedNode::Branch(Prefix::new(&bits, bit_count)))
+        Ok(NodeHeader::Branch { bit_count })
     }
 
-    /// Returns the bits of `position`, extended to `bit_count` bits.
+    /// Reads bits `depth..bit_count` of `key`.
     fn read_extension(
         &mut self,
-        position: &Prefix,
+        depth: u16,
         bit_count: u16,
+        key: &mut Key,
         predicted: &Key,
-    ) -> Result<Key, ProofError> {
-        let depth = position.bit_count();
+    ) -> Result<(), ProofError> {
         let mut extension = select_bits(predicted, depth, bit_count);
         if self.read_flag()? {
             let [length] = *self.read_array()?;
@@ -198,7 +197,9 @@ impl<'a> ProofReader<'a> {
             }
             extension = literal;
         }
-        Ok(std::array::from_fn(|index| position.first_key()[index] | extension[index]))
+        let position = Prefix::new(key, depth);
+        *key = combine_keys(position.first_key(), &extension, |known, extension| known | extension);
+        Ok(())
     }
 
     pub(super) fn finish(self) -> Result<(), ProofError> {

@@ -1,12 +1,13 @@
 //! Builds one proof for a set of range queries.
 
-use std::ops::Range;
-
 use super::node::Node;
-use super::page::Page;
+use super::page::{Page, Subtree};
+use super::prefetch::prefetch_paths;
+use super::prefix::get_bit;
 use super::proof_codec::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
 use super::{Key, PageAccess, PageError, Prefix, Query, StateTree};
+use crate::Hash;
 
 /// Initial capacity of a proof. A check is three queries and needs under 1 KiB.
 const CAPACITY_BYTES_PER_QUERY: usize = 400;
@@ -20,6 +21,7 @@ impl StateTree {
         if active.is_empty() {
             return Ok(self.root_hash.to_vec());
         }
+        prefetch_paths(root, queries);
         let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
         let mut prover = Prover { tracker, writer, access };
         prover.expand_node(root, 0, active)?;
@@ -35,71 +37,122 @@ struct Prover<'a> {
 }
 
 impl Prover<'_> {
-    fn expand_node(&mut self, node: &Node, depth: u16, active: ActiveSet) -> Result<(), PageError> {
-        let branch = match node {
-            Node::Branch(branch) => branch,
-            Node::Page(handle) => {
-                return handle.read_page(self.access, |page| {
-                    self.expand_records(page, 0..page.record_count(), depth, active);
-                });
+    fn expand_node(
+        &mut self,
+        mut node: impl TrieNode,
+        mut depth: u16,
+        mut active: ActiveSet,
+    ) -> Result<(), PageError> {
+        let path = self.tracker.find_common_path(active);
+        let (key, bit_count) = loop {
+            let Some((key, bit_count)) = node.get_branch_prefix() else {
+                return node.expand_terminal(self, depth, active, path.key);
+            };
+            self.writer.write_branch(depth, key, bit_count, path.key);
+            if !path.passes_branch(depth, key, bit_count) {
+                break (key, bit_count);
             }
-            Node::Draft(_) => unreachable!("a finished tree holds no draft"),
+            let side = get_bit(path.key, bit_count);
+            self.writer.write_hash(node.get_child_hash(1 - side));
+            (node, depth) = (node.get_child(side), bit_count + 1);
         };
-        let bit_count = branch.prefix.bit_count();
-        let active = self.write_branch(branch.prefix.first_key(), bit_count, depth, active);
+        if bit_count > depth {
+            active = self.tracker.enter_prefix(active, &Prefix::new(key, bit_count));
+        }
         for side in 0..2 {
             let child_active = self.tracker.enter_child(active, bit_count, side);
             if child_active.is_empty() {
-                self.writer.write_hash(&branch.child_hashes[side]);
+                self.writer.write_hash(node.get_child_hash(side));
             } else {
-                self.expand_node(&branch.children[side], bit_count + 1, child_active)?;
+                self.expand_node(node.get_child(side), bit_count + 1, child_active)?;
             }
         }
         Ok(())
     }
+}
 
-    fn expand_records(
-        &mut self,
-        page: &Page,
-        indexes: Range<usize>,
+/// A node above the pages or inside one, so that one traversal serves both.
+trait TrieNode: Copy {
+    /// For a branch, returns a key that has its prefix, and the prefix's length.
+    fn get_branch_prefix(&self) -> Option<(&Key, u16)>;
+
+    fn get_child(&self, side: usize) -> Self;
+
+    fn get_child_hash(&self, side: usize) -> &Hash;
+
+    /// Expands a node that is not a branch: a page, or a leaf in one.
+    fn expand_terminal(
+        &self,
+        prover: &mut Prover<'_>,
         depth: u16,
         active: ActiveSet,
-    ) {
-        let Range { start, end } = indexes;
-        if indexes.len() == 1 {
-            let (key, value) = (page.get_key(start), page.get_value(start));
-            self.writer.write_leaf(depth, key, value, self.tracker.predict_key(active));
-            self.tracker.match_leaf(active, key);
-            return;
-        }
-        let (middle, bit_count) = page.find_branch(indexes);
-        let active = self.write_branch(page.get_key(start), bit_count, depth, active);
-        for (side, child) in [start..middle, middle..end].into_iter().enumerate() {
-            let child_active = self.tracker.enter_child(active, bit_count, side);
-            if child_active.is_empty() {
-                self.writer.write_hash(page.get_hash(child));
-            } else {
-                self.expand_records(page, child, bit_count + 1, child_active);
-            }
-        }
+        predicted: &Key,
+    ) -> Result<(), PageError>;
+}
+
+impl TrieNode for &Node {
+    #[inline]
+    fn get_branch_prefix(&self) -> Option<(&Key, u16)> {
+        self.as_branch().map(|branch| (branch.prefix.first_key(), branch.prefix.bit_count()))
     }
 
-    /// Writes the branch whose prefix is the first `bit_count` bits of `key`, and returns the
-    /// queries that intersect that prefix.
     #[inline]
-    fn write_branch(
-        &mut self,
-        key: &Key,
-        bit_count: u16,
+    fn get_child(&self, side: usize) -> Self {
+        &self.as_branch().expect("only a branch has children").children[side]
+    }
+
+    #[inline]
+    fn get_child_hash(&self, side: usize) -> &Hash {
+        &self.as_branch().expect("only a branch has children").child_hashes[side]
+    }
+
+    fn expand_terminal(
+        &self,
+        prover: &mut Prover<'_>,
         depth: u16,
         active: ActiveSet,
-    ) -> ActiveSet {
-        if bit_count == depth {
-            self.writer.write_plain_branch();
-            return active;
-        }
-        let prefix = Prefix::new(key, bit_count);
-        self.writer.write_extended_branch(depth, &prefix, self.tracker.predict_key(active));
-        self.tracker.enter_prefix(active, &prefix)
+        _predicted: &Key,
+    ) -> Result<(), PageError> {
+        let Node::Page(handle) = self else { unreachable!("a finished tree holds no draft") };
+        handle.read_page(prover.access, |page| {
+            prover.expand_node(PageNode { page, subtree: page.get_root() }, depth, active)
+        })?
+    }
+}
+
+#[derive(Clone, Copy)]
+struct PageNode<'a> {
+    page: &'a Page,
+    subtree: Subtree,
+}
+
+impl TrieNode for PageNode<'_> {
+    #[inline]
+    fn get_branch_prefix(&self) -> Option<(&Key, u16)> {
+        let Self { page, subtree } = *self;
+        (!subtree.is_leaf()).then(|| (page.get_key(subtree.start), page.get_bit_count(subtree)))
+    }
+
+    #[inline]
+    fn get_child(&self, side: usize) -> Self {
+        Self { page: self.page, subtree: self.page.get_child(self.subtree, side) }
+    }
+
+    #[inline]
+    fn get_child_hash(&self, side: usize) -> &Hash {
+        self.page.get_hash(self.get_child(side).subtree)
+    }
+
+    fn expand_terminal(
+        &self,
+        prover: &mut Prover<'_>,
+        depth: u16,
+        active: ActiveSet,
+        predicted: &Key,
+    ) -> Result<(), PageError> {
+        let key = self.page.get_key(self.subtree.start);
+        prover.writer.write_leaf(depth, key, self.page.get_value(self.subtree.start), predicted);
+        prover.tracker.match_leaf(active, key);
+        Ok(())
     }
 }

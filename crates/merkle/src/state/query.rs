@@ -3,7 +3,9 @@
 //! The prover and the verifier run the same traversal, so a proof does not say which nodes it
 //! expands, and a prover cannot choose to omit one.
 
-use super::prefix::get_bit;
+use std::hint::select_unpredictable;
+
+use super::prefix::{compare_keys, count_common_bits, get_bit};
 use super::{Key, Prefix};
 
 /// Asks for the first `limit` records of `first..=last`.
@@ -45,6 +47,27 @@ impl ActiveSet {
     }
 }
 
+/// The prefix that all keys in the ranges of an active set share.
+///
+/// Most branches of a proof lie on such a path. There the whole set moves to one child, so the
+/// traversal is a loop with no filtering and no jump that depends on a key bit.
+#[derive(Clone, Copy)]
+pub(super) struct CommonPath<'a> {
+    /// The lowest `first`. A proof omits key bits that equal this key's.
+    pub(super) key: &'a Key,
+    bit_count: u16,
+}
+
+impl CommonPath<'_> {
+    /// Returns whether the path continues past the branch at a position of `depth` bits whose prefix
+    /// is the first `bit_count` bits of `key`. Does not read `key` if the two lengths are equal.
+    #[inline]
+    pub(super) fn passes_branch(&self, depth: u16, key: &Key, bit_count: u16) -> bool {
+        bit_count < self.bit_count
+            && (bit_count == depth || count_common_bits(self.key, key) >= bit_count)
+    }
+}
+
 /// A query's result, as a range of all matched records in key order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct MatchRange {
@@ -65,7 +88,7 @@ impl<'a> QueryTracker<'a> {
     pub(super) fn new(queries: &'a [Query]) -> (Self, ActiveSet) {
         let mut stack = Vec::with_capacity(4 * queries.len() + 64);
         for (query, index) in queries.iter().zip(0..) {
-            if query.limit > 0 && query.first <= query.last {
+            if query.limit > 0 && compare_keys(&query.first, &query.last).is_le() {
                 stack.push(ActiveQuery { index, is_bound_inside: [true; 2] });
             }
         }
@@ -74,11 +97,18 @@ impl<'a> QueryTracker<'a> {
         (Self { queries, matches, matched_record_count: 0, stack }, active)
     }
 
-    /// Returns the lowest `first` in `active`, from which a proof may copy key bits.
-    pub(super) fn predict_key(&self, active: ActiveSet) -> &'a Key {
-        let entries = self.stack[active.start..active.end].iter();
-        let keys = entries.map(|entry| &self.queries[entry.index as usize].first);
-        keys.min().expect("an expanded node has an active query")
+    /// Returns the common path of `active`, which must not be empty.
+    #[inline]
+    pub(super) fn find_common_path(&self, active: ActiveSet) -> CommonPath<'a> {
+        let get_query = |entry: &ActiveQuery| &self.queries[entry.index as usize];
+        let query = get_query(&self.stack[active.start]);
+        let (mut first, mut last) = (&query.first, &query.last);
+        for query in self.stack[active.start + 1..active.end].iter().map(get_query) {
+            let is_lower = compare_keys(&query.first, first).is_lt();
+            first = select_unpredictable(is_lower, &query.first, first);
+            last = select_unpredictable(compare_keys(&query.last, last).is_gt(), &query.last, last);
+        }
+        CommonPath { key: first, bit_count: count_common_bits(first, last) }
     }
 
     /// Pushes the subset of `active` for which `update` returns the new `is_bound_inside`. Sets
@@ -131,8 +161,8 @@ impl<'a> QueryTracker<'a> {
         let end = self.matched_record_count + 1;
         for entry in &self.stack[active.start..active.end] {
             let query = &self.queries[entry.index as usize];
-            if (!entry.is_bound_inside[0] || query.first <= *key)
-                && (!entry.is_bound_inside[1] || *key <= query.last)
+            if (!entry.is_bound_inside[0] || compare_keys(&query.first, key).is_le())
+                && (!entry.is_bound_inside[1] || compare_keys(key, &query.last).is_le())
             {
                 let range = &mut self.matches[entry.index as usize];
                 *range = MatchRange { end, count: range.count + 1 };

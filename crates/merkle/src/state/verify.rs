@@ -3,10 +3,14 @@
 use std::ops::Index;
 
 use super::hashing::{hash_branch, hash_leaf};
-use super::proof_codec::{ExtendedNode, ProofReader};
+use super::prefix::{get_bit, set_bit};
+use super::proof_codec::{NodeHeader, ProofReader};
 use super::query::{ActiveSet, MatchRange, QueryTracker};
-use super::{EMPTY_ROOT, Key, Prefix, ProofError, Query};
+use super::{EMPTY_ROOT, KEY_MIN, Key, Prefix, ProofError, Query};
 use crate::Hash;
+
+/// The number of branches above a record in a tree of a billion.
+const TYPICAL_DEPTH: usize = 32;
 
 /// A proven record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,13 +55,15 @@ pub fn verify_proof<'a>(
     proof: &'a [u8],
 ) -> Result<ProvenRecords<'a>, ProofError> {
     let (tracker, active) = QueryTracker::new(queries);
-    let records = Vec::with_capacity(queries.len());
-    let mut verifier = Verifier { tracker, reader: ProofReader::new(proof), records };
-    let computed_root = if proof.is_empty() {
-        EMPTY_ROOT
-    } else {
-        verifier.read_subtree(&Prefix::EMPTY, active)?
+    let mut verifier = Verifier {
+        tracker,
+        reader: ProofReader::new(proof),
+        key: KEY_MIN,
+        siblings: Vec::with_capacity(TYPICAL_DEPTH),
+        records: Vec::with_capacity(queries.len()),
     };
+    let computed_root =
+        if proof.is_empty() { EMPTY_ROOT } else { verifier.read_subtree(0, active)? };
     verifier.reader.finish()?;
     if computed_root != *root {
         return Err(ProofError::RootMismatch);
@@ -68,37 +74,61 @@ pub fn verify_proof<'a>(
 struct Verifier<'a, 'q> {
     tracker: QueryTracker<'q>,
     reader: ProofReader<'a>,
+    /// Starts with the current node's position. A node changes only the bits after its position.
+    key: Key,
+    /// The prefix length and sibling hash of each common-path branch that awaits its child's hash.
+    siblings: Vec<(u16, &'a Hash)>,
     records: Vec<Record<'a>>,
 }
 
 impl Verifier<'_, '_> {
-    fn read_subtree(&mut self, position: &Prefix, active: ActiveSet) -> Result<Hash, ProofError> {
+    /// Reads the subtree at a position of `depth` bits, and returns its hash.
+    fn read_subtree(&mut self, mut depth: u16, active: ActiveSet) -> Result<Hash, ProofError> {
         if active.is_empty() {
             return self.reader.read_array().copied();
         }
-        if self.reader.read_plain_branch(position.bit_count())? {
-            return self.read_children(position, active);
-        }
-        match self.reader.read_extended_node(position, self.tracker.predict_key(active))? {
-            ExtendedNode::Branch(prefix) => {
-                let active = self.tracker.enter_prefix(active, &prefix);
-                self.read_children(&prefix, active)
-            }
-            ExtendedNode::Leaf(key, value) => {
-                if self.tracker.match_leaf(active, &key) {
-                    self.records.push(Record { key, value });
+        let (path, sibling_count) = (self.tracker.find_common_path(active), self.siblings.len());
+        let mut hash = loop {
+            let bit_count = match self.reader.read_node(depth, &mut self.key, path.key)? {
+                NodeHeader::Branch { bit_count } => bit_count,
+                NodeHeader::Leaf { value } => {
+                    if self.tracker.match_leaf(active, &self.key) {
+                        self.records.push(Record { key: self.key, value });
+                    }
+                    break hash_leaf(&self.key, value);
                 }
-                Ok(hash_leaf(&key, value))
+            };
+            if !path.passes_branch(depth, &self.key, bit_count) {
+                break self.read_children(depth, bit_count, active)?;
             }
+            set_bit(&mut self.key, bit_count, get_bit(path.key, bit_count));
+            self.siblings.push((bit_count, self.reader.read_array()?));
+            depth = bit_count + 1;
+        };
+        for (bit_count, sibling) in self.siblings.drain(sibling_count..).rev() {
+            let mut child_hashes = [*sibling; 2];
+            child_hashes[get_bit(&self.key, bit_count)] = hash;
+            hash = hash_branch(&Prefix::new(&self.key, bit_count), &child_hashes);
         }
+        Ok(hash)
     }
 
-    fn read_children(&mut self, prefix: &Prefix, active: ActiveSet) -> Result<Hash, ProofError> {
+    fn read_children(
+        &mut self,
+        depth: u16,
+        bit_count: u16,
+        mut active: ActiveSet,
+    ) -> Result<Hash, ProofError> {
+        let prefix = Prefix::new(&self.key, bit_count);
+        if bit_count > depth {
+            active = self.tracker.enter_prefix(active, &prefix);
+        }
         let mut child_hashes = [EMPTY_ROOT; 2];
         for (side, hash) in child_hashes.iter_mut().enumerate() {
-            let child_active = self.tracker.enter_child(active, prefix.bit_count(), side);
-            *hash = self.read_subtree(&prefix.append_bit(side), child_active)?;
+            let child_active = self.tracker.enter_child(active, bit_count, side);
+            set_bit(&mut self.key, bit_count, side);
+            *hash = self.read_subtree(bit_count + 1, child_active)?;
         }
-        Ok(hash_branch(prefix, &child_hashes))
+        Ok(hash_branch(&prefix, &child_hashes))
     }
 }

@@ -98,6 +98,21 @@ fn equivalent_encodings_are_rejected() {
 }
 
 #[test]
+fn documented_example_is_current() {
+    let make_key =
+        |first_byte| std::array::from_fn(|index| if index == 0 { first_byte } else { 0 });
+    let records = [(0x10, b"a"), (0x12, b"b"), (0x80, b"c")];
+    let model = Model::from(records.map(|(byte, value)| (make_key(byte), value.to_vec())));
+    let tree = build_tree(&model);
+    let prove_key = |byte| assert_proven(&tree, &model, &[Query::for_key(make_key(byte))]);
+    let manual = include_str!("../../../../docs/state-tree.md").replace([' ', '\n'], "");
+    for bytes in [tree.root().to_vec(), prove_key(0x10), prove_key(0x90)] {
+        let hexadecimal = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
+        assert!(manual.contains(&hexadecimal), "the manual lacks {hexadecimal}");
+    }
+}
+
+#[test]
 fn recursion_stops_at_the_key_length() {
     let expected = Err(ProofError::PrefixTooLong { bit_count: 528 });
     let plain_branches = vec![0; 1 << 20];

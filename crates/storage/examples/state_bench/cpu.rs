@@ -39,7 +39,7 @@ pub(crate) fn measure_operations(dataset: Dataset) -> Result<()> {
         let mut traffic = Traffic::new(dataset, exponent)?;
         for batch_size in [1024, 1] {
             let mut samples = Samples::default();
-            for shard in (0..trees.len()).cycle().take(SAMPLE_COUNT.max(100_000 / batch_size)) {
+            for shard in (0..trees.len()).cycle().take(100_000 / batch_size) {
                 samples.measure(batch_size, || {
                     let tree = traffic.apply_writes(&trees[shard], shard, batch_size);
                     tree.map(|tree| trees[shard] = tree)
