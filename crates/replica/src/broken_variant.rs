@@ -1,6 +1,7 @@
 //! Switches that each remove one safety rule, to prove that the tests detect its absence.
 //!
-//! Without the `broken-variants` feature every check is the constant `false`.
+//! Outside this crate's unit tests and the `broken-variants` feature, every check is the constant
+//! `false`.
 
 #[cfg(all(feature = "broken-variants", not(debug_assertions)))]
 compile_error!("the broken-variants feature removes safety rules and requires debug assertions");
@@ -58,14 +59,14 @@ define_variants! {
     IgnoreHigherOwnIncarnation,
 }
 
-#[cfg(feature = "broken-variants")]
+#[cfg(any(test, feature = "broken-variants"))]
 thread_local! {
     static ENABLED: std::cell::Cell<Option<BrokenVariant>> = const { std::cell::Cell::new(None) };
 }
 
 impl BrokenVariant {
     /// Selects the variant that nodes on the calling thread run; `None` is the real protocol.
-    #[cfg(feature = "broken-variants")]
+    #[cfg(any(test, feature = "broken-variants"))]
     pub fn set_enabled(variant: Option<Self>) {
         ENABLED.set(variant);
     }
@@ -73,9 +74,9 @@ impl BrokenVariant {
     /// Returns whether nodes on the calling thread run this variant.
     #[inline]
     pub fn is_enabled(self) -> bool {
-        #[cfg(feature = "broken-variants")]
+        #[cfg(any(test, feature = "broken-variants"))]
         return ENABLED.get() == Some(self);
-        #[cfg(not(feature = "broken-variants"))]
+        #[cfg(not(any(test, feature = "broken-variants")))]
         false
     }
 }

@@ -34,6 +34,7 @@ impl IncarnationVector {
     pub(super) fn set(&mut self, node: NodeId, incarnation: Incarnation) {
         self.0.retain(|(id, _)| *id != node);
         self.0.push((node, incarnation));
+        self.0.sort_unstable();
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {

@@ -13,7 +13,7 @@ use crate::RaftPosition;
 const ENTRY_OVERHEAD_BYTES: u64 = 96;
 
 /// A Raft entry. Its index follows from its container.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogEntry {
     pub(super) term: u64,
     pub(super) data: Bytes,

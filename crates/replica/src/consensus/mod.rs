@@ -15,6 +15,8 @@ mod recovery;
 mod replica;
 mod replica_set;
 mod startup;
+#[cfg(test)]
+mod tests;
 mod tuning;
 mod wal_record;
 mod wal_tracker;

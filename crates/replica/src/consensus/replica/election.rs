@@ -19,19 +19,23 @@ pub(super) const LEASE_TICKS: u64 = ELECTION_TICKS - 2;
 const RANK_TICKS: u64 = 2;
 /// A leader steps down if no majority has responded in this many ticks.
 const CHECK_QUORUM_TICKS: u64 = 3 * ELECTION_TICKS;
-/// Limits the random backoff after failed elections to this many election timeouts.
-const BACKOFF_FACTOR_MAX: u64 = 8;
+/// The longest addition to the election timeout after failed elections or slow syncs.
+const BACKOFF_TICKS_MAX: u64 = 16 * ELECTION_TICKS;
+/// A leader hands over once a backlog has kept it from appending for this many ticks.
+const BACKLOG_TICKS_MAX: u64 = 3 * ELECTION_TICKS;
 
 #[derive(Debug, Default)]
 pub(super) struct Timers {
     /// Elections that timed out since a leader was last known.
     failed_election_count: u64,
-    /// Random addition to the election timeout; 0 for the first campaign.
+    /// Addition to the election timeout; 0 for the first campaign.
     backoff_ticks: u64,
     check_quorum_tick: u64,
     transfer_deadline_tick: u64,
     /// The commit index at the previous heartbeat. A follower below it is lagging.
     previous_commit_index: u64,
+    /// Consecutive ticks in which the leader was backlogged and appended nothing.
+    pub(super) backlog_ticks: u64,
 }
 
 impl Timers {
@@ -75,8 +79,9 @@ impl Replica {
     }
 
     fn tick_election(&mut self, context: &mut Context) {
-        // The vote has not left the node yet, so a slow disk does not count as a failed election.
+        // The vote has not left the node yet, and its peers may need as long for their own syncs.
         if self.hard_state_sequence > context.wal.synced_sequence() {
+            self.timers.backoff_ticks = (self.timers.backoff_ticks + 2).min(BACKOFF_TICKS_MAX);
             return;
         }
         if self.leader().is_some() {
@@ -98,15 +103,17 @@ impl Replica {
             return self.step_down();
         }
         self.timers.failed_election_count += u64::from(self.raft.state == StateRole::Candidate);
-        let backoff_factor = self.timers.failed_election_count.min(BACKOFF_FACTOR_MAX);
+        let range_ticks = RANK_TICKS + self.timers.failed_election_count * ELECTION_TICKS;
         self.timers.backoff_ticks =
-            context.rng.random_range(0..=RANK_TICKS + backoff_factor * ELECTION_TICKS);
+            context.rng.random_range(0..=range_ticks.min(BACKOFF_TICKS_MAX));
         self.step_local(MessageType::MsgHup, context.node);
         // A pre-vote disturbs nobody, so it is repeated sooner than an election.
         self.raft.election_elapsed = (ELECTION_TICKS / 2) as usize;
     }
 
     fn tick_leader(&mut self, context: &mut Context) {
+        self.timers.backlog_ticks =
+            if self.is_backlogged(context) { self.timers.backlog_ticks + 1 } else { 0 };
         if let Some(transferee) = self.raft.lead_transferee
             && context.tick >= self.timers.transfer_deadline_tick
         {
@@ -133,7 +140,8 @@ impl Replica {
             return;
         }
         let (shard, tick) = (self.shard(), context.tick);
-        let must_transfer = !self.can_campaign(context);
+        let must_transfer =
+            !self.can_campaign(context) || self.timers.backlog_ticks > BACKLOG_TICKS_MAX;
         let is_current = |node: NodeId| {
             self.raft.prs().get(node.0.into()).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate

@@ -24,7 +24,10 @@ impl Replica {
             RaftBody::Snapshot { position } => return self.handle_snapshot(from, term, *position),
             RaftBody::Heartbeat { commit, replicated_index, .. } => {
                 // raft-rs trusts this index. Clamping it to the log would commit a divergent tail.
-                if !self.raft.raft_log.match_term(*commit, term) {
+                // This is a second guard behind the incarnation rule, so that variant omits both.
+                if !self.raft.raft_log.match_term(*commit, term)
+                    && !BrokenVariant::AcceptFrameForOlderIncarnation.is_enabled()
+                {
                     *commit = 0;
                 }
                 self.replicated_index = *replicated_index;

@@ -65,6 +65,7 @@ impl Replica {
         let is_appended = self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]);
         assert!(is_appended, "max_uncommitted_size is unlimited");
         self.raft.bcast_append();
+        self.timers.backlog_ticks = 0;
         context.counters.proposed_entry_count += 1;
     }
 }

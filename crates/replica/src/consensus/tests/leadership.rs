@@ -1,0 +1,87 @@
+//! Elections and the spread of leaders. All durations are virtual.
+
+use freshledger_protocol::NodeId;
+
+use super::cluster::{Cluster, NODES};
+use crate::consensus::Tuning;
+
+fn count_led_shards(cluster: &Cluster, nodes: &[u32]) -> Vec<usize> {
+    nodes.iter().map(|&node| cluster.driver(node).count_led_shards()).collect()
+}
+
+fn wait_until_led_by(cluster: &mut Cluster, nodes: &[u32]) -> u64 {
+    cluster.wait_until(|cluster| count_led_shards(cluster, nodes).iter().sum::<usize>() == 64)
+}
+
+#[test]
+fn leaders_spread_over_the_survivors_of_a_zone_failure_and_return() {
+    let mut cluster = Cluster::start_with(64, Tuning::default());
+    assert_eq!(count_led_shards(&cluster, &NODES), [13, 13, 13, 13, 12]);
+    cluster.partition_network(&[1, 2]);
+    assert!(wait_until_led_by(&mut cluster, &[3, 4, 5]) <= 350);
+    assert_eq!(count_led_shards(&cluster, &[3, 4, 5]), [24, 19, 21]);
+    cluster.wait_until(|cluster| count_led_shards(cluster, &[1, 2]) == [0, 0]);
+    cluster.heal_network();
+    cluster.wait_until(|cluster| count_led_shards(cluster, &NODES) == [13, 13, 13, 13, 12]);
+}
+
+#[test]
+fn the_last_successor_is_elected_in_time_if_only_its_log_is_complete() {
+    let mut cluster = Cluster::start();
+    cluster.partition_network(&[3, 4]);
+    cluster.commit_command(1, "grant");
+    cluster.partition_network(&[1, 2]);
+    assert!(cluster.wait_until(|cluster| cluster.is_leader(5)) <= 450);
+    cluster.wait_until(|cluster| cluster.has_applied(3, "grant"));
+}
+
+#[test]
+fn closed_connections_shorten_the_failover_but_one_alone_deposes_nobody() {
+    let mut cluster = Cluster::start_with(64, Tuning::default());
+    let term = cluster.get_term(1);
+    cluster.set_filter(|from, to, _| (from, to) != (1, 2));
+    cluster.driver_mut(2).handle_peer_disconnected(NodeId(1));
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.get_term(1), term);
+
+    cluster.kill_nodes(&[1]);
+    (2..=5).for_each(|node| cluster.driver_mut(node).handle_peer_disconnected(NodeId(1)));
+    assert!(wait_until_led_by(&mut cluster, &[2, 3, 4, 5]) <= 150);
+}
+
+#[test]
+fn nodes_that_were_stalled_themselves_start_no_election() {
+    let mut cluster = Cluster::start();
+    let term = cluster.get_term(1);
+    NODES.iter().for_each(|&node| cluster.host_mut(node).is_paused = true);
+    cluster.run_for_ms(5_000);
+    (2..=5).for_each(|node| cluster.host_mut(node).is_paused = false);
+    cluster.run_for_ms(150);
+    cluster.host_mut(1).is_paused = false;
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.get_term(1), term);
+}
+
+#[test]
+fn an_election_completes_when_a_sync_takes_longer_than_the_election_timeout() {
+    let mut cluster = Cluster::start();
+    cluster.kill_nodes(&[1, 2]);
+    for _ in 0..10 {
+        for (is_stalled, duration_ms) in [(true, 1_000), (false, 5)] {
+            (3..=5).for_each(|node| cluster.host_mut(node).is_sync_stalled = is_stalled);
+            cluster.run_for_ms(duration_ms);
+        }
+        cluster.propose_command(4, "grant");
+    }
+    assert!(cluster.has_applied(4, "grant"));
+}
+
+#[test]
+fn a_stopping_node_hands_over_every_shard_and_takes_none_back() {
+    let mut cluster = Cluster::start_with(64, Tuning::default());
+    cluster.run_for_ms(100);
+    cluster.driver_mut(1).begin_shutdown();
+    assert!(wait_until_led_by(&mut cluster, &[2, 3, 4, 5]) <= 100);
+    cluster.run_for_ms(3_000);
+    assert_eq!(cluster.driver(1).count_led_shards(), 0);
+}
