@@ -171,7 +171,7 @@ impl LogReader {
         shared.files.evict_segment(segment);
         read().or_else(|read_error| {
             if let Err(archive_error) = self.log.restore_segment(segment) {
-                if shared.damaged_segments.lock().insert(segment) {
+                if self.log.report_damaged_segment(segment) {
                     tracing::warn!(directory = ?shared.directory, segment, %read_error, %archive_error, "cannot read a log segment");
                 }
                 return Err(make_error(&read_error));

@@ -45,7 +45,13 @@ impl Log {
         }
     }
 
-    /// Returns and forgets the segments that a read or an upload found missing or damaged.
+    /// Records that `segment` is missing or damaged, and returns whether that was unknown. Reads
+    /// and uploads do this by themselves.
+    pub fn report_damaged_segment(&self, segment: u64) -> bool {
+        self.shared.damaged_segments.lock().insert(segment)
+    }
+
+    /// Returns and forgets the reported segments.
     pub fn take_damaged_segments(&self) -> Vec<u64> {
         std::mem::take(&mut *self.shared.damaged_segments.lock()).into_iter().collect()
     }

@@ -84,7 +84,7 @@ impl Log {
         match self.archive_segment(segment) {
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "cannot archive a log segment");
-                self.shared.damaged_segments.lock().insert(segment);
+                self.report_damaged_segment(segment);
                 return Ok(false);
             }
             result => result?,

@@ -4,7 +4,7 @@
 //! metadata changes happen here, off the write path.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
@@ -18,9 +18,6 @@ use crate::file::sync_path;
 const SPARE_COUNT_MIN: usize = 1;
 /// Released segments are kept as spares up to this count, which saves zero-filling new ones.
 const SPARE_COUNT_MAX: usize = 64;
-/// Larger writes make the kernel cache the file in large folios, all of which a small overwrite
-/// then has to process at each fdatasync.
-const ZERO_FILL_BYTES: usize = 4096;
 
 enum Request {
     ReplaceSpare,
@@ -112,9 +109,7 @@ impl Worker {
     fn create_spare(&mut self) -> Result<(), StorageError> {
         let path = self.directory.join("spare.tmp");
         let mut file = fs::File::create(&path).with_path(&path)?;
-        for _ in 0..SEGMENT_BYTES / ZERO_FILL_BYTES {
-            file.write_all(&[0; ZERO_FILL_BYTES]).with_path(&path)?;
-        }
+        io::copy(&mut io::repeat(0).take(SEGMENT_BYTES as u64), &mut file).with_path(&path)?;
         file.sync_all().with_path(&path)?;
         self.rename_to_spare(&path)
     }
