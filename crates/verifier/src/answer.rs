@@ -85,19 +85,20 @@ pub(crate) enum Link {
 }
 
 impl Link {
-    /// Checks an answer's consistency `proof` from `size` to `head`.
+    /// Checks an answer's consistency `proof` from `size` to `head`. `known_pair` holds the head
+    /// that was newest when the request began, and `head`.
     ///
     /// `size` may belong to an earlier reply that another thread is still verifying. The old root
     /// is then derived from the proof, and the tracker compares it with its own.
     pub(crate) fn verify_proof(
-        known_head: Option<&CertifiedHead>,
+        known_pair: Option<HeadPair>,
         head: &CertifiedHead,
         size: u64,
         proof: Vec<Hash>,
     ) -> Result<Self, VerifyError> {
-        if let Some(known_head) = known_head.filter(|known_head| known_head.size == size) {
-            HeadPair::order_heads(known_head.clone(), head.clone()).verify_link(&proof)?;
-            let log_root = known_head.log_root;
+        if let Some(heads) = known_pair.filter(|heads| heads.smaller().size == size) {
+            heads.verify_link(&proof)?;
+            let log_root = heads.smaller().log_root;
             return Ok(if size == head.size {
                 Self::KnownHead
             } else {

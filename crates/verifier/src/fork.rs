@@ -78,6 +78,17 @@ impl HeadPair {
         Ok(Self::order_heads(first, second))
     }
 
+    /// Like [`Self::new`], where `later` was certified for a nonce sent after `earlier` was accepted.
+    /// A smaller `later` is then a rollback.
+    pub fn from_sequence(
+        earlier: CertifiedHead,
+        later: CertifiedHead,
+    ) -> Result<Self, VerifyError> {
+        let is_rollback = later.size < earlier.size;
+        let heads = Self::new(earlier, later)?;
+        if is_rollback { Err(heads.into_error(ForkKind::Rollback)) } else { Ok(heads) }
+    }
+
     pub(crate) fn order_heads(first: CertifiedHead, second: CertifiedHead) -> Self {
         if first.size <= second.size {
             Self { smaller: first, larger: second }

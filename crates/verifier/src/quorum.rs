@@ -1,6 +1,7 @@
 //! Checks that three distinct members signed for each shard.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
@@ -16,9 +17,17 @@ const CACHED_SIGNATURES_MAX: usize = 64;
 /// One client's recently verified signatures, so that responses which share a certificate pay for
 /// it once. Its lock is never held while a signature is verified.
 #[derive(Debug, Default)]
-pub struct SignatureCache(Mutex<VecDeque<(Signature, PublicKey, RoundStatement)>>);
+pub struct SignatureCache {
+    entries: Mutex<VecDeque<(Signature, PublicKey, RoundStatement)>>,
+    verified_count: AtomicU64,
+}
 
 impl SignatureCache {
+    /// Returns the number of signatures that were verified because they were not cached.
+    pub fn verified_count(&self) -> u64 {
+        self.verified_count.load(Ordering::Relaxed)
+    }
+
     fn verify_signature(
         &self,
         key: PublicKey,
@@ -26,12 +35,13 @@ impl SignatureCache {
         signer: &NodeSignature,
     ) -> Result<(), InvalidProof> {
         let entry = (signer.signature, key, statement);
-        if self.0.lock().contains(&entry) {
+        if self.entries.lock().contains(&entry) {
             return Ok(());
         }
         key.verify(&statement, &signer.signature)
             .map_err(|_| InvalidProof::Signature(signer.node))?;
-        let mut entries = self.0.lock();
+        self.verified_count.fetch_add(1, Ordering::Relaxed);
+        let mut entries = self.entries.lock();
         entries.truncate(CACHED_SIGNATURES_MAX - 1);
         entries.push_front(entry);
         Ok(())

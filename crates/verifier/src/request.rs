@@ -9,12 +9,11 @@ use freshledger_protocol::{Nonce, ShardId};
 
 use crate::answer::Link;
 use crate::certified_head::Certification;
-use crate::fork::check_conflict;
 use crate::leaves::verify_leaves;
 use crate::reads::verify_reads;
 use crate::{
-    CertifiedAnswer, CertifiedHead, ForkKind, HeadPair, InvalidProof, ProvenResults,
-    SignatureCache, TrustedManifest, VerifiedAnswer, VerifyError,
+    CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults, SignatureCache,
+    TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
 /// The size of the newest accepted head of every shard, indexed by shard.
@@ -90,15 +89,10 @@ impl PendingRequest {
     ) -> Result<VerifiedAnswer, VerifyError> {
         let index = self.find_shard_index(head.shard)?;
         let (request, known_head) = (&self.request.shards[index], self.known_heads[index].as_ref());
-        if let Some(known_head) = known_head {
-            check_conflict(known_head, &head)?;
-            if head.size < known_head.size {
-                let heads = HeadPair::order_heads(known_head.clone(), head);
-                return Err(heads.into_error(ForkKind::Rollback));
-            }
-        }
+        let heads = known_head.map(|known| HeadPair::from_sequence(known.clone(), head.clone()));
         let consistency_proof = std::mem::take(&mut answer.consistency_proof);
-        let link = Link::verify_proof(known_head, &head, answer.linked_size, consistency_proof)?;
+        let link =
+            Link::verify_proof(heads.transpose()?, &head, answer.linked_size, consistency_proof)?;
         let reads = verify_reads(&request.reads, &head, &answer.state_proof, &self.start)?;
         let (writes, leaves) = verify_leaves(request, &head, answer)?;
         let results = ProvenResults { reads, writes, leaves };

@@ -35,6 +35,11 @@ pub struct UnlinkedAnswer {
 }
 
 impl UnlinkedAnswer {
+    /// Returns the tracker's newest head and the answer's head.
+    pub fn heads(&self) -> &HeadPair {
+        &self.heads
+    }
+
     /// Returns the request for the proof that [`Self::verify_link`] needs.
     pub fn to_request(&self) -> Request {
         self.heads.to_request()

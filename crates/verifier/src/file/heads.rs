@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
-use freshledger_protocol::{PublicKey, ShardId, SignedManifest, encode};
+use freshledger_protocol::{Certificate, Head, PublicKey, ShardId, SignedManifest, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -39,6 +39,25 @@ impl SavedHeads {
             }
         }
         Self { manifest, heads }
+    }
+
+    /// Pins `heads` that the caller trusts out of band. They carry no certificate, so a third party
+    /// cannot verify a file or fork evidence that holds one.
+    pub fn from_trusted_heads(
+        manifest: TrustedManifest,
+        heads: impl IntoIterator<Item = Head>,
+    ) -> Self {
+        let certification = Certification {
+            certificate: Certificate {
+                nonce_root: [0; 32],
+                heads_root: [0; 32],
+                signatures: Vec::new(),
+            },
+            heads: heads.into_iter().collect(),
+            heads_proof: Vec::new(),
+        };
+        let heads = certification.assume_verified(&manifest);
+        Self::new(manifest, heads)
     }
 
     /// Returns the manifest.
