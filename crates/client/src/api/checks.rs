@@ -1,0 +1,162 @@
+//! Access checks. The verifier's [`Check`] decides; this module performs the reads that it asks for.
+
+use std::sync::Arc;
+
+use freshledger_protocol::wire::CertifiedResponse;
+use freshledger_protocol::{Identifier, Nonce, Principal};
+use freshledger_verifier::{Check, CheckRecorder, CheckResult, ProvenRead, SavedCheck, SavedHeads};
+
+use super::reads::ReadCall;
+use super::{unwrap_results, unwrap_single};
+use crate::call::{Call, Scope};
+use crate::job::{Output, Work};
+use crate::random::generate_seed;
+use crate::{Client, Error};
+
+/// The result of [`Client::restore`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Restored {
+    /// A fresh head for every shard, or the error of a shard that has none.
+    pub heads: Result<SavedHeads, Error>,
+    /// A result for each check, in order.
+    pub checks: Vec<Result<CheckResult, Error>>,
+}
+
+/// The index of a check, and the index of a read in that check's current step.
+type ReadTag = (usize, usize);
+
+/// A check with the results of its current step.
+struct RunningCheck {
+    check: Check,
+    reads: Vec<Option<ProvenRead>>,
+    missing_count: usize,
+}
+
+impl RunningCheck {
+    fn new(document: &Identifier, principal: &Principal) -> Self {
+        Self { check: Check::new(document, principal.clone()), reads: Vec::new(), missing_count: 0 }
+    }
+
+    fn start_step(&mut self, check_index: usize, scope: Scope<'_>, call: &mut ReadCall<ReadTag>) {
+        self.missing_count = self.check.reads().len();
+        self.reads = vec![None; self.missing_count];
+        for (read_index, read) in self.check.reads().iter().enumerate() {
+            call.add_read(scope.compute_shard(read), *read, (check_index, read_index));
+        }
+    }
+}
+
+impl Scope<'_> {
+    /// Advances each check as soon as its own reads arrive, whatever other shards are doing.
+    async fn run_checks(self, checks: &mut [RunningCheck]) -> Vec<Result<CheckResult, Error>> {
+        let mut results = vec![None; checks.len()];
+        let mut call = ReadCall::new(self, 2 * checks.len());
+        for (check_index, check) in checks.iter_mut().enumerate() {
+            check.start_step(check_index, self, &mut call);
+        }
+        while let Some((tags, reads)) = call.receive_reads().await {
+            let reads = reads.unwrap_or_else(|error| {
+                for &(check_index, _) in &tags {
+                    let earlier = results[check_index].take().and_then(Result::err);
+                    results[check_index] = Some(Err(error.clone().keep_more_severe(earlier)));
+                }
+                Vec::new()
+            });
+            for ((check_index, read_index), read) in tags.into_iter().zip(reads) {
+                let running = &mut checks[check_index];
+                running.reads[read_index] = Some(read);
+                running.missing_count -= 1;
+                if running.missing_count == 0 {
+                    let reads = unwrap_results(std::mem::take(&mut running.reads));
+                    match running.check.handle_reads(&reads) {
+                        Some(result) => results[check_index] = Some(Ok(result)),
+                        None => running.start_step(check_index, self, &mut call),
+                    }
+                }
+            }
+        }
+        unwrap_results(results)
+    }
+
+    /// Performs the recorder's next step under `nonce`, and returns the verified responses.
+    async fn record_step(
+        self,
+        recorder: &CheckRecorder,
+        nonce: Nonce,
+    ) -> Result<Vec<CertifiedResponse>, Error> {
+        // Every request begins before the nonce is sent to any node.
+        let mut requests = Vec::new();
+        for request in recorder.build_requests() {
+            let tracker = &self.shared.trust.lock().tracker;
+            requests
+                .push((request.shard, tracker.begin_request(nonce, self.is_bulk, vec![request])));
+        }
+        let mut call = Call::new(self);
+        for (shard, request) in requests {
+            call.submit_job(shard, Work::Recorded(Arc::new(request)), ());
+        }
+        let responses = call.collect_outputs().await?.into_iter().map(|output| match output {
+            Output::Recorded(response) => *response,
+            _ => unreachable!("the output matches the work"),
+        });
+        Ok(responses.collect())
+    }
+}
+
+impl Client {
+    /// Returns whether `principal` may access `document`, and with which role.
+    pub async fn check(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+    ) -> Result<CheckResult, Error> {
+        let checks = &mut [RunningCheck::new(document, principal)];
+        unwrap_single(self.begin_call().run_checks(checks).await)
+    }
+
+    /// Performs any number of checks, and returns a result for each, in order.
+    ///
+    /// If a shard is unavailable, the call ends at its timeout and only the checks that need that
+    /// shard fail. To use each result as it arrives, run [`Self::check`] calls concurrently.
+    pub async fn check_many(
+        &self,
+        checks: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
+        let start_check = |(document, principal): &_| RunningCheck::new(document, principal);
+        let mut checks: Vec<_> = checks.iter().map(start_check).collect();
+        self.begin_call().run_checks(&mut checks).await
+    }
+
+    /// Certifies a fresh head for every shard and checks `working_set`, in the same requests.
+    pub async fn restore(&self, working_set: &[(Identifier, Principal)]) -> Restored {
+        // The heads come first, so the connections open while the checks are being prepared.
+        let (heads, checks) =
+            tokio::join!(biased; self.fetch_heads(), self.check_many(working_set));
+        Restored { heads, checks }
+    }
+
+    /// Performs a check and keeps its proof, which can be verified offline for the result's nonce.
+    pub async fn check_with_proof(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+    ) -> Result<SavedCheck, Error> {
+        let scope = self.begin_call();
+        loop {
+            let manifest = self.manifest();
+            let version = manifest.version;
+            let mut recorder = CheckRecorder::new(manifest, document.clone(), principal.clone());
+            loop {
+                let seed = generate_seed();
+                let responses = scope.record_step(&recorder, recorder.derive_nonce(seed)).await;
+                if self.manifest().version != version {
+                    // A proof holds one manifest, so the check starts again under the new one.
+                    break;
+                }
+                if let Some(saved) = recorder.handle_responses(seed, responses?)? {
+                    return Ok(saved);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,25 @@
+//! The calls of [`Client`](crate::Client), by topic.
+
+mod checks;
+mod heads;
+mod listings;
+mod nodes;
+mod reads;
+mod write_pipeline;
+mod writes;
+
+pub use checks::Restored;
+pub use heads::{load_cursor, save_cursor};
+pub use listings::{ListedEntry, Listing};
+pub use reads::LeafPage;
+pub use writes::{Receipt, WriteRequest};
+
+/// Returns the results of a batch in which every item has finished.
+fn unwrap_results<T>(results: Vec<Option<T>>) -> Vec<T> {
+    results.into_iter().map(|result| result.expect("every item has a result")).collect()
+}
+
+/// Returns the result of a batch of one item.
+fn unwrap_single<T>(mut results: Vec<T>) -> T {
+    results.pop().expect("one item has one result")
+}

@@ -1,0 +1,201 @@
+//! Verified reads of records and of log leaves.
+
+use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
+use freshledger_protocol::{
+    CredentialId, EntryPosition, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus,
+    Principal, Read, ShardId,
+};
+use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
+
+use super::{unwrap_results, unwrap_single};
+use crate::call::{Call, Scope};
+use crate::job::{Output, Work, count_list_entries};
+use crate::{Client, Error};
+
+/// The result of [`Client::read_leaves`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct LeafPage {
+    /// A fresh head, whose log holds the leaves.
+    pub head: CertifiedHead,
+    /// The leaves, without a gap. A node may return fewer than requested, but one if any exists.
+    pub leaves: Vec<ProvenLeaf>,
+}
+
+/// Reads in progress. Each has a `Tag` that comes back with its result.
+pub(super) struct ReadCall<'a, Tag> {
+    call: Call<'a, Vec<Tag>>,
+    unsent: Vec<(ShardId, Read, Tag)>,
+}
+
+impl<'a, Tag: Copy> ReadCall<'a, Tag> {
+    pub(super) fn new(scope: Scope<'a>, read_count: usize) -> Self {
+        Self { call: Call::new(scope), unsent: Vec::with_capacity(read_count) }
+    }
+
+    pub(super) fn add_read(&mut self, shard: ShardId, read: Read, tag: Tag) {
+        self.unsent.push((shard, read, tag));
+    }
+
+    /// Returns the tags and results of some reads of one shard, or `None` once all are returned.
+    pub(super) async fn receive_reads(
+        &mut self,
+    ) -> Option<(Vec<Tag>, Result<Vec<ProvenRead>, Error>)> {
+        // Reads that follow from results which arrived together are submitted together.
+        if !self.call.has_result() {
+            self.submit_reads();
+        }
+        let (tags, output) = self.call.receive_result().await?;
+        Some((tags, output.map(|output| output.into_reads().1)))
+    }
+
+    fn submit_reads(&mut self) {
+        self.unsent.sort_unstable_by_key(|(shard, ..)| *shard);
+        let mut remaining = &self.unsent[..];
+        while let Some(&(shard, ..)) = remaining.first() {
+            let mut entry_count = 0;
+            let fitting = remaining.iter().take(SHARD_READS_MAX).take_while(|(other, read, _)| {
+                entry_count += count_list_entries(&[*read]);
+                *other == shard && entry_count <= SHARD_LIST_ENTRIES_MAX
+            });
+            let (chunk, rest) = remaining.split_at(fitting.count());
+            let (reads, tags) = chunk.iter().map(|&(_, read, tag)| (read, tag)).unzip();
+            self.call.submit_job(shard, Work::Reads(reads), tags);
+            remaining = rest;
+        }
+        self.unsent.clear();
+    }
+}
+
+impl Scope<'_> {
+    pub(super) fn compute_shard(self, read: &Read) -> ShardId {
+        read.object().compute_shard(self.shared.shard_count)
+    }
+
+    pub(super) async fn read_many(self, reads: &[Read]) -> Vec<Result<ProvenRead, Error>> {
+        self.read_on_shards(reads.iter().map(|read| (self.compute_shard(read), *read)).collect())
+            .await
+    }
+
+    pub(super) async fn read_one(self, read: Read) -> Result<ProvenRead, Error> {
+        unwrap_single(self.read_many(&[read]).await)
+    }
+
+    async fn read_on_shards(self, reads: Vec<(ShardId, Read)>) -> Vec<Result<ProvenRead, Error>> {
+        let mut results = vec![None; reads.len()];
+        let mut call = ReadCall::new(self, reads.len());
+        for (index, (shard, read)) in reads.into_iter().enumerate() {
+            if let Read::List { limit, .. } = read
+                && let Err(error) = validate_count("limit", limit, SHARD_LIST_ENTRIES_MAX as u32)
+            {
+                results[index] = Some(Err(error.into()));
+            } else {
+                call.add_read(shard, read, index);
+            }
+        }
+        while let Some((indexes, reads)) = call.receive_reads().await {
+            let mut reads = reads.map(Vec::into_iter);
+            for index in indexes {
+                let read = reads.as_mut().map(Iterator::next).map_err(|error| error.clone());
+                results[index] = read.transpose();
+            }
+        }
+        unwrap_results(results)
+    }
+
+    pub(super) async fn read_leaves(
+        self,
+        shard: ShardId,
+        read: LeafRead,
+    ) -> Result<LeafPage, Error> {
+        let (LeafRead::Range { count, .. } | LeafRead::History { count, .. }) = read;
+        validate_count("count", count, LEAF_READ_COUNT_MAX)?;
+        match self.run_job(self.validate_shard(shard)?, Work::Leaves(read)).await? {
+            Output::Leaves(head, leaves) => Ok(LeafPage { head, leaves }),
+            _ => unreachable!("the output matches the work"),
+        }
+    }
+}
+
+fn validate_count(field: &'static str, count: u32, maximum: u32) -> Result<(), InputError> {
+    if !(1..=maximum).contains(&count) {
+        return Err(InputError::new(field, format!("{count} is not between 1 and {maximum}")));
+    }
+    Ok(())
+}
+
+impl Client {
+    /// Performs one read. Its result also holds the object's status and version.
+    pub async fn read(&self, read: Read) -> Result<ProvenRead, Error> {
+        self.begin_call().read_one(read).await
+    }
+
+    /// Performs any number of reads, and returns a result for each, in order.
+    pub async fn read_many(&self, reads: &[Read]) -> Vec<Result<ProvenRead, Error>> {
+        self.begin_call().read_many(reads).await
+    }
+
+    /// Reads leaves of the log of `shard`.
+    pub async fn read_leaves(&self, shard: ShardId, read: LeafRead) -> Result<LeafPage, Error> {
+        self.begin_call().read_leaves(shard, read).await
+    }
+
+    /// Returns whether `document` is active, trashed or deleted.
+    pub async fn get_document_status(&self, document: &Identifier) -> Result<ObjectStatus, Error> {
+        unwrap_single(self.get_document_statuses(std::slice::from_ref(document)).await)
+    }
+
+    /// Returns the status of each of `documents`, in order.
+    pub async fn get_document_statuses(
+        &self,
+        documents: &[Identifier],
+    ) -> Vec<Result<ObjectStatus, Error>> {
+        self.get_statuses(documents, ObjectKey::for_document).await
+    }
+
+    /// Returns whether `account` is active or deleted.
+    pub async fn get_account_status(&self, account: &Principal) -> Result<ObjectStatus, Error> {
+        unwrap_single(self.get_account_statuses(std::slice::from_ref(account)).await)
+    }
+
+    /// Returns the status of each of `accounts`, in order.
+    pub async fn get_account_statuses(
+        &self,
+        accounts: &[Principal],
+    ) -> Vec<Result<ObjectStatus, Error>> {
+        self.get_statuses(accounts, ObjectKey::for_account).await
+    }
+
+    /// Returns the status of `credential` on each shard, in order. A revoked one is deleted.
+    pub async fn get_credential_statuses(
+        &self,
+        credential: CredentialId,
+    ) -> Vec<Result<ObjectStatus, Error>> {
+        let read = Read::Header { object: ObjectKey::for_credential(credential) };
+        let reads = self.manifest().shards().iter().map(|shard| (shard, read)).collect();
+        extract_statuses(self.begin_call().read_on_shards(reads).await)
+    }
+
+    /// Returns whether `group` lists `principal`, even if that account is deleted.
+    pub async fn is_member(
+        &self,
+        group: &Identifier,
+        principal: &Principal,
+    ) -> Result<bool, Error> {
+        let position = EntryPosition::for_principal(principal);
+        let read = self.read(Read::Entry { object: ObjectKey::for_group(group), position }).await?;
+        Ok(!read.entries().is_empty())
+    }
+
+    async fn get_statuses<Id>(
+        &self,
+        ids: &[Id],
+        compute_key: fn(&Id) -> ObjectKey,
+    ) -> Vec<Result<ObjectStatus, Error>> {
+        let reads: Vec<_> = ids.iter().map(|id| Read::Header { object: compute_key(id) }).collect();
+        extract_statuses(self.read_many(&reads).await)
+    }
+}
+
+fn extract_statuses(reads: Vec<Result<ProvenRead, Error>>) -> Vec<Result<ObjectStatus, Error>> {
+    reads.into_iter().map(|read| Ok(read?.status())).collect()
+}

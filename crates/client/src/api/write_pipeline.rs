@@ -1,0 +1,209 @@
+//! Gives writes their `request_id` and `base_size`, and reissues them only with proof.
+//!
+//! The driver retries a write byte for byte. A write gets a new identity in just two cases, and in
+//! both no copy of the old one was or can be applied:
+//!
+//! - Its leaf records [`Rejection::StaleBase`], which every duplicate gets too.
+//! - A certified head is beyond its window, and the object's history since its base lacks it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use freshledger_protocol::limits::SHARD_WRITES_MAX;
+use freshledger_protocol::{
+    LeafContent, LeafRead, Outcome, Read, Rejection, RequestId, ShardId, Write,
+};
+use futures_util::future::join_all;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+use super::{Receipt, WriteRequest, unwrap_results, unwrap_single};
+use crate::Error;
+use crate::call::Scope;
+use crate::job::{Output, Work, count_bytes};
+use crate::random::generate_seed;
+
+/// A base is refreshed unless it was certified this recently. On a shard that takes 10,000 writes/s
+/// it has then used 8% of the default window, and the rest outlasts a failover.
+const BASE_AGE_MAX: Duration = Duration::from_secs(1);
+/// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
+const CHUNK_BYTES: usize = 192 << 10;
+
+/// A write with its index in the caller's batch.
+type IndexedRequest = (usize, WriteRequest);
+type IndexedResult = (usize, Result<Receipt, Error>);
+
+/// A write's proven leaf.
+struct Decided {
+    leaf_index: u64,
+    outcome: Outcome,
+    size: u64,
+}
+
+impl Scope<'_> {
+    pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
+        let shard = self.validate_write(&request)?;
+        unwrap_single(self.write_to_shard(shard, [(0, request)].into()).await).1
+    }
+
+    pub(super) async fn write_many(
+        self,
+        requests: Vec<WriteRequest>,
+    ) -> Vec<Result<Receipt, Error>> {
+        let mut results = vec![None; requests.len()];
+        let mut queues: BTreeMap<ShardId, VecDeque<IndexedRequest>> = BTreeMap::new();
+        for (index, request) in requests.into_iter().enumerate() {
+            match self.validate_write(&request) {
+                Ok(shard) => queues.entry(shard).or_default().push_back((index, request)),
+                Err(error) => results[index] = Some(Err(error)),
+            }
+        }
+        let shards = queues.into_iter().map(|(shard, queue)| self.write_to_shard(shard, queue));
+        for (index, result) in join_all(shards).await.into_iter().flatten() {
+            results[index] = Some(result);
+        }
+        unwrap_results(results)
+    }
+
+    fn validate_write(self, WriteRequest { body, .. }: &WriteRequest) -> Result<ShardId, Error> {
+        body.validate()?;
+        self.shared.check_role(body.required_role())?;
+        Ok(self.validate_shard(body.compute_shard(self.shared.shard_count))?)
+    }
+
+    /// Sends `queue` one chunk at a time, so that each chunk gets a recent base.
+    async fn write_to_shard(
+        self,
+        shard: ShardId,
+        mut queue: VecDeque<IndexedRequest>,
+    ) -> Vec<IndexedResult> {
+        let count_max = (self.shared.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
+        let mut results = Vec::with_capacity(queue.len());
+        while !queue.is_empty() {
+            let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
+            while chunk.len() < count_max
+                && chunk_bytes < CHUNK_BYTES
+                && let Some((index, request)) = queue.pop_front()
+            {
+                chunk_bytes += count_bytes(&request.body);
+                chunk.push((index, request));
+            }
+            let decisions = self.decide_chunk(shard, &chunk).await;
+            for ((index, request), decision) in chunk.into_iter().zip(decisions) {
+                match build_result(shard, decision, request.identity.is_none()) {
+                    Some(result) => results.push((index, result)),
+                    None => queue.push_back((index, request)),
+                }
+            }
+        }
+        results
+    }
+
+    /// Sends `chunk`. A decision of `None` is proof that the write was not and cannot be applied.
+    async fn decide_chunk(
+        self,
+        shard: ShardId,
+        chunk: &[IndexedRequest],
+    ) -> Vec<Result<Option<Decided>, Error>> {
+        let fail_all = |error: Error| chunk.iter().map(|_| Err(error.clone())).collect();
+        let needs_base = chunk.iter().any(|(_, request)| request.identity.is_none());
+        let base_size = match if needs_base { self.get_base_size(shard).await } else { Ok(0) } {
+            Ok(base_size) => base_size,
+            Err(error) => return fail_all(error),
+        };
+        let seed = generate_seed();
+        let work = Work::Writes(build_writes(chunk, base_size, seed));
+        let (size, receipts) = match self.run_job(shard, work).await {
+            Ok(Output::Writes(head, receipts)) => (head.size, receipts),
+            Ok(_) => unreachable!("the output matches the work"),
+            Err(error) => return fail_all(error),
+        };
+        let decisions = receipts.iter().map(|receipt| {
+            receipt.map(|it| Decided { leaf_index: it.leaf_index, outcome: it.outcome, size })
+        });
+        if receipts.iter().all(Option::is_some) {
+            return decisions.map(Ok).collect();
+        }
+        let mut searches = Vec::new();
+        for (decision, write) in decisions.zip(build_writes(chunk, base_size, seed)) {
+            searches.push(async move {
+                let None = decision else { return Ok(decision) };
+                let found = self.search_history(shard, &write).await;
+                found.map_err(|cause| Error::OutcomeUnknown(Box::new(cause)))
+            });
+        }
+        join_all(searches).await
+    }
+
+    async fn get_base_size(self, shard: ShardId) -> Result<u64, Error> {
+        {
+            let trust = self.shared.trust.lock();
+            if let Some(evidence) = trust.find_fork(shard) {
+                return Err(Error::Fork(evidence));
+            }
+            if let Some(head) = trust.tracker.get_head(shard)
+                && trust.certified_at[shard.index()].is_some_and(|at| at.elapsed() < BASE_AGE_MAX)
+            {
+                return Ok(head.size);
+            }
+        }
+        Ok(self.run_job(shard, Work::Reads(Vec::new())).await?.into_reads().0.size)
+    }
+
+    /// Checks a node's unproven claim that `write` was outside its window, and returns the write's
+    /// leaf if an earlier copy was applied.
+    async fn search_history(self, shard: ShardId, write: &Write) -> Result<Option<Decided>, Error> {
+        const PAGE_LEAVES: u32 = 64;
+        let read = Read::Header { object: write.body.compute_object_key() };
+        let (head, reads) = self.run_job(shard, Work::Reads(vec![read])).await?.into_reads();
+        let (base_size, size) = (write.base_size, head.size);
+        if size < base_size.saturating_add(self.shared.window) {
+            let reason =
+                format!("a node reported base_size {base_size} as unusable at size {size}");
+            return Err(Error::Unavailable(reason));
+        }
+        let mut next_index = reads[0].header().map(|header| header.last_leaf_index);
+        while let Some(start) = next_index.filter(|index| *index >= base_size) {
+            let read = LeafRead::History { start, count: PAGE_LEAVES };
+            for leaf in self.read_leaves(shard, read).await?.leaves {
+                let decoded = leaf.decode().map_err(Error::InvalidProof)?;
+                next_index = decoded.previous_leaf_index();
+                if let LeafContent::Write { write: logged, outcome, .. } = decoded.content
+                    && logged == *write
+                {
+                    return Ok(Some(Decided { leaf_index: leaf.index, outcome, size }));
+                }
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Builds the writes of `chunk`. The same `seed` yields the same request ids.
+fn build_writes(chunk: &[IndexedRequest], base_size: u64, seed: [u8; 32]) -> Vec<Write> {
+    let mut generator = StdRng::from_seed(seed);
+    let build_write = |(_, request): &IndexedRequest| {
+        let WriteRequest { body, if_version, identity } = request.clone();
+        let (request_id, base_size) =
+            identity.unwrap_or_else(|| (RequestId(generator.random()), base_size));
+        Write { request_id, base_size, if_version, body }
+    };
+    chunk.iter().map(build_write).collect()
+}
+
+/// Returns the caller's result for `decision`, or `None` if the write is to be reissued.
+fn build_result(
+    shard: ShardId,
+    decision: Result<Option<Decided>, Error>,
+    may_reissue: bool,
+) -> Option<Result<Receipt, Error>> {
+    let Decided { leaf_index, outcome, size } = match decision {
+        Ok(Some(decided)) if decided.outcome != Outcome::Rejected(Rejection::StaleBase) => decided,
+        Ok(_) => return (!may_reissue).then_some(Err(Error::Rejected(Rejection::StaleBase))),
+        Err(error) => return Some(Err(error)),
+    };
+    Some(match outcome {
+        Outcome::Rejected(rejection) => Err(Error::Rejected(rejection)),
+        _ => Ok(Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed }),
+    })
+}

@@ -1,0 +1,150 @@
+//! The calls that write.
+
+use freshledger_protocol::{
+    CredentialId, DocumentChange, GroupChange, Identifier, Principal, RequestId, Role, ShardId,
+    Version, Write, WriteBody,
+};
+use serde::Serialize;
+
+use crate::{Client, Error};
+
+/// One atomic write to one object.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WriteRequest {
+    pub(super) body: WriteBody,
+    pub(super) if_version: Option<Version>,
+    /// The `request_id` and `base_size`, if the caller chose them.
+    pub(super) identity: Option<(RequestId, u64)>,
+}
+
+impl WriteRequest {
+    /// Makes the write apply only if its object has exactly this `version`.
+    #[must_use]
+    pub fn if_version(self, version: Version) -> Self {
+        Self { if_version: Some(version), ..self }
+    }
+}
+
+/// The client chooses the `request_id` and `base_size`, and reissues the write when that is safe.
+impl From<WriteBody> for WriteRequest {
+    fn from(body: WriteBody) -> Self {
+        Self { body, if_version: None, identity: None }
+    }
+}
+
+/// The write is sent exactly as it is and never reissued, so the caller can get
+/// [`Rejection::StaleBase`](freshledger_protocol::Rejection::StaleBase).
+impl From<Write> for WriteRequest {
+    fn from(Write { request_id, base_size, if_version, body }: Write) -> Self {
+        Self { body, if_version, identity: Some((request_id, base_size)) }
+    }
+}
+
+/// The proven acknowledgement of a write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct Receipt {
+    /// The object's shard.
+    pub shard: ShardId,
+    /// The index of the write's leaf. It is the object's new version if `is_changed`.
+    pub leaf_index: u64,
+    /// The size of the certified head that includes the leaf.
+    pub size: u64,
+    /// `false` if the object already was as the write demands.
+    pub is_changed: bool,
+}
+
+impl Client {
+    /// Performs one write, given as a [`WriteBody`], a [`WriteRequest`] or a [`Write`].
+    pub async fn write(&self, request: impl Into<WriteRequest>) -> Result<Receipt, Error> {
+        self.begin_call().write_one(request.into()).await
+    }
+
+    /// Performs any number of independent writes, and returns a result for each, in order.
+    ///
+    /// They are applied in no guaranteed order. For a bulk load, use [`Self::with_bulk_priority`]
+    /// and keep two or more calls of tens of thousands of writes in progress.
+    pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
+        self.begin_call().write_many(requests).await
+    }
+
+    /// Sets the role of `principal` on `document`, replacing any earlier one.
+    pub async fn grant(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+        role: Role,
+    ) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Grant(principal.clone(), role)).await
+    }
+
+    /// Removes the grant of `principal` on `document`.
+    pub async fn revoke(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+    ) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Revoke(principal.clone())).await
+    }
+
+    /// Moves `document` to the trash and keeps its ACL.
+    pub async fn trash(&self, document: &Identifier) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Trash).await
+    }
+
+    /// Restores `document` from the trash.
+    pub async fn untrash(&self, document: &Identifier) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Untrash).await
+    }
+
+    /// Deletes `document` permanently.
+    pub async fn delete(&self, document: &Identifier) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::Delete).await
+    }
+
+    /// Deletes a user's or service's `account` permanently.
+    pub async fn delete_account(&self, account: &Principal) -> Result<Receipt, Error> {
+        self.write(WriteBody::DeleteAccount(account.clone())).await
+    }
+
+    /// Adds `member` to `group`, whose id has no `group:` prefix.
+    pub async fn add_member(
+        &self,
+        group: &Identifier,
+        member: &Principal,
+    ) -> Result<Receipt, Error> {
+        self.change_group(group, GroupChange::Add(member.clone())).await
+    }
+
+    /// Removes `member` from `group`, whose id has no `group:` prefix.
+    pub async fn remove_member(
+        &self,
+        group: &Identifier,
+        member: &Principal,
+    ) -> Result<Receipt, Error> {
+        self.change_group(group, GroupChange::Remove(member.clone())).await
+    }
+
+    /// Revokes `credential` on every shard, and returns each shard's result. Needs an admin.
+    ///
+    /// The credential can still write to a shard whose result is an error, so repeat the call then.
+    pub async fn revoke_credential(&self, credential: CredentialId) -> Vec<Result<Receipt, Error>> {
+        let build_request = |shard| WriteBody::RevokeCredential { shard, credential }.into();
+        self.write_many(self.manifest().shards().iter().map(build_request).collect()).await
+    }
+
+    async fn change_document(
+        &self,
+        document: &Identifier,
+        change: DocumentChange,
+    ) -> Result<Receipt, Error> {
+        self.write(WriteBody::Document { document: document.clone(), changes: vec![change] }).await
+    }
+
+    async fn change_group(
+        &self,
+        group: &Identifier,
+        change: GroupChange,
+    ) -> Result<Receipt, Error> {
+        self.write(WriteBody::Group { group: group.clone(), changes: vec![change] }).await
+    }
+}

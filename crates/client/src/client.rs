@@ -1,0 +1,134 @@
+//! Creation, options and shutdown of a [`Client`]. Its calls are in [`crate::api`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::{InputError, SignedCredential};
+use freshledger_transport::TextFile;
+use freshledger_verifier::{SavedHeads, TrustedManifest};
+use tokio::time::Instant;
+
+use crate::call::Scope;
+use crate::discovery::discover_manifest;
+use crate::head_store::HeadStore;
+use crate::shared::Shared;
+use crate::{ClientConfig, ClientOptions, Error, Statistics};
+
+/// Longer timeouts are equivalent to none, and could overflow an `Instant`.
+const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// The inputs of a client that uses no files.
+#[derive(Debug, Clone)]
+pub struct ClientParts {
+    /// The client's credential.
+    pub credential: SignedCredential,
+    /// A manifest of any age, and the heads that every answer must extend. There may be no heads.
+    pub heads: SavedHeads,
+    /// See [`ClientConfig::seeds`].
+    pub seeds: Vec<String>,
+}
+
+/// A client that verifies every answer for a nonce created after the call began.
+///
+/// Clones are cheap, and share connections and trusted heads. Calls need a Tokio runtime, and
+/// dropping a call's future cancels it. Dropping the last clone closes the connections.
+#[derive(Clone)]
+pub struct Client {
+    owner: Arc<Owner>,
+    timeout: Duration,
+    is_bulk: bool,
+}
+
+/// Stops the background tasks, which hold [`Shared`] themselves, with the last [`Client`].
+struct Owner {
+    shared: Arc<Shared>,
+    head_store: Option<Arc<HeadStore>>,
+}
+
+impl Drop for Owner {
+    fn drop(&mut self) {
+        self.shared.abort_tasks();
+    }
+}
+
+impl Client {
+    /// Reads the files that `config` names. Connections open with the first call that needs them.
+    pub async fn open(config: &ClientConfig, options: ClientOptions) -> Result<Self, Error> {
+        let credential = SignedCredential::load(&config.credential_file)?;
+        let (head_store, heads) = HeadStore::open(config)?;
+        let head_store = Arc::new(head_store);
+        let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
+        let client = Self::new(parts, options, Some(Arc::clone(&head_store)));
+        let shared = &client.owner.shared;
+        if client.validate_coordinator().is_err() {
+            // The coordinator may have joined after the stored manifest was written.
+            discover_manifest(shared, usize::MAX).await;
+        }
+        client.validate_coordinator()?;
+        shared.spawn_task(head_store.flush_periodically(Arc::clone(shared)));
+        Ok(client)
+    }
+
+    /// Creates a client that keeps its heads in memory only. It performs no I/O.
+    pub fn from_parts(parts: ClientParts, options: ClientOptions) -> Result<Self, Error> {
+        let client = Self::new(parts, options, None);
+        client.validate_coordinator()?;
+        Ok(client)
+    }
+
+    fn new(parts: ClientParts, options: ClientOptions, head_store: Option<Arc<HeadStore>>) -> Self {
+        let owner = Owner { shared: Arc::new(Shared::new(parts, options.coordinator)), head_store };
+        Self { owner: Arc::new(owner), timeout: options.timeout, is_bulk: false }
+    }
+
+    fn validate_coordinator(&self) -> Result<(), InputError> {
+        self.owner.shared.fixed_coordinator.map_or(Ok(()), |node| self.find_member(node).map(drop))
+    }
+
+    /// Returns a clone whose calls have this `timeout`.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone whose calls are background work, which yields to interactive calls.
+    pub fn with_bulk_priority(&self) -> Self {
+        Self { is_bulk: true, ..self.clone() }
+    }
+
+    /// Returns the newest manifest that the client has verified.
+    pub fn manifest(&self) -> TrustedManifest {
+        self.owner.shared.get_manifest()
+    }
+
+    /// Returns the newest heads that the client has verified. They are not proven fresh.
+    pub fn trusted_heads(&self) -> SavedHeads {
+        self.owner.shared.trust.lock().tracker.to_saved()
+    }
+
+    /// Returns the client's counters.
+    pub fn statistics(&self) -> Statistics {
+        let Shared { cells, statistics, .. } = &*self.owner.shared;
+        let signature_count = cells.iter().map(|cell| cell.signatures.verified_count()).sum();
+        Statistics { signature_count, ..*statistics.lock() }
+    }
+
+    /// Durably stores the trusted heads and the manifest; a client without files does nothing.
+    ///
+    /// The client also does this about once a second. Call it before the process exits. It contacts
+    /// the cluster only to link heads that another process stored in the same file.
+    pub async fn flush(&self) -> Result<(), Error> {
+        let Some(head_store) = &self.owner.head_store else { return Ok(()) };
+        head_store.flush(self.begin_call()).await
+    }
+
+    pub(crate) fn begin_call(&self) -> Scope<'_> {
+        let deadline = Instant::now() + self.timeout.min(TIMEOUT_MAX);
+        Scope { shared: &self.owner.shared, deadline, is_bulk: self.is_bulk }
+    }
+}
+
+impl std::fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Client").field("timeout", &self.timeout).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,195 @@
+//! Repeats late requests on another node, without amplifying an overload.
+//!
+//! Three rules bound the extra load. The delay follows the measured latency. A client without a
+//! measurement, as in a herd, waits a second. Earlier hedges spend a budget that answers refill.
+//! `journal/hedging.md` has the measurements.
+
+use std::time::Duration;
+
+use freshledger_protocol::NodeId;
+
+use super::{Attempt, Driver};
+use crate::job::{Class, PerClass};
+use crate::random::add_jitter;
+
+const READ_DELAY_MIN: Duration = Duration::from_millis(8);
+const WRITE_DELAY_MIN: Duration = Duration::from_millis(50);
+/// The delay that needs neither a measurement nor budget. Bulk requests always wait this long.
+const SLOW_DELAY: Duration = Duration::from_secs(1);
+/// The extra delay for each read or write, so that a large request is not late by its size alone.
+const ITEM_DELAY: Duration = Duration::from_micros(5);
+/// How often a late request looks again for a node to hedge to, unless a connection opens first.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// A node answers or refuses every request much sooner, so the connection is presumed dead.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The budget is counted in answers: at most one request in 20 is hedged early.
+const HEDGE_COST: u32 = 20;
+const BUDGET_MAX: u32 = 10 * HEDGE_COST;
+/// The initial budget. Only leaving a silent node may spend it.
+const BUDGET_RESERVE: u32 = 2 * HEDGE_COST;
+
+/// A smoothed latency and its mean deviation, as in RFC 6298.
+#[derive(Clone, Copy)]
+struct LatencyEstimate {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl LatencyEstimate {
+    fn compute_upper_bound(self) -> Duration {
+        self.mean + self.mean.max(4 * self.deviation)
+    }
+}
+
+pub(super) struct HedgePolicy {
+    estimates: PerClass<Option<LatencyEstimate>>,
+    budget: u32,
+}
+
+impl Default for HedgePolicy {
+    fn default() -> Self {
+        Self { estimates: PerClass::default(), budget: BUDGET_RESERVE }
+    }
+}
+
+impl HedgePolicy {
+    /// Returns the time after which a request with `item_count` reads or writes is late.
+    pub(super) fn compute_delay(
+        &self,
+        class: Class,
+        item_count: usize,
+        connect_time: Duration,
+    ) -> Duration {
+        let minimum = match class {
+            Class::Read => READ_DELAY_MIN,
+            Class::Write => WRITE_DELAY_MIN,
+            Class::BulkRead | Class::BulkWrite => SLOW_DELAY,
+        };
+        match self.estimates[class as usize] {
+            Some(estimate) => {
+                estimate.compute_upper_bound().max(minimum + ITEM_DELAY * item_count as u32)
+            }
+            None => add_jitter(SLOW_DELAY + connect_time.min(SLOW_DELAY)),
+        }
+    }
+
+    fn record_answer(&mut self, class: Class, latency: Duration) {
+        self.budget = BUDGET_MAX.min(self.budget + 1);
+        let initial = LatencyEstimate { mean: latency, deviation: latency / 2 };
+        let estimate = self.estimates[class as usize].get_or_insert(initial);
+        estimate.deviation = (3 * estimate.deviation + estimate.mean.abs_diff(latency)) / 4;
+        estimate.mean = (7 * estimate.mean + latency) / 8;
+    }
+
+    /// Pays for one hedge if that leaves at least `reserve`.
+    fn spend_budget(&mut self, reserve: u32) -> bool {
+        let is_affordable = self.budget >= reserve + HEDGE_COST;
+        self.budget -= if is_affordable { HEDGE_COST } else { 0 };
+        is_affordable
+    }
+}
+
+impl Driver {
+    pub(super) fn record_latency(&mut self, answered: &Attempt) {
+        let latency = self.now - answered.sent_at;
+        if answered.is_probe {
+            self.pool.get_coordinator(answered.node).probe_latency = Some(latency);
+        } else if answered.parts[0].jobs[0].is_awaited(self.now) {
+            // The loser of a hedge says nothing about the node that is now in use.
+            self.hedging.record_answer(answered.class, latency);
+        }
+    }
+
+    pub(super) fn hedge_late_attempts(&mut self) {
+        while let Some((_, oldest)) = self.attempts.first_key_value()
+            && self.now >= oldest.sent_at + RESPONSE_TIMEOUT
+        {
+            self.close_connection(oldest.node, format!("no response in {RESPONSE_TIMEOUT:?}"));
+        }
+        let mut attempts = std::mem::take(&mut self.attempts);
+        for attempt in attempts.values_mut() {
+            if self.now >= attempt.hedge_at {
+                if self.hedge_attempt(attempt) {
+                    attempt.hedge_at = attempt.sent_at + RESPONSE_TIMEOUT;
+                } else {
+                    self.timer.schedule(self.now + RECHECK_INTERVAL);
+                    continue;
+                }
+            }
+            self.timer.schedule(attempt.hedge_at);
+        }
+        self.attempts = attempts;
+    }
+
+    /// Queues the jobs of a late `attempt` for other nodes. Returns whether none is left to hedge.
+    fn hedge_attempt(&mut self, attempt: &mut Attempt) -> bool {
+        let Attempt { node, sent_at, hedge_at, .. } = *attempt;
+        let (now, mut is_permitted, mut is_complete) = (self.now, None, true);
+        for part in attempt.parts.iter_mut().filter(|part| !part.is_hedged && part.is_awaited(now))
+        {
+            let mut others = self.pool.coordinators.iter().filter(|other| other.node != node);
+            let has_alternative = others.any(|other| other.is_healthy(part.shard, now));
+            if !has_alternative {
+                self.pool.request_connection(now, &mut self.timer);
+            } else if *is_permitted
+                .get_or_insert_with(|| self.permit_hedge(node, now - sent_at, hedge_at - sent_at))
+            {
+                self.pool.get_coordinator(node).avoid_shard(part.shard, now);
+                part.jobs.iter().for_each(|job| self.queue.push(job.clone()));
+                part.is_hedged = true;
+            }
+            is_complete &= part.is_hedged;
+        }
+        if is_permitted == Some(true) {
+            self.shared.statistics.lock().hedge_count += 1;
+        }
+        is_complete
+    }
+
+    /// Decides on a request to `node` that is `age` old and was late after `delay`.
+    ///
+    /// An overloaded node keeps answering, and a paused one does not. All requests leave a silent
+    /// node for the price of one hedge.
+    fn permit_hedge(&mut self, node: NodeId, age: Duration, delay: Duration) -> bool {
+        let coordinator = self.pool.get_coordinator(node);
+        if coordinator.is_silent {
+            return true;
+        }
+        let is_silent = self.now - coordinator.received_at >= delay / 2;
+        let reserve = if is_silent { 0 } else { BUDGET_RESERVE };
+        let is_permitted = self.hedging.spend_budget(reserve) || (is_silent && age >= SLOW_DELAY);
+        if is_permitted && is_silent {
+            self.pool.demote_coordinator(node);
+        }
+        is_permitted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_follows_the_measured_latency() {
+        let mut policy = HedgePolicy::default();
+        assert!(policy.compute_delay(Class::Read, 0, Duration::ZERO) >= SLOW_DELAY);
+        for (latency_ms, expected_ms) in [(1, 8..9), (200, 399..401), (5, 10..11)] {
+            (0..200)
+                .for_each(|_| policy.record_answer(Class::Read, Duration::from_millis(latency_ms)));
+            let delay = policy.compute_delay(Class::Read, 0, Duration::ZERO);
+            assert!(expected_ms.contains(&delay.as_millis()), "{delay:?}");
+        }
+    }
+
+    #[test]
+    fn budget_limits_hedges_to_one_in_twenty_and_keeps_the_reserve() {
+        let mut policy = HedgePolicy::default();
+        let hedges = (0..1_000).filter(|_| {
+            policy.record_answer(Class::Read, Duration::ZERO);
+            policy.spend_budget(BUDGET_RESERVE)
+        });
+        assert_eq!(hedges.count(), 50);
+        assert_eq!([(); 3].map(|()| policy.spend_budget(0)), [true, true, false]);
+    }
+}

@@ -1,0 +1,157 @@
+//! The head file, which several processes may share, and the manifest file.
+//!
+//! A writer holds a file lock from reading the stored heads until it has replaced them. It keeps the
+//! larger head of each shard, and only after it has proof that the larger extends the smaller.
+
+use std::fs::{File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::{PublicKey, SignedManifest};
+use freshledger_transport::{FileError, TextFile};
+use freshledger_verifier::{HeadPair, SavedHeads, TrustedManifest};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::call::Scope;
+use crate::random::add_jitter;
+use crate::shared::Shared;
+use crate::{ClientConfig, Error, save_cursor};
+
+const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+pub(crate) struct HeadStore {
+    root_key: PublicKey,
+    head_file: PathBuf,
+    manifest_file: PathBuf,
+    /// This client's heads when it last read or wrote the file. Its present heads extend them.
+    flushed: tokio::sync::Mutex<SavedHeads>,
+}
+
+impl HeadStore {
+    /// Returns the store, and its heads with the newer of the two files' manifests.
+    pub(crate) fn open(config: &ClientConfig) -> Result<(Self, SavedHeads), FileError> {
+        let ClientConfig { root_key, head_file, manifest_file, .. } = config.clone();
+        let configured = SavedHeads::new(read_manifest(&manifest_file, &root_key)?, []);
+        let heads = merge_heads(&configured, read_heads(&head_file, &root_key)?.as_ref());
+        Ok((Self { root_key, head_file, manifest_file, flushed: heads.clone().into() }, heads))
+    }
+
+    pub(crate) async fn flush_periodically(self: Arc<Self>, shared: Arc<Shared>) {
+        loop {
+            sleep(add_jitter(FLUSH_INTERVAL)).await;
+            let deadline = Instant::now() + FLUSH_TIMEOUT;
+            let scope = Scope { shared: &shared, deadline, is_bulk: false };
+            if let Err(error) = self.flush(scope).await {
+                tracing::warn!(%error, "cannot store the trusted heads");
+            }
+        }
+    }
+
+    pub(crate) async fn flush(self: &Arc<Self>, scope: Scope<'_>) -> Result<(), Error> {
+        let flushed = timeout_at(scope.deadline, self.flushed.lock()).await;
+        let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
+        let current = scope.shared.trust.lock().tracker.to_saved();
+        let is_new_manifest = current.manifest().version != flushed.manifest().version;
+        if !is_new_manifest && list_sizes(&current).eq(list_sizes(&flushed)) {
+            return Ok(());
+        }
+        let lock = self.acquire_lock(scope.deadline).await?;
+        let stored =
+            self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
+        if let Some(stored) = &stored {
+            let pairs = stored.heads().iter().filter_map(|head| {
+                let is_linked = flushed.get_head(head.shard).is_some_and(|own| **own == **head);
+                let own = current.get_head(head.shard).filter(|_| !is_linked)?;
+                Some(HeadPair::new(own.clone(), head.clone()))
+            });
+            scope.link_heads(pairs.collect()).await?;
+        }
+        let merged = merge_heads(&current, stored.as_ref());
+        // The lock moves into the task, which outlives this future if the caller cancels it.
+        self.run_blocking(move |store| store.write_files(&merged, is_new_manifest, lock)).await?;
+        *flushed = current;
+        Ok(())
+    }
+
+    /// Locks a file beside the head file, which itself is replaced and so cannot hold the lock.
+    async fn acquire_lock(self: &Arc<Self>, deadline: Instant) -> Result<File, Error> {
+        let path = self.head_file.with_added_extension("lock");
+        let describe_error = |error| FileError::new(&path, error);
+        let lock_path = path.clone();
+        let file =
+            self.run_blocking(move |_| File::create(lock_path)).await.map_err(describe_error)?;
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(file),
+                Err(TryLockError::Error(error)) => return Err(describe_error(error).into()),
+                Err(_) if Instant::now() >= deadline => return Err(self.describe_lock_timeout()),
+                Err(_) => sleep(add_jitter(LOCK_RETRY_DELAY)).await,
+            }
+        }
+    }
+
+    fn describe_lock_timeout(&self) -> Error {
+        Error::Unavailable(format!("{:?} was locked until the timeout", self.head_file))
+    }
+
+    fn write_files(
+        &self,
+        heads: &SavedHeads,
+        is_new_manifest: bool,
+        _lock: File,
+    ) -> Result<(), FileError> {
+        save_cursor(&self.head_file, heads)?;
+        if is_new_manifest
+            && read_manifest(&self.manifest_file, &self.root_key)
+                .is_ok_and(|stored| stored.version < heads.manifest().version)
+            && let Err(error) = heads.manifest().signed().save(&self.manifest_file)
+        {
+            // The head file holds the manifest too, so a read-only configuration loses nothing.
+            tracing::warn!(%error, "cannot replace the manifest file");
+        }
+        Ok(())
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        function: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let store = Arc::clone(self);
+        match spawn_blocking(move || function(&store)).await {
+            Ok(result) => result,
+            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            // The runtime is shutting down, and drops this future next.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+fn list_sizes(heads: &SavedHeads) -> impl Iterator<Item = u64> {
+    heads.heads().iter().map(|head| head.size)
+}
+
+/// Returns the newer manifest and the larger head of each shard.
+fn merge_heads(own: &SavedHeads, stored: Option<&SavedHeads>) -> SavedHeads {
+    let Some(stored) = stored else { return own.clone() };
+    let manifest = std::cmp::max_by_key(own.manifest(), stored.manifest(), |it| it.version);
+    SavedHeads::new(manifest.clone(), own.heads().iter().chain(stored.heads()).cloned())
+}
+
+fn read_manifest(path: &Path, root_key: &PublicKey) -> Result<TrustedManifest, FileError> {
+    TrustedManifest::open(root_key, SignedManifest::load(path)?)
+        .map_err(|error| FileError::new(path, error))
+}
+
+/// Returns `None` only for a missing file. To reset a corrupt one would permit a rollback.
+fn read_heads(path: &Path, root_key: &PublicKey) -> Result<Option<SavedHeads>, FileError> {
+    let text = match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+        result => result.map_err(|error| FileError::new(path, error))?,
+    };
+    let heads = SavedHeads::from_trusted_json(&text, root_key);
+    heads.map(Some).map_err(|error| FileError::new(path, error))
+}
