@@ -9,6 +9,8 @@ pub mod consensus;
 mod input;
 mod node;
 mod output;
+pub mod prover;
+pub mod state_machine;
 mod version;
 
 pub use broken_variant::BrokenVariant;

@@ -1,0 +1,76 @@
+//! Reads the leaves that one answer holds, within fixed byte limits.
+
+use freshledger_merkle::log::{LeafReader, ReadError};
+use freshledger_protocol::limits::{LEAF_READ_BYTES_MAX, REQUEST_BYTES_MAX};
+use freshledger_protocol::{Leaf, LeafRead, decode};
+
+use super::ProveError;
+
+/// A leaf is less than twice as long as the write that it holds.
+const WRITE_LEAVES_BYTES_MAX: usize = 2 * REQUEST_BYTES_MAX;
+
+type IndexedLeaves = Vec<(u64, Vec<u8>)>;
+
+/// Returns the leaves of the writes and of `leaf_read` below `size`, in ascending order of index.
+pub(super) fn collect_leaves(
+    write_leaf_indexes: &[Option<u64>],
+    leaf_read: Option<LeafRead>,
+    size: u64,
+    reader: &(impl LeafReader + ?Sized),
+) -> Result<IndexedLeaves, ProveError> {
+    let mut leaves = read_write_leaves(write_leaf_indexes, reader)?;
+    match leaf_read {
+        Some(LeafRead::Range { start, count }) if start < size => {
+            let count = u64::from(count).min(size - start);
+            let range = reader.read_leaves(start, count, LEAF_READ_BYTES_MAX)?;
+            leaves.extend((start..).zip(range.into_iter().map(Vec::from)));
+        }
+        Some(LeafRead::History { start, count }) if start < size => {
+            leaves.extend(read_history(start, count, reader)?);
+        }
+        _ => {}
+    }
+    leaves.sort_unstable_by_key(|(index, _)| *index);
+    leaves.dedup_by_key(|(index, _)| *index);
+    Ok(leaves)
+}
+
+fn read_write_leaves(
+    write_leaf_indexes: &[Option<u64>],
+    reader: &(impl LeafReader + ?Sized),
+) -> Result<IndexedLeaves, ProveError> {
+    let mut leaves = Vec::with_capacity(write_leaf_indexes.len());
+    let mut remaining_bytes = WRITE_LEAVES_BYTES_MAX;
+    // The writes of one request usually have consecutive leaves, which one read returns.
+    for run in write_leaf_indexes.chunk_by(|left, right| left.map(|index| index + 1) == *right) {
+        let Some(start) = run[0] else { continue };
+        let range = reader.read_leaves(start, run.len() as u64, remaining_bytes)?;
+        let range_bytes: usize = range.iter().map(|leaf| leaf.len()).sum();
+        if range.len() < run.len() || range_bytes > remaining_bytes {
+            return Err(ProveError::ReusedRequestId);
+        }
+        remaining_bytes -= range_bytes;
+        leaves.extend((start..).zip(range.into_iter().map(Vec::from)));
+    }
+    Ok(leaves)
+}
+
+fn read_history(
+    start: u64,
+    count: u32,
+    reader: &(impl LeafReader + ?Sized),
+) -> Result<IndexedLeaves, ReadError> {
+    let (mut leaves, mut total_bytes, mut next_index) = (Vec::new(), 0, Some(start));
+    while let Some(index) = next_index
+        && leaves.len() < count as usize
+        && total_bytes < LEAF_READ_BYTES_MAX
+    {
+        let bytes = reader.read_leaves(index, 1, LEAF_READ_BYTES_MAX)?.swap_remove(0);
+        let leaf: Leaf = decode(&bytes)
+            .map_err(|error| ReadError::Unavailable { reason: format!("leaf {index}: {error}") })?;
+        next_index = leaf.previous_leaf_index();
+        total_bytes += bytes.len();
+        leaves.push((index, bytes.into()));
+    }
+    Ok(leaves)
+}

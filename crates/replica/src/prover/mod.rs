@@ -1,0 +1,91 @@
+//! Builds the proofs of a response from an immutable [`ShardVersion`].
+//!
+//! Every proof is made for the version's own size, never for the reader's, so appends that happen
+//! meanwhile change nothing and no leaf above the certified head is revealed.
+
+mod leaves;
+
+use freshledger_merkle::log::{self, LeafReader, ReadError};
+use freshledger_merkle::state::{PageAccess, PageError};
+use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
+
+use crate::{CertifiedRound, ShardVersion};
+
+/// Why an answer cannot be built.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProveError {
+    /// A state page is unavailable.
+    #[error(transparent)]
+    Page(#[from] PageError),
+    /// Log data is unavailable.
+    #[error(transparent)]
+    Log(#[from] ReadError),
+    /// The leaves of the request's ids are larger than any request.
+    #[error("the request reuses the request_id of another write")]
+    ReusedRequestId,
+}
+
+impl ProveError {
+    /// Returns whether a retry on a thread that may block can succeed.
+    pub fn is_not_cached(&self) -> bool {
+        matches!(self, Self::Page(PageError::NotCached) | Self::Log(ReadError::NotCached))
+    }
+}
+
+/// Answers the validated `request` at `version`, whose log `reader` must hold.
+///
+/// `write_leaf_indexes` has one element for each write. The consistency proof starts at
+/// `linked_size`, or at the head's size if that is smaller.
+pub fn prove_shard(
+    request: &ShardRequest,
+    version: &ShardVersion,
+    write_leaf_indexes: &[Option<u64>],
+    linked_size: u64,
+    reader: &(impl LeafReader + ?Sized),
+    access: PageAccess,
+) -> Result<ShardAnswer, ProveError> {
+    let head = version.head;
+    let linked_size = linked_size.min(head.size);
+    let consistency_proof = log::prove_consistency(reader, linked_size, head.size)?;
+
+    let mut queries = Vec::with_capacity(2 * request.reads.len());
+    request.reads.iter().for_each(|read| read.append_queries(&mut queries));
+    let state_proof =
+        if queries.is_empty() { Vec::new() } else { version.state.prove(&queries, access)? };
+
+    let leaves = leaves::collect_leaves(write_leaf_indexes, request.leaf_read, head.size, reader)?;
+    let leaf_indexes: Vec<u64> = leaves.iter().map(|(index, _)| *index).collect();
+    Ok(ShardAnswer {
+        head,
+        linked_size,
+        consistency_proof,
+        state_proof,
+        write_leaf_indexes: write_leaf_indexes.to_vec(),
+        leaves,
+        leaves_proof: log::prove_leaves(reader, &leaf_indexes, head.size)?,
+    })
+}
+
+/// Adds the certificate and the proofs of the nonce and the heads to `answers`.
+///
+/// # Panics
+/// If `nonce_index` is not in the round, or the answers' shards are not distinct.
+pub fn build_response(
+    round: &CertifiedRound,
+    nonce_index: u32,
+    mut answers: Vec<ShardAnswer>,
+) -> CertifiedResponse {
+    let CertifiedRound { certificate, nonce_tree, heads_tree } = round;
+    answers.sort_unstable_by_key(|answer| answer.head.shard);
+    let shards: Vec<u64> = answers.iter().map(|answer| answer.head.shard.0.into()).collect();
+    CertifiedResponse {
+        certificate: certificate.clone(),
+        nonce_index,
+        nonce_count: nonce_tree.size().try_into().expect("a round holds fewer than 2^32 nonces"),
+        nonce_proof: log::prove_inclusion(&**nonce_tree, nonce_index.into(), nonce_tree.size())
+            .expect("nonce_index is in the round"),
+        heads_proof: log::prove_leaves(&**heads_tree, &shards, heads_tree.size())
+            .expect("the answers' shards are distinct and in the cluster"),
+        answers,
+    }
+}

@@ -1,0 +1,142 @@
+//! A shard's state machine: turns committed commands into log leaves and state versions.
+//!
+//! Its whole state is a deterministic function of the leaves, whatever their division into Raft
+//! entries. `docs/records.md` describes the rules.
+
+mod plan;
+mod replay;
+mod restore;
+mod window;
+mod write;
+
+use std::sync::Arc;
+
+use borsh::BorshSerialize;
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{self, Frontier};
+use freshledger_merkle::state::{Editor, PageError, StateTree};
+use freshledger_protocol::limits::FIRST_EPOCH;
+use freshledger_protocol::{Command, Head, Leaf, PublicKey, ShardId, decode};
+pub use replay::ReplayError;
+pub use restore::RestoreError;
+use window::Window;
+
+use crate::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion, WriteResult};
+
+/// The parameters on which a shard's outcomes depend. All come from the manifest or its key.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct StateMachineConfig {
+    /// The cluster's root public key.
+    pub root_key: PublicKey,
+    /// The shard.
+    pub shard: ShardId,
+    /// The number of shards in the cluster.
+    pub shard_count: u8,
+    /// The duplicate window in leaves.
+    pub window: u64,
+}
+
+/// One shard's state machine. After any method returns an error, it must be dropped.
+pub struct StateMachine {
+    config: StateMachineConfig,
+    version: Arc<ShardVersion>,
+    frontier: Frontier,
+    window: Window,
+    /// The encoding of the newest leaf. The buffer is reused.
+    leaf_bytes: Vec<u8>,
+}
+
+/// The changes since the last version. The state tree is hashed once, when the batch ends.
+struct Batch {
+    editor: Editor,
+    epoch: u64,
+    results: Vec<WriteResult>,
+}
+
+impl StateMachine {
+    /// Creates the state machine of an empty shard.
+    pub fn new(config: StateMachineConfig) -> Self {
+        let state = StateTree::new();
+        let head = Head {
+            shard: config.shard,
+            epoch: FIRST_EPOCH,
+            size: 0,
+            log_root: log::EMPTY_ROOT,
+            state_root: state.root(),
+        };
+        Self {
+            version: Arc::new(ShardVersion { position: RaftPosition::default(), head, state }),
+            frontier: Frontier::default(),
+            window: Window::new(config.window, 0),
+            leaf_bytes: Vec::new(),
+            config,
+        }
+    }
+
+    /// Returns the newest version.
+    pub fn version(&self) -> &Arc<ShardVersion> {
+        &self.version
+    }
+
+    /// Applies the next committed entry, and passes each new leaf's encoding and hash to
+    /// `append_leaf`. A malformed or invalid command adds no leaf and has no result.
+    ///
+    /// May block on page reads.
+    pub fn apply(
+        &mut self,
+        entry: &CommittedEntry,
+        mut append_leaf: impl FnMut(&[u8], Hash),
+    ) -> Result<AppliedEntry, PageError> {
+        let mut batch = self.begin_batch();
+        if let Ok(EntryData { timestamp_ms, commands }) = decode(&entry.data) {
+            batch.results.reserve_exact(commands.len());
+            for command in commands.iter().filter_map(|bytes| decode(bytes).ok()) {
+                if let Some(hash) = self.execute_command(&mut batch, command, timestamp_ms)? {
+                    append_leaf(&self.leaf_bytes, hash);
+                }
+            }
+        }
+        Ok(self.finish_batch(batch, entry.position))
+    }
+
+    fn begin_batch(&self) -> Batch {
+        let ShardVersion { head, state, .. } = &*self.version;
+        assert_eq!(self.frontier.size(), head.size, "the state machine was used after an error");
+        Batch { editor: state.edit(), epoch: head.epoch, results: Vec::new() }
+    }
+
+    /// If `command` adds a leaf, returns its hash and leaves its encoding in `self.leaf_bytes`.
+    fn execute_command(
+        &mut self,
+        batch: &mut Batch,
+        command: Command,
+        timestamp_ms: u64,
+    ) -> Result<Option<Hash>, PageError> {
+        let content = match command {
+            Command::Write(credential, write) => self.execute_write(batch, credential, write)?,
+            Command::Epoch(_) | Command::Activation(..) => None,
+        };
+        let Some(content) = content else { return Ok(None) };
+        let leaf = Leaf { format_version: Leaf::FORMAT_VERSION, timestamp_ms, content };
+        self.leaf_bytes.clear();
+        leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");
+        let hash = log::hash_leaf(&self.leaf_bytes);
+        self.frontier.append(hash);
+        self.window.advance_size(self.frontier.size());
+        Ok(Some(hash))
+    }
+
+    fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
+        let Batch { editor, epoch, results } = batch;
+        let size = self.frontier.size();
+        self.version = Arc::new(if size == self.version.head.size {
+            ShardVersion { position, ..ShardVersion::clone(&self.version) }
+        } else {
+            let state = editor.finish();
+            let (log_root, state_root) = (self.frontier.root(), state.root());
+            let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
+            ShardVersion { position, head, state }
+        });
+        AppliedEntry { version: Arc::clone(&self.version), results }
+    }
+}

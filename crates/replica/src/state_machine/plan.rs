@@ -1,0 +1,186 @@
+//! The net effect of a write on its object, computed before anything is stored.
+//!
+//! A write is atomic, so only the last change to each key counts: granting and revoking in one write
+//! neither changes the object nor widens access.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::state::{Editor, Key, PageError};
+use freshledger_protocol::limits::{DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX};
+use freshledger_protocol::{
+    DocumentChange, Entry, EntryPosition, GroupChange, ObjectKey, ObjectStatus, Principal, Role,
+    WriteBody, decode,
+};
+use smallvec::SmallVec;
+
+/// An identifier, and room for the fixed fields of an [`Entry`].
+const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
+
+/// What an entry gives its principal. A greater value is wider access.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Access {
+    Absent,
+    /// A grant with its role, or a membership.
+    Present(Option<Role>),
+}
+
+struct EntryAssignment<'a> {
+    position: EntryPosition,
+    principal: &'a Principal,
+    access: Access,
+}
+
+/// The final value that a write gives each key it names.
+pub(super) struct Assignments<'a> {
+    status: Option<ObjectStatus>,
+    entries: SmallVec<[EntryAssignment<'a>; 4]>,
+}
+
+impl<'a> Assignments<'a> {
+    pub(super) fn new(body: &'a WriteBody) -> Self {
+        let (mut status, mut entries) = (None, SmallVec::new());
+        let mut assign_entry = |principal, access| {
+            let position = EntryPosition::for_principal(principal);
+            entries.push(EntryAssignment { position, principal, access });
+        };
+        match body {
+            WriteBody::Document { changes, .. } => changes.iter().for_each(|change| match change {
+                DocumentChange::Grant(grantee, role) => {
+                    assign_entry(grantee, Access::Present(Some(*role)));
+                }
+                DocumentChange::Revoke(grantee) => assign_entry(grantee, Access::Absent),
+                DocumentChange::Trash => status = Some(ObjectStatus::Trashed),
+                DocumentChange::Untrash => status = Some(ObjectStatus::Active),
+                DocumentChange::Delete => status = Some(ObjectStatus::Deleted),
+            }),
+            WriteBody::Group { changes, .. } => changes.iter().for_each(|change| match change {
+                GroupChange::Add(member) => assign_entry(member, Access::Present(None)),
+                GroupChange::Remove(member) => assign_entry(member, Access::Absent),
+            }),
+            WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => {
+                status = Some(ObjectStatus::Deleted);
+            }
+        }
+        let mut assignments = Self { status, entries };
+        // The sort is stable, so the last change to a position comes first and is kept.
+        assignments.entries.reverse();
+        assignments.entries.sort_by_key(|entry| entry.position);
+        assignments.entries.dedup_by_key(|entry| entry.position);
+        assignments
+    }
+
+    /// Lists the written positions, whether or not their values change.
+    pub(super) fn list_positions(&self) -> impl Iterator<Item = &EntryPosition> {
+        let header = self.status.map(|_| &EntryPosition::HEADER);
+        header.into_iter().chain(self.entries.iter().map(|entry| &entry.position))
+    }
+}
+
+/// The assignments that differ from the object's current records.
+pub(super) struct Plan<'a> {
+    pub(super) object: ObjectKey,
+    old_status: ObjectStatus,
+    pub(super) new_status: ObjectStatus,
+    /// Each changed entry with its current value.
+    changes: SmallVec<[(&'a EntryAssignment<'a>, Access); 4]>,
+}
+
+impl<'a> Plan<'a> {
+    pub(super) fn new(
+        editor: &Editor,
+        object: ObjectKey,
+        old_status: ObjectStatus,
+        assignments: &'a Assignments,
+    ) -> Result<Self, PageError> {
+        let new_status = assignments.status.unwrap_or(old_status);
+        let mut changes = SmallVec::new();
+        if new_status != ObjectStatus::Deleted {
+            for assignment in assignments.entries.iter() {
+                let entry = read_record(editor, &object.to_entry_key(&assignment.position))?;
+                let old_access =
+                    entry.map_or(Access::Absent, |entry: Entry| Access::Present(entry.role));
+                if old_access != assignment.access {
+                    changes.push((assignment, old_access));
+                }
+            }
+        }
+        Ok(Self { object, old_status, new_status, changes })
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.old_status == self.new_status && self.changes.is_empty()
+    }
+
+    /// Lists the positions through which access widens: a higher role, a new member, or an untrash.
+    pub(super) fn list_widened_positions(&self) -> impl Iterator<Item = &EntryPosition> {
+        let is_untrashed =
+            (self.old_status, self.new_status) == (ObjectStatus::Trashed, ObjectStatus::Active);
+        let widened = self.changes.iter().filter(|(entry, old_access)| entry.access > *old_access);
+        widened
+            .map(|(entry, _)| &entry.position)
+            .chain(is_untrashed.then_some(&EntryPosition::HEADER))
+    }
+
+    pub(super) fn exceeds_group_limit(&self, editor: &Editor) -> Result<bool, PageError> {
+        let groups =
+            self.changes.iter().filter(|(entry, _)| matches!(entry.principal, Principal::Group(_)));
+        let added_count =
+            groups.clone().filter(|(_, old_access)| *old_access == Access::Absent).count();
+        let removed_count = groups.filter(|(entry, _)| entry.access == Access::Absent).count();
+        if added_count <= removed_count {
+            return Ok(false);
+        }
+        let anyone = EntryPosition::for_principal(&Principal::Anyone);
+        let [first_key, last_key, anyone_key] =
+            [EntryPosition::FIRST, EntryPosition::LAST_INDIRECT, anyone]
+                .map(|position| self.object.to_entry_key(&position));
+        let records = editor.scan(&first_key, &last_key, DOCUMENT_GROUPS_MAX + 1)?;
+        let group_count = records.iter().filter(|(key, _)| *key != anyone_key).count();
+        Ok(group_count + added_count - removed_count > DOCUMENT_GROUPS_MAX)
+    }
+
+    /// Stores the changed entries of the write at `leaf_index`. The caller stores the header.
+    pub(super) fn store_entries(
+        &self,
+        editor: &mut Editor,
+        leaf_index: u64,
+    ) -> Result<(), PageError> {
+        let build_key = |position| self.object.to_entry_key(position);
+        if self.new_status == ObjectStatus::Deleted {
+            editor.remove_range(
+                &build_key(&EntryPosition::FIRST),
+                &build_key(&EntryPosition::LAST),
+            )?;
+        }
+        for (EntryAssignment { position, principal, access }, _) in &self.changes {
+            if let Access::Present(role) = *access {
+                let added_index = role.is_none().then_some(leaf_index);
+                let entry = Entry { principal: Principal::clone(principal), role, added_index };
+                write_record(editor, build_key(position), &entry)?;
+            } else {
+                editor.remove(&build_key(position))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads and decodes the record at `key`.
+pub(super) fn read_record<T: BorshDeserialize>(
+    editor: &Editor,
+    key: &Key,
+) -> Result<Option<T>, PageError> {
+    Ok(editor.get(key)?.map(|bytes| decode(&bytes).expect("the state machine wrote this record")))
+}
+
+/// Stores a header or an entry at `key`.
+pub(super) fn write_record(
+    editor: &mut Editor,
+    key: Key,
+    record: &impl BorshSerialize,
+) -> Result<(), PageError> {
+    let mut buffer = [0; RECORD_BYTES_MAX];
+    let mut unused = &mut buffer[..];
+    record.serialize(&mut unused).expect("a record fits in RECORD_BYTES_MAX");
+    let length = RECORD_BYTES_MAX - unused.len();
+    editor.insert(key, &buffer[..length])
+}

@@ -1,0 +1,66 @@
+//! Executes recorded leaves again, for an audit or to catch up.
+
+use std::sync::Arc;
+
+use freshledger_merkle::state::PageError;
+use freshledger_protocol::{Command, Leaf, LeafContent, decode};
+
+use super::StateMachine;
+use crate::RaftPosition;
+
+/// Why a replay stopped.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ReplayError {
+    /// The leaf cannot be decoded.
+    #[error("leaf {index} is malformed")]
+    Malformed {
+        /// The leaf's index.
+        index: u64,
+    },
+    /// A correct state machine adds no leaf for the leaf's command.
+    #[error("leaf {index} holds a command that is invalid, a duplicate or outside the window")]
+    NotApplicable {
+        /// The leaf's index.
+        index: u64,
+    },
+    /// Executing the leaf's command gives another leaf.
+    #[error("leaf {index} has the wrong outcome, previous_leaf_index or format_version")]
+    Mismatch {
+        /// The leaf's index.
+        index: u64,
+    },
+    /// The state tree cannot be read.
+    #[error(transparent)]
+    Page(#[from] PageError),
+}
+
+impl StateMachine {
+    /// Executes the commands in the next `leaves` of the log, and fails at the first leaf that this
+    /// does not reproduce byte for byte. The Raft position stays as it is.
+    pub fn replay_leaves(&mut self, leaves: &[impl AsRef<[u8]>]) -> Result<(), ReplayError> {
+        let mut batch = self.begin_batch();
+        for bytes in leaves.iter().map(AsRef::as_ref) {
+            let index = self.frontier.size();
+            let leaf: Leaf = decode(bytes).map_err(|_| ReplayError::Malformed { index })?;
+            let command = match leaf.content {
+                LeafContent::Write { credential, write, .. } => Command::Write(credential, write),
+                LeafContent::Epoch(manifest) => Command::Epoch(manifest),
+                LeafContent::Activation(epoch, signatures) => {
+                    Command::Activation(epoch, signatures)
+                }
+            };
+            self.execute_command(&mut batch, command, leaf.timestamp_ms)?
+                .ok_or(ReplayError::NotApplicable { index })?;
+            if self.leaf_bytes != bytes {
+                return Err(ReplayError::Mismatch { index });
+            }
+        }
+        self.finish_batch(batch, self.version.position);
+        Ok(())
+    }
+
+    /// Declares that the replayed leaves are the log up to the Raft entry at `position`.
+    pub fn set_position(&mut self, position: RaftPosition) {
+        Arc::make_mut(&mut self.version).position = position;
+    }
+}

@@ -1,0 +1,65 @@
+//! Rebuilds a state machine from a checkpoint and the end of its log.
+
+use std::sync::Arc;
+
+use freshledger_merkle::log::{self, LeafReader, ReadError};
+use freshledger_protocol::{Leaf, LeafContent, decode};
+
+use super::plan::Assignments;
+use super::window::Window;
+use super::{StateMachine, StateMachineConfig};
+use crate::ShardVersion;
+
+const READ_BYTES_MAX: usize = 1 << 20;
+
+/// Why a state machine cannot be restored.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    /// The leaves of the duplicate window cannot be read.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// The stored data does not have this field of the checkpoint's head.
+    #[error("the stored data does not match the {0} of the checkpoint's head")]
+    HeadMismatch(&'static str),
+    /// The leaf at this index cannot be decoded.
+    #[error("leaf {0} is malformed")]
+    MalformedLeaf(u64),
+}
+
+impl StateMachine {
+    /// Continues from `version`. Reads the last `config.window` leaves from `reader` to rebuild the
+    /// duplicate window, and checks them against the head.
+    pub fn restore(
+        config: StateMachineConfig,
+        version: Arc<ShardVersion>,
+        reader: &(impl LeafReader + ?Sized),
+    ) -> Result<Self, RestoreError> {
+        let head = version.head;
+        let mut frontier = log::read_frontier(reader, head.size.saturating_sub(config.window))?;
+        let mut window = Window::new(config.window, frontier.size());
+        while frontier.size() < head.size {
+            let remaining_count = head.size - frontier.size();
+            for bytes in reader.read_leaves(frontier.size(), remaining_count, READ_BYTES_MAX)? {
+                let index = frontier.size();
+                let leaf: Leaf = decode(&bytes).map_err(|_| RestoreError::MalformedLeaf(index))?;
+                if let LeafContent::Write { write, outcome, .. } = leaf.content {
+                    let object = write.body.compute_object_key();
+                    let assignments = Assignments::new(&write.body);
+                    let positions = assignments.list_positions();
+                    window.record_write(index, write.request_id, outcome, &object, positions);
+                }
+                frontier.append(log::hash_leaf(&bytes));
+            }
+        }
+        window.advance_size(head.size);
+        let comparisons = [
+            ("shard", config.shard == head.shard),
+            ("log_root", frontier.root() == head.log_root),
+            ("state_root", version.state.root() == head.state_root),
+        ];
+        if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
+            return Err(RestoreError::HeadMismatch(field));
+        }
+        Ok(Self { config, version, frontier, window, leaf_bytes: Vec::new() })
+    }
+}

@@ -1,0 +1,188 @@
+//! The duplicate window: the request ids and written keys of the last `window` leaves.
+//!
+//! Every answer is a function of those leaves alone, so a checkpoint does not store the window.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, Hash};
+
+use freshledger_protocol::{EntryPosition, ObjectKey, Outcome, RequestId};
+use hashbrown::{DefaultHashBuilder, HashTable};
+
+/// Keys remembered for each leaf of the window. Without a bound, writes of 1,000 changes would need
+/// gigabytes for one shard. Outcomes depend on this constant and the next, so neither may change.
+const KEYS_PER_LEAF_MAX: u64 = 4;
+/// The lower bound of the key capacity, so that a small window still holds many large writes.
+const KEY_CAPACITY_MIN: u64 = 65_536;
+
+/// Stands for a state key. A collision can only reject a write, on all replicas alike, and the
+/// client reissues it.
+type Fingerprint = [u8; 8];
+
+pub(super) struct Window {
+    window: u64,
+    /// The size of the log.
+    size: u64,
+    requests: RecentKeys<RequestId>,
+    keys: RecentKeys<Fingerprint>,
+    /// Keys of leaves below this index may have been dropped for lack of capacity.
+    keys_start_index: u64,
+}
+
+impl Window {
+    /// Creates an empty window whose next leaf has index `size`.
+    pub(super) fn new(window: u64, size: u64) -> Self {
+        Self {
+            window,
+            size,
+            requests: RecentKeys::new(),
+            keys: RecentKeys::new(),
+            keys_start_index: 0,
+        }
+    }
+
+    /// Returns the index of the leaf in the window that holds `request_id`.
+    pub(super) fn find_request(&self, request_id: &RequestId) -> Option<u64> {
+        self.requests.find_leaf_index(request_id, self.size)
+    }
+
+    /// Returns `false` only if no leaf at or after `base_size`, which is in the window, wrote the key.
+    pub(super) fn may_be_written(
+        &self,
+        object: &ObjectKey,
+        position: &EntryPosition,
+        base_size: u64,
+    ) -> bool {
+        let leaf_index =
+            self.keys.find_leaf_index(&compute_fingerprint(object, position), self.size);
+        base_size < self.keys_start_index || leaf_index >= Some(base_size)
+    }
+
+    /// Forgets the leaves that are outside the window of a log of `size` leaves.
+    pub(super) fn advance_size(&mut self, size: u64) {
+        self.size = size;
+        let start_index = size.saturating_sub(self.window);
+        self.requests.remove_below(start_index, size);
+        self.keys.remove_below(start_index, size);
+    }
+
+    /// Remembers the write in the newest leaf.
+    pub(super) fn record_write<'a>(
+        &mut self,
+        leaf_index: u64,
+        request_id: RequestId,
+        outcome: Outcome,
+        object: &ObjectKey,
+        positions: impl Iterator<Item = &'a EntryPosition>,
+    ) {
+        self.advance_size(leaf_index + 1);
+        self.requests.push_key(request_id, leaf_index);
+        // If rejected writes counted, writers that reissue on one key could reject each other for ever.
+        if matches!(outcome, Outcome::Rejected(_)) {
+            return;
+        }
+        let key_capacity = self.window.saturating_mul(KEYS_PER_LEAF_MAX).max(KEY_CAPACITY_MIN);
+        for position in positions {
+            if self.keys.queue.len() as u64 == key_capacity {
+                self.keys_start_index = self.keys.pop_oldest(self.size) + 1;
+            }
+            self.keys.push_key(compute_fingerprint(object, position), leaf_index);
+        }
+    }
+}
+
+/// Combines different bytes of the two digests, because a group and a user with one id share theirs.
+fn compute_fingerprint(object: &ObjectKey, position: &EntryPosition) -> Fingerprint {
+    std::array::from_fn(|index| object.digest[index] ^ position.digest[index + 8])
+}
+
+/// A FIFO queue of keys with a hash index. Both hold only the low 32 bits of their counters.
+struct RecentKeys<K> {
+    /// Each key with its truncated leaf index, oldest first.
+    queue: VecDeque<(K, u32)>,
+    /// The wrapping sequence number of `queue[0]`.
+    first_sequence: u32,
+    /// The sequence number of each distinct key's newest occurrence.
+    table: HashTable<u32>,
+    /// Its seed affects only the layout of `table`, which is never iterated.
+    hasher: DefaultHashBuilder,
+}
+
+impl<K: Copy + Eq + Hash> RecentKeys<K> {
+    fn new() -> Self {
+        let hasher = DefaultHashBuilder::default();
+        Self { queue: VecDeque::new(), first_sequence: 0, table: HashTable::new(), hasher }
+    }
+
+    fn find_leaf_index(&self, key: &K, size: u64) -> Option<u64> {
+        let get_item =
+            |sequence: &u32| &self.queue[sequence.wrapping_sub(self.first_sequence) as usize];
+        let sequence =
+            self.table.find(self.hasher.hash_one(key), |other| get_item(other).0 == *key)?;
+        Some(expand_leaf_index(get_item(sequence).1, size))
+    }
+
+    fn push_key(&mut self, key: K, leaf_index: u64) {
+        let Self { queue, first_sequence, table, hasher } = self;
+        let get_key = |sequence: &u32| queue[sequence.wrapping_sub(*first_sequence) as usize].0;
+        table
+            .entry(
+                hasher.hash_one(key),
+                |other| get_key(other) == key,
+                |other| hasher.hash_one(get_key(other)),
+            )
+            .insert(first_sequence.wrapping_add(queue.len() as u32));
+        queue.push_back((key, leaf_index as u32));
+    }
+
+    /// Removes the oldest key and returns its leaf index.
+    fn pop_oldest(&mut self, size: u64) -> u64 {
+        let (key, truncated_index) = self.queue.pop_front().expect("the queue is not empty");
+        let is_oldest = |sequence: &u32| *sequence == self.first_sequence;
+        if let Ok(entry) = self.table.find_entry(self.hasher.hash_one(key), is_oldest) {
+            entry.remove();
+        }
+        self.first_sequence = self.first_sequence.wrapping_add(1);
+        expand_leaf_index(truncated_index, size)
+    }
+
+    fn remove_below(&mut self, start_index: u64, size: u64) {
+        while self
+            .queue
+            .front()
+            .is_some_and(|(_, index)| expand_leaf_index(*index, size) < start_index)
+        {
+            self.pop_oldest(size);
+        }
+    }
+}
+
+/// Returns the largest index up to `size` whose low 32 bits are `truncated_index`.
+fn expand_leaf_index(truncated_index: u32, size: u64) -> u64 {
+    size - u64::from((size as u32).wrapping_sub(truncated_index))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn indexes_and_sequence_numbers_wrap_at_32_bits() {
+        let start_index = (1 << 32) - 10;
+        let mut window = Window::new(4, start_index);
+        window.requests.first_sequence = u32::MAX - 5;
+        window.keys.first_sequence = u32::MAX - 7;
+        let (object, position) = (ObjectKey::for_membership(), EntryPosition::HEADER);
+        let build_id = |index: u64| RequestId(u128::from(index).to_le_bytes());
+        for index in start_index..start_index + 20 {
+            let positions = [&position].into_iter();
+            window.record_write(index, build_id(index), Outcome::Changed, &object, positions);
+            for earlier in start_index..=index {
+                let expected = (index - earlier < 4).then_some(earlier);
+                assert_eq!(window.find_request(&build_id(earlier)), expected);
+            }
+            assert!(window.may_be_written(&object, &position, index));
+            assert!(!window.may_be_written(&object, &position, index + 1));
+            assert!(window.requests.table.len() <= 4 && window.keys.queue.len() <= 4);
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Decides a write's outcome and stores its effect.
+
+use freshledger_merkle::state::{Editor, PageError};
+use freshledger_protocol::{
+    CredentialId, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Rejection,
+    Write, WriteBody,
+};
+
+use super::plan::{Assignments, Plan, read_record, write_record};
+use super::{Batch, StateMachine};
+use crate::WriteResult;
+
+impl StateMachine {
+    /// Returns the content of the leaf that `write` adds, if it adds one.
+    pub(super) fn execute_write(
+        &mut self,
+        batch: &mut Batch,
+        credential: CredentialId,
+        write: Write,
+    ) -> Result<Option<LeafContent>, PageError> {
+        let object = write.body.compute_object_key();
+        let shard = match write.body {
+            WriteBody::RevokeCredential { shard, .. } => shard,
+            _ => object.compute_shard(self.config.shard_count),
+        };
+        if shard != self.config.shard || write.body.validate().is_err() {
+            return Ok(None);
+        }
+        let (request_id, size) = (write.request_id, self.frontier.size());
+        let first_copy_index = self.window.find_request(&request_id);
+        let age = size.checked_sub(write.base_size);
+        if first_copy_index.is_some() || age.is_none_or(|age| age >= self.config.window) {
+            batch.results.push(WriteResult { request_id, leaf_index: first_copy_index });
+            return Ok(None);
+        }
+        batch.results.push(WriteResult { request_id, leaf_index: Some(size) });
+
+        let editor = &mut batch.editor;
+        let old_header: Option<Header> = read_record(editor, &object.to_header_key())?;
+        let mut header = Header {
+            status: old_header.map(|header| header.status).unwrap_or_default(),
+            last_leaf_index: size,
+            version: old_header.and_then(|header| header.version),
+        };
+        let assignments = Assignments::new(&write.body);
+        let plan = Plan::new(editor, object, header.status, &assignments)?;
+        let outcome = match self.find_rejection(editor, credential, &write, old_header, &plan)? {
+            Some(rejection) => Outcome::Rejected(rejection),
+            None if plan.is_empty() => Outcome::Unchanged,
+            None => {
+                plan.store_entries(editor, size)?;
+                (header.status, header.version) = (plan.new_status, Some(size));
+                Outcome::Changed
+            }
+        };
+        write_record(editor, object.to_header_key(), &header)?;
+        self.window.record_write(size, request_id, outcome, &object, assignments.list_positions());
+        let previous_leaf_index = old_header.map(|header| header.last_leaf_index);
+        drop(plan);
+        drop(assignments);
+        Ok(Some(LeafContent::Write { credential, write, outcome, previous_leaf_index }))
+    }
+
+    /// Returns the first reason, in the order of [`Rejection`]'s variants, to reject `write`.
+    fn find_rejection(
+        &self,
+        editor: &Editor,
+        credential: CredentialId,
+        write: &Write,
+        header: Option<Header>,
+        plan: &Plan,
+    ) -> Result<Option<Rejection>, PageError> {
+        let is_deleted = |header: Option<Header>| {
+            header.is_some_and(|header| header.status == ObjectStatus::Deleted)
+        };
+        let credential_key = ObjectKey::for_credential(credential).to_header_key();
+        if is_deleted(read_record(editor, &credential_key)?) {
+            return Ok(Some(Rejection::CredentialRevoked));
+        }
+        if plan.object.kind == ObjectKind::Document && is_deleted(header) {
+            return Ok(Some(Rejection::DocumentDeleted));
+        }
+        let version = header.and_then(|header| header.version);
+        if write.if_version.is_some_and(|expected| expected != version) {
+            return Ok(Some(Rejection::VersionMismatch));
+        }
+        let is_stale =
+            |position| self.window.may_be_written(&plan.object, position, write.base_size);
+        if header.is_some_and(|header| header.last_leaf_index >= write.base_size)
+            && plan.list_widened_positions().any(is_stale)
+        {
+            return Ok(Some(Rejection::StaleBase));
+        }
+        Ok(plan.exceeds_group_limit(editor)?.then_some(Rejection::TooManyGroups))
+    }
+}
