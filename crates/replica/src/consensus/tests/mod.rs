@@ -1,9 +1,9 @@
 //! Scenario scripts on five drivers joined by an in-memory network, in virtual time.
 
+mod broken_variants;
 mod cluster;
 mod formats;
 mod host;
 mod leadership;
 mod recovery;
-mod recovery_rules;
 mod replication;
