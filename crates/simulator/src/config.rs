@@ -1,0 +1,106 @@
+//! The parameters of one run.
+
+use std::time::Duration;
+
+use freshledger_replica::certification::CertificationTuning;
+use freshledger_replica::consensus::Tuning;
+
+use crate::environment::Random;
+
+/// The parameters of one run. The default is one shard on a fast network without background faults.
+#[derive(Debug, Clone, Copy)]
+pub struct Config {
+    /// Shards in the cell.
+    pub shard_count: u8,
+    /// Clients, each with its own head tracker.
+    pub client_count: usize,
+    /// The duplicate window in leaves.
+    pub window: u64,
+    /// Settings of each node's Raft driver.
+    pub consensus: Tuning,
+    /// Settings of each node's certification.
+    pub certification: CertificationTuning,
+    /// Mean one-way delay of a message.
+    pub network_delay: Duration,
+    /// Mean duration of a WAL sync.
+    pub sync_delay: Duration,
+    /// Mean time from a commit to its apply.
+    pub apply_delay: Duration,
+    /// Probability that an applied entry starts a checkpoint.
+    pub checkpoint_probability: f64,
+    /// Probability that a message is lost.
+    pub loss_probability: f64,
+    /// Probability that a message is delayed by up to seconds.
+    pub delay_probability: f64,
+    /// Probability that a client's request is delivered again later, or answered with a replay.
+    pub replay_probability: f64,
+    /// Probability that a snapshot transfer fails.
+    pub snapshot_failure_probability: f64,
+    /// Whether to print faults, calls and status changes to standard error.
+    pub is_traced: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            shard_count: 1,
+            client_count: 3,
+            window: 1_024,
+            consensus: Tuning::default(),
+            certification: CertificationTuning::default(),
+            network_delay: Duration::from_millis(1),
+            sync_delay: Duration::from_micros(500),
+            apply_delay: Duration::from_micros(100),
+            checkpoint_probability: 0.0,
+            loss_probability: 0.0,
+            delay_probability: 0.0,
+            replay_probability: 0.0,
+            snapshot_failure_probability: 0.0,
+            is_traced: false,
+        }
+    }
+}
+
+impl Config {
+    /// Draws each parameter independently. Limits are often tiny, so that short runs reach them.
+    pub(crate) fn generate(random: &mut Random) -> Self {
+        let consensus = Tuning {
+            retained_bytes_max: random.choose_from(&[0, 0, 1 << 10, 1 << 20]),
+            unsynced_bytes_max: random.choose_from(&[1 << 10, 1 << 20]),
+            unapplied_bytes_max: random.choose_from(&[1 << 8, 1 << 20]),
+            ..Tuning::default()
+        };
+        let certification = CertificationTuning {
+            pipeline_depth: random.choose_from(&[1, 4]),
+            round_timeout: Duration::from_millis(random.choose_from(&[200, 1_000])),
+            write_retry_timeout: Duration::from_millis(random.choose_from(&[5, 100, 500])),
+            request_timeout: Duration::from_millis(random.choose_from(&[600, 600, 4_000])),
+            round_count_max: random.choose_from(&[3, 256]),
+            read_request_count_max: random.choose_from(&[4, 1_000]),
+            write_count_max: random.choose_from(&[6, 1_000]),
+            ..CertificationTuning::default()
+        };
+        Self {
+            shard_count: random.choose_from(&[1, 1, 2, 3]),
+            client_count: random.choose_from(&[2, 4]),
+            window: random.choose_from(&[3, 8, 1_024]),
+            consensus,
+            certification,
+            network_delay: Duration::from_micros(random.choose_from(&[100, 1_000, 10_000])),
+            sync_delay: Duration::from_micros(random.choose_from(&[200, 2_000, 20_000])),
+            apply_delay: Duration::from_micros(random.choose_from(&[50, 500, 5_000])),
+            checkpoint_probability: random.choose_from(&[0.0, 0.1, 0.7]),
+            loss_probability: random.choose_from(&[0.0, 0.0, 0.02, 0.2]),
+            delay_probability: random.choose_from(&[0.0, 0.02, 0.2]),
+            replay_probability: random.choose_from(&[0.0, 0.2]),
+            snapshot_failure_probability: random.choose_from(&[0.0, 0.3]),
+            is_traced: false,
+        }
+    }
+
+    /// Sets the probability of every background fault to zero.
+    pub(crate) fn disable_faults(&mut self) {
+        (self.loss_probability, self.delay_probability) = (0.0, 0.0);
+        (self.replay_probability, self.snapshot_failure_probability) = (0.0, 0.0);
+    }
+}

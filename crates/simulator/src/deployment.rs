@@ -1,0 +1,33 @@
+//! The keys and the manifest of the simulated cell.
+
+use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH};
+use freshledger_protocol::{Cell, Manifest, Member, NodeId, ShardId, Signed, SigningKey};
+use freshledger_verifier::TrustedManifest;
+
+use crate::Config;
+
+/// Returns the key of `node`. Node ids start at 1, so id 0 names the root key.
+pub(crate) fn derive_key(node: NodeId) -> SigningKey {
+    SigningKey::from_seed(&[node.0 as u8; 32])
+}
+
+pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
+    let root_key = derive_key(NodeId(0));
+    let members = (1..=CELL_SIZE as u32).map(NodeId).map(|id| Member {
+        id,
+        public_key: derive_key(id).public_key(),
+        zone: format!("zone-{}", id.0 / 2),
+        address: format!("node-{id}:1"),
+        peer_address: format!("node-{id}:2"),
+    });
+    let shards = (0..config.shard_count).map(ShardId).collect();
+    let manifest = Manifest {
+        cluster_id: root_key.public_key().to_cluster_id(),
+        version: 1,
+        shard_count: config.shard_count,
+        window: config.window,
+        cells: vec![Cell { epoch: FIRST_EPOCH, shards, members: members.collect() }],
+    };
+    TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key))
+        .expect("shard_count and window are within the manifest's limits")
+}

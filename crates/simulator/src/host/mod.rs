@@ -1,0 +1,287 @@
+//! Hosts: a machine with its disk and clock, and the life cycle of the node's process on it.
+
+mod clock;
+mod disk;
+mod process;
+mod sessions;
+mod shard;
+mod wal_writer;
+
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use freshledger_protocol::wire::RequestFrame;
+use freshledger_protocol::{NodeId, NodeStatus, ShardId, SigningKey};
+use freshledger_replica::Mark;
+use freshledger_replica::consensus::format_record;
+use rand::RngExt;
+
+use self::clock::Clock;
+use self::disk::{Checkpoint, Disk, WalRecord};
+use self::process::{Process, Task};
+use crate::deployment::derive_key;
+use crate::environment::{Environment, Event};
+use crate::{Counter, CrashKind, DiskFault, Fault, StorageStep, Violation};
+
+const RESTART_DELAY_MAX: Duration = Duration::from_millis(500);
+/// The longest duration of a checkpoint or a snapshot transfer.
+const TRANSFER_DELAY_MAX: Duration = Duration::from_millis(500);
+
+pub(crate) enum HostEvent {
+    Frame {
+        from: NodeId,
+        frame: Vec<u8>,
+        sent_at: Duration,
+    },
+    PeerDisconnected(NodeId),
+    Request {
+        client: usize,
+        frame: RequestFrame,
+    },
+    ClientDisconnected(usize),
+    StateUnreadable(ShardId),
+    LogRootsCorrupted,
+    /// The process `process_id` asks the peer `from` for a snapshot.
+    SnapshotRequested {
+        process_id: u64,
+        shard: ShardId,
+        from: NodeId,
+        index_min: u64,
+    },
+    /// Background work of the process `process_id`. It ends with that process.
+    Task {
+        process_id: u64,
+        task: Task,
+    },
+}
+
+/// Why a process does not finish handling an event.
+enum Interruption {
+    Crash(CrashKind),
+    Violation(Violation),
+}
+
+impl From<Violation> for Interruption {
+    fn from(violation: Violation) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+/// What outlives a process.
+pub(crate) struct Machine {
+    pub(crate) node: NodeId,
+    pub(crate) clock: Clock,
+    pub(crate) extra_sync_delay: Duration,
+    pub(crate) extra_apply_delay: Duration,
+    pub(crate) crash_trigger: Option<(StorageStep, CrashKind)>,
+    pub(crate) is_disk_bad: bool,
+    signing_key: SigningKey,
+    disk: Disk,
+    /// The runtime mark, with the chain value of the last WAL record that it covers.
+    mark: Option<(Mark, u64)>,
+    /// The id of the current or the last process.
+    process_id: u64,
+}
+
+impl Machine {
+    pub(crate) fn clear_faults(&mut self, now: Duration) {
+        (self.extra_sync_delay, self.extra_apply_delay) = (Duration::ZERO, Duration::ZERO);
+        self.crash_trigger = None;
+        self.clock.set_rate(now, 1);
+    }
+
+    /// Interrupts the process if a crash is due at `step`.
+    fn pass_step(&mut self, step: StorageStep) -> Result<(), Interruption> {
+        let trigger = self.crash_trigger.take_if(|(trigger_step, _)| *trigger_step == step);
+        trigger.map_or(Ok(()), |(_, kind)| Err(Interruption::Crash(kind)))
+    }
+
+    fn schedule_task(&self, environment: &mut Environment, delay: Duration, task: Task) {
+        let event = HostEvent::Task { process_id: self.process_id, task };
+        environment.schedule_event(delay, Event::Host(self.node, event));
+    }
+}
+
+pub(crate) struct Host {
+    pub(crate) machine: Machine,
+    backup: Disk,
+    process: Option<Process>,
+    /// While the process is paused, the events that it has not handled.
+    paused_events: Option<Vec<HostEvent>>,
+}
+
+impl Host {
+    fn format(environment: &mut Environment, node: NodeId) -> Self {
+        let mut disk = Disk::default();
+        let bytes = format_record(environment.manifest.cluster_id, node).into();
+        disk.append_record(WalRecord {
+            sequence: 1,
+            chain_value: environment.allocate_id(),
+            bytes,
+        });
+        let machine = Machine {
+            node,
+            clock: Clock::new(),
+            extra_sync_delay: Duration::ZERO,
+            extra_apply_delay: Duration::ZERO,
+            crash_trigger: None,
+            is_disk_bad: false,
+            signing_key: derive_key(node),
+            disk: disk.clone(),
+            mark: None,
+            process_id: 0,
+        };
+        Self { machine, backup: disk, process: None, paused_events: None }
+    }
+
+    pub(crate) fn get_status(&self) -> Option<&NodeStatus> {
+        self.process.as_ref().map(|process| &process.status)
+    }
+
+    pub(crate) fn is_wal_synced(&self) -> bool {
+        self.process.as_ref().is_none_or(|process| process.wal_writer.is_idle())
+    }
+
+    pub(crate) fn start_process(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        if self.process.is_some() {
+            return Ok(());
+        }
+        let process_id = environment.allocate_id();
+        self.machine.process_id = process_id;
+        self.process = Some(Process::start(environment, &mut self.machine));
+        self.handle_event(environment, HostEvent::Task { process_id, task: Task::Wake })
+    }
+
+    pub(crate) fn crash_process(&mut self, environment: &mut Environment, kind: CrashKind) {
+        if kind == CrashKind::PowerLoss {
+            self.machine.mark = None;
+        }
+        let Some(process) = self.process.take() else { return };
+        self.paused_events = None;
+        environment.increment_counter(Counter::Crash);
+        if !process.is_active() {
+            environment.increment_counter(Counter::CrashDuringRecovery);
+        }
+        process.wal_writer.keep_random_prefix(environment, &mut self.machine);
+        if kind == CrashKind::Kill {
+            let node = self.machine.node;
+            for peer in environment.manifest.clone().members().filter(|peer| peer.id != node) {
+                environment.send_message(Event::Host(peer.id, HostEvent::PeerDisconnected(node)));
+            }
+        }
+    }
+
+    pub(crate) fn pause_process(&mut self) {
+        if self.process.is_some() {
+            self.paused_events.get_or_insert_default();
+        }
+    }
+
+    pub(crate) fn resume_process(&mut self, environment: &mut Environment) {
+        let mut events = self.paused_events.take().unwrap_or_default();
+        // A resumed process reads its sockets in any order, so any peer's frames may come last.
+        let last_peer = NodeId(environment.random.random_range(1..=8));
+        events.sort_by_key(
+            |event| matches!(event, HostEvent::Frame { from, .. } if *from == last_peer),
+        );
+        for event in events {
+            environment.schedule_event(Duration::ZERO, Event::Host(self.machine.node, event));
+        }
+    }
+
+    pub(crate) fn back_up_disk(&mut self) {
+        self.backup = self.machine.disk.clone();
+    }
+
+    pub(crate) fn damage_disk(&mut self, environment: &mut Environment, fault: DiskFault) {
+        self.crash_process(environment, CrashKind::Kill);
+        environment.trace_line(format_args!("node {} has a bad disk", self.machine.node));
+        environment.increment_counter(Counter::DiskFault);
+        self.machine.disk.apply_fault(fault, &self.backup);
+        self.machine.is_disk_bad = true;
+    }
+
+    pub(crate) fn handle_event(
+        &mut self,
+        environment: &mut Environment,
+        event: HostEvent,
+    ) -> Result<(), Violation> {
+        let Some(process) = &mut self.process else { return Ok(()) };
+        if let Some(events) = &mut self.paused_events {
+            events.push(event);
+            return Ok(());
+        }
+        match process.handle_event(environment, &mut self.machine, event) {
+            Ok(()) => {}
+            Err(Interruption::Violation(violation)) => return Err(violation),
+            Err(Interruption::Crash(kind)) => {
+                let node = self.machine.node;
+                environment.trace_line(format_args!("node {node} reached its crash step"));
+                environment.increment_counter(Counter::CrashAtStorageStep);
+                self.crash_process(environment, kind);
+                let delay = environment.random.draw_duration(RESTART_DELAY_MAX);
+                environment.schedule_event(delay, Event::Fault(Fault::Start(node.0)));
+            }
+        }
+        Ok(())
+    }
+
+    fn pin_snapshot(&self, shard: ShardId, index_min: u64) -> Option<Checkpoint> {
+        let process = self.process.as_ref().filter(|_| self.paused_events.is_none())?;
+        process.shards[shard.index()].pin_checkpoint(index_min)
+    }
+}
+
+/// All hosts, indexed by numeric node id.
+pub(crate) struct Hosts(Vec<Host>);
+
+impl Hosts {
+    pub(crate) fn start(environment: &mut Environment) -> Result<Self, Violation> {
+        let mut hosts = Vec::new();
+        for member in environment.manifest.clone().members() {
+            let mut host = Host::format(environment, member.id);
+            host.start_process(environment)?;
+            hosts.push(host);
+        }
+        Ok(Self(hosts))
+    }
+
+    pub(crate) fn iter(&self) -> impl Iterator<Item = &Host> {
+        self.0.iter()
+    }
+
+    pub(crate) fn handle_event(
+        &mut self,
+        environment: &mut Environment,
+        node: NodeId,
+        event: HostEvent,
+    ) -> Result<(), Violation> {
+        let HostEvent::SnapshotRequested { process_id, shard, from, index_min } = event else {
+            return self[node.0].handle_event(environment, event);
+        };
+        let has_failed =
+            environment.random.random_bool(environment.config.snapshot_failure_probability);
+        let network = &environment.network;
+        let is_reachable = network.is_open(node, from) && network.is_open(from, node);
+        let snapshot =
+            self[from.0].pin_snapshot(shard, index_min).filter(|_| is_reachable && !has_failed);
+        let task = Task::FinishSnapshot(shard, snapshot);
+        let delay = environment.random.draw_duration(TRANSFER_DELAY_MAX);
+        environment.schedule_event(delay, Event::Host(node, HostEvent::Task { process_id, task }));
+        Ok(())
+    }
+}
+
+impl Index<u32> for Hosts {
+    type Output = Host;
+
+    fn index(&self, node: u32) -> &Host {
+        &self.0[node as usize - 1]
+    }
+}
+
+impl IndexMut<u32> for Hosts {
+    fn index_mut(&mut self, node: u32) -> &mut Host {
+        &mut self.0[node as usize - 1]
+    }
+}

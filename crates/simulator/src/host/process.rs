@@ -1,0 +1,235 @@
+//! One run of a node's process: the production [`Node`] and the runtime that carries out its outputs.
+
+use std::time::Duration;
+
+use freshledger_protocol::{NodeStatus, ReplicaState, ShardId};
+use freshledger_replica::consensus::Startup;
+use freshledger_replica::{Node, Output};
+use rand::RngExt;
+
+use super::disk::{Checkpoint, WalRecord};
+use super::sessions::Sessions;
+use super::shard::ShardRuntime;
+use super::wal_writer::{WalWriter, truncate_wal};
+use super::{HostEvent, Interruption, Machine};
+use crate::environment::{Environment, Event};
+use crate::{Counter, StorageStep, Violation};
+
+/// How long an input may wait for others to share its flush.
+const BATCH_DELAY: Duration = Duration::from_micros(200);
+
+/// Background work that is due.
+pub(crate) enum Task {
+    Wake,
+    FinishSync { record_count: usize },
+    Apply { shard: ShardId, index_max: u64 },
+    FinishCheckpoint(Checkpoint),
+    FinishSnapshot(ShardId, Option<Checkpoint>),
+}
+
+pub(super) struct Process {
+    node: Node,
+    /// The node's status after its last flush.
+    pub(super) status: NodeStatus,
+    pub(super) shards: Vec<ShardRuntime>,
+    pub(super) wal_writer: WalWriter,
+    sessions: Sessions,
+    /// The time of the earliest [`Task::Wake`]. Any other is ignored.
+    wake_time: Duration,
+}
+
+impl Process {
+    pub(super) fn start(environment: &mut Environment, machine: &mut Machine) -> Self {
+        let (disk, manifest) = (&machine.disk, environment.manifest.clone());
+        machine
+            .mark
+            .take_if(|(_, value)| disk.wal.iter().all(|record| record.chain_value != *value));
+        environment.increment_counter(match machine.mark {
+            Some(_) => Counter::StartWithMark,
+            None => Counter::StartWithoutMark,
+        });
+        let open_shard = |shard| ShardRuntime::open(&manifest, shard, disk.checkpoints.get(&shard));
+        let shards: Vec<_> = manifest.shards().iter().map(open_shard).collect();
+        let startup = Startup {
+            node: machine.node,
+            signing_key: machine.signing_key.clone(),
+            root_key: *manifest.root_key(),
+            manifest: manifest.signed().clone(),
+            tuning: environment.config.consensus,
+            seed: environment.random.random(),
+            now: machine.clock.read_time(environment.now),
+            wal: disk.replay_wal(),
+            next_wal_sequence: disk.get_next_sequence(),
+            checkpoints: shards.iter().map(ShardRuntime::get_version).collect(),
+            mark: machine.mark.map(|(mark, _)| mark),
+            is_vouched: false,
+        };
+        let node = Node::new(startup, environment.config.certification);
+        let node = node.expect("the disk and the manifest belong to this node");
+        Self {
+            status: node.status(),
+            node,
+            shards,
+            wal_writer: WalWriter::default(),
+            sessions: Sessions::new(machine.node),
+            wake_time: environment.now,
+        }
+    }
+
+    pub(super) fn is_active(&self) -> bool {
+        self.status.replicas.iter().all(|replica| replica.state == ReplicaState::Active)
+    }
+
+    pub(super) fn handle_event(
+        &mut self,
+        environment: &mut Environment,
+        machine: &mut Machine,
+        event: HostEvent,
+    ) -> Result<(), Interruption> {
+        let now = environment.now;
+        let is_wake = matches!(event, HostEvent::Task { task: Task::Wake, .. });
+        if matches!(event, HostEvent::Task { process_id, .. } if process_id != machine.process_id)
+            || (is_wake && now < self.wake_time)
+        {
+            return Ok(());
+        }
+        let time = machine.clock.read_time(now);
+        self.node.handle_time(time);
+        self.sessions.node_time = time.monotonic;
+        self.dispatch_event(environment, machine, event)?;
+        let wake_delay = if is_wake || environment.random.random_ratio(7, 8) {
+            self.flush_node(environment, machine)?;
+            machine.clock.compute_delay(now, self.node.next_deadline())
+        } else {
+            BATCH_DELAY
+        };
+        if now + wake_delay < self.wake_time {
+            self.wake_time = now + wake_delay;
+            machine.schedule_task(environment, wake_delay, Task::Wake);
+        }
+        Ok(())
+    }
+
+    fn dispatch_event(
+        &mut self,
+        environment: &mut Environment,
+        machine: &mut Machine,
+        event: HostEvent,
+    ) -> Result<(), Interruption> {
+        let Self { node, shards, sessions, .. } = self;
+        match event {
+            HostEvent::Frame { from, frame, sent_at } => {
+                sessions.record_peer_frame(from, sent_at);
+                node.handle_peer_frame(from, &frame).expect("a peer's frame is well formed");
+            }
+            HostEvent::PeerDisconnected(peer) => node.handle_peer_disconnected(peer),
+            HostEvent::Request { client, frame } => {
+                sessions.handle_request(environment, node, shards, client, frame);
+            }
+            HostEvent::ClientDisconnected(client) => sessions.close_connection(node, client),
+            HostEvent::StateUnreadable(shard) => shards[shard.index()].fail_state_reads(node),
+            HostEvent::LogRootsCorrupted => {
+                shards.iter_mut().for_each(|shard| shard.is_log_root_corrupt = true);
+            }
+            HostEvent::SnapshotRequested { .. } => unreachable!("Hosts routes snapshot requests"),
+            HostEvent::Task { task, .. } => self.run_task(environment, machine, task)?,
+        }
+        Ok(())
+    }
+
+    fn run_task(
+        &mut self,
+        environment: &mut Environment,
+        machine: &mut Machine,
+        task: Task,
+    ) -> Result<(), Interruption> {
+        let Self { node, shards, wal_writer, .. } = self;
+        match task {
+            Task::Wake => self.wake_time = Duration::MAX,
+            Task::FinishSync { record_count } => {
+                node.handle_wal_synced(wal_writer.finish_sync(
+                    environment,
+                    machine,
+                    record_count,
+                )?);
+            }
+            Task::Apply { shard, index_max } => {
+                shards[shard.index()].apply_entries(environment, machine, node, index_max)?;
+            }
+            Task::FinishCheckpoint(checkpoint) => {
+                let shard = &shards[checkpoint.version.head.shard.index()];
+                shard.save_checkpoint(machine, node, checkpoint)?;
+            }
+            Task::FinishSnapshot(shard, Some(snapshot)) => {
+                shards[shard.index()].install_snapshot(environment, machine, node, snapshot)?;
+            }
+            Task::FinishSnapshot(shard, None) => node.handle_snapshot_failed(shard),
+        }
+        Ok(())
+    }
+
+    fn flush_node(
+        &mut self,
+        environment: &mut Environment,
+        machine: &mut Machine,
+    ) -> Result<(), Interruption> {
+        let mut outputs = Vec::new();
+        self.node.flush(&mut outputs);
+        self.update_status(environment, machine)?;
+        let Self { node, shards, sessions, wal_writer, .. } = self;
+        for output in outputs {
+            match output {
+                Output::Send { to, frame } => {
+                    environment.send_frame(machine.node, to, frame);
+                    machine.pass_step(StorageStep::FrameSent)?;
+                }
+                Output::Persist { sequence, record, mark } => {
+                    let chain_value = environment.allocate_id();
+                    let record = WalRecord { sequence, chain_value, bytes: record.into() };
+                    wal_writer.append_record(environment, machine, record, mark);
+                }
+                Output::TruncateWal { sequence } => truncate_wal(environment, machine, sequence)?,
+                Output::Apply { shard, entries } => {
+                    shards[shard.index()].queue_entries(environment, machine, entries)?;
+                }
+                Output::FetchSnapshot { shard, from, index_min } => {
+                    let process_id = machine.process_id;
+                    let event = HostEvent::SnapshotRequested { process_id, shard, from, index_min };
+                    let delay = environment.random.add_jitter(environment.config.network_delay);
+                    environment.schedule_event(delay, Event::Host(machine.node, event));
+                }
+                Output::Certified(certified) => {
+                    sessions.answer_shards(environment, node, shards, certified)?;
+                }
+                Output::Refused { handle, shards, refusal } => {
+                    sessions.refuse_shards(environment, handle, shards, refusal);
+                }
+            }
+        }
+        Ok(sessions.check_request_ages(environment)?)
+    }
+
+    fn update_status(
+        &mut self,
+        environment: &mut Environment,
+        machine: &mut Machine,
+    ) -> Result<(), Violation> {
+        let previous = std::mem::replace(&mut self.status, self.node.status());
+        machine.is_disk_bad &= !self.is_active();
+        let NodeStatus { node, incarnation, replicas, .. } = &self.status;
+        for (old, new) in previous.replicas.iter().zip(replicas) {
+            if (old.state, old.term, old.leader, old.size, previous.incarnation)
+                != (new.state, new.term, new.leader, new.size, *incarnation)
+            {
+                environment.trace_line(format_args!(
+                    "node {node} incarnation {incarnation} shard {}: {:?}, term {}, leader {:?}, size {}",
+                    new.shard, new.state, new.term, new.leader.map(|leader| leader.0), new.size
+                ));
+            }
+            if new.leader == Some(*node) && (old.term, old.leader) != (new.term, new.leader) {
+                environment.observer.record_election(*node, new.shard, new.term)?;
+            }
+        }
+        Ok(())
+    }
+}

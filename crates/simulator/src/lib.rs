@@ -1,0 +1,31 @@
+//! Deterministic simulation of a cell, and an exhaustive model of certification.
+//!
+//! A [`World`] runs the production node, state machine, prover, verifier and head tracker on a
+//! simulated network, disks and clocks. An observer outside the system keeps the true history and
+//! checks every step against it. [`run_seed`] draws a configuration, a workload and faults from one
+//! seed; scripted tests call the same methods by hand. See `docs/simulator.md`.
+
+mod client;
+mod config;
+mod deployment;
+mod environment;
+mod fault;
+mod fault_generator;
+mod host;
+pub mod model;
+mod network;
+mod observer;
+mod random_run;
+mod statistics;
+mod violation;
+pub mod workload;
+mod world;
+
+pub use client::{Call, CallId, CallResult};
+pub use config::Config;
+pub use fault::{CrashKind, DiskFault, Fault, StorageStep};
+pub use network::LinkState;
+pub use random_run::run_seed;
+pub use statistics::{Counter, Statistics};
+pub use violation::{Property, Violation};
+pub use world::World;

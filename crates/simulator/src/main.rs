@@ -1,0 +1,130 @@
+//! Runs ranges of simulation seeds, reproduces one seed, or checks the model of certification.
+
+use std::num::NonZeroUsize;
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use clap::{Parser, Subcommand};
+#[cfg(feature = "broken-variants")]
+use freshledger_replica::BrokenVariant;
+use freshledger_simulator::model::CertificationModel;
+use freshledger_simulator::{Statistics, run_seed};
+
+const PROGRESS_INTERVAL_SEEDS: u64 = 50_000;
+
+#[derive(Parser)]
+#[command(about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Worker threads [default: one for each core]
+    #[arg(long, global = true)]
+    threads: Option<NonZeroUsize>,
+    /// Removes one safety rule, to show that the checks notice
+    #[cfg(feature = "broken-variants")]
+    #[arg(long, global = true, value_parser = parse_variant)]
+    variant: Option<BrokenVariant>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Runs consecutive seeds, and prints each that fails
+    Run {
+        /// The first seed
+        #[arg(long, default_value_t = 0)]
+        start: u64,
+        /// The number of seeds
+        #[arg(long, default_value_t = 1_000)]
+        count: u64,
+    },
+    /// Runs one seed, and prints its trace
+    Replay {
+        /// The seed
+        seed: u64,
+    },
+    /// Visits every state of the certification model
+    Model {
+        /// The number of writes that may commit
+        #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=3))]
+        writes: u8,
+    },
+}
+
+#[cfg(feature = "broken-variants")]
+fn parse_variant(name: &str) -> Result<BrokenVariant, String> {
+    let variant = BrokenVariant::ALL.iter().find(|variant| variant.name() == name);
+    variant.copied().ok_or_else(|| format!("expected one of {:?}", BrokenVariant::ALL))
+}
+
+impl Arguments {
+    fn get_thread_count(&self) -> usize {
+        self.threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
+    }
+
+    /// Applies `--variant` to the calling thread.
+    fn enable_variant(&self) {
+        #[cfg(feature = "broken-variants")]
+        BrokenVariant::set_enabled(self.variant);
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    arguments.enable_variant();
+    let has_passed = match arguments.command {
+        Command::Run { start, count } => run_seeds(&arguments, start, count),
+        Command::Replay { seed } => {
+            let result = run_seed(seed, true);
+            match &result {
+                Ok(statistics) => println!("{statistics}seed {seed} passed"),
+                Err(violation) => println!("seed {seed}: {violation}"),
+            }
+            result.is_ok()
+        }
+        Command::Model { writes } => check_model(&arguments, writes),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_seeds(arguments: &Arguments, start: u64, count: u64) -> bool {
+    let (next_offset, failed_count) = (AtomicU64::new(0), AtomicU64::new(0));
+    let run_worker = || {
+        arguments.enable_variant();
+        let mut total = Statistics::default();
+        let offsets = std::iter::repeat_with(|| next_offset.fetch_add(1, Ordering::Relaxed));
+        for offset in offsets.take_while(|offset| *offset < count) {
+            let seed = start.wrapping_add(offset);
+            match run_seed(seed, false) {
+                Ok(statistics) => total.merge_counts(&statistics),
+                Err(violation) => {
+                    failed_count.fetch_add(1, Ordering::Relaxed);
+                    println!("seed {seed}: {violation}");
+                }
+            }
+            if (offset + 1).is_multiple_of(PROGRESS_INTERVAL_SEEDS) {
+                eprintln!("{} of {count} seeds", offset + 1);
+            }
+        }
+        total
+    };
+    let (started_at, mut total) = (Instant::now(), Statistics::default());
+    std::thread::scope(|scope| {
+        let workers: Vec<_> =
+            (0..arguments.get_thread_count()).map(|_| scope.spawn(run_worker)).collect();
+        for worker in workers {
+            total.merge_counts(&worker.join().expect("run_seed catches panics"));
+        }
+    });
+    let failed_count = failed_count.into_inner();
+    println!("{total}{failed_count} of {count} seeds failed in {:.1?}", started_at.elapsed());
+    failed_count == 0
+}
+
+fn check_model(arguments: &Arguments, size_max: u8) -> bool {
+    let variant = CertificationModel::VARIANTS.into_iter().find(|variant| variant.is_enabled());
+    let model = CertificationModel { size_max, variant };
+    let report = model.check_exhaustively(arguments.get_thread_count());
+    println!("{model:?}\n{report:#?}");
+    report.counterexample.is_none() && report.is_certificate_reachable
+}

@@ -1,0 +1,177 @@
+//! The true history of one shard: the first result that any replica produced at each index.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use freshledger_protocol::{
+    Head, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome, Rejection, Write, WriteBody,
+};
+use freshledger_replica::{CommittedEntry, ShardVersion};
+
+use super::Timestamp;
+use super::reference::{Effect, Object};
+use crate::Violation;
+use crate::violation::{build_violation, check_property};
+
+static UNWRITTEN_OBJECT: Object = Object { status: ObjectStatus::Active, entries: BTreeMap::new() };
+
+pub(super) struct LoggedWrite {
+    pub(super) write: Write,
+    pub(super) outcome: Outcome,
+    /// `None` for a rejected write.
+    pub(super) effect: Option<Effect>,
+}
+
+pub(super) struct TrueLeaf {
+    /// `None` for the leaves of a membership change.
+    pub(super) logged: Option<LoggedWrite>,
+    raft_index: u64,
+    applied_at: Timestamp,
+    /// When a client first accepted a head that includes the leaf.
+    pub(super) accepted_at: Timestamp,
+    /// When the writer first learned the outcome.
+    pub(super) acknowledged_at: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct ShardHistory {
+    entries: BTreeMap<u64, CommittedEntry>,
+    /// The head after each Raft entry.
+    entry_heads: BTreeMap<u64, Head>,
+    /// The same heads by size.
+    pub(super) heads: BTreeMap<u64, Head>,
+    pub(super) leaves: Vec<TrueLeaf>,
+}
+
+impl ShardHistory {
+    pub(super) fn size(&self) -> u64 {
+        self.leaves.len() as u64
+    }
+
+    /// Returns the largest size that any client accepted before `time`.
+    pub(super) fn find_accepted_size(&self, time: Timestamp) -> u64 {
+        self.leaves.partition_point(|leaf| leaf.accepted_at < time) as u64
+    }
+
+    /// Returns when the state at `size` may be taken as current in a linearization: a write takes
+    /// effect at some time between its first apply and the first accepted head that includes it.
+    pub(super) fn find_validity(&self, size: u64) -> Range<Timestamp> {
+        let (included, excluded) = self.leaves.split_at(size as usize);
+        let start = included.last().map_or(Timestamp(0), |leaf| leaf.applied_at);
+        start..excluded.first().map_or(Timestamp::NEVER, |leaf| leaf.accepted_at)
+    }
+
+    fn iter_effects(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = &Effect> {
+        let leaves = &self.leaves[indexes.start as usize..indexes.end as usize];
+        leaves.iter().filter_map(|leaf| leaf.logged.as_ref()?.effect.as_ref())
+    }
+
+    /// Returns an object as it was at `size`.
+    pub(super) fn find_object(&self, key: &ObjectKey, size: u64) -> &Object {
+        let effect = self.iter_effects(0..size).rfind(|effect| effect.object_key == *key);
+        effect.map_or(&UNWRITTEN_OBJECT, |effect| &effect.object)
+    }
+
+    pub(super) fn record_commit(
+        &mut self,
+        node: NodeId,
+        entry: &CommittedEntry,
+    ) -> Result<(), Violation> {
+        let position = entry.position;
+        let first = self.entries.entry(position.index).or_insert_with(|| entry.clone());
+        if first != entry {
+            let detail =
+                format!("node {node} committed {position:?} in place of {:?}", first.position);
+            let is_lost = |leaf: &TrueLeaf| {
+                leaf.raft_index >= position.index && leaf.accepted_at != Timestamp::NEVER
+            };
+            check_property!(Durability, !self.leaves.iter().any(is_lost), "{detail}");
+            return Err(build_violation!(Agreement, "{detail}"));
+        }
+        Ok(())
+    }
+
+    /// Checks the head after an entry, and returns whether `node` is the first to apply that entry.
+    pub(super) fn record_head(
+        &mut self,
+        node: NodeId,
+        version: &ShardVersion,
+    ) -> Result<bool, Violation> {
+        let ShardVersion { position, head, .. } = version;
+        let is_first = !self.entry_heads.contains_key(&position.index);
+        for first in [
+            self.entry_heads.entry(position.index).or_insert(*head),
+            self.heads.entry(head.size).or_insert(*head),
+        ] {
+            check_property!(
+                Agreement,
+                first == head,
+                "node {node} has {head:?} at {position:?}; expected {first:?}"
+            );
+        }
+        Ok(is_first)
+    }
+
+    pub(super) fn append_leaf(
+        &mut self,
+        content: LeafContent,
+        raft_index: u64,
+        window: u64,
+        now: Timestamp,
+    ) -> Result<(), Violation> {
+        let logged = match content {
+            LeafContent::Write { write, outcome, .. } => {
+                let effect = self.check_outcome(&write, outcome, window)?;
+                Some(LoggedWrite { write, outcome, effect })
+            }
+            LeafContent::Epoch(_) | LeafContent::Activation(..) => None,
+        };
+        self.leaves.push(TrueLeaf {
+            logged,
+            raft_index,
+            applied_at: now,
+            accepted_at: Timestamp::NEVER,
+            acknowledged_at: Timestamp::NEVER,
+        });
+        Ok(())
+    }
+
+    /// Checks the `outcome` of the next leaf against the reference, and returns the write's effect.
+    fn check_outcome(
+        &self,
+        write: &Write,
+        outcome: Outcome,
+        window: u64,
+    ) -> Result<Option<Effect>, Violation> {
+        let index = self.size();
+        let is_in_window = (write.base_size..write.base_size + window).contains(&index);
+        check_property!(LateWrite, is_in_window, "leaf {index} is outside the window of {write:?}");
+        let previous = self.find_object(&write.body.compute_object_key(), index);
+        let effect = previous.compute_effect(&write.body);
+        let is_late = self.iter_effects(write.base_size..index).any(|other| {
+            (other.object_key, other.position) == (effect.object_key, effect.position)
+        });
+        let is_document = matches!(write.body, WriteBody::Document { .. });
+        let expected = if is_document && previous.status == ObjectStatus::Deleted {
+            Outcome::Rejected(Rejection::DocumentDeleted)
+        } else if is_late && effect.is_widening {
+            let expected = Outcome::Rejected(Rejection::StaleBase);
+            check_property!(
+                LateWrite,
+                outcome == expected,
+                "leaf {index} widens access late: {write:?}"
+            );
+            expected
+        } else if effect.object == *previous {
+            Outcome::Unchanged
+        } else {
+            Outcome::Changed
+        };
+        check_property!(
+            Linearizability,
+            outcome == expected,
+            "leaf {index} has outcome {outcome:?}; expected {expected:?} for {write:?}"
+        );
+        Ok((!matches!(outcome, Outcome::Rejected(_))).then_some(effect))
+    }
+}

@@ -1,0 +1,227 @@
+//! The observer: it stands outside the system, never crashes, and checks every step.
+//!
+//! Linearizability needs no search, because the log is the witness. Order writes by leaf index and
+//! place each read at its head's size. Results agree with that order if they equal the reference's.
+//! The order respects real time if every head includes all heads accepted before its nonce was
+//! sent, and if no leaf exists before its write was issued.
+
+mod decision;
+mod history;
+mod reference;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{
+    EntryPosition, Head, Leaf, LeafContent, NodeId, Outcome, Read, Rejection, RequestId, ShardId,
+    Write, decode,
+};
+use freshledger_replica::{AppliedEntry, CommittedEntry};
+use freshledger_verifier::{CertifiedAnswer, ProvenRead};
+
+use self::history::{LoggedWrite, ShardHistory};
+use crate::violation::{build_violation, check_property};
+use crate::{Config, Counter, Statistics, Violation};
+
+/// A position in the total order of all observed steps. It is finer than virtual time.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Timestamp(u64);
+
+impl Timestamp {
+    const NEVER: Self = Self(u64::MAX);
+}
+
+pub(crate) struct Observer {
+    pub(crate) statistics: Statistics,
+    window: u64,
+    now: Timestamp,
+    shards: Vec<ShardHistory>,
+    leaders: BTreeMap<(ShardId, u64), NodeId>,
+    /// Writes that a client issued and that have no leaf yet.
+    unlogged_writes: BTreeMap<RequestId, Write>,
+}
+
+impl Observer {
+    pub(crate) fn new(config: &Config) -> Self {
+        Self {
+            statistics: Statistics::default(),
+            window: config.window,
+            now: Timestamp(0),
+            shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
+            leaders: BTreeMap::new(),
+            unlogged_writes: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn take_timestamp(&mut self) -> Timestamp {
+        self.now.0 += 1;
+        self.now
+    }
+
+    pub(crate) fn list_committed_sizes(&self) -> Vec<u64> {
+        self.shards.iter().map(ShardHistory::size).collect()
+    }
+
+    pub(crate) fn record_write(&mut self, write: &Write) {
+        self.unlogged_writes.insert(write.request_id, write.clone());
+    }
+
+    pub(crate) fn record_election(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        term: u64,
+    ) -> Result<(), Violation> {
+        self.statistics.add_count(Counter::Election, 1);
+        let previous = self.leaders.insert((shard, term), node);
+        check_property!(
+            Agreement,
+            previous.is_none(),
+            "node {node} leads term {term} of shard {shard} after {previous:?}"
+        );
+        Ok(())
+    }
+
+    pub(crate) fn record_commit(
+        &mut self,
+        node: NodeId,
+        shard: ShardId,
+        entry: &CommittedEntry,
+    ) -> Result<(), Violation> {
+        self.shards[shard.index()].record_commit(node, entry)
+    }
+
+    /// Records that `node` applied an entry, after which its log holds `leaves`.
+    pub(crate) fn record_apply(
+        &mut self,
+        node: NodeId,
+        applied: &AppliedEntry,
+        leaves: &[Bytes],
+    ) -> Result<(), Violation> {
+        let (now, version) = (self.take_timestamp(), &applied.version);
+        let history = &mut self.shards[version.head.shard.index()];
+        let is_first = history.record_head(node, version)?;
+        if !is_first {
+            return Ok(());
+        }
+        let mut logged_count = 0;
+        for bytes in &leaves[history.leaves.len()..] {
+            let Leaf { content, .. } = decode(bytes).expect("the state machine encoded the leaf");
+            if let LeafContent::Write { write, outcome, .. } = &content {
+                let issued = self.unlogged_writes.remove(&write.request_id);
+                check_property!(
+                    LateWrite,
+                    issued.as_ref() == Some(write),
+                    "{write:?} was applied twice or never issued"
+                );
+                let is_stale = *outcome == Outcome::Rejected(Rejection::StaleBase);
+                self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
+                logged_count += 1;
+            }
+            history.append_leaf(content, version.position.index, self.window, now)?;
+        }
+        let expired_count =
+            applied.results.iter().filter(|result| result.leaf_index.is_none()).count();
+        let duplicate_count = applied.results.len() - expired_count - logged_count;
+        self.statistics.add_count(Counter::ExpiredWrite, expired_count as u64);
+        self.statistics.add_count(Counter::DuplicateWrite, duplicate_count as u64);
+        Ok(())
+    }
+
+    /// Checks that `head`, certified for a nonce sent at `sent_at`, is true and fresh.
+    pub(crate) fn check_head(&self, sent_at: Timestamp, head: &Head) -> Result<(), Violation> {
+        let Head { shard, size, .. } = *head;
+        let history = &self.shards[shard.index()];
+        check_property!(
+            Consistency,
+            history.heads.get(&size) == Some(head),
+            "{head:?} is not in the true history"
+        );
+        let accepted_size = history.find_accepted_size(sent_at);
+        if size >= accepted_size {
+            return Ok(());
+        }
+        let detail = format!(
+            "shard {shard} was certified at size {size} after a client accepted size {accepted_size}"
+        );
+        let missed_leaves = history.leaves[size as usize..].iter();
+        let mut missed_writes = missed_leaves
+            .filter(|leaf| leaf.acknowledged_at < sent_at)
+            .filter_map(|leaf| leaf.logged.as_ref());
+        let is_revocation = |logged: &LoggedWrite| {
+            logged.outcome == Outcome::Changed
+                && logged.effect.as_ref().is_some_and(|effect| !effect.is_widening)
+        };
+        check_property!(Revocation, !missed_writes.clone().any(is_revocation), "{detail}");
+        check_property!(Freshness, missed_writes.next().is_none(), "{detail}");
+        Err(build_violation!(Linearizability, "{detail}"))
+    }
+
+    /// Checks an answer that a client's tracker delivered, and records what it acknowledges.
+    pub(crate) fn record_answer(
+        &mut self,
+        request: &ShardRequest,
+        answer: &CertifiedAnswer,
+    ) -> Result<(), Violation> {
+        let Head { shard, size, .. } = *answer.head().head();
+        self.statistics.add_count(Counter::Answer, 1);
+        self.record_acceptance(shard, size);
+        answer.results().reads.iter().try_for_each(|read| self.check_read(read))?;
+        for (write, receipt) in request.writes.iter().zip(&answer.results().writes) {
+            let Some(receipt) = receipt else { continue };
+            let leaf =
+                self.shards[shard.index()].leaves[..size as usize].get(receipt.leaf_index as usize);
+            let logged = leaf.and_then(|leaf| leaf.logged.as_ref());
+            check_property!(
+                Durability,
+                logged.is_some_and(
+                    |logged| logged.write == *write && logged.outcome == receipt.outcome
+                ),
+                "the log of size {size} lacks {receipt:?} of {write:?}"
+            );
+            self.record_acknowledgement(shard, receipt.leaf_index);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record_acknowledgement(&mut self, shard: ShardId, leaf_index: u64) {
+        self.statistics.add_count(Counter::AcknowledgedWrite, 1);
+        self.record_acceptance(shard, leaf_index + 1);
+        let leaf = &mut self.shards[shard.index()].leaves[leaf_index as usize];
+        leaf.acknowledged_at = leaf.acknowledged_at.min(self.now);
+    }
+
+    fn record_acceptance(&mut self, shard: ShardId, size: u64) {
+        let now = self.take_timestamp();
+        let leaves = self.shards[shard.index()].leaves[..size as usize].iter_mut().rev();
+        leaves
+            .take_while(|leaf| leaf.accepted_at == Timestamp::NEVER)
+            .for_each(|leaf| leaf.accepted_at = now);
+    }
+
+    fn check_read(&self, proven: &ProvenRead) -> Result<(), Violation> {
+        let read = proven.read();
+        let object = self.shards[proven.shard().index()].find_object(read.object(), proven.size());
+        let is_covered = |entry: &EntryPosition| match read {
+            Read::Header { .. } => false,
+            Read::Entry { position, .. } => entry == position,
+            Read::Access { position, .. } => {
+                entry == position || *entry <= EntryPosition::LAST_INDIRECT
+            }
+            Read::List { .. } => unreachable!("simulated clients do not list entries"),
+        };
+        let expected = object.entries.iter().filter(|(position, _)| is_covered(position));
+        let expected = expected.map(|(_, (principal, role))| (principal, *role));
+        let actual = proven.entries().iter().map(|entry| (&entry.principal, entry.role));
+        check_property!(
+            Linearizability,
+            proven.status() == object.status && actual.eq(expected),
+            "a read at size {} gave {:?} and {:?}; expected {object:?}",
+            proven.size(),
+            proven.status(),
+            proven.entries()
+        );
+        Ok(())
+    }
+}

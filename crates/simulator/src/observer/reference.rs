@@ -1,0 +1,77 @@
+//! The ledger's records as plain maps: an oracle that shares no logic with the state machine.
+
+use std::collections::BTreeMap;
+
+use freshledger_protocol::{
+    DocumentChange, EntryPosition, GroupChange, ObjectKey, ObjectStatus, Principal, Role, WriteBody,
+};
+
+/// A document, a group or an account.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(super) struct Object {
+    pub(super) status: ObjectStatus,
+    /// Grants, or members without a role.
+    pub(super) entries: BTreeMap<EntryPosition, (Principal, Option<Role>)>,
+}
+
+/// What a write of one change would do to its object.
+#[derive(Debug, Clone)]
+pub(super) struct Effect {
+    pub(super) object_key: ObjectKey,
+    /// The written record.
+    pub(super) position: EntryPosition,
+    pub(super) is_widening: bool,
+    pub(super) object: Object,
+}
+
+impl Object {
+    pub(super) fn get_entry(&self, principal: &Principal) -> Option<&(Principal, Option<Role>)> {
+        self.entries.values().find(|(holder, _)| holder == principal)
+    }
+
+    pub(super) fn compute_effect(&self, body: &WriteBody) -> Effect {
+        let mut object = self.clone();
+        let (position, is_widening) = match body {
+            WriteBody::Document { changes, .. } => match &changes[..] {
+                [DocumentChange::Grant(principal, role)] => {
+                    object.insert_entry(principal, Some(*role))
+                }
+                [DocumentChange::Revoke(principal)] => object.remove_entry(principal),
+                [DocumentChange::Trash] => object.set_status(ObjectStatus::Trashed),
+                [DocumentChange::Untrash] => object.set_status(ObjectStatus::Active),
+                [DocumentChange::Delete] => object.set_status(ObjectStatus::Deleted),
+                _ => unreachable!("a simulated write has one change"),
+            },
+            WriteBody::Group { changes, .. } => match &changes[..] {
+                [GroupChange::Add(member)] => object.insert_entry(member, None),
+                [GroupChange::Remove(member)] => object.remove_entry(member),
+                _ => unreachable!("a simulated write has one change"),
+            },
+            WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => {
+                object.set_status(ObjectStatus::Deleted)
+            }
+        };
+        Effect { object_key: body.compute_object_key(), position, is_widening, object }
+    }
+
+    fn insert_entry(&mut self, principal: &Principal, role: Option<Role>) -> (EntryPosition, bool) {
+        let position = EntryPosition::for_principal(principal);
+        let previous = self.entries.insert(position, (principal.clone(), role));
+        (position, previous.is_none_or(|(_, previous_role)| previous_role < role))
+    }
+
+    fn remove_entry(&mut self, principal: &Principal) -> (EntryPosition, bool) {
+        let position = EntryPosition::for_principal(principal);
+        self.entries.remove(&position);
+        (position, false)
+    }
+
+    fn set_status(&mut self, status: ObjectStatus) -> (EntryPosition, bool) {
+        let is_widening = status == ObjectStatus::Active && self.status != status;
+        self.status = status;
+        if status == ObjectStatus::Deleted {
+            self.entries.clear();
+        }
+        (EntryPosition::HEADER, is_widening)
+    }
+}

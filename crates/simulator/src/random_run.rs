@@ -1,0 +1,93 @@
+//! One random run: calls and faults drawn from a seed, then healing and checks of progress.
+
+use std::panic::catch_unwind;
+use std::time::Duration;
+
+use freshledger_protocol::limits::QUORUM;
+use rand::RngExt;
+
+use crate::environment::Random;
+use crate::fault_generator::FaultGenerator;
+use crate::violation::build_violation;
+use crate::workload::{build_write_to_all_shards, generate_call, generate_read};
+use crate::{Call, CallId, Config, CrashKind, Fault, Statistics, Violation, World};
+
+const STEP_GAP_MAX: Duration = Duration::from_millis(400);
+/// Short, so that many writes are abandoned while copies of them are still in the system.
+const CALL_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Runs the simulation that `seed` determines, printing its trace if `is_traced`.
+pub fn run_seed(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
+    let result = catch_unwind(|| {
+        let mut random = Random::new(seed);
+        let config = Config { is_traced, ..Config::generate(&mut random) };
+        let mut world = World::new(config, random.random())?;
+        if random.random_ratio(9, 10) {
+            world.wait_until_active(&world.list_nodes())?;
+        }
+        let faults = FaultGenerator::new(&mut random);
+        let fault_probability = random.choose_from(&[0.1, 0.25, 0.5]);
+        for _ in 0..random.random_range(20..140) {
+            if random.random_bool(fault_probability) {
+                faults.schedule_fault(&mut world);
+            } else {
+                run_call_step(&mut world, &mut random)?;
+            }
+            world.run_for(random.draw_duration(STEP_GAP_MAX))?;
+        }
+        check_progress(&mut world, &mut random)?;
+        Ok(world.collect_statistics())
+    });
+    result.unwrap_or_else(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(payload.downcast_ref::<&str>().copied());
+        Err(build_violation!(NoPanic, "{}", message.unwrap_or("a panic without a message")))
+    })
+}
+
+/// Starts a call. Some are followed by a read at the instant that they end, which is when the
+/// fewest replicas know of their result.
+fn run_call_step(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+    let call = start_on_random_client(world, generate_call(random), random);
+    if random.random_ratio(1, 4)
+        && world.run_until(STEP_GAP_MAX / 4, |world| world.get_result(call).is_some())?
+    {
+        start_on_random_client(world, generate_read(random), random);
+    }
+    Ok(())
+}
+
+fn start_on_random_client(world: &mut World, call: Call, random: &mut Random) -> CallId {
+    let client = random.random_range(0..world.clients.len());
+    world.start_call(client, &world.list_nodes(), call, CALL_TIMEOUT)
+}
+
+/// Checks that the healed cell serves, and that it serves again after one of the failures that the
+/// promises name. The observer checks that those answers include every acknowledged write.
+fn check_progress(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+    world.heal_faults()?;
+    let nodes = world.shuffle_nodes();
+    check_service(world, &nodes)?;
+    let (crash_kind, survivors) = match random.random_range(0..6) {
+        0 => (None, &nodes[..QUORUM]),
+        1 => (Some(CrashKind::Kill), &nodes[..QUORUM]),
+        2 => (Some(CrashKind::PowerLoss), &nodes[..]),
+        _ => return Ok(()),
+    };
+    // A mark covers a recovered replica only after the next sync.
+    world.wait_until("synced WALs", |world| world.hosts.iter().all(|host| host.is_wal_synced()))?;
+    world.partition_network(&[survivors])?;
+    if let Some(kind) = crash_kind {
+        nodes.iter().try_for_each(|node| world.inject_fault(Fault::Crash(*node, kind)))?;
+        survivors.iter().try_for_each(|node| world.inject_fault(Fault::Start(*node)))?;
+    }
+    check_service(world, survivors)
+}
+
+fn check_service(world: &mut World, nodes: &[u32]) -> Result<(), Violation> {
+    world.wait_until_active(nodes)?;
+    let write = build_write_to_all_shards(world.environment.config.shard_count);
+    world.complete_call(0, nodes, write)?;
+    world.complete_call(1, &nodes[..1], Call::GetHeads)?;
+    world.wait_until_current(nodes)
+}

@@ -1,0 +1,81 @@
+//! Counts of what runs exercised, so that a passing run can be told from an empty one.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+/// A kind of occurrence.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Counter {
+    /// A scheduled event was handled.
+    Event,
+    /// A millisecond of virtual time passed.
+    VirtualMillisecond,
+    /// A fault was injected or undone.
+    Fault,
+    /// A running process was killed or lost power.
+    Crash,
+    /// A crash happened between two storage steps.
+    CrashAtStorageStep,
+    /// A crash happened before all of the node's replicas were active.
+    CrashDuringRecovery,
+    /// A disk was wiped, rolled back or damaged.
+    DiskFault,
+    /// A disk fault happened while another disk was still bad.
+    SecondBadDisk,
+    /// A process started with a valid runtime mark.
+    StartWithMark,
+    /// A process started without one.
+    StartWithoutMark,
+    /// A leader was elected.
+    Election,
+    /// A snapshot was installed.
+    Snapshot,
+    /// Records were removed from the start of a WAL.
+    WalTruncation,
+    /// A client accepted one shard's certified answer.
+    Answer,
+    /// A client needed a consistency proof for replies that crossed.
+    CrossedReply,
+    /// A client received a write's proven outcome.
+    AcknowledgedWrite,
+    /// A check ended with a decision.
+    Decision,
+    /// A copy of a write that was already in the log got the first outcome.
+    DuplicateWrite,
+    /// A write was rejected because it would have widened access late.
+    StaleBaseWrite,
+    /// A write was outside its window.
+    ExpiredWrite,
+    /// A client rejected a replayed response.
+    RejectedReplay,
+    /// A node refused shards of a request.
+    Refusal,
+}
+
+/// The counters of one or more runs.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Statistics(BTreeMap<Counter, u64>);
+
+impl Statistics {
+    /// Returns the value of `counter`.
+    pub fn get_count(&self, counter: Counter) -> u64 {
+        self.0.get(&counter).copied().unwrap_or(0)
+    }
+
+    /// Adds the counters of `other`.
+    pub fn merge_counts(&mut self, other: &Self) {
+        other.0.iter().for_each(|(counter, count)| self.add_count(*counter, *count));
+    }
+
+    pub(crate) fn add_count(&mut self, counter: Counter, count: u64) {
+        *self.0.entry(counter).or_default() += count;
+    }
+}
+
+impl fmt::Display for Statistics {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0
+            .iter()
+            .try_for_each(|(counter, count)| writeln!(formatter, "{count:>14} {counter:?}"))
+    }
+}

@@ -1,0 +1,57 @@
+//! The properties that a run can violate.
+
+/// A promise to clients, or an invariant that the promises rest on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Property {
+    /// P1: an acknowledged write stays in the log.
+    Durability,
+    /// P2: a certified read reflects every write acknowledged before its nonce was sent.
+    Freshness,
+    /// P3: every head that a client accepts extends the ones before it.
+    Consistency,
+    /// P4: no certified read shows the state before an acknowledged revocation or deletion.
+    Revocation,
+    /// P5: nothing is answered without a reachable majority, or accepted without a proof.
+    Majority,
+    /// Results agree with one sequential history that respects real time.
+    Linearizability,
+    /// A write is applied at most once, inside its window, and never widens access when late.
+    LateWrite,
+    /// A term has one leader, and all replicas apply the same entries with the same results.
+    Agreement,
+    /// An unaltered response verifies.
+    ValidResponse,
+    /// Requests end in bounded time, and a healed majority serves.
+    Progress,
+    /// No assertion of the production code fails.
+    NoPanic,
+}
+
+/// Evidence that a [`Property`] does not hold.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{property:?} is violated: {detail}")]
+pub struct Violation {
+    /// The property.
+    pub property: Property,
+    /// What was observed.
+    pub detail: String,
+}
+
+/// Builds a [`Violation`] of the named property from format arguments.
+macro_rules! build_violation {
+    ($property:ident, $($detail:tt)+) => {
+        $crate::Violation { property: $crate::Property::$property, detail: format!($($detail)+) }
+    };
+}
+
+/// Returns a [`Violation`] from the calling function unless the condition holds.
+macro_rules! check_property {
+    ($property:ident, $condition:expr, $($detail:tt)+) => {
+        let holds: bool = $condition;
+        if !holds {
+            return Err($crate::violation::build_violation!($property, $($detail)+).into());
+        }
+    };
+}
+
+pub(crate) use {build_violation, check_property};

@@ -1,0 +1,90 @@
+//! The objects that clients work on, and random calls to them. They are few, so that calls conflict.
+
+use freshledger_protocol::{
+    DocumentChange, GroupChange, Identifier, Principal, Role, ShardId, WriteBody,
+};
+use rand::RngExt;
+
+use crate::Call;
+use crate::environment::Random;
+
+const DOCUMENT_COUNT: u32 = 3;
+const USER_COUNT: u32 = 2;
+const GROUP_COUNT: u32 = 2;
+
+fn build_identifier(number: u32) -> Identifier {
+    Identifier::parse("id", number.to_string()).expect("a number is a valid identifier")
+}
+
+/// Returns the user with this number.
+pub fn build_user(user: u32) -> Principal {
+    Principal::User(build_identifier(user))
+}
+
+/// Returns the group with this number.
+pub fn build_group(group: u32) -> Principal {
+    Principal::Group(build_identifier(group))
+}
+
+/// Returns a write of one change to the document with this number.
+pub fn build_document_write(document: u32, change: DocumentChange) -> WriteBody {
+    WriteBody::Document { document: build_identifier(document), changes: vec![change] }
+}
+
+/// Returns a write of one change to the group with this number.
+pub fn build_group_write(group: u32, change: GroupChange) -> WriteBody {
+    WriteBody::Group { group: build_identifier(group), changes: vec![change] }
+}
+
+/// Returns a check of a user's access to a document.
+pub fn build_check(document: u32, user: u32) -> Call {
+    Call::Check(build_identifier(document), build_user(user))
+}
+
+/// Returns a call that writes to every shard.
+pub(crate) fn build_write_to_all_shards(shard_count: u8) -> Call {
+    let writes = (0..shard_count).map(ShardId).map(|shard| {
+        (0..u32::MAX)
+            .map(|document| build_document_write(document, DocumentChange::Revoke(build_user(0))))
+            .find(|body| body.compute_shard(shard_count) == shard)
+            .expect("every shard has a document")
+    });
+    Call::Write(writes.collect())
+}
+
+pub(crate) fn generate_call(random: &mut Random) -> Call {
+    match random.random_range(0..10) {
+        0..=4 => Call::Write(vec![generate_write(random)]),
+        5 => Call::Write((0..3).map(|_| generate_write(random)).collect()),
+        _ => generate_read(random),
+    }
+}
+
+pub(crate) fn generate_read(random: &mut Random) -> Call {
+    if random.random_ratio(1, 5) {
+        return Call::GetHeads;
+    }
+    build_check(random.random_range(0..DOCUMENT_COUNT), random.random_range(0..USER_COUNT))
+}
+
+fn generate_write(random: &mut Random) -> WriteBody {
+    let user = build_user(random.random_range(0..USER_COUNT));
+    let group = random.random_range(0..GROUP_COUNT);
+    let principal = match random.random_range(0..10) {
+        0 => Principal::Anyone,
+        1..=4 => build_group(group),
+        _ => user.clone(),
+    };
+    // Deletions are final, so they are rare.
+    let change = match random.random_range(0..100) {
+        0 => return WriteBody::DeleteAccount(user),
+        1..=14 => return build_group_write(group, GroupChange::Add(user)),
+        15..=22 => return build_group_write(group, GroupChange::Remove(user)),
+        23..=24 => DocumentChange::Delete,
+        25..=28 => DocumentChange::Trash,
+        29..=36 => DocumentChange::Untrash,
+        37..=62 => DocumentChange::Revoke(principal),
+        _ => DocumentChange::Grant(principal, random.choose_from(&Role::ALL)),
+    };
+    build_document_write(random.random_range(0..DOCUMENT_COUNT), change)
+}

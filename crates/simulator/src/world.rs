@@ -1,0 +1,168 @@
+//! A simulated cell with its clients, and the loop that runs it.
+
+use std::time::Duration;
+
+use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ReplicaStatus};
+
+use crate::client::Client;
+use crate::environment::{Environment, Event, Random};
+use crate::host::Hosts;
+use crate::violation::check_property;
+use crate::{Call, CallId, CallResult, Config, Counter, Statistics, Violation};
+
+/// Virtual time within which a cell with a healthy majority must do what is asked of it.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Five hosts, their clients, and the observer. Every method that advances time returns the first
+/// violation that the observer finds.
+pub struct World {
+    pub(crate) environment: Environment,
+    pub(crate) hosts: Hosts,
+    pub(crate) clients: Vec<Client>,
+}
+
+impl World {
+    /// Formats and starts nodes 1 to 5. `seed` determines all jitter, nonces and background faults.
+    pub fn new(config: Config, seed: u64) -> Result<Self, Violation> {
+        let mut environment = Environment::new(config, Random::new(seed));
+        environment.trace_line(format_args!("{config:?}"));
+        let hosts = Hosts::start(&mut environment)?;
+        let clients = (0..config.client_count).map(|index| Client::new(index, &environment));
+        Ok(Self { clients: clients.collect(), environment, hosts })
+    }
+
+    /// Returns the ids of all nodes.
+    pub fn list_nodes(&self) -> Vec<u32> {
+        self.hosts.iter().map(|host| host.machine.node.0).collect()
+    }
+
+    /// Returns the status of `node`, unless it is stopped.
+    pub fn get_status(&self, node: u32) -> Option<&NodeStatus> {
+        self.hosts[node].get_status()
+    }
+
+    /// Returns the counters so far.
+    pub fn collect_statistics(&self) -> Statistics {
+        let mut statistics = self.environment.observer.statistics.clone();
+        statistics.add_count(Counter::VirtualMillisecond, self.environment.now.as_millis() as u64);
+        statistics
+    }
+
+    /// Advances time by `duration`.
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        self.run_until(duration, |_| false).map(drop)
+    }
+
+    /// Runs until the first event after which `condition` holds, or for `timeout`. Returns whether
+    /// it holds.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = self.environment.now + timeout;
+        while !condition(self) {
+            let environment = &mut self.environment;
+            let Some(event) = environment.pop_event(deadline) else { return Ok(false) };
+            environment.increment_counter(Counter::Event);
+            match event {
+                Event::Host(node, event) => self.hosts.handle_event(environment, node, event)?,
+                Event::Client(client, event) => {
+                    self.clients[client].handle_event(environment, event)?;
+                }
+                Event::Fault(fault) => self.inject_fault(fault)?,
+            }
+        }
+        Ok(true)
+    }
+
+    /// Runs until `condition` holds. A timeout violates progress, and its message names `expected`.
+    pub fn wait_until(
+        &mut self,
+        expected: &str,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        check_property!(
+            Progress,
+            self.run_until(PROGRESS_TIMEOUT, condition)?,
+            "expected {expected} within {PROGRESS_TIMEOUT:?}"
+        );
+        Ok(())
+    }
+
+    /// Runs until `condition` holds for every replica of `nodes`.
+    pub fn wait_for_replicas(
+        &mut self,
+        nodes: &[u32],
+        expected: &str,
+        condition: impl Fn(&ReplicaStatus) -> bool,
+    ) -> Result<(), Violation> {
+        self.wait_until(&format!("{expected} on nodes {nodes:?}"), |world| {
+            let mut statuses = nodes.iter().map(|node| world.get_status(*node));
+            statuses
+                .all(|status| status.is_some_and(|status| status.replicas.iter().all(&condition)))
+        })
+    }
+
+    /// Runs until every replica of `nodes` is active.
+    pub fn wait_until_active(&mut self, nodes: &[u32]) -> Result<(), Violation> {
+        self.wait_for_replicas(nodes, "active replicas", |replica| {
+            replica.state == ReplicaState::Active
+        })
+    }
+
+    /// Runs until every replica of `nodes` has applied all that any replica has applied by now.
+    pub fn wait_until_current(&mut self, nodes: &[u32]) -> Result<(), Violation> {
+        let sizes = self.environment.observer.list_committed_sizes();
+        self.wait_for_replicas(nodes, "current replicas", |replica| {
+            replica.size >= sizes[replica.shard.index()]
+        })
+    }
+
+    /// Starts `call` on the client with index `client`. It retries through random `coordinators`
+    /// until it has a result or `timeout` has passed.
+    pub fn start_call(
+        &mut self,
+        client: usize,
+        coordinators: &[u32],
+        call: Call,
+        timeout: Duration,
+    ) -> CallId {
+        let coordinators = coordinators.iter().copied().map(NodeId).collect();
+        self.clients[client].start_call(&mut self.environment, coordinators, call, timeout)
+    }
+
+    /// Returns the result of a call that has ended.
+    pub fn get_result(&self, call: CallId) -> Option<&CallResult> {
+        self.clients[call.client].get_result(call)
+    }
+
+    /// Runs until `call` has ended.
+    pub fn wait_for_result(&mut self, call: CallId) -> Result<CallResult, Violation> {
+        self.wait_until("the end of a call", |world| world.get_result(call).is_some())?;
+        Ok(self.get_result(call).expect("the call has ended").clone())
+    }
+
+    /// Repeats `call` until it has a proven result. A write repeats with a new id and base if it
+    /// was outside its window.
+    pub fn complete_call(
+        &mut self,
+        client: usize,
+        coordinators: &[u32],
+        call: Call,
+    ) -> Result<CallResult, Violation> {
+        let deadline = self.environment.now + PROGRESS_TIMEOUT;
+        loop {
+            let id = self.start_call(client, coordinators, call.clone(), PROGRESS_TIMEOUT / 2);
+            let result = self.wait_for_result(id)?;
+            if result != CallResult::Unknown {
+                return Ok(result);
+            }
+            check_property!(
+                Progress,
+                self.environment.now < deadline,
+                "nodes {coordinators:?} did not answer {call:?} within {PROGRESS_TIMEOUT:?}"
+            );
+        }
+    }
+}
