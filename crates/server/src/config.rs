@@ -76,6 +76,7 @@ impl NodeConfig {
         ] {
             *field = directory.join(&*field);
         }
+        config.storage.resolve_paths(directory);
         Ok(config)
     }
 }

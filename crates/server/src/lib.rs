@@ -4,4 +4,4 @@ mod config;
 mod shards;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig};
-pub use shards::StorageSettings;
+pub use shards::{ArchiveSettings, ShardError, StorageSettings};

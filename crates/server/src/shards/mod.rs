@@ -1,6 +1,234 @@
 //! A node's shards on disk: applying entries, checkpoints and transfers between peers.
 
-/// The `[storage]` table of a node's configuration.
-#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct StorageSettings {}
+mod apply_pool;
+mod checkpoint_store;
+mod checkpoints;
+mod context;
+mod rate_limit;
+mod segment_maintenance;
+mod settings;
+mod shard;
+#[cfg(test)]
+mod tests;
+mod transfer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use freshledger_merkle::log::ReadError;
+use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
+use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
+use freshledger_storage::StorageError;
+use freshledger_storage::log::Log;
+use freshledger_storage::state::{CacheStatistics, PageCache};
+use tokio::sync::Semaphore;
+
+use self::apply_pool::ApplyPool;
+pub(crate) use self::context::StorageCounters;
+use self::context::{Cancelled, Context};
+use self::rate_limit::RateLimit;
+use self::settings::convert_mib_to_bytes;
+pub use self::settings::{ArchiveSettings, StorageSettings};
+use self::transfer::SnapshotRequest;
+pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
+
+/// Snapshots that are received at a time. Each occupies a thread.
+const SNAPSHOT_COUNT_MAX: usize = 4;
+/// Transfer connections that are served at a time: twice what four peers open together.
+const SERVED_CONNECTION_COUNT_MAX: usize = 48;
+const RUNTIME_THREAD_COUNT: usize = 2;
+
+/// The inputs of [`Shards::open`].
+pub(crate) struct ShardsConfig<'a> {
+    pub(crate) data_directory: &'a Path,
+    pub(crate) root_key: PublicKey,
+    pub(crate) manifest: &'a Manifest,
+    /// The shards of this node's cell.
+    pub(crate) shards: ShardMask,
+    pub(crate) settings: &'a StorageSettings,
+}
+
+/// A result for the core. The events of one shard arrive in the order in which they happened,
+/// except that a checkpoint may be reported before the entries that it covers.
+#[derive(Debug)]
+pub(crate) enum ShardEvent {
+    /// Entries of one or more shards were applied.
+    Applied(Vec<AppliedEntry>),
+    /// The shard no longer needs the entries up to this position.
+    CheckpointSaved(ShardId, RaftPosition),
+    /// A state page is corrupt. The shard discards all entries until it installs a snapshot.
+    SnapshotRequired(ShardId),
+    /// This version is the shard's state and its durable checkpoint.
+    SnapshotInstalled(Arc<ShardVersion>),
+    /// No peer provided a snapshot. The shard's state is unchanged.
+    SnapshotFailed(ShardId),
+    /// The node must stop.
+    Failed(ShardError),
+}
+
+/// A failure after which a node cannot run.
+#[derive(Debug, thiserror::Error)]
+pub enum ShardError {
+    /// A write or fsync failed, or a file has an unsupported format.
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// The newest hashes of a log cannot be read.
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    /// An intact checkpoint does not belong in its directory, so it is not overwritten.
+    #[error("{directory:?} holds a checkpoint of another cluster, shard or format version")]
+    ForeignCheckpoint {
+        /// The shard's directory.
+        directory: PathBuf,
+    },
+    /// A checkpoint was attempted after a failed one.
+    #[error("an earlier checkpoint failed")]
+    EarlierCheckpointFailed,
+    /// The operating system refused a thread.
+    #[error("cannot start a storage thread: {0}")]
+    Thread(io::Error),
+}
+
+/// All shards of a node. Except for `open` and `drop`, which must run outside an async runtime,
+/// no method blocks.
+pub(crate) struct Shards {
+    context: Arc<Context>,
+    pool: Arc<ApplyPool>,
+    snapshot_permits: Arc<Semaphore>,
+    connection_permits: Arc<Semaphore>,
+    threads: Vec<JoinHandle<Result<(), Cancelled>>>,
+    runtime: tokio::runtime::Runtime,
+}
+
+impl Shards {
+    /// Opens every shard at its checkpoint, and returns those versions in ascending order of shard.
+    /// A missing or corrupt shard starts empty. `event_handler` runs on storage threads.
+    pub(crate) fn open(
+        config: ShardsConfig,
+        peers: Arc<dyn PeerConnector>,
+        event_handler: impl Fn(ShardEvent) + Send + Sync + 'static,
+    ) -> Result<(Self, Vec<Arc<ShardVersion>>), ShardError> {
+        let settings = config.settings;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
+        let runtime = builder.build().map_err(ShardError::Thread)?;
+        let archive = settings.open_archive(config.data_directory, runtime.handle().clone())?;
+        let cache = PageCache::new(convert_mib_to_bytes(settings.cache_mib));
+        let context = Context {
+            shards: shard::open_shards(&config, &archive, &cache)?,
+            settings: settings.clone(),
+            cache,
+            peers,
+            event_handler: Box::new(event_handler),
+            runtime: runtime.handle().clone(),
+            shutdown: Default::default(),
+            is_checkpoint_requested: Default::default(),
+            pinned_versions: Default::default(),
+            transfer_limit: RateLimit::new(convert_mib_to_bytes(settings.transfer_mib_per_second)),
+            scrub_limit: RateLimit::new(convert_mib_to_bytes(settings.scrub_mib_per_second)),
+            counters: StorageCounters::default(),
+        };
+        let versions = context.shards.iter().map(|shard| shard.get_version()).collect();
+        let mut shards = Self {
+            context: Arc::new(context),
+            pool: Arc::new(ApplyPool::new()),
+            snapshot_permits: Arc::new(Semaphore::new(SNAPSHOT_COUNT_MAX)),
+            connection_permits: Arc::new(Semaphore::new(SERVED_CONNECTION_COUNT_MAX)),
+            threads: Vec::new(),
+            runtime,
+        };
+        for _ in 0..settings.get_apply_thread_count() {
+            let pool = shards.pool.clone();
+            shards.spawn_thread("apply", move |context| {
+                pool.run_worker(context);
+                Ok(())
+            })?;
+        }
+        shards.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
+        shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
+        shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
+        Ok((shards, versions))
+    }
+
+    /// Queues consecutive committed entries.
+    pub(crate) fn apply(&self, shard: ShardId, entries: Vec<CommittedEntry>) {
+        self.pool.enqueue_entries(shard, entries);
+    }
+
+    /// Copies a version at Raft index `index_min` or later, from the peer `from` if possible. The
+    /// caller queues no entry and no other fetch for `shard` until it has received the result.
+    pub(crate) fn fetch_snapshot(&self, shard: ShardId, from: NodeId, index_min: u64) {
+        let request = SnapshotRequest { shard, preferred_peer: from, index_min };
+        let (context, pool, permits) =
+            (self.context.clone(), self.pool.clone(), self.snapshot_permits.clone());
+        self.runtime.spawn(async move {
+            while pool.is_busy(shard) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            let permit = permits.acquire_owned().await;
+            tokio::task::spawn_blocking(move || {
+                transfer::fetch_snapshot(&context, &request);
+                drop(permit);
+            });
+        });
+    }
+
+    /// Serves a transfer connection of an authenticated member, or closes it if there are too many.
+    pub(crate) fn serve_transfer(&self, stream: impl TransferStream) {
+        let Ok(permit) = self.connection_permits.clone().try_acquire_owned() else { return };
+        let context = self.context.clone();
+        self.runtime.spawn(async move {
+            if let Err(error) = transfer::serve_connection(context, stream).await {
+                tracing::debug!(%error, "a transfer connection ended");
+            }
+            drop(permit);
+        });
+    }
+
+    /// Starts a checkpoint of every shard that has changed, so that the WAL can be truncated.
+    pub(crate) fn request_checkpoints(&self) {
+        self.context.is_checkpoint_requested.store(true, Relaxed);
+    }
+
+    /// Returns the log of `shard`, which must be on this node.
+    pub(crate) fn get_log(&self, shard: ShardId) -> &Log {
+        &self.context.get_shard(shard).log
+    }
+
+    pub(crate) fn get_counters(&self) -> &StorageCounters {
+        &self.context.counters
+    }
+
+    pub(crate) fn get_cache_statistics(&self) -> CacheStatistics {
+        self.context.cache.get_statistics()
+    }
+
+    fn spawn_thread(
+        &mut self,
+        name: &str,
+        run: impl FnOnce(&Context) -> Result<(), Cancelled> + Send + 'static,
+    ) -> Result<(), ShardError> {
+        let context = self.context.clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || run(&context));
+        self.threads.push(thread.map_err(ShardError::Thread)?);
+        Ok(())
+    }
+}
+
+impl Drop for Shards {
+    fn drop(&mut self) {
+        self.context.shutdown.cancel();
+        self.pool.close();
+        for thread in self.threads.drain(..) {
+            // The panic hook has already reported a panic of the thread.
+            let _ = thread.join();
+        }
+        // A snapshot uses the runtime's timers until it notices the cancellation.
+        let _ =
+            self.runtime.block_on(self.snapshot_permits.acquire_many(SNAPSHOT_COUNT_MAX as u32));
+    }
+}

@@ -1,0 +1,135 @@
+//! The threads that apply committed entries.
+//!
+//! Any thread takes any shard, so a shard that waits for a page read delays few others. One thread
+//! at a time owns a shard, from taking its entries until it has reported their results, which keeps
+//! each shard's events in order.
+
+use std::collections::VecDeque;
+
+use freshledger_protocol::limits::SHARD_COUNT_MAX;
+use freshledger_protocol::{ShardId, ShardMask};
+use freshledger_replica::CommittedEntry;
+use parking_lot::{Condvar, Mutex};
+
+use super::context::Context;
+use super::shard::ApplyError;
+use super::{ShardEvent, checkpoints};
+
+/// A thread takes shards until their entries reach this size. Waking another thread costs about as
+/// much as applying a write, so small entries of several shards share one thread and one event.
+const BATCH_BYTES: usize = 1024;
+
+type Batch = Vec<(ShardId, Vec<CommittedEntry>)>;
+
+/// The core bounds the entries that it has handed over but not seen applied.
+struct Queue {
+    entries: [Vec<CommittedEntry>; SHARD_COUNT_MAX as usize],
+    /// The shards that have entries and no owner.
+    ready_shards: VecDeque<ShardId>,
+    /// The shards that are ready or owned.
+    busy_shards: ShardMask,
+    /// A thread has been notified and has not run yet, so it will see any shard added now.
+    is_wakeup_pending: bool,
+    is_closed: bool,
+}
+
+pub(super) struct ApplyPool {
+    queue: Mutex<Queue>,
+    work_available: Condvar,
+}
+
+impl ApplyPool {
+    pub(super) fn new() -> Self {
+        let queue = Queue {
+            entries: std::array::from_fn(|_| Vec::new()),
+            ready_shards: VecDeque::new(),
+            busy_shards: ShardMask::EMPTY,
+            is_wakeup_pending: false,
+            is_closed: false,
+        };
+        Self { queue: Mutex::new(queue), work_available: Condvar::new() }
+    }
+
+    pub(super) fn enqueue_entries(&self, shard: ShardId, entries: Vec<CommittedEntry>) {
+        let mut queue = self.queue.lock();
+        match &mut queue.entries[shard.index()] {
+            queued if queued.is_empty() => *queued = entries,
+            queued => queued.extend(entries),
+        }
+        if !queue.busy_shards.contains(shard) {
+            queue.busy_shards.insert(shard);
+            queue.ready_shards.push_back(shard);
+            self.wake_thread(&mut queue);
+        }
+    }
+
+    /// Returns whether any entry of `shard` is queued, or its result not yet reported.
+    pub(super) fn is_busy(&self, shard: ShardId) -> bool {
+        self.queue.lock().busy_shards.contains(shard)
+    }
+
+    pub(super) fn close(&self) {
+        self.queue.lock().is_closed = true;
+        self.work_available.notify_all();
+    }
+
+    pub(super) fn run_worker(&self, context: &Context) {
+        let mut batch = Batch::new();
+        while self.replace_batch(&mut batch) {
+            apply_batch(context, &mut batch);
+        }
+    }
+
+    /// Releases the shards in `batch` and waits for others. Returns false once the pool is closed.
+    fn replace_batch(&self, batch: &mut Batch) -> bool {
+        let mut queue = self.queue.lock();
+        for (shard, _) in batch.drain(..) {
+            if queue.entries[shard.index()].is_empty() {
+                queue.busy_shards.remove(shard);
+            } else {
+                queue.ready_shards.push_back(shard);
+            }
+        }
+        while queue.ready_shards.is_empty() && !queue.is_closed {
+            self.work_available.wait(&mut queue);
+            queue.is_wakeup_pending = false;
+        }
+        let mut batch_bytes = 0;
+        while batch_bytes < BATCH_BYTES
+            && let Some(shard) = queue.ready_shards.pop_front()
+        {
+            let entries = std::mem::take(&mut queue.entries[shard.index()]);
+            batch_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+            batch.push((shard, entries));
+        }
+        self.wake_thread(&mut queue);
+        !queue.is_closed
+    }
+
+    fn wake_thread(&self, queue: &mut Queue) {
+        if !queue.is_wakeup_pending && !queue.ready_shards.is_empty() {
+            queue.is_wakeup_pending = self.work_available.notify_one();
+        }
+    }
+}
+
+fn apply_batch(context: &Context, batch: &mut Batch) {
+    let (mut applied, mut errors) = (Vec::new(), Vec::new());
+    for (shard, entries) in batch.iter_mut() {
+        let result =
+            context.get_shard(*shard).apply_entries(&std::mem::take(entries), &mut applied);
+        errors.extend(result.err().map(|error| (*shard, error)));
+    }
+    if !applied.is_empty() {
+        context.send_event(ShardEvent::Applied(applied));
+    }
+    for (shard, error) in errors {
+        match error {
+            ApplyError::StateLost => context.send_event(ShardEvent::SnapshotRequired(shard)),
+            ApplyError::Storage(error) => context.report_failure(error.into()),
+        }
+    }
+    for (shard, _) in batch {
+        checkpoints::limit_dirty_pages(context, context.get_shard(*shard));
+    }
+}

@@ -1,0 +1,147 @@
+//! One shard's checkpoint: its state pages, and the record that ties them to its log.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{EMPTY_ROOT, read_frontier};
+use freshledger_protocol::{ClusterId, Head, decode, encode};
+use freshledger_replica::{RaftPosition, ShardVersion};
+use freshledger_storage::StorageError;
+use freshledger_storage::archive::Archive;
+use freshledger_storage::file::sync_parent_directory;
+use freshledger_storage::log::Log;
+use freshledger_storage::state::{PageCache, StateStore};
+
+use super::ShardError;
+
+const LOG_DIRECTORY: &str = "log";
+const STATE_DIRECTORY: &str = "state";
+
+/// Stored in the state store's checkpoint file. The variant index is the format version.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Metadata {
+    V1 {
+        cluster_id: ClusterId,
+        position: RaftPosition,
+        head: Head,
+        /// At least `head.size`. It is separate so that discarding the state keeps the log.
+        log_size: u64,
+        log_root: Hash,
+    },
+}
+
+/// Where a shard is stored.
+pub(super) struct ShardLocation<'a> {
+    pub(super) cluster_id: ClusterId,
+    pub(super) directory: &'a Path,
+    pub(super) archive: Archive,
+    pub(super) cache: &'a Arc<PageCache>,
+}
+
+pub(super) struct CheckpointStore {
+    pub(super) state: StateStore,
+    pub(super) log: Log,
+    pub(super) saved_position: RaftPosition,
+    pub(super) saved_size: u64,
+    cluster_id: ClusterId,
+    has_failed: bool,
+}
+
+impl CheckpointStore {
+    /// Returns the store and its checkpoint. A missing or corrupt store is replaced by one that
+    /// holds `empty`, the shard's version before any entry.
+    pub(super) fn open_or_create(
+        location: &ShardLocation,
+        empty: &ShardVersion,
+    ) -> Result<(Self, ShardVersion), ShardError> {
+        match Self::open(location, empty) {
+            Err(ShardError::Storage(error @ StorageError::Corrupt { .. })) => {
+                if location.directory.exists() {
+                    tracing::warn!(shard = empty.head.shard.0, %error, "resetting a corrupt shard");
+                }
+                Self::create(location, empty)
+            }
+            result => result,
+        }
+    }
+
+    fn open(
+        location: &ShardLocation,
+        empty: &ShardVersion,
+    ) -> Result<(Self, ShardVersion), ShardError> {
+        let (state, tree, metadata) =
+            StateStore::open(&location.directory.join(STATE_DIRECTORY), location.cache)?;
+        let make_error =
+            || ShardError::ForeignCheckpoint { directory: location.directory.to_owned() };
+        let Metadata::V1 { cluster_id, position, head, log_size, log_root } =
+            decode(&metadata).map_err(|_| make_error())?;
+        if cluster_id != location.cluster_id || head.shard != empty.head.shard {
+            return Err(make_error());
+        }
+        let log = Log::open(
+            &location.directory.join(LOG_DIRECTORY),
+            log_size,
+            &log_root,
+            location.archive.clone(),
+        )?;
+        let store = Self {
+            state,
+            log,
+            saved_position: position,
+            saved_size: head.size,
+            cluster_id,
+            has_failed: false,
+        };
+        Ok((store, ShardVersion { position, head, state: tree }))
+    }
+
+    fn create(
+        location: &ShardLocation,
+        empty: &ShardVersion,
+    ) -> Result<(Self, ShardVersion), ShardError> {
+        let (cluster_id, position, head) = (location.cluster_id, empty.position, empty.head);
+        let metadata =
+            Metadata::V1 { cluster_id, position, head, log_size: 0, log_root: EMPTY_ROOT };
+        // The log comes first, because creating the state store syncs their common directory.
+        let log = Log::open(
+            &location.directory.join(LOG_DIRECTORY),
+            0,
+            &EMPTY_ROOT,
+            location.archive.clone(),
+        )?;
+        let (state, tree) = StateStore::create(
+            &location.directory.join(STATE_DIRECTORY),
+            location.cache,
+            &encode(&metadata),
+        )?;
+        sync_parent_directory(location.directory)?;
+        let store = Self {
+            state,
+            log,
+            saved_position: position,
+            saved_size: 0,
+            cluster_id,
+            has_failed: false,
+        };
+        Ok((store, ShardVersion { position, head, state: tree }))
+    }
+
+    /// Makes `version` the durable checkpoint. The log must already hold its leaves.
+    pub(super) fn save_version(&mut self, version: &ShardVersion) -> Result<(), ShardError> {
+        // After a failed fsync, another one can succeed although the data is lost.
+        if std::mem::replace(&mut self.has_failed, true) {
+            return Err(ShardError::EarlierCheckpointFailed);
+        }
+        let log_size = self.log.size();
+        assert!(log_size >= version.head.size, "log size {log_size} is below {:?}", version.head);
+        let log_root = read_frontier(&self.log.blocking_reader(), log_size)?.root();
+        self.log.sync()?;
+        let (cluster_id, position, head) = (self.cluster_id, version.position, version.head);
+        let metadata = Metadata::V1 { cluster_id, position, head, log_size, log_root };
+        self.state.save_checkpoint(&version.state, &encode(&metadata))?;
+        (self.saved_position, self.saved_size, self.has_failed) = (position, head.size, false);
+        Ok(())
+    }
+}

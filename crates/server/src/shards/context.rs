@@ -1,0 +1,96 @@
+//! The state that the apply pool and the background threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::ShardId;
+use freshledger_storage::state::PageCache;
+use tokio_util::sync::CancellationToken;
+
+use super::rate_limit::RateLimit;
+use super::shard::Shard;
+use super::transfer::PinnedVersions;
+use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
+
+/// Totals since the process started, except where a field says otherwise.
+#[derive(Debug, Default)]
+pub(crate) struct StorageCounters {
+    pub(crate) checkpoint_count: AtomicU64,
+    pub(crate) installed_snapshot_count: AtomicU64,
+    pub(crate) transfer_received_bytes: AtomicU64,
+    /// Segment files that were removed locally after their archived copy was verified.
+    pub(crate) archived_file_count: AtomicU64,
+    pub(crate) archive_error_count: AtomicU64,
+    /// Segments that were backfilled or repaired from a peer.
+    pub(crate) fetched_segment_count: AtomicU64,
+    /// A gauge: the segments that wait for a backfill or a repair.
+    pub(crate) missing_segment_count: AtomicU64,
+    pub(crate) scrubbed_bytes: AtomicU64,
+}
+
+pub(super) struct Context {
+    /// In ascending order of id.
+    pub(super) shards: Vec<Shard>,
+    pub(super) settings: StorageSettings,
+    pub(super) cache: Arc<PageCache>,
+    pub(super) peers: Arc<dyn PeerConnector>,
+    pub(super) event_handler: Box<dyn Fn(ShardEvent) + Send + Sync>,
+    /// Runs transfer connections and archive requests, away from the core thread and from clients.
+    pub(super) runtime: tokio::runtime::Handle,
+    pub(super) shutdown: CancellationToken,
+    pub(super) is_checkpoint_requested: AtomicBool,
+    pub(super) pinned_versions: PinnedVersions,
+    pub(super) transfer_limit: RateLimit,
+    pub(super) scrub_limit: RateLimit,
+    pub(super) counters: StorageCounters,
+}
+
+/// The node is shutting down, so a wait ended early.
+#[derive(Debug, thiserror::Error)]
+#[error("the node is shutting down")]
+pub(super) struct Cancelled;
+
+impl Context {
+    pub(super) fn find_shard(&self, id: ShardId) -> Option<&Shard> {
+        self.shards
+            .binary_search_by_key(&id, |shard| shard.id)
+            .ok()
+            .map(|index| &self.shards[index])
+    }
+
+    pub(super) fn get_shard(&self, id: ShardId) -> &Shard {
+        self.find_shard(id).unwrap_or_else(|| panic!("shard {id} is not on this node"))
+    }
+
+    pub(super) fn send_event(&self, event: ShardEvent) {
+        (self.event_handler)(event);
+    }
+
+    /// Reports a fatal error and stops all work, so that no later fsync can appear to succeed.
+    pub(super) fn report_failure(&self, error: ShardError) {
+        self.shutdown.cancel();
+        self.send_event(ShardEvent::Failed(error));
+    }
+
+    pub(super) fn block_on<T>(&self, future: impl Future<Output = T>) -> Result<T, Cancelled> {
+        self.runtime.block_on(self.shutdown.run_until_cancelled(future)).ok_or(Cancelled)
+    }
+
+    pub(super) fn sleep(&self, duration: Duration) -> Result<(), Cancelled> {
+        self.block_on(async {
+            if !duration.is_zero() {
+                tokio::time::sleep(duration).await;
+            }
+        })
+    }
+
+    /// Counts `byte_count` against `limit`, and waits as long as the limit requires.
+    pub(super) fn throttle_bytes(
+        &self,
+        limit: &RateLimit,
+        byte_count: u64,
+    ) -> Result<(), Cancelled> {
+        self.sleep(limit.record_bytes(byte_count, Instant::now()))
+    }
+}

@@ -1,0 +1,201 @@
+//! Background work on log segments: backfill, repair, archiving and the scrub.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use freshledger_merkle::log::read_frontier;
+use freshledger_protocol::NodeId;
+use freshledger_storage::StorageError;
+use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
+
+use super::context::{Cancelled, Context};
+use super::settings::convert_mib_to_bytes;
+use super::shard::Shard;
+use super::transfer::{TransferError, try_each_peer};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Retention also runs whenever a checkpoint releases a segment. The interval is for segments that
+/// reads restored, hashes that left the horizon, and retries after an archive outage.
+const RETENTION_INTERVAL: Duration = Duration::from_secs(30);
+/// The search for missing segments lists the archive, so it is rare, except after a snapshot.
+const INVENTORY_INTERVAL: Duration = Duration::from_secs(600);
+const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Shards take turns with this many segments, so that all of them get their newest segments first.
+const REPAIR_BATCH_COUNT: usize = 8;
+/// The first pass starts early, so that a node that restarts daily is scrubbed too.
+const FIRST_SCRUB_DELAY_MAX: Duration = Duration::from_secs(600);
+
+pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
+    let mut tasks: Vec<_> =
+        context.shards.iter().map(|shard| Maintenance::new(context, shard)).collect();
+    loop {
+        let mut repaired_count = 0;
+        for task in &mut tasks {
+            task.find_missing_segments();
+            repaired_count += task.repair_segments()?;
+            task.apply_retention();
+            context.sleep(Duration::ZERO)?;
+        }
+        let missing_count = tasks.iter().map(|task| task.pending.len() + task.failed.len());
+        context.counters.missing_segment_count.store(missing_count.sum::<usize>() as u64, Relaxed);
+        if repaired_count == 0 {
+            context.sleep(POLL_INTERVAL)?;
+        }
+    }
+}
+
+/// Verifies every segment, local or archived, newest first, and reports the damaged ones.
+pub(super) fn run_scrub(context: &Context) -> Result<(), Cancelled> {
+    let interval = Duration::from_secs(context.settings.scrub_interval_seconds.get().into());
+    context.sleep(interval.min(FIRST_SCRUB_DELAY_MAX))?;
+    loop {
+        let segment_counts: Vec<u64> = context
+            .shards
+            .iter()
+            .map(|shard| shard.log.size().div_ceil(SEGMENT_LEAF_COUNT))
+            .collect();
+        for age in 1..=segment_counts.iter().copied().max().unwrap_or(0) {
+            for (shard, segment_count) in context.shards.iter().zip(&segment_counts) {
+                if let Some(segment) = segment_count.checked_sub(age) {
+                    scrub_segment(context, shard, segment)?;
+                }
+            }
+        }
+        context.sleep(interval)?;
+    }
+}
+
+fn scrub_segment(context: &Context, shard: &Shard, segment: u64) -> Result<(), Cancelled> {
+    match shard.log.scrub_segment(segment, context.settings.compute_horizon_unix_seconds()) {
+        Ok(byte_count) => {
+            context.counters.scrubbed_bytes.fetch_add(byte_count, Relaxed);
+            context.throttle_bytes(&context.scrub_limit, byte_count)
+        }
+        Err(error) => {
+            tracing::warn!(shard = shard.id.0, segment, %error, "cannot verify a log segment");
+            if matches!(error, StorageError::Corrupt { .. }) {
+                shard.log.report_damaged_segment(segment);
+            }
+            context.sleep(POLL_INTERVAL)
+        }
+    }
+}
+
+struct Maintenance<'a> {
+    context: &'a Context,
+    shard: &'a Shard,
+    /// The segments to backfill or repair.
+    pending: BTreeSet<u64>,
+    /// The segments that return to `pending` at `retry_at`.
+    failed: BTreeSet<u64>,
+    retry_at: Instant,
+    /// The source of the last repair, which is asked first because it is known to be reachable.
+    last_source: Option<NodeId>,
+    inventory_at: Instant,
+    retention_at: Instant,
+    first_required_segment: u64,
+}
+
+impl<'a> Maintenance<'a> {
+    fn new(context: &'a Context, shard: &'a Shard) -> Self {
+        let now = Instant::now();
+        Self {
+            context,
+            shard,
+            pending: BTreeSet::new(),
+            failed: BTreeSet::new(),
+            retry_at: now,
+            last_source: None,
+            inventory_at: now,
+            retention_at: now,
+            first_required_segment: 0,
+        }
+    }
+
+    fn find_missing_segments(&mut self) {
+        let (log, now) = (&self.shard.log, Instant::now());
+        let mut segments = log.take_damaged_segments();
+        if self.shard.may_have_log_gap.swap(false, Relaxed) || now >= self.inventory_at {
+            self.inventory_at = now + INVENTORY_INTERVAL;
+            match log.find_missing_segments(self.context.settings.compute_horizon_unix_seconds()) {
+                Ok(missing) => segments.extend(missing),
+                Err(error) => {
+                    tracing::warn!(shard = self.shard.id.0, %error, "cannot list log segments")
+                }
+            }
+        }
+        self.pending.extend(segments.iter().filter(|segment| !self.failed.contains(segment)));
+        if self.pending.is_empty() {
+            std::mem::swap(&mut self.pending, &mut self.failed);
+        }
+    }
+
+    /// Returns the number of segments that it repaired.
+    fn repair_segments(&mut self) -> Result<usize, Cancelled> {
+        let mut repaired_count = 0;
+        while repaired_count < REPAIR_BATCH_COUNT
+            && Instant::now() >= self.retry_at
+            && let Some(segment) = self.pending.pop_last()
+        {
+            match self.repair_segment(segment) {
+                Ok(()) => {
+                    repaired_count += 1;
+                    self.retention_at = Instant::now();
+                }
+                Err(TransferError::Cancelled(cancelled)) => return Err(cancelled),
+                Err(error) => {
+                    tracing::warn!(shard = self.shard.id.0, segment, %error, "cannot fetch a log segment");
+                    self.failed.insert(segment);
+                    self.retry_at = Instant::now() + REPAIR_RETRY_DELAY;
+                }
+            }
+        }
+        Ok(repaired_count)
+    }
+
+    fn repair_segment(&mut self, segment: u64) -> Result<(), TransferError> {
+        let (context, log) = (self.context, &self.shard.log);
+        if let Ok(byte_count) =
+            log.scrub_segment(segment, context.settings.compute_horizon_unix_seconds())
+        {
+            return Ok(context.throttle_bytes(&context.transfer_limit, byte_count)?);
+        }
+        let size = log.size().min((segment + 1) * SEGMENT_LEAF_COUNT);
+        let root = read_frontier(&log.blocking_reader(), size)?.root();
+        let source = try_each_peer(context, self.shard, self.last_source.take(), |client| {
+            client.fetch_segment(segment, size, &root).map(|()| client.peer)
+        })?;
+        self.last_source = Some(source);
+        context.counters.fetched_segment_count.fetch_add(1, Relaxed);
+        Ok(())
+    }
+
+    fn apply_retention(&mut self) {
+        let Context { settings, counters, shards, .. } = self.context;
+        // A restart rebuilds the duplicate window from the leaves before the checkpoint.
+        let first_required_index =
+            self.shard.store.lock().saved_size.saturating_sub(self.shard.get_window());
+        let first_required_segment = first_required_index / SEGMENT_LEAF_COUNT;
+        if first_required_segment == self.first_required_segment
+            && Instant::now() < self.retention_at
+        {
+            return;
+        }
+        let retention = Retention {
+            local_leaves_bytes_max: convert_mib_to_bytes(settings.local_leaves_mib)
+                / shards.len() as u64,
+            first_required_index,
+            horizon_unix_seconds: settings.compute_horizon_unix_seconds(),
+        };
+        match self.shard.log.apply_retention(&retention) {
+            Ok(removed_count) => counters.archived_file_count.fetch_add(removed_count, Relaxed),
+            Err(error) => {
+                tracing::warn!(shard = self.shard.id.0, %error, "cannot archive log segments");
+                counters.archive_error_count.fetch_add(1, Relaxed)
+            }
+        };
+        self.first_required_segment = first_required_segment;
+        self.retention_at = Instant::now() + RETENTION_INTERVAL;
+    }
+}

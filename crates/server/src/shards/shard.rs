@@ -1,0 +1,229 @@
+//! One shard's state machine, log and checkpoint.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use freshledger_merkle::Hash;
+use freshledger_protocol::ShardId;
+use freshledger_replica::state_machine::{RestoreError, StateMachine, StateMachineConfig};
+use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
+use freshledger_storage::StorageError;
+use freshledger_storage::archive::Archive;
+use freshledger_storage::file::sync_parent_directory;
+use freshledger_storage::log::Log;
+use freshledger_storage::state::PageCache;
+use parking_lot::Mutex;
+
+use super::checkpoint_store::{CheckpointStore, ShardLocation};
+use super::{ShardError, ShardsConfig};
+
+const SHARDS_DIRECTORY: &str = "shards";
+/// Opening mostly waits for reads and fsyncs, so this does not depend on the core count.
+const OPEN_THREAD_COUNT: usize = 16;
+
+pub(super) enum ApplyError {
+    /// The state is unreadable, and only a snapshot can replace it.
+    StateLost,
+    Storage(StorageError),
+}
+
+/// `machine` and `store` are never locked together, so a checkpoint does not delay an entry.
+pub(super) struct Shard {
+    pub(super) id: ShardId,
+    /// Holds at least the leaves of `version`.
+    pub(super) log: Log,
+    pub(super) store: Mutex<CheckpointStore>,
+    /// Set by a snapshot, and cleared when the backfill looks for missing segments.
+    pub(super) may_have_log_gap: AtomicBool,
+    config: StateMachineConfig,
+    /// `None` while the state is unreadable, or while a transfer replays leaves on it.
+    machine: Mutex<Option<StateMachine>>,
+    version: Mutex<Arc<ShardVersion>>,
+}
+
+/// Opens the shards of `config` in parallel, and returns them in ascending order.
+pub(super) fn open_shards(
+    config: &ShardsConfig,
+    archive: &Archive,
+    cache: &Arc<PageCache>,
+) -> Result<Vec<Shard>, ShardError> {
+    let ids: Vec<ShardId> = config.shards.iter().collect();
+    let mut shards = Vec::with_capacity(ids.len());
+    std::thread::scope(|scope| {
+        let open_all = |ids: &[ShardId]| -> Result<Vec<Shard>, ShardError> {
+            ids.iter().map(|&id| Shard::open(id, config, archive, cache)).collect()
+        };
+        let chunks = ids.chunks(ids.len().div_ceil(OPEN_THREAD_COUNT));
+        let threads: Vec<_> = chunks.map(|ids| scope.spawn(move || open_all(ids))).collect();
+        threads.into_iter().try_for_each(|thread| {
+            thread.join().expect("opening a shard panicked").map(|opened| shards.extend(opened))
+        })
+    })?;
+    sync_parent_directory(&config.data_directory.join(SHARDS_DIRECTORY))?;
+    Ok(shards)
+}
+
+impl Shard {
+    fn open(
+        id: ShardId,
+        node: &ShardsConfig,
+        archive: &Archive,
+        cache: &Arc<PageCache>,
+    ) -> Result<Self, ShardError> {
+        let (manifest, name) = (node.manifest, format!("{:02}", id.0));
+        let location = ShardLocation {
+            cluster_id: manifest.cluster_id,
+            directory: &node.data_directory.join(SHARDS_DIRECTORY).join(&name),
+            // Clusters that share a bucket must not replace each other's segments.
+            archive: archive.join(&hex::encode(manifest.cluster_id.0)).join(&name),
+            cache,
+        };
+        let config = StateMachineConfig {
+            root_key: node.root_key,
+            shard: id,
+            shard_count: manifest.shard_count,
+            window: manifest.window,
+        };
+        let empty = StateMachine::new(config.clone());
+        let (mut store, version) = CheckpointStore::open_or_create(&location, empty.version())?;
+        let log = store.log.clone();
+        let machine = match StateMachine::restore(
+            config.clone(),
+            Arc::new(version),
+            &log.blocking_reader(),
+        ) {
+            Ok(machine) => machine,
+            Err(error) => {
+                tracing::warn!(shard = id.0, %error, "discarding the state of a corrupt shard");
+                store.save_version(empty.version())?;
+                empty
+            }
+        };
+        Ok(Self {
+            id,
+            log,
+            store: Mutex::new(store),
+            may_have_log_gap: AtomicBool::new(false),
+            config,
+            version: Mutex::new(machine.version().clone()),
+            machine: Mutex::new(Some(machine)),
+        })
+    }
+
+    /// Returns the newest applied version.
+    pub(super) fn get_version(&self) -> Arc<ShardVersion> {
+        self.version.lock().clone()
+    }
+
+    pub(super) fn get_dirty_bytes(&self) -> u64 {
+        self.version.lock().state.dirty_bytes().get()
+    }
+
+    /// Returns the length of the duplicate window in leaves.
+    pub(super) fn get_window(&self) -> u64 {
+        self.config.window
+    }
+
+    /// Adds the result of each entry to `applied`, up to the first error.
+    pub(super) fn apply_entries(
+        &self,
+        entries: &[CommittedEntry],
+        applied: &mut Vec<AppliedEntry>,
+    ) -> Result<(), ApplyError> {
+        let mut slot = self.machine.lock();
+        for entry in entries {
+            let machine = slot.as_mut().ok_or(ApplyError::StateLost)?;
+            let result = self.apply_entry(machine, entry).inspect_err(|_| *slot = None)?;
+            self.publish_version(&result.version);
+            applied.push(result);
+        }
+        Ok(())
+    }
+
+    fn apply_entry(
+        &self,
+        machine: &mut StateMachine,
+        entry: &CommittedEntry,
+    ) -> Result<AppliedEntry, ApplyError> {
+        let (mut index, mut append_result) = (machine.version().head.size, Ok(()));
+        let result = machine.apply(entry, |leaf, hash| {
+            if append_result.is_ok() {
+                append_result = self.append_leaf(index, Bytes::copy_from_slice(leaf), hash);
+            }
+            index += 1;
+        });
+        append_result.map_err(ApplyError::Storage)?;
+        result.map_err(|error| {
+            tracing::warn!(shard = self.id.0, %error, "the state is unreadable; a snapshot will replace it");
+            ApplyError::StateLost
+        })
+    }
+
+    /// Appends the leaf at `index` unless the log has it, as it may after the state was discarded.
+    pub(super) fn append_leaf(
+        &self,
+        index: u64,
+        leaf: Bytes,
+        hash: Hash,
+    ) -> Result<(), StorageError> {
+        let size = self.log.size();
+        assert!(index <= size, "leaf {index} does not follow a log of size {size}");
+        if index == size { self.log.append(leaf, hash) } else { Ok(()) }
+    }
+
+    /// Saves the newest version and returns true, unless it is already saved. `report` runs before
+    /// any later checkpoint starts, so it sees increasing positions.
+    pub(super) fn save_checkpoint(
+        &self,
+        report: impl FnOnce(RaftPosition),
+    ) -> Result<bool, ShardError> {
+        let mut store = self.store.lock();
+        let version = self.get_version();
+        if version.position == store.saved_position {
+            return Ok(false);
+        }
+        store.save_version(&version)?;
+        report(version.position);
+        Ok(true)
+    }
+
+    /// Builds a state machine at `version`, whose duplicate window the log must hold.
+    pub(super) fn restore_machine(
+        &self,
+        version: Arc<ShardVersion>,
+    ) -> Result<StateMachine, RestoreError> {
+        StateMachine::restore(self.config.clone(), version, &self.log.blocking_reader())
+    }
+
+    /// Removes the state machine, until [`Self::install_machine`] or [`Self::reload_machine`].
+    pub(super) fn take_machine(&self) -> Option<StateMachine> {
+        self.machine.lock().take()
+    }
+
+    /// Rebuilds the state machine at the newest version. If that fails, the state counts as lost.
+    pub(super) fn reload_machine(&self) {
+        *self.machine.lock() = self.restore_machine(self.get_version()).ok();
+    }
+
+    /// Makes the version of `machine` the durable checkpoint, and then the shard's state.
+    pub(super) fn install_machine(
+        &self,
+        machine: StateMachine,
+    ) -> Result<Arc<ShardVersion>, ShardError> {
+        let version = machine.version().clone();
+        let mut store = self.store.lock();
+        store.save_version(&version)?;
+        // Under the lock, so that no checkpoint saves the previous version after this one.
+        self.publish_version(&version);
+        drop(store);
+        *self.machine.lock() = Some(machine);
+        self.may_have_log_gap.store(true, std::sync::atomic::Ordering::Relaxed);
+        Ok(version)
+    }
+
+    fn publish_version(&self, version: &Arc<ShardVersion>) {
+        // The binding frees the previous version after the lock is released.
+        let _previous = std::mem::replace(&mut *self.version.lock(), version.clone());
+    }
+}

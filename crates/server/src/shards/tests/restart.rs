@@ -1,0 +1,94 @@
+//! Applying, checkpoints and restarts of one node.
+
+use freshledger_protocol::{ClusterId, ShardId};
+use freshledger_replica::{CommittedEntry, RaftPosition};
+
+use super::harness::*;
+use crate::shards::{ShardError, ShardEvent};
+
+#[test]
+fn each_shard_reports_its_entries_in_order() {
+    let mut disk = Disk::new();
+    disk.manifest.shard_count = 8;
+    let node = disk.start_node(0);
+    for index in 1..=2000 {
+        for shard in (0..8).map(ShardId) {
+            let position = RaftPosition { term: 1, index };
+            node.shards.apply(shard, vec![CommittedEntry { position, data: Default::default() }]);
+        }
+    }
+    let mut applied_indexes = [0; 8];
+    while applied_indexes != [2000; 8] {
+        let ShardEvent::Applied(entries) = node.receive_event() else { panic!("expected Applied") };
+        for entry in entries {
+            let applied_index = &mut applied_indexes[entry.version.head.shard.index()];
+            *applied_index += 1;
+            assert_eq!(entry.version.position.index, *applied_index);
+        }
+    }
+}
+
+#[test]
+fn restart_resumes_at_the_checkpoint_with_its_duplicate_window() {
+    let disk = Disk::new();
+    let mut node = disk.start_node(20);
+    let checkpoint_head = node.version.head;
+    node.apply_until(40);
+    let final_head = node.version.head;
+    drop(node);
+
+    let node = disk.start_node(0);
+    assert_eq!(node.version.head, checkpoint_head);
+    node.shards.apply(SHARD, vec![CommittedEntry { data: make_entry(20).data, ..make_entry(21) }]);
+    assert!(
+        matches!(node.receive_event(), ShardEvent::Applied(entries) if entries[0].version.head == checkpoint_head)
+    );
+    drop(node);
+
+    let node = disk.start_node(40);
+    assert!(node.version.head == final_head && node.is_log_complete());
+}
+
+#[test]
+fn shard_with_a_truncated_file_restarts_empty() {
+    for name in ["state/checkpoint", "log/000000000000.leaves"] {
+        let disk = Disk::new();
+        let head = disk.start_node(5).version.head;
+        std::fs::write(disk.get_path(name), "").unwrap();
+        assert_eq!(disk.start_node(0).version.position, RaftPosition::default());
+        assert_eq!(disk.start_node(5).version.head, head);
+    }
+}
+
+#[test]
+fn checkpoint_of_another_cluster_is_refused_and_kept() {
+    let mut disk = Disk::new();
+    let head = disk.start_node(1).version.head;
+    let cluster_id = std::mem::replace(&mut disk.manifest.cluster_id, ClusterId([2; 32]));
+    assert!(matches!(disk.open_node(), Err(ShardError::ForeignCheckpoint { .. })));
+    disk.manifest.cluster_id = cluster_id;
+    assert_eq!(disk.start_node(0).version.head, head);
+}
+
+#[test]
+fn interval_and_dirty_pages_each_cause_a_checkpoint() {
+    for (interval_seconds, cache_mib) in [(1, 1024), (3600, 1)] {
+        let mut disk = Disk::new();
+        disk.settings.checkpoint_interval_seconds = interval_seconds.try_into().unwrap();
+        disk.settings.cache_mib = cache_mib.try_into().unwrap();
+        let node = disk.start_node(0);
+        node.shards.apply(SHARD, (1..=50).map(make_entry).collect());
+        let events = [node.receive_event(), node.receive_event()];
+        assert!(events.iter().any(|event| matches!(event, ShardEvent::CheckpointSaved(..))));
+    }
+}
+
+#[test]
+fn failed_checkpoint_stops_the_node() {
+    let disk = Disk::new();
+    let mut node = disk.start_node(0);
+    node.apply_until(1);
+    std::fs::remove_dir_all(disk.get_path("state")).unwrap();
+    node.shards.request_checkpoints();
+    assert!(matches!(node.receive_event(), ShardEvent::Failed(ShardError::Storage(_))));
+}

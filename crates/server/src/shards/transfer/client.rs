@@ -1,0 +1,207 @@
+//! The receiving end of a transfer connection.
+
+use std::io;
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{hash_leaf, verify_consistency, verify_leaves};
+use freshledger_merkle::state::{Query, Record, verify_proof};
+use freshledger_protocol::{Head, NodeId, decode};
+use freshledger_storage::log::{SEGMENT_LEAF_COUNT, SealedSegment};
+use freshledger_transport::{FrameReader, FrameWriter};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::time::timeout;
+
+use super::messages::*;
+use super::{TransferError, TransferStream};
+use crate::shards::context::Context;
+use crate::shards::shard::Shard;
+
+/// Short, because a peer in a zone that drops packets delays the attempt at the next peer.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Allows for a source that reads a whole chunk from a busy disk. It is below the pin's timeout.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Runs `transfer` with one peer after another, `preferred_peer` first, until it succeeds.
+pub(in crate::shards) fn try_each_peer<T>(
+    context: &Context,
+    shard: &Shard,
+    preferred_peer: Option<NodeId>,
+    mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
+) -> Result<T, TransferError> {
+    let mut peers = context.peers.list_peers();
+    peers.retain(|&peer| Some(peer) != preferred_peer);
+    rand::seq::SliceRandom::shuffle(&mut peers[..], &mut rand::rng());
+    for peer in preferred_peer.into_iter().chain(peers) {
+        match transfer(&mut PeerClient { context, shard, peer, connection: None }) {
+            result @ (Ok(_) | Err(TransferError::Cancelled(_))) => return result,
+            Err(error) => {
+                tracing::info!(shard = shard.id.0, peer = peer.0, %error, "a transfer failed")
+            }
+        }
+    }
+    Err(TransferError::NoSource)
+}
+
+struct Connection {
+    reader: FrameReader<ReadHalf<Box<dyn TransferStream>>>,
+    writer: FrameWriter<WriteHalf<Box<dyn TransferStream>>>,
+}
+
+/// Fetches one shard's data from one peer, within the node's rate limit. Its methods block.
+pub(in crate::shards) struct PeerClient<'a> {
+    context: &'a Context,
+    shard: &'a Shard,
+    pub(in crate::shards) peer: NodeId,
+    connection: Option<Connection>,
+}
+
+impl PeerClient<'_> {
+    /// Pins the peer's newest version, and verifies that its log extends that of `known`.
+    pub(super) fn pin_version(
+        &mut self,
+        index_min: u64,
+        known: &Head,
+    ) -> Result<PinnedHead, TransferError> {
+        let pinned: PinnedHead =
+            self.send_request(Operation::PinVersion { index_min, known_size: known.size })?;
+        let head = &pinned.head;
+        if pinned.position.index < index_min || head.shard != known.shard {
+            return Err(TransferError::UnexpectedResponse);
+        }
+        verify_consistency(
+            known.size,
+            &known.log_root,
+            head.size,
+            &head.log_root,
+            &pinned.consistency_proof,
+        )?;
+        Ok(pinned)
+    }
+
+    /// Passes the records that answer `query` to `visit`. `pinned` is the Raft index and state root
+    /// of a pinned version. Without it, the records are from the peer's newest version, and are
+    /// verified only against the root that the peer reports.
+    pub(in crate::shards) fn fetch_records<T>(
+        &mut self,
+        pinned: Option<(u64, Hash)>,
+        query: Query,
+        visit: impl FnOnce(&[Record]) -> T,
+    ) -> Result<T, TransferError> {
+        let (Query { first, last, limit }, (pinned_index, root)) = (query, pinned.unzip());
+        let chunk: RecordChunk =
+            self.send_request(Operation::ReadRecords { pinned_index, first, last, limit })?;
+        Ok(visit(&verify_proof(&root.unwrap_or(chunk.state_root), &[query], &chunk.proof)?[0]))
+    }
+
+    /// Returns a nonempty prefix of the leaves `indexes` with their hashes, verified against the
+    /// tree with `size` and `root`.
+    pub(super) fn fetch_leaves(
+        &mut self,
+        indexes: Range<u64>,
+        size: u64,
+        root: &Hash,
+    ) -> Result<Vec<(Bytes, Hash)>, TransferError> {
+        let chunk: LeafChunk = self.send_request(Operation::ReadLeaves {
+            start: indexes.start,
+            end: indexes.end,
+            size,
+        })?;
+        let hashes: Vec<(u64, Hash)> =
+            indexes.zip(chunk.leaves.iter().map(|leaf| hash_leaf(leaf))).collect();
+        if hashes.is_empty() {
+            return Err(TransferError::UnexpectedResponse);
+        }
+        verify_leaves(&hashes, size, &chunk.proof, root)?;
+        Ok(chunk.leaves.into_iter().zip(hashes).map(|(leaf, (_, hash))| (leaf, hash)).collect())
+    }
+
+    /// Durably writes the leaves that `segment` has in the tree with `size` and `root`.
+    pub(in crate::shards) fn fetch_segment(
+        &mut self,
+        segment: u64,
+        size: u64,
+        root: &Hash,
+    ) -> Result<(), TransferError> {
+        let (start, end) =
+            (segment * SEGMENT_LEAF_COUNT, size.min((segment + 1) * SEGMENT_LEAF_COUNT));
+        // The files are created only once the peer has shown that it holds the segment.
+        let mut leaves = self.fetch_leaves(start..end, size, root)?;
+        let mut writer = self.shard.log.create_segment_writer(segment)?;
+        loop {
+            leaves.iter().try_for_each(|(leaf, hash)| writer.append(leaf, *hash))?;
+            if writer.next_index() == end {
+                return Ok(writer.finish()?);
+            }
+            leaves = self.fetch_leaves(writer.next_index()..end, size, root)?;
+        }
+    }
+
+    /// Returns the records of `segments`. `Log::advance_to` verifies them.
+    pub(super) fn fetch_segment_roots(
+        &mut self,
+        mut segments: Range<u64>,
+    ) -> Result<Vec<SealedSegment>, TransferError> {
+        let mut records = Vec::new();
+        while !segments.is_empty() {
+            let chunk: Vec<SealedSegment> = self.send_request(Operation::ReadSegmentRoots {
+                start: segments.start,
+                end: segments.end,
+            })?;
+            segments.start += chunk.len() as u64;
+            if chunk.is_empty() || segments.start > segments.end {
+                return Err(TransferError::UnexpectedResponse);
+            }
+            records.extend(chunk);
+        }
+        Ok(records)
+    }
+
+    /// If a connection that has worked fails, the transfer resumes at this request on a new one.
+    fn send_request<T: BorshDeserialize>(
+        &mut self,
+        operation: Operation,
+    ) -> Result<T, TransferError> {
+        let (context, request) = (self.context, Request { shard: self.shard.id, operation });
+        let was_connected = self.connection.is_some();
+        let (response, byte_count) = match context.block_on(self.exchange_frames(&request))? {
+            Err(error) if was_connected && error.kind() != io::ErrorKind::InvalidData => {
+                context.block_on(self.exchange_frames(&request))??
+            }
+            result => result?,
+        };
+        context.counters.transfer_received_bytes.fetch_add(byte_count, Relaxed);
+        context.throttle_bytes(&context.transfer_limit, byte_count)?;
+        response.map_err(|reason| TransferError::Refused { reason })
+    }
+
+    async fn exchange_frames<T: BorshDeserialize>(
+        &mut self,
+        request: &Request,
+    ) -> io::Result<(Response<T>, u64)> {
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                let (reader, writer) = tokio::io::split(
+                    timeout(CONNECT_TIMEOUT, self.context.peers.connect(self.peer)).await??,
+                );
+                Connection {
+                    reader: FrameReader::new(reader, RESPONSE_BYTES_MAX),
+                    writer: FrameWriter::new(writer),
+                }
+            }
+        };
+        timeout(REQUEST_TIMEOUT, connection.writer.send_message(request)).await??;
+        let frame = timeout(REQUEST_TIMEOUT, connection.reader.read_frame()).await?;
+        let frame = frame.map_err(io::Error::other)?.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let response =
+            decode(frame).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
+        let byte_count = frame.len() as u64;
+        self.connection = Some(connection);
+        Ok((response, byte_count))
+    }
+}

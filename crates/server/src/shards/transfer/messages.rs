@@ -1,0 +1,57 @@
+//! The messages of a transfer connection. Each request gets one [`Response`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use freshledger_merkle::Hash;
+use freshledger_merkle::state::Key;
+use freshledger_protocol::{Head, ShardId};
+use freshledger_replica::RaftPosition;
+
+pub(super) const REQUEST_BYTES_MAX: usize = 1 << 10;
+/// Exceeds a chunk of records with the longest values.
+pub(super) const RESPONSE_BYTES_MAX: usize = 32 << 20;
+pub(super) const CHUNK_RECORD_COUNT_MAX: u32 = 8192;
+pub(super) const CHUNK_LEAF_BYTES_MAX: usize = 1 << 20;
+pub(super) const CHUNK_SEGMENT_COUNT_MAX: u64 = 16_384;
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct Request {
+    pub(super) shard: ShardId,
+    pub(super) operation: Operation,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) enum Operation {
+    /// Keeps the newest applied version available. Yields a [`PinnedHead`].
+    PinVersion { index_min: u64, known_size: u64 },
+    /// Reads the version pinned at `pinned_index`, or else the newest. Yields a [`RecordChunk`].
+    ReadRecords { pinned_index: Option<u64>, first: Key, last: Key, limit: u32 },
+    /// Reads a prefix of the leaves `start..end`, proven at size `size`. Yields a [`LeafChunk`].
+    ReadLeaves { start: u64, end: u64, size: u64 },
+    /// Reads a prefix of the sealed segments `start..end`. Yields a `Vec<SealedSegment>`.
+    ReadSegmentRoots { start: u64, end: u64 },
+}
+
+/// The operation's result, or the reason for a refusal.
+pub(super) type Response<T> = Result<T, String>;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct PinnedHead {
+    pub(super) position: RaftPosition,
+    pub(super) head: Head,
+    /// Links the request's `known_size` to `head`.
+    pub(super) consistency_proof: Vec<Hash>,
+    pub(super) record_count: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordChunk {
+    pub(super) state_root: Hash,
+    pub(super) proof: Vec<u8>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct LeafChunk {
+    pub(super) leaves: Vec<Bytes>,
+    pub(super) proof: Vec<Hash>,
+}

@@ -1,0 +1,65 @@
+//! Transfers between the replicas of a shard: snapshots, backfill and repair.
+//!
+//! The receiver pulls one chunk at a time over a connection of its own, and verifies each chunk
+//! against a root before it stores anything.
+
+mod client;
+mod messages;
+mod snapshot;
+mod source;
+
+use std::io;
+use std::pin::Pin;
+
+use freshledger_merkle::{log, state};
+use freshledger_protocol::NodeId;
+use freshledger_storage::StorageError;
+use tokio::io::{AsyncRead, AsyncWrite};
+
+pub(super) use self::client::try_each_peer;
+pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot};
+pub(super) use self::source::{PinnedVersions, serve_connection};
+use super::context::Cancelled;
+
+/// An authenticated connection to a peer.
+pub(crate) trait TransferStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> TransferStream for T {}
+
+/// The result of [`PeerConnector::connect`].
+pub(crate) type ConnectFuture =
+    Pin<Box<dyn Future<Output = io::Result<Box<dyn TransferStream>>> + Send>>;
+
+/// Reaches the other members of the node's cell.
+pub(crate) trait PeerConnector: Send + Sync {
+    /// Returns the current members of the cell, without this node.
+    fn list_peers(&self) -> Vec<NodeId>;
+
+    /// Opens a connection whose other end `peer` passes to `Shards::serve_transfer`.
+    fn connect(&self, peer: NodeId) -> ConnectFuture;
+}
+
+/// The reason why a transfer from one peer failed. None of them stops the node.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum TransferError {
+    #[error(transparent)]
+    Cancelled(#[from] Cancelled),
+    #[error("no peer could provide the data")]
+    NoSource,
+    #[error("the connection failed: {0}")]
+    Connection(#[from] io::Error),
+    #[error("the peer refused the request: {reason:?}")]
+    Refused { reason: String },
+    #[error("the response does not match the request")]
+    UnexpectedResponse,
+    #[error("invalid log proof: {0}")]
+    LogProof(#[from] log::ProofError),
+    #[error("invalid state proof: {0}")]
+    StateProof(#[from] state::ProofError),
+    #[error("cannot rebuild the state machine: {reason}")]
+    Rebuild { reason: String },
+    #[error(transparent)]
+    Read(#[from] log::ReadError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+}

@@ -1,0 +1,173 @@
+//! Brings a shard to a peer's applied version when Raft no longer has the entries.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use freshledger_merkle::state::{KEY_MAX, KEY_MIN, PageError, Query, StateTree, increment_key};
+use freshledger_protocol::{Head, NodeId, ShardId};
+use freshledger_replica::ShardVersion;
+use freshledger_replica::state_machine::StateMachine;
+use freshledger_storage::log::SEGMENT_LEAF_COUNT;
+
+use super::TransferError;
+use super::client::{PeerClient, try_each_peer};
+use super::messages::{CHUNK_RECORD_COUNT_MAX, PinnedHead};
+use crate::shards::ShardEvent;
+use crate::shards::context::{Cancelled, Context};
+use crate::shards::shard::Shard;
+
+/// Replaying a leaf changes a random page, which may have to be read and must be written. That is
+/// taken to cost as much as copying this many records or leaves in order.
+const REPLAY_COST_FACTOR: u64 = 16;
+/// The dirty pages of a version under construction are written once they reach this size.
+const DIRTY_BYTES_MAX: u64 = 8 << 20;
+
+pub(in crate::shards) struct SnapshotRequest {
+    pub(in crate::shards) shard: ShardId,
+    pub(in crate::shards) preferred_peer: NodeId,
+    pub(in crate::shards) index_min: u64,
+}
+
+/// Installs a peer's version and reports the result. No entry of the shard may be applied meanwhile.
+pub(in crate::shards) fn fetch_snapshot(context: &Context, request: &SnapshotRequest) {
+    let (shard, start) = (context.get_shard(request.shard), Instant::now());
+    let result = try_each_peer(context, shard, Some(request.preferred_peer), |client| {
+        let current = shard.get_version();
+        let pinned =
+            client.pin_version(request.index_min.max(current.position.index), &current.head)?;
+        Snapshot { context, shard, client, pinned }.build_machine(&current)
+    });
+    let Ok(machine) = result else {
+        return context.send_event(ShardEvent::SnapshotFailed(shard.id));
+    };
+    match shard.install_machine(machine) {
+        Ok(version) => {
+            let (record_count, elapsed_ms) =
+                (version.state.record_count(), start.elapsed().as_millis() as u64);
+            tracing::info!(
+                shard = shard.id.0,
+                size = version.head.size,
+                record_count,
+                elapsed_ms,
+                "installed a snapshot"
+            );
+            context.counters.installed_snapshot_count.fetch_add(1, Relaxed);
+            context.send_event(ShardEvent::SnapshotInstalled(version));
+        }
+        Err(error) => context.report_failure(error),
+    }
+}
+
+struct Snapshot<'a, 'b> {
+    context: &'a Context,
+    shard: &'a Shard,
+    client: &'a mut PeerClient<'b>,
+    pinned: PinnedHead,
+}
+
+impl Snapshot<'_, '_> {
+    fn build_machine(&mut self, current: &ShardVersion) -> Result<StateMachine, TransferError> {
+        let PinnedHead { position, head, record_count, .. } = self.pinned;
+        let copy_cost = record_count.saturating_add(head.size.min(self.shard.get_window()));
+        if head.size - current.head.size <= copy_cost / REPLAY_COST_FACTOR
+            && let Some(machine) = self.shard.take_machine()
+        {
+            match self.replay_leaves(machine, current.head.size) {
+                // The local state is at fault, so it is replaced.
+                Err(TransferError::Rebuild { reason }) => {
+                    tracing::warn!(shard = head.shard.0, reason, "cannot replay leaves")
+                }
+                result => return result.inspect_err(|_| self.shard.reload_machine()),
+            }
+        }
+        let state = self.copy_state()?;
+        self.copy_log_suffix()?;
+        self.shard
+            .restore_machine(ShardVersion { position, head, state }.into())
+            .map_err(make_rebuild_error)
+    }
+
+    fn replay_leaves(
+        &mut self,
+        mut machine: StateMachine,
+        mut size: u64,
+    ) -> Result<StateMachine, TransferError> {
+        let head = self.pinned.head;
+        while size < head.size {
+            let mut leaves = Vec::new();
+            for (leaf, hash) in
+                self.client.fetch_leaves(size..head.size, head.size, &head.log_root)?
+            {
+                self.shard
+                    .append_leaf(size, leaf.clone(), hash)
+                    .map_err(|error| self.report_failure(error))?;
+                leaves.push(leaf);
+                size += 1;
+            }
+            machine.replay_leaves(&leaves).map_err(make_rebuild_error)?;
+            self.limit_dirty_pages(&machine.version().state)?;
+        }
+        if machine.version().head != head {
+            return Err(make_rebuild_error("the replayed head differs from the peer's"));
+        }
+        machine.set_position(self.pinned.position);
+        Ok(machine)
+    }
+
+    fn copy_state(&mut self) -> Result<StateTree, TransferError> {
+        let (index, state_root) = (self.pinned.position.index, self.pinned.head.state_root);
+        let (mut tree, mut next_key) = (StateTree::new(), Some(KEY_MIN));
+        while let Some(first) = next_key {
+            let query = Query { first, last: KEY_MAX, limit: CHUNK_RECORD_COUNT_MAX };
+            let mut editor = tree.edit();
+            let result = self.client.fetch_records(Some((index, state_root)), query, |records| {
+                records.iter().try_for_each(|record| editor.insert(record.key, record.value))?;
+                let last_of_full_chunk = records.get(CHUNK_RECORD_COUNT_MAX as usize - 1);
+                Ok::<_, PageError>(last_of_full_chunk.and_then(|record| increment_key(&record.key)))
+            });
+            next_key = result?.map_err(make_rebuild_error)?;
+            tree = editor.finish();
+            self.limit_dirty_pages(&tree)?;
+        }
+        if tree.root() != state_root {
+            return Err(make_rebuild_error("the copied records do not have the peer's state_root"));
+        }
+        Ok(tree)
+    }
+
+    /// Copies the segments that the duplicate window touches, and the roots of all earlier ones.
+    fn copy_log_suffix(&mut self) -> Result<(), TransferError> {
+        let (log, Head { size, log_root, .. }) = (&self.shard.log, self.pinned.head);
+        let first_segment = size.saturating_sub(self.shard.get_window()) / SEGMENT_LEAF_COUNT;
+        for segment in first_segment..size.div_ceil(SEGMENT_LEAF_COUNT) {
+            let is_in_log = size.min((segment + 1) * SEGMENT_LEAF_COUNT) <= log.size();
+            if !is_in_log || log.scrub_segment(segment, 0).is_err() {
+                self.client.fetch_segment(segment, size, &log_root)?;
+            }
+        }
+        let sealed_count = log.size() / SEGMENT_LEAF_COUNT;
+        let segments = self.client.fetch_segment_roots(sealed_count..size / SEGMENT_LEAF_COUNT)?;
+        Ok(log.advance_to(sealed_count, &segments, size, &log_root)?)
+    }
+
+    fn limit_dirty_pages(&self, tree: &StateTree) -> Result<(), Cancelled> {
+        if tree.dirty_bytes().get() < DIRTY_BYTES_MAX {
+            return Ok(());
+        }
+        self.shard
+            .store
+            .lock()
+            .state
+            .write_dirty_pages(tree)
+            .map_err(|error| self.report_failure(error))
+    }
+
+    fn report_failure(&self, error: freshledger_storage::StorageError) -> Cancelled {
+        self.context.report_failure(error.into());
+        Cancelled
+    }
+}
+
+fn make_rebuild_error(reason: impl ToString) -> TransferError {
+    TransferError::Rebuild { reason: reason.to_string() }
+}

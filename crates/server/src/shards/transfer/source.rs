@@ -1,0 +1,120 @@
+//! The serving end of a transfer connection.
+
+use std::collections::HashMap;
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::BorshSerialize;
+use freshledger_merkle::log::{LeafReader, prove_consistency, prove_leaves};
+use freshledger_merkle::state::{PageAccess, Query};
+use freshledger_protocol::{ShardId, encode};
+use freshledger_replica::ShardVersion;
+use freshledger_storage::log::SEGMENT_LEAF_COUNT;
+use freshledger_transport::{FrameReader, FrameWriter};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::TransferStream;
+use super::messages::*;
+use crate::shards::context::Context;
+
+/// A pin outlives its connection, so that a receiver can reconnect and resume. It holds replaced
+/// pages, so it expires soon after its last use.
+const PIN_TIMEOUT: Duration = Duration::from_secs(20);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+type AnyError = Box<dyn Error + Send + Sync>;
+
+struct Pin {
+    version: Arc<ShardVersion>,
+    last_used: Instant,
+}
+
+/// The versions that peers are copying, by shard and Raft index.
+#[derive(Default)]
+pub(in crate::shards) struct PinnedVersions(Mutex<HashMap<(ShardId, u64), Pin>>);
+
+impl PinnedVersions {
+    pub(in crate::shards) fn remove_expired(&self) {
+        self.0.lock().retain(|_, pin| pin.last_used.elapsed() < PIN_TIMEOUT);
+    }
+
+    fn insert(&self, version: Arc<ShardVersion>) {
+        self.0.lock().insert(
+            (version.head.shard, version.position.index),
+            Pin { version, last_used: Instant::now() },
+        );
+    }
+
+    fn get(&self, shard: ShardId, index: u64) -> Option<Arc<ShardVersion>> {
+        let mut pins = self.0.lock();
+        let pin = pins.get_mut(&(shard, index))?;
+        pin.last_used = Instant::now();
+        Some(pin.version.clone())
+    }
+}
+
+/// Answers requests until the peer closes `stream`.
+pub(in crate::shards) async fn serve_connection(
+    context: Arc<Context>,
+    stream: impl TransferStream,
+) -> Result<(), AnyError> {
+    let (reader, writer) = tokio::io::split(stream);
+    let (mut reader, mut writer) =
+        (FrameReader::new(reader, REQUEST_BYTES_MAX), FrameWriter::new(writer));
+    while let Some(request) = timeout(IDLE_TIMEOUT, reader.read_message()).await?? {
+        let context = context.clone();
+        let result = tokio::task::spawn_blocking(move || answer_request(&context, request)).await?;
+        writer.queue_frame(
+            &result.unwrap_or_else(|error| encode(&Response::<()>::Err(error.to_string()))),
+        );
+        timeout(IDLE_TIMEOUT, writer.flush()).await??;
+    }
+    Ok(())
+}
+
+fn answer_request(context: &Context, request: Request) -> Result<Vec<u8>, AnyError> {
+    let shard = context.find_shard(request.shard).ok_or("the shard is not on this node")?;
+    let reader = shard.log.blocking_reader();
+    match request.operation {
+        Operation::PinVersion { index_min, known_size } => {
+            let version = shard.get_version();
+            let (position, head, record_count) =
+                (version.position, version.head, version.state.record_count());
+            if position.index < index_min {
+                return Err(format!("applied index {} is below {index_min}", position.index).into());
+            }
+            let consistency_proof = prove_consistency(&reader, known_size, head.size)?;
+            context.pinned_versions.insert(version);
+            Ok(encode_success(PinnedHead { position, head, consistency_proof, record_count }))
+        }
+        Operation::ReadRecords { pinned_index, first, last, limit } => {
+            let version = match pinned_index {
+                Some(index) => {
+                    context.pinned_versions.get(shard.id, index).ok_or("the pin has expired")?
+                }
+                None => shard.get_version(),
+            };
+            if limit > CHUNK_RECORD_COUNT_MAX {
+                return Err(format!("limit {limit} exceeds {CHUNK_RECORD_COUNT_MAX}").into());
+            }
+            let proof = version.state.prove(&[Query { first, last, limit }], PageAccess::Load)?;
+            Ok(encode_success(RecordChunk { state_root: version.head.state_root, proof }))
+        }
+        Operation::ReadLeaves { start, end, size } => {
+            let count = end.saturating_sub(start).min(SEGMENT_LEAF_COUNT);
+            let leaves = reader.read_leaves(start, count, CHUNK_LEAF_BYTES_MAX)?;
+            let indexes: Vec<u64> = (start..start + leaves.len() as u64).collect();
+            Ok(encode_success(LeafChunk { leaves, proof: prove_leaves(&reader, &indexes, size)? }))
+        }
+        Operation::ReadSegmentRoots { start, end } => {
+            let end = end.min(start.saturating_add(CHUNK_SEGMENT_COUNT_MAX));
+            Ok(encode_success(shard.log.list_sealed_segments(start..end)))
+        }
+    }
+}
+
+fn encode_success(value: impl BorshSerialize) -> Vec<u8> {
+    encode(&Response::Ok(value))
+}
