@@ -1,7 +1,25 @@
 //! The node: sockets, threads, authentication, admission and metrics.
+//!
+//! This crate carries out the effects of [`freshledger_replica::Node`], and holds no protocol rule
+//! except the order of heads on a connection. `docs/architecture.md` describes its threads.
 
+mod clients;
 mod config;
+mod context;
+mod core_loop;
+mod data_directory;
+mod error;
+mod listener;
+mod manifest_store;
+mod metrics;
+mod monitoring;
+mod peers;
+mod process;
 mod shards;
+mod wal_writer;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig};
+pub use data_directory::format_node;
+pub use error::NodeError;
+pub use process::run_node;
 pub use shards::{ArchiveSettings, ShardError, StorageSettings};

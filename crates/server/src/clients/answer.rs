@@ -1,0 +1,74 @@
+//! Builds one shard's answer, from memory if possible and otherwise from disk.
+
+use std::sync::Arc;
+
+use freshledger_merkle::log::prove_consistency;
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
+use freshledger_protocol::{Credential, ShardId, ShardMask};
+use freshledger_replica::ShardVersion;
+use freshledger_replica::prover::{ProveError, prove_shard};
+
+use super::ClientService;
+
+/// Everything needed to prove one shard's answer at a certified head.
+pub(super) struct AnswerJob {
+    pub(super) credential: Credential,
+    pub(super) request: ShardRequest,
+    pub(super) version: Arc<ShardVersion>,
+    pub(super) write_leaf_indexes: Vec<Option<u64>>,
+    pub(super) linked_size: u64,
+}
+
+pub(super) type Answer = Result<ShardAnswer, Refusal>;
+
+impl AnswerJob {
+    /// Returns `None` if the answer needs a disk read.
+    pub(super) fn prove_cached(&self, service: &ClientService) -> Option<Answer> {
+        match self.prove(service, PageAccess::CachedOnly) {
+            Err(error) if error.is_not_cached() => None,
+            result => {
+                Some(result.unwrap_or_else(|error| Err(report_failure(self.request.shard, &error))))
+            }
+        }
+    }
+
+    pub(super) fn prove_blocking(&self, service: &ClientService) -> Answer {
+        self.prove(service, PageAccess::Load)
+            .map_err(|error| report_failure(self.request.shard, &error))?
+    }
+
+    fn prove(&self, service: &ClientService, access: PageAccess) -> Result<Answer, ProveError> {
+        let Self { credential, request, version, write_leaf_indexes, linked_size } = self;
+        if let Err(refusal) =
+            service.credentials.authorize_in_state(*credential, &version.state, access)?
+        {
+            return Ok(Err(refusal));
+        }
+        let log = service.context.shards.get_log(request.shard);
+        let reader = match access {
+            PageAccess::CachedOnly => log.cached_reader(),
+            PageAccess::Load => log.blocking_reader(),
+        };
+        prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
+    }
+}
+
+/// Answers a request for a consistency proof between two certified sizes. It may block.
+pub(super) fn build_consistency_response(
+    service: &ClientService,
+    shard: ShardId,
+    from: u64,
+    to: u64,
+) -> Response {
+    match prove_consistency(&service.context.shards.get_log(shard).blocking_reader(), from, to) {
+        Ok(proof) => Response::ConsistencyProof(proof),
+        Err(error) => Response::Refused(ShardMask::EMPTY, report_failure(shard, &error)),
+    }
+}
+
+/// The cause names paths and buckets, so only the log gets it.
+fn report_failure(shard: ShardId, error: &dyn std::error::Error) -> Refusal {
+    tracing::warn!(%shard, %error, "cannot build a proof");
+    Refusal::Storage(format!("data of shard {shard} is unavailable"))
+}

@@ -1,0 +1,110 @@
+//! The socket of one client: handshake, authentication, and frames in both directions.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::limits::REQUEST_BYTES_MAX;
+use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::{ShardMask, decode};
+use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+
+use super::ClientService;
+use super::session::Session;
+
+/// Covers TLS and the hello, on a node that a herd keeps busy.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client that does not read its responses is disconnected, which releases what it holds.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a refusal of the connection, the time that the client has to read it.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+const HELLO_BYTES_MAX: usize = 1_024;
+/// Responses are coalesced into one write up to this size.
+const WRITE_BYTES_MAX: usize = 64 << 10;
+
+struct Connection {
+    reader: FrameReader<ReadHalf<TlsStream>>,
+    writer: FrameWriter<WriteHalf<TlsStream>>,
+}
+
+enum CloseReason {
+    Io(io::Error),
+    Refused(Refusal),
+}
+
+impl From<FrameError> for CloseReason {
+    fn from(error: FrameError) -> Self {
+        match error {
+            FrameError::Io(error) => Self::Io(error),
+            error => Self::Refused(Refusal::Invalid(error.to_string())),
+        }
+    }
+}
+
+pub(super) async fn serve_connection(
+    service: &Arc<ClientService>,
+    stream: TcpStream,
+) -> io::Result<()> {
+    let stream = timeout(HANDSHAKE_TIMEOUT, service.context.tls.accept_client(stream)).await??;
+    let (reader, writer) = tokio::io::split(stream);
+    let mut connection = Connection {
+        reader: FrameReader::new(reader, HELLO_BYTES_MAX),
+        writer: FrameWriter::new(writer),
+    };
+    match connection.exchange_frames(service).await {
+        Ok(()) => Ok(()),
+        Err(CloseReason::Io(error)) => Err(error),
+        Err(CloseReason::Refused(refusal)) => {
+            service.context.metrics.count_refusal(&refusal);
+            timeout(CLOSE_TIMEOUT, connection.refuse(refusal)).await?
+        }
+    }
+}
+
+impl Connection {
+    async fn exchange_frames(&mut self, service: &Arc<ClientService>) -> Result<(), CloseReason> {
+        let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_message()).await;
+        let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
+            return Ok(());
+        };
+        let credential = service.credentials.authenticate(hello).map_err(CloseReason::Refused)?;
+        self.reader.set_limit(REQUEST_BYTES_MAX);
+        let (sender, mut completions) = mpsc::unbounded_channel();
+        let mut session = Session::new(Arc::clone(service), credential, sender);
+        loop {
+            tokio::select! {
+                // Finishing admitted work first keeps a busy client's queue in its own socket.
+                biased;
+                Some(completion) = completions.recv() => session.handle_completion(completion),
+                frame = self.reader.read_frame() => {
+                    let Some(frame) = frame? else { return Ok(()) };
+                    session.handle_request(decode(frame).map_err(FrameError::from)?, frame.len());
+                }
+            }
+            for frame in session.drain_responses() {
+                service
+                    .context
+                    .metrics
+                    .count_response(&frame.response, self.writer.queue_message(&frame));
+            }
+            let queued_bytes = self.writer.queued_bytes();
+            if queued_bytes >= WRITE_BYTES_MAX || (queued_bytes > 0 && completions.is_empty()) {
+                let flush = async { timeout(WRITE_TIMEOUT, self.writer.flush()).await? };
+                flush.await.map_err(CloseReason::Io)?;
+            }
+        }
+    }
+
+    async fn refuse(&mut self, refusal: Refusal) -> io::Result<()> {
+        let response = Response::Refused(ShardMask::EMPTY, refusal);
+        self.writer.queue_message(&ResponseFrame { id: ResponseFrame::CONNECTION_ID, response });
+        self.writer.shutdown().await?;
+        // Closing a socket with unread data sends a reset, which could discard the refusal.
+        while let Ok(Some(_)) = self.reader.read_frame().await {}
+        Ok(())
+    }
+}

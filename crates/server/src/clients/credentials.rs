@@ -1,0 +1,77 @@
+//! Authenticates credentials and remembers which are revoked.
+
+use std::collections::{HashMap, HashSet};
+
+use freshledger_merkle::state::{PageAccess, PageError, StateTree};
+use freshledger_protocol::wire::{Hello, Refusal, WIRE_VERSION};
+use freshledger_protocol::{
+    Credential, CredentialId, CredentialRole, Header, ObjectKey, ObjectStatus, PublicKey,
+    SignedCredential, decode,
+};
+use parking_lot::RwLock;
+
+/// Both collections are bounded by the number of credentials that the root key has signed.
+pub(super) struct Credentials {
+    root_key: PublicKey,
+    /// A herd shares few credentials, so this saves a signature check on most connections.
+    verified: RwLock<HashMap<SignedCredential, Credential>>,
+    /// Only a shortcut: each answer is checked against its own certified state, and the state
+    /// machine rejects a revoked credential's writes.
+    revoked: RwLock<HashSet<CredentialId>>,
+}
+
+impl Credentials {
+    pub(super) fn new(root_key: PublicKey) -> Self {
+        Self { root_key, verified: RwLock::default(), revoked: RwLock::default() }
+    }
+
+    pub(super) fn authenticate(&self, hello: Hello) -> Result<Credential, Refusal> {
+        let Hello { wire_version, credential: signed } = hello;
+        if wire_version != WIRE_VERSION {
+            return Err(Refusal::Invalid(format!(
+                "wire_version is {wire_version}; expected {WIRE_VERSION}"
+            )));
+        }
+        if let Some(credential) = self.verified.read().get(&signed) {
+            return Ok(*credential);
+        }
+        let credential = *signed.verify(&self.root_key).map_err(|_| {
+            Refusal::Unauthorized("this cluster's root key did not sign the credential".into())
+        })?;
+        self.verified.write().insert(signed, credential);
+        Ok(credential)
+    }
+
+    pub(super) fn authorize(
+        &self,
+        credential: Credential,
+        required_role: CredentialRole,
+    ) -> Result<(), Refusal> {
+        let Credential { id, role } = credential;
+        if self.revoked.read().contains(&id) {
+            return Err(Refusal::Unauthorized(format!("credential {id} is revoked")));
+        }
+        if role < required_role {
+            let reason =
+                format!("credential {id} has role {role}; the request needs {required_role}");
+            return Err(Refusal::Unauthorized(reason));
+        }
+        Ok(())
+    }
+
+    /// Refuses `credential` if the certified `state` holds its revocation.
+    pub(super) fn authorize_in_state(
+        &self,
+        credential: Credential,
+        state: &StateTree,
+        access: PageAccess,
+    ) -> Result<Result<(), Refusal>, PageError> {
+        let key = ObjectKey::for_credential(credential.id).to_header_key();
+        let Some(value) = state.get_with_access(&key, access)? else { return Ok(Ok(())) };
+        let header: Header = decode(&value).expect("the state machine stores valid headers");
+        if header.status == ObjectStatus::Deleted {
+            self.revoked.write().insert(credential.id);
+        }
+        Ok(self.authorize(credential, CredentialRole::Reader))
+    }
+}

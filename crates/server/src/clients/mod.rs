@@ -1,0 +1,84 @@
+//! Serves clients: connections, authentication, admission and proof building.
+
+mod admission;
+mod answer;
+mod connection;
+mod credentials;
+mod session;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use freshledger_protocol::wire::{Refusal, ResponseFrame};
+use freshledger_protocol::{PublicKey, ShardId, ShardMask};
+use freshledger_replica::{CertifiedShards, RequestHandle};
+use tokio::net::TcpListener;
+use tokio::sync::{Semaphore, mpsc};
+
+use self::admission::{Admission, Permit};
+use self::credentials::Credentials;
+use crate::context::NodeContext;
+use crate::listener::accept_connection;
+
+/// A result that the core or a background task hands to a connection.
+pub(crate) enum Completion {
+    Certified(CertifiedShards),
+    Refused(RequestHandle, ShardMask, Refusal),
+    /// A response that was built in the background, and the shard whose head it may carry.
+    Built(ResponseFrame, Option<ShardId>, Arc<Permit>),
+}
+
+/// Admission bounds this queue: every completion belongs to an admitted request.
+pub(crate) type CompletionSender = mpsc::UnboundedSender<Completion>;
+
+/// State that all client connections share.
+pub(crate) struct ClientService {
+    context: Arc<NodeContext>,
+    admission: Admission,
+    credentials: Credentials,
+    /// For each shard, the largest size that this node has seen certified.
+    certified_sizes: Vec<AtomicU64>,
+    /// The source of request handles and connection ids.
+    next_id: AtomicU64,
+}
+
+impl ClientService {
+    pub(crate) fn new(
+        context: Arc<NodeContext>,
+        root_key: PublicKey,
+        thread_count: usize,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            admission: Admission::new(thread_count, &context.metrics),
+            credentials: Credentials::new(root_key),
+            certified_sizes: (0..context.shard_count).map(|_| AtomicU64::new(0)).collect(),
+            next_id: AtomicU64::new(0),
+            context,
+        })
+    }
+
+    pub(crate) async fn accept_clients(
+        self: Arc<Self>,
+        listener: TcpListener,
+        connections_max: usize,
+    ) {
+        let free_connections = Arc::new(Semaphore::new(connections_max));
+        loop {
+            let stream = accept_connection(&listener).await;
+            // Closing at once sends the client to another node; the backlog would make it wait.
+            let Ok(permit) = Arc::clone(&free_connections).try_acquire_owned() else {
+                self.context.metrics.refused_connections.inc();
+                continue;
+            };
+            let service = Arc::clone(&self);
+            tokio::spawn(async move {
+                service.context.metrics.connections.inc();
+                if let Err(error) = connection::serve_connection(&service, stream).await {
+                    tracing::debug!(%error, "client connection ended");
+                }
+                service.context.metrics.connections.dec();
+                drop(permit);
+            });
+        }
+    }
+}

@@ -1,0 +1,240 @@
+//! The loop that feeds events to the deterministic [`Node`] and carries out its outputs.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{NodeId, NodeStatus, ShardMask};
+use freshledger_replica::{ClientRequest, Node, NodeMetrics, Output, RequestHandle, Time};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::Instant;
+
+use crate::NodeError;
+use crate::clients::{Completion, CompletionSender};
+use crate::context::NodeContext;
+use crate::peers::PeerLinks;
+use crate::shards::ShardEvent;
+use crate::wal_writer::WalCommand;
+
+/// Events handled between two flushes, so that a flood of requests cannot delay a heartbeat.
+const EVENT_BATCH_MAX: usize = 1_024;
+/// How long a stopping node waits for its requests to end and its leaderships to move.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(crate) enum Event {
+    PeerFrame(NodeId, Vec<u8>, OwnedSemaphorePermit),
+    PeerDisconnected(NodeId),
+    WalSynced(u64),
+    WalLarge,
+    Shard(ShardEvent),
+    Request(RequestHandle, ClientRequest, CompletionSender),
+    Cancel(RequestHandle),
+    GetStatus(oneshot::Sender<CoreStatus>),
+    Stop,
+    Failed(NodeError),
+}
+
+pub(crate) struct CoreStatus {
+    pub(crate) status: NodeStatus,
+    pub(crate) metrics: NodeMetrics,
+    pub(crate) is_stopping: bool,
+}
+
+/// The sending side of the core's queue. Each producer bounds its own events: clients by
+/// admission, peers by a byte budget, and the WAL and the apply pool by the core's own limits.
+#[derive(Clone)]
+pub(crate) struct CoreHandle(mpsc::UnboundedSender<Event>);
+
+impl CoreHandle {
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    /// Queues `event`, or drops it if the core has stopped.
+    pub(crate) fn send(&self, event: Event) {
+        drop(self.0.send(event));
+    }
+
+    /// Returns `None` if the core has stopped.
+    pub(crate) async fn get_status(&self) -> Option<CoreStatus> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Event::GetStatus(sender));
+        receiver.await.ok()
+    }
+}
+
+/// The source of the [`Time`] that the node sees.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock(Instant);
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        Self(Instant::now())
+    }
+
+    pub(crate) fn read_time(self) -> Time {
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        Time { monotonic: self.0.elapsed(), unix_ms }
+    }
+}
+
+pub(crate) struct CoreLoop {
+    node: Node,
+    clock: Clock,
+    context: Arc<NodeContext>,
+    links: PeerLinks,
+    wal: std::sync::mpsc::Sender<WalCommand>,
+    /// For each request, its unanswered shards and its connection.
+    requests: HashMap<RequestHandle, (ShardMask, CompletionSender)>,
+    stop_deadline: Option<Instant>,
+}
+
+impl CoreLoop {
+    pub(crate) fn new(
+        node: Node,
+        clock: Clock,
+        context: Arc<NodeContext>,
+        links: PeerLinks,
+        wal: std::sync::mpsc::Sender<WalCommand>,
+    ) -> Self {
+        Self { node, clock, context, links, wal, requests: HashMap::new(), stop_deadline: None }
+    }
+
+    /// Runs until the node has drained after [`Event::Stop`], or until [`Event::Failed`].
+    pub(crate) async fn run(
+        mut self,
+        mut queue: mpsc::UnboundedReceiver<Event>,
+    ) -> Result<(), NodeError> {
+        let (mut events, mut outputs) = (Vec::new(), Vec::new());
+        let mut timer = pin!(tokio::time::sleep(Duration::ZERO));
+        while !self.has_drained() {
+            tokio::select! {
+                biased;
+                _ = queue.recv_many(&mut events, EVENT_BATCH_MAX) => {}
+                () = &mut timer => {}
+            }
+            let is_batch_full = events.len() == EVENT_BATCH_MAX;
+            self.node.handle_time(self.clock.read_time());
+            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            self.node.flush(&mut outputs);
+            outputs.drain(..).for_each(|output| self.execute_output(output));
+            let deadline = self.clock.0 + self.node.next_deadline();
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            // The peer tasks share this thread, and must run even if the queue never empties.
+            if is_batch_full || !queue.is_empty() {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn has_drained(&self) -> bool {
+        let Some(deadline) = self.stop_deadline else { return false };
+        let NodeStatus { node, replicas, .. } = self.node.status();
+        let is_leader = replicas.iter().any(|replica| replica.leader == Some(node));
+        (self.requests.is_empty() && !is_leader) || Instant::now() >= deadline
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), NodeError> {
+        match event {
+            Event::PeerFrame(peer, frame, _permit) => {
+                if let Err(error) = self.node.handle_peer_frame(peer, &frame) {
+                    tracing::debug!(%peer, %error, "dropped a peer frame");
+                }
+            }
+            Event::PeerDisconnected(peer) => self.node.handle_peer_disconnected(peer),
+            Event::WalSynced(sequence) => self.node.handle_wal_synced(sequence),
+            Event::WalLarge => self.context.shards.request_checkpoints(),
+            Event::Shard(event) => self.handle_shard_event(event)?,
+            Event::Request(handle, request, connection) => {
+                let shards = request.shards;
+                self.requests.insert(handle, (shards, connection));
+                if self.stop_deadline.is_none() {
+                    self.node.handle_request(handle, request);
+                } else {
+                    self.execute_output(Output::Refused {
+                        handle,
+                        shards,
+                        refusal: Refusal::NotActive,
+                    });
+                }
+            }
+            Event::Cancel(handle) => {
+                self.requests.remove(&handle);
+                self.node.cancel_request(handle);
+            }
+            Event::GetStatus(reply) => drop(reply.send(CoreStatus {
+                status: self.node.status(),
+                metrics: self.node.metrics(),
+                is_stopping: self.stop_deadline.is_some(),
+            })),
+            Event::Stop => {
+                self.stop_deadline.get_or_insert(Instant::now() + DRAIN_TIMEOUT);
+                self.node.begin_shutdown();
+            }
+            Event::Failed(error) => return Err(error),
+        }
+        Ok(())
+    }
+
+    fn handle_shard_event(&mut self, event: ShardEvent) -> Result<(), NodeError> {
+        match event {
+            ShardEvent::Applied(entries) => {
+                entries.into_iter().for_each(|entry| self.node.handle_applied(entry))
+            }
+            ShardEvent::CheckpointSaved(shard, position) => {
+                self.node.handle_checkpoint_saved(shard, position)
+            }
+            ShardEvent::SnapshotInstalled(version) => self.node.handle_snapshot_installed(version),
+            ShardEvent::SnapshotRequired(shard) => self.node.handle_snapshot_required(shard),
+            ShardEvent::SnapshotFailed(shard) => self.node.handle_snapshot_failed(shard),
+            ShardEvent::Failed(error) => return Err(error.into()),
+        }
+        Ok(())
+    }
+
+    fn execute_output(&mut self, output: Output) {
+        match output {
+            Output::Send { to, frame } => self.links.send_frame(to, frame),
+            // If the WAL thread has stopped, its `Event::Failed` is already queued.
+            Output::Persist { sequence, record, mark } => {
+                drop(self.wal.send(WalCommand::Append { sequence, record, mark }))
+            }
+            Output::TruncateWal { sequence } => {
+                drop(self.wal.send(WalCommand::Truncate { sequence }))
+            }
+            Output::Apply { shard, entries } => self.context.shards.apply(shard, entries),
+            Output::FetchSnapshot { shard, from, index_min } => {
+                self.context.shards.fetch_snapshot(shard, from, index_min)
+            }
+            Output::Certified(certified) => {
+                let shards = certified.versions.iter().map(|version| version.head.shard).collect();
+                self.complete_shards(certified.handle, shards, Completion::Certified(certified));
+            }
+            Output::Refused { handle, shards, refusal } => {
+                self.complete_shards(handle, shards, Completion::Refused(handle, shards, refusal));
+            }
+        }
+    }
+
+    fn complete_shards(
+        &mut self,
+        handle: RequestHandle,
+        shards: ShardMask,
+        completion: Completion,
+    ) {
+        let Entry::Occupied(mut entry) = self.requests.entry(handle) else { return };
+        let (unanswered, connection) = entry.get_mut();
+        drop(connection.send(completion));
+        *unanswered = *unanswered - shards;
+        if unanswered.is_empty() {
+            entry.remove();
+        }
+    }
+}

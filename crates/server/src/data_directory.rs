@@ -1,0 +1,105 @@
+//! Formats, locks and opens a node's data directory.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+
+use freshledger_protocol::ShardMask;
+use freshledger_replica::Mark;
+use freshledger_replica::consensus::{WalReplay, format_record};
+use freshledger_storage::StorageError;
+use freshledger_storage::file::sync_parent_directory;
+use freshledger_storage::mark::MarkFile;
+use freshledger_storage::wal::{self, Wal};
+
+use crate::{NodeConfig, NodeError};
+
+/// A WAL with what was recovered from it and from the runtime mark.
+pub(crate) struct RecoveredWal {
+    pub(crate) wal: Wal,
+    pub(crate) replay: WalReplay,
+    pub(crate) mark_file: MarkFile,
+    pub(crate) mark: Option<Mark>,
+}
+
+/// Formats the data directory of a founding member of a new cluster.
+///
+/// Never format any other node. The format asserts that the node has acknowledged nothing, while
+/// an empty directory makes it recover from its peers.
+pub fn format_node(config: &NodeConfig) -> Result<(), NodeError> {
+    let _lock = lock_data_directory(config)?;
+    let directory = get_wal_directory(config);
+    Wal::create(&directory)?;
+    let (mut wal, _) = Wal::open(&directory)?;
+    wal.append(&format_record(config.root_public_key.to_cluster_id(), config.id));
+    wal.sync()?;
+    Ok(())
+}
+
+/// Creates the data directory if it is missing, and excludes other processes from it until the
+/// returned file is closed.
+pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError> {
+    let path = &config.data_directory;
+    let open = || {
+        DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(|()| File::open(path))
+    };
+    let directory = open().map_err(|error| build_directory_error(config, error))?;
+    sync_parent_directory(path)?;
+    match directory.try_lock() {
+        Ok(()) => Ok(directory),
+        Err(TryLockError::WouldBlock) => {
+            Err(build_directory_error(config, "another process uses it"))
+        }
+        Err(error) => Err(build_directory_error(config, error)),
+    }
+}
+
+pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError> {
+    let (wal, contents) = open_or_reset_wal(config)?;
+    let cluster_id = config.root_public_key.to_cluster_id();
+    let (mark_file, mark) =
+        MarkFile::open(&config.runtime_directory, &cluster_id.0, config.id.0.into(), |position| {
+            contents.contains(position)
+        })?;
+    let mark = mark.map(|mark| Mark {
+        incarnation: mark.incarnation,
+        passed_shards: ShardMask(mark.passed_shard_mask),
+    });
+    let mut replay = WalReplay::default();
+    for record in contents.records {
+        replay
+            .push(record.sequence, &record.payload)
+            .map_err(|error| build_directory_error(config, error))?;
+    }
+    Ok(RecoveredWal { wal, replay, mark_file, mark })
+}
+
+/// A missing or corrupt WAL is replaced by an empty, unformatted one, which gate 1 treats as a
+/// lost disk. The damaged files are kept for an operator until the next such event.
+fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeError> {
+    let directory = get_wal_directory(config);
+    match Wal::open(&directory) {
+        Err(error @ StorageError::Corrupt { .. }) => {
+            tracing::warn!(%error, "the WAL is unusable; the node will recover from its peers")
+        }
+        result => return Ok(result?),
+    }
+    if directory.exists() {
+        let damaged_directory = directory.with_extension("damaged");
+        fs::remove_dir_all(&damaged_directory)
+            .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+            .and_then(|()| fs::rename(&directory, &damaged_directory))
+            .map_err(|error| build_directory_error(config, error))?;
+    }
+    Wal::create(&directory)?;
+    Ok(Wal::open(&directory)?)
+}
+
+fn get_wal_directory(config: &NodeConfig) -> PathBuf {
+    config.data_directory.join("wal")
+}
+
+pub(crate) fn build_directory_error(config: &NodeConfig, reason: impl ToString) -> NodeError {
+    NodeError::DataDirectory { path: config.data_directory.clone(), reason: reason.to_string() }
+}

@@ -1,0 +1,77 @@
+//! Metrics that the server's own threads update.
+
+use freshledger_protocol::wire::{Refusal, Response};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+/// One label. Values are constants, so no text from a client reaches a metric.
+type Label = [(&'static str, &'static str); 1];
+
+/// Buckets double from about 0.1 ms to 12.8 s; 25 ms and 100 ms are among the bounds.
+fn build_latency_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.025 / 256.0, 2.0, 18))
+}
+
+/// Clones update the same values.
+#[derive(Clone)]
+pub(crate) struct Metrics {
+    pub(crate) connections: Gauge,
+    pub(crate) refused_connections: Counter,
+    pub(crate) wal_fsync_seconds: Histogram,
+    pub(crate) wal_bytes: Gauge,
+    response_bytes: Counter,
+    refusals: Family<Label, Counter>,
+    request_seconds: Family<Label, Histogram>,
+}
+
+impl Metrics {
+    pub(crate) fn new() -> Self {
+        Self {
+            connections: Gauge::default(),
+            refused_connections: Counter::default(),
+            wal_fsync_seconds: build_latency_histogram(),
+            wal_bytes: Gauge::default(),
+            response_bytes: Counter::default(),
+            refusals: Family::default(),
+            request_seconds: Family::new_with_constructor(build_latency_histogram),
+        }
+    }
+
+    pub(crate) fn get_latency_histogram(&self, class: &'static str) -> Histogram {
+        self.request_seconds.get_or_create_owned(&[("class", class)])
+    }
+
+    pub(crate) fn count_response(&self, response: &Response, byte_count: usize) {
+        self.response_bytes.inc_by(byte_count as u64);
+        if let Response::Refused(_, refusal) = response {
+            self.count_refusal(refusal);
+        }
+    }
+
+    pub(crate) fn count_refusal(&self, refusal: &Refusal) {
+        let reason = match refusal {
+            Refusal::Overloaded { .. } => "overloaded",
+            Refusal::NotActive => "not_active",
+            Refusal::Lagging => "lagging",
+            Refusal::NoQuorum => "no_quorum",
+            Refusal::Storage(_) => "storage",
+            Refusal::ManifestOutdated(_) => "manifest_outdated",
+            Refusal::Unauthorized(_) => "unauthorized",
+            Refusal::Invalid(_) => "invalid",
+        };
+        self.refusals.get_or_create(&[("reason", reason)]).inc();
+    }
+
+    pub(crate) fn register_in(self, registry: &mut Registry) {
+        registry.register("client_connections", "Open client connections", self.connections);
+        registry.register("refused_connections", "Closed at the limit", self.refused_connections);
+        registry.register("wal_fsync_seconds", "Duration of a commit", self.wal_fsync_seconds);
+        registry.register("wal_bytes", "Size of the WAL", self.wal_bytes);
+        registry.register("response_bytes", "Bytes sent to clients", self.response_bytes);
+        registry.register("refusals", "Refusals sent to clients", self.refusals);
+        registry.register("request_seconds", "From admission to answer", self.request_seconds);
+    }
+}

@@ -1,0 +1,198 @@
+//! The HTTP endpoints `/metrics`, `/health` and `/ready`.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use freshledger_protocol::{NodeStatus, ReplicaState, ReplicaStatus};
+use freshledger_replica::NodeMetrics;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use crate::context::NodeContext;
+use crate::core_loop::CoreStatus;
+
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Context = State<Arc<NodeContext>>;
+type Unavailable = (StatusCode, String);
+
+pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeContext>) {
+    let router = Router::new()
+        .route("/health", get(check_health))
+        .route("/ready", get(check_readiness))
+        .route("/metrics", get(render_metrics))
+        .with_state(context);
+    axum::serve(listener, router).await.expect("axum retries failed accepts for ever");
+}
+
+async fn get_core_status(context: &NodeContext) -> Result<CoreStatus, Unavailable> {
+    let status = tokio::time::timeout(STATUS_TIMEOUT, context.core.get_status()).await;
+    status.ok().flatten().ok_or_else(|| build_unavailable("the core thread does not respond"))
+}
+
+fn build_unavailable(reason: &str) -> Unavailable {
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
+}
+
+async fn check_health(State(context): Context) -> Result<&'static str, Unavailable> {
+    get_core_status(&context).await.map(|_| "healthy\n")
+}
+
+async fn check_readiness(State(context): Context) -> Result<&'static str, Unavailable> {
+    let CoreStatus { status, is_stopping, .. } = get_core_status(&context).await?;
+    match status.replicas.iter().filter(|replica| replica.state != ReplicaState::Active).count() {
+        _ if is_stopping => Err(build_unavailable("the node is stopping")),
+        0 => Ok("ready\n"),
+        inactive_count => {
+            Err(build_unavailable(&format!("{inactive_count} replicas are not active")))
+        }
+    }
+}
+
+async fn render_metrics(State(context): Context) -> Result<impl IntoResponse, Unavailable> {
+    let CoreStatus { status, metrics, .. } = get_core_status(&context).await?;
+    let mut root = Registry::default();
+    register_process_metrics(&mut root);
+    let registry = root.sub_registry_with_prefix("freshledger");
+    context.metrics.clone().register_in(registry);
+    register_status(registry, &status);
+    register_core_metrics(registry, &metrics);
+    register_storage_metrics(registry, &context);
+    let mut text = String::new();
+    encode(&mut text, &root).expect("writing to a String cannot fail");
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
+}
+
+fn register_process_metrics(registry: &mut Registry) {
+    let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else {
+        return;
+    };
+    let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+    registry.register("process_cpu_seconds", "CPU time", ConstCounter::new(cpu_seconds));
+    register_gauges(
+        registry,
+        [("process_resident_memory_bytes", "RSS", stat.rss * procfs::page_size())],
+    );
+}
+
+fn register_status(registry: &mut Registry, status: &NodeStatus) {
+    let mut register_by_shard = |name, help, get_value: &dyn Fn(&ReplicaStatus) -> u64| {
+        let values =
+            status.replicas.iter().map(|replica| (replica.shard.0.into(), get_value(replica)));
+        registry.register(name, help, build_gauge_family("shard", values));
+    };
+    register_by_shard("replica_active", "1 past both gates", &|replica| {
+        (replica.state == ReplicaState::Active).into()
+    });
+    register_by_shard("replica_leader", "1 on the leader", &|replica| {
+        (replica.leader == Some(status.node)).into()
+    });
+    register_by_shard("replica_size", "Commit position", &|replica| replica.size);
+    register_by_shard("replica_unapplied_entries", "Committed, not applied", &|replica| {
+        replica.unapplied_entry_count
+    });
+    let peers = build_gauge_family("peer", status.waiting_for.iter().map(|peer| (peer.0, 1)));
+    registry.register("waiting_for_peer", "Peers whose answers gate 1 needs", peers);
+    register_gauges(
+        registry,
+        [
+            ("incarnation", "The node's incarnation", status.incarnation),
+            ("manifest_version", "Version of the newest manifest", status.manifest_version),
+        ],
+    );
+}
+
+fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
+    let NodeMetrics { certification: rounds, consensus: raft } = metrics;
+    register_counters(
+        registry,
+        [
+            ("rounds", "Certification rounds coordinated", rounds.round_count),
+            ("round_nonces", "Client nonces in those rounds", rounds.nonce_count),
+            ("round_reproposals", "Proposals after a round's first", rounds.reproposal_count),
+            ("round_timeouts", "Proposals that timed out", rounds.proposal_timeout_count),
+            ("signatures", "Round signatures made", rounds.signature_count),
+            ("write_retries", "Writes proposed again", rounds.write_retry_count),
+            ("elections", "Elections won, transfers included", raft.election_count),
+            ("leadership_transfers", "Leadership transfers started", raft.transfer_count),
+            ("proposed_entries", "Raft entries appended as leader", raft.proposed_entry_count),
+            ("dropped_commands", "Commands without a leader or space", raft.dropped_command_count),
+        ],
+    );
+    register_gauges(
+        registry,
+        [("live_requests", "Requests being certified", rounds.live_request_count)],
+    );
+}
+
+fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
+    let (storage, cache) = (context.shards.get_counters(), context.shards.get_cache_statistics());
+    let counters = [
+        ("checkpoints", "Checkpoints saved", &storage.checkpoint_count),
+        ("snapshots_installed", "Snapshots installed", &storage.installed_snapshot_count),
+        ("transfer_received_bytes", "Bytes copied from peers", &storage.transfer_received_bytes),
+        ("archived_files", "Files moved to the archive", &storage.archived_file_count),
+        ("archive_errors", "Failed archive operations", &storage.archive_error_count),
+        ("fetched_segments", "Segments backfilled or repaired", &storage.fetched_segment_count),
+        ("scrubbed_bytes", "Bytes checked by the scrub", &storage.scrubbed_bytes),
+    ];
+    register_counters(
+        registry,
+        counters.map(|(name, help, value)| (name, help, value.load(Relaxed))),
+    );
+    register_counters(
+        registry,
+        [
+            ("cache_hits", "State pages found in memory", cache.hit_count),
+            ("cache_misses", "State pages read from disk", cache.miss_count),
+            ("state_written_bytes", "Bytes of state pages written", cache.written_bytes),
+        ],
+    );
+    register_gauges(
+        registry,
+        [
+            (
+                "missing_segments",
+                "Awaiting backfill or repair",
+                storage.missing_segment_count.load(Relaxed),
+            ),
+            ("cache_budget_bytes", "Configured size of the page cache", cache.budget_bytes),
+            ("cache_resident_bytes", "Stored pages in memory", cache.resident_bytes),
+            ("cache_dirty_bytes", "Pages not yet checkpointed", cache.dirty_bytes),
+        ],
+    );
+}
+
+fn register_counters<const N: usize>(registry: &mut Registry, counters: [(&str, &str, u64); N]) {
+    for (name, help, value) in counters {
+        registry.register(name, help, ConstCounter::new(value));
+    }
+}
+
+fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, u64); N]) {
+    for (name, help, value) in gauges {
+        registry.register(name, help, ConstGauge::new(value as i64));
+    }
+}
+
+fn build_gauge_family(
+    label: &'static str,
+    values: impl Iterator<Item = (u32, u64)>,
+) -> Family<[(&'static str, u32); 1], Gauge> {
+    let family = Family::<_, Gauge>::default();
+    for (label_value, value) in values {
+        family.get_or_create(&[(label, label_value)]).set(value as i64);
+    }
+    family
+}

@@ -1,0 +1,32 @@
+//! Mutually authenticated connections between the nodes of a cell.
+//!
+//! A node sends frames on connections that it opened, and receives them on those that it accepted.
+//! Snapshot transfers use connections of their own, so they never delay a heartbeat.
+
+mod dialer;
+mod inbound;
+mod outbound;
+
+use std::time::Duration;
+
+pub(crate) use dialer::PeerDialer;
+pub(crate) use inbound::accept_peers;
+pub(crate) use outbound::PeerLinks;
+
+/// Covers TCP, TLS and the preamble. It is short so that a healed partition is noticed quickly.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The version of the peer protocol: the first byte on a connection.
+const PEER_PROTOCOL_VERSION: u8 = 1;
+
+/// What a connection carries: the second byte on it.
+#[derive(Debug, Clone, Copy)]
+enum Purpose {
+    Frames,
+    Transfer,
+}
+
+impl Purpose {
+    fn to_preamble(self) -> [u8; 2] {
+        [PEER_PROTOCOL_VERSION, self as u8]
+    }
+}

@@ -1,0 +1,247 @@
+//! Starts a node's threads and runs it until a signal or a failure.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_replica::certification::CertificationTuning;
+use freshledger_replica::consensus::{Startup, StartupError, Tuning};
+use freshledger_replica::{Node, ShardVersion};
+use freshledger_transport::{FileError, NodeTls, PrivateKey, TextFile, TlsIdentity};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::clients::ClientService;
+use crate::context::NodeContext;
+use crate::core_loop::{Clock, CoreHandle, CoreLoop, Event};
+use crate::data_directory::{
+    RecoveredWal, build_directory_error, lock_data_directory, recover_wal,
+};
+use crate::listener::bind_listener;
+use crate::manifest_store::ManifestStore;
+use crate::metrics::Metrics;
+use crate::monitoring::serve_monitoring;
+use crate::peers::{PeerDialer, PeerLinks, accept_peers};
+use crate::shards::{Shards, ShardsConfig};
+use crate::wal_writer::WalWriter;
+use crate::{NodeConfig, NodeError};
+
+const CLIENT_THREAD_COUNT_DEFAULT_MAX: usize = 16;
+/// Threads that read cold pages and segments for clients: the queue depth offered to the disk.
+const DISK_READ_THREAD_COUNT_MAX: usize = 64;
+/// Client threads yield to the core, WAL and apply threads, so a herd causes no election.
+const CLIENT_THREAD_NICENESS: i32 = 5;
+/// File descriptors that clients cannot take from storage and peers.
+const RESERVED_FILE_COUNT: u64 = 2_048;
+const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Runs the node as the only work of this process, until SIGTERM or SIGINT has stopped it.
+///
+/// It logs JSON lines to standard error, and aborts the process if any thread panics. The caller
+/// must exit afterwards. `is_vouched` is the operator's assertion that the disk is current.
+pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
+    install_process_hooks();
+    let file_count_max = raise_file_limit();
+    let signing_key = PrivateKey::load(&config.signing_key_file)?.to_signing_key();
+    let dialer = build_dialer(&config)?;
+    let lock = lock_data_directory(&config)?;
+    let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
+    let (core, events) = CoreHandle::new();
+    let (context, checkpoints) = open_context(&config, &dialer, &core)?;
+    let clock = Clock::start();
+    let startup = Startup {
+        node: config.id,
+        signing_key,
+        root_key: config.root_public_key,
+        manifest: context.manifests.get_newest().signed.clone(),
+        tuning: Tuning::default(),
+        seed: rand::random(),
+        now: clock.read_time(),
+        wal: replay,
+        next_wal_sequence: wal.position().sequence + 1,
+        checkpoints,
+        mark,
+        is_vouched,
+    };
+    let node = Node::new(startup, CertificationTuning::default()).map_err(|error| match error {
+        StartupError::WrongNode(_) | StartupError::WrongCluster => {
+            build_directory_error(&config, error)
+        }
+        _ => FileError::new(&config.manifest_file, error).into(),
+    })?;
+    let wal = WalWriter { wal, mark_file, core: core.clone(), metrics: context.metrics.clone() }
+        .spawn()?;
+
+    // The ports open last: until now a client is better served by a refused connection.
+    let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
+    let client_runtime = start_client_runtime(&config, &context, file_count_max)?;
+    tracing::info!(node = %config.id, has_mark = mark.is_some(), is_vouched, "node started");
+    let links = PeerLinks::new(dialer.clone(), core);
+    let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), links, wal);
+    let core_runtime = Builder::new_current_thread().enable_all().build()?;
+    let result = core_runtime.block_on(async {
+        tokio::spawn(accept_peers(
+            TcpListener::from_std(peer_listener)?,
+            dialer,
+            Arc::clone(&context),
+        ));
+        forward_stop_signals(&context.core)?;
+        core_loop.run(events).await
+    });
+    tracing::info!(error = result.as_ref().err().map(ToString::to_string), "node stopped");
+    // Storage recovers from a stop at any point, so the exit waits for no background work.
+    std::mem::forget((client_runtime, core_runtime, context, lock));
+    result
+}
+
+fn install_process_hooks() {
+    let filter = tracing_subscriber::EnvFilter::builder()
+        .with_env_var("FRESHLEDGER_LOG")
+        .with_default_directive(tracing::Level::INFO.into())
+        .from_env_lossy();
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+    // A panic is a broken invariant, and the other threads must not go on signing.
+    let report_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report_panic(panic);
+        std::process::abort();
+    }));
+}
+
+/// Raises the soft limit on open files to the hard limit, and returns the limit in force.
+fn raise_file_limit() -> u64 {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into())
+}
+
+fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
+    let NodeConfig { id, root_public_key, manifest_file, tls_identity_file, .. } = config;
+    let manifests = Arc::new(ManifestStore::load(manifest_file.clone(), root_public_key)?);
+    let cell_index = manifests
+        .get_newest()
+        .contents
+        .find_node_cell(*id)
+        .ok_or_else(|| FileError::new(manifest_file, format!("node {id} is not a member")))?;
+    let tls = NodeTls::new(root_public_key, &load_tls_identity(config)?)
+        .map_err(|error| FileError::new(tls_identity_file, error))?;
+    Ok(PeerDialer { node: *id, cell_index, manifests, tls })
+}
+
+fn load_tls_identity(config: &NodeConfig) -> Result<TlsIdentity, FileError> {
+    let identity = TlsIdentity::load(&config.tls_identity_file)?;
+    if identity.node() != config.id {
+        let reason =
+            format!("the certificate names node {}; expected {}", identity.node(), config.id);
+        return Err(FileError::new(&config.tls_identity_file, reason));
+    }
+    Ok(identity)
+}
+
+fn open_context(
+    config: &NodeConfig,
+    dialer: &PeerDialer,
+    core: &CoreHandle,
+) -> Result<(Arc<NodeContext>, Vec<Arc<ShardVersion>>), NodeError> {
+    let manifest = &dialer.manifests.get_newest().contents;
+    let hosted_shards = manifest.cells[dialer.cell_index].shards;
+    let shards_config = ShardsConfig {
+        data_directory: &config.data_directory,
+        root_key: config.root_public_key,
+        manifest,
+        shards: hosted_shards,
+        settings: &config.storage,
+    };
+    let events = core.clone();
+    let (shards, checkpoints) =
+        Shards::open(shards_config, Arc::new(dialer.clone()), move |event| {
+            events.send(Event::Shard(event))
+        })?;
+    let context = NodeContext {
+        shard_count: manifest.shard_count,
+        hosted_shards,
+        manifests: Arc::clone(&dialer.manifests),
+        tls: dialer.tls.clone(),
+        core: core.clone(),
+        shards,
+        metrics: Metrics::new(),
+    };
+    Ok((Arc::new(context), checkpoints))
+}
+
+fn start_client_runtime(
+    config: &NodeConfig,
+    context: &Arc<NodeContext>,
+    file_count_max: u64,
+) -> Result<Runtime, NodeError> {
+    let client_listener = bind_listener("listen_address", config.listen_address)?;
+    let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
+    let default_thread_count =
+        std::thread::available_parallelism()?.get().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
+    let thread_count = config.clients.thread_count.map_or(default_thread_count, NonZeroUsize::get);
+    let free_file_count =
+        (file_count_max - RESERVED_FILE_COUNT.min(file_count_max * 3 / 4)) as usize;
+    let connections_max =
+        config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count);
+    let niceness = rustix::process::getpriority_process(None).map_err(io::Error::from)?
+        + CLIENT_THREAD_NICENESS;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(thread_count)
+        .max_blocking_threads(DISK_READ_THREAD_COUNT_MAX)
+        .thread_name("clients")
+        // On Linux this sets the calling thread's priority, and lowering it needs no privilege.
+        .on_thread_start(move || _ = rustix::process::setpriority_process(None, niceness))
+        .enable_all()
+        .build()?;
+    let _guard = runtime.enter();
+    let service = ClientService::new(Arc::clone(context), config.root_public_key, thread_count);
+    tokio::spawn(service.accept_clients(TcpListener::from_std(client_listener)?, connections_max));
+    tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
+    let (config, tls) = (config.clone(), context.tls.clone());
+    std::thread::Builder::new()
+        .name("tls-reload".into())
+        .spawn(move || watch_tls_identity(&config, &tls))?;
+    Ok(runtime)
+}
+
+fn forward_stop_signals(core: &CoreHandle) -> io::Result<()> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, core) = (signal(kind)?, core.clone());
+        tokio::spawn(async move {
+            signals.recv().await;
+            core.send(Event::Stop);
+        });
+    }
+    Ok(())
+}
+
+/// Reloads the certificate whenever the contents of its file change.
+fn watch_tls_identity(config: &NodeConfig, tls: &NodeTls) {
+    let path = &config.tls_identity_file;
+    let mut loaded_contents = None;
+    loop {
+        let contents = std::fs::read(path).ok();
+        if contents != loaded_contents {
+            loaded_contents = contents;
+            let result = load_tls_identity(config).and_then(|identity| {
+                tls.replace_identity(&identity).map_err(|error| FileError::new(path, error))
+            });
+            match result {
+                Ok(()) => tracing::info!(?path, "loaded the TLS certificate"),
+                Err(error) => tracing::error!(%error, "keeping the previous TLS certificate"),
+            }
+        }
+        std::thread::sleep(TLS_IDENTITY_POLL_INTERVAL);
+    }
+}

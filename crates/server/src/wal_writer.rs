@@ -1,0 +1,91 @@
+//! The thread that group-commits the WAL and keeps the runtime mark.
+
+use std::sync::mpsc;
+use std::time::Instant;
+use std::{io, iter, thread};
+
+use freshledger_replica::Mark;
+use freshledger_storage::StorageError;
+use freshledger_storage::mark::{self, MarkFile};
+use freshledger_storage::wal::{SEGMENT_BYTES, Wal};
+
+use crate::core_loop::{CoreHandle, Event};
+use crate::metrics::Metrics;
+
+/// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.
+/// It bounds the replay at a restart to about 600,000 writes.
+const CHECKPOINT_TRIGGER_BYTES: usize = 128 << 20;
+
+pub(crate) enum WalCommand {
+    Append { sequence: u64, record: Vec<u8>, mark: Mark },
+    Truncate { sequence: u64 },
+}
+
+pub(crate) struct WalWriter {
+    pub(crate) wal: Wal,
+    pub(crate) mark_file: MarkFile,
+    pub(crate) core: CoreHandle,
+    pub(crate) metrics: Metrics,
+}
+
+impl WalWriter {
+    /// Starts the thread. The core bounds the queue: it stops accepting entries while too many
+    /// bytes are unsynced.
+    pub(crate) fn spawn(mut self) -> io::Result<mpsc::Sender<WalCommand>> {
+        let (sender, commands) = mpsc::channel();
+        thread::Builder::new().name("wal".into()).spawn(move || {
+            while let Ok(first) = commands.recv() {
+                if let Err(error) = self.commit_group(iter::once(first).chain(commands.try_iter()))
+                {
+                    return self.core.send(Event::Failed(error.into()));
+                }
+            }
+        })?;
+        Ok(sender)
+    }
+
+    fn commit_group(
+        &mut self,
+        commands: impl Iterator<Item = WalCommand>,
+    ) -> Result<(), StorageError> {
+        let mut newest_mark = None;
+        let mut first_needed_sequence = 0;
+        for command in commands {
+            match command {
+                WalCommand::Append { sequence, record, mark } => {
+                    assert_eq!(
+                        self.wal.append(&record),
+                        sequence,
+                        "WAL sequence diverged from the core"
+                    );
+                    newest_mark = Some(mark);
+                }
+                WalCommand::Truncate { sequence } => first_needed_sequence = sequence,
+            }
+        }
+        let previous_bytes = self.count_bytes();
+        if let Some(Mark { incarnation, passed_shards }) = newest_mark {
+            let start = Instant::now();
+            let wal_position = self.wal.sync()?;
+            self.metrics.wal_fsync_seconds.observe(start.elapsed().as_secs_f64());
+            // The mark precedes the event, because the event releases dependent messages.
+            self.mark_file.write(&mark::Mark {
+                incarnation,
+                passed_shard_mask: passed_shards.0,
+                wal_position,
+            })?;
+            self.core.send(Event::WalSynced(wal_position.sequence));
+        }
+        if self.count_bytes() / CHECKPOINT_TRIGGER_BYTES > previous_bytes / CHECKPOINT_TRIGGER_BYTES
+        {
+            self.core.send(Event::WalLarge);
+        }
+        self.wal.remove_segments_below(first_needed_sequence);
+        self.metrics.wal_bytes.set(self.count_bytes() as i64);
+        Ok(())
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.wal.segment_count() * SEGMENT_BYTES
+    }
+}
