@@ -10,7 +10,7 @@ use crate::{ClusterId, CredentialId, NodeId, ShardId, Signable, Signature, Signe
 pub enum Command {
     /// A client's write, with the credential that the coordinator authenticated.
     Write(CredentialId, Write),
-    /// Starts the epoch that the manifest gives the shard's cell.
+    /// Starts the shard's next epoch, which the manifest's cell must have reached.
     Epoch(SignedManifest),
     /// Activates an epoch, given a quorum of old members' signatures of its [`EpochStatement`].
     Activation(u64, Vec<(NodeId, Signature)>),

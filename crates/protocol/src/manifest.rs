@@ -5,7 +5,9 @@ use std::collections::HashSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX};
-use crate::{ClusterId, InputError, NodeId, PublicKey, ShardId, ShardMask, Signable, Signed};
+use crate::{
+    ClusterId, InputError, NodeId, PublicKey, Replacement, ShardId, ShardMask, Signable, Signed,
+};
 
 /// A node, as a member of a cell.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +33,8 @@ pub struct Cell {
     pub shards: ShardMask,
     /// The members in this epoch.
     pub members: Vec<Member>,
+    /// The change that started each epoch after the first.
+    pub replacements: Vec<Replacement>,
 }
 
 impl Cell {
@@ -134,7 +138,7 @@ impl Manifest {
                 return Err(InputError::new("address", format!("{repeated:?} is used twice")));
             }
         }
-        Ok(())
+        self.validate_replacements()
     }
 }
 

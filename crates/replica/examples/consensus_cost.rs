@@ -25,7 +25,7 @@ fn derive_key(node: u8) -> SigningKey {
 
 fn build_version(shard: ShardId, position: RaftPosition) -> ShardVersion {
     let head = Head { shard, epoch: 1, size: 0, log_root: [0; 32], state_root: [0; 32] };
-    ShardVersion { position, head, state: StateTree::new() }
+    ShardVersion { position, head, state: StateTree::new(), is_activated: true }
 }
 
 fn start_node(node: u8) -> Consensus {
@@ -38,7 +38,12 @@ fn start_node(node: u8) -> Consensus {
         address: format!("node{member}:1"),
         peer_address: format!("node{member}:2"),
     });
-    let cells = vec![Cell { epoch: 1, shards: SHARDS, members: members.collect() }];
+    let cells = vec![Cell {
+        epoch: 1,
+        shards: SHARDS,
+        members: members.collect(),
+        replacements: Vec::new(),
+    }];
     let manifest = Manifest { cluster_id, version: 1, shard_count: 64, window: 1, cells };
     let mut wal = WalReplay::default();
     wal.push(1, &format_record(cluster_id, NodeId(node.into()))).expect("the record is valid");

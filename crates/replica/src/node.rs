@@ -3,13 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{Cell, NodeId, NodeStatus, ShardId};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{Cell, NodeId, NodeStatus, ShardId, SignedManifest};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationMetrics, CertificationTuning, Identity,
     RaftAccess,
 };
-use crate::consensus::{Consensus, ConsensusCounters, FrameError, Startup, StartupError};
+use crate::consensus::{
+    Consensus, ConsensusCounters, FrameError, MembershipError, Startup, StartupError,
+};
 use crate::{AppliedEntry, ClientRequest, Output, RaftPosition, RequestHandle, ShardVersion, Time};
 
 /// The deterministic core of a node.
@@ -71,10 +74,21 @@ impl Node {
 
     /// Handles a frame from the authenticated peer `from`.
     pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), FrameError> {
-        for message in self.consensus.handle_peer_frame(from, frame)? {
+        for message in self.track_epoch(|consensus| consensus.handle_peer_frame(from, frame))? {
             self.certification.handle_message(&mut self.consensus, from, message);
         }
         Ok(())
+    }
+
+    /// Adopts an operator's manifest if it is newer, passes it to the peers, and starts the
+    /// membership change that it describes. Repeating the call has no effect.
+    pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), MembershipError> {
+        self.track_epoch(|consensus| consensus.handle_manifest(manifest))
+    }
+
+    /// Returns the newest manifest that the node holds.
+    pub fn manifest(&self) -> &SignedManifest {
+        self.consensus.manifest()
     }
 
     /// Notes that the connection to `peer` closed.
@@ -121,7 +135,15 @@ impl Node {
 
     /// Appends the effects of all inputs since the previous call to `outputs`.
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        let first_index = outputs.len();
         self.certification.flush(&mut self.consensus, outputs);
+        if self.consensus.is_retired() {
+            for output in &mut outputs[first_index..] {
+                if let Output::Refused { refusal, .. } = output {
+                    *refusal = Refusal::ManifestOutdated(Box::new(self.manifest().clone()));
+                }
+            }
+        }
         self.consensus.flush(outputs);
     }
 
@@ -141,6 +163,16 @@ impl Node {
             consensus: self.consensus.counters(),
             certification: self.certification.metrics(),
         }
+    }
+
+    /// Runs an input that may make the node adopt a manifest.
+    fn track_epoch<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
+        let previous_epoch = self.consensus.cell().epoch;
+        let result = handle_input(&mut self.consensus);
+        if self.consensus.cell().epoch != previous_epoch {
+            self.certification.handle_epoch_change();
+        }
+        result
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Certificate, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{Certificate, NodeId, ShardId, ShardMask, SignedManifest};
 
 use crate::{CommittedEntry, Mark, RequestHandle, ShardVersion};
 
@@ -48,6 +48,9 @@ pub enum Output {
         /// The lowest Raft index at which a snapshot is of use.
         index_min: u64,
     },
+    /// Serve this manifest to clients, and replace the manifest file. The WAL holds it too, so
+    /// nothing waits for the file.
+    StoreManifest(Box<SignedManifest>),
     /// Answer some shards of a request.
     Certified(CertifiedShards),
     /// Refuse some shards of a request.

@@ -55,6 +55,8 @@ pub struct ShardVersion {
     pub head: Head,
     /// The state tree whose root is `head.state_root`.
     pub state: StateTree,
+    /// False from an epoch leaf until its activation leaf. [`Self::load`] reads it from `state`.
+    pub is_activated: bool,
 }
 
 /// What the state machine decided for one write.

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, NodeStatus, ShardMask};
+use freshledger_protocol::{NodeId, NodeStatus, ShardMask, SignedManifest};
+use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::{ClientRequest, Node, NodeMetrics, Output, RequestHandle, Time};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::Instant;
@@ -33,6 +34,8 @@ pub(crate) enum Event {
     Request(RequestHandle, ClientRequest, CompletionSender),
     Cancel(RequestHandle),
     GetStatus(oneshot::Sender<CoreStatus>),
+    /// The reply is the node's newest manifest afterwards.
+    InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
     Stop,
     Failed(NodeError),
 }
@@ -174,6 +177,10 @@ impl CoreLoop {
                 metrics: self.node.metrics(),
                 is_stopping: self.stop_deadline.is_some(),
             })),
+            Event::InstallManifest(manifest, reply) => {
+                let result = self.node.handle_manifest(*manifest);
+                drop(reply.send(result.map(|()| self.node.manifest().clone())));
+            }
             Event::Stop => {
                 self.stop_deadline.get_or_insert(Instant::now() + DRAIN_TIMEOUT);
                 self.node.begin_shutdown();
@@ -213,6 +220,7 @@ impl CoreLoop {
             Output::FetchSnapshot { shard, from, index_min } => {
                 self.context.shards.fetch_snapshot(shard, from, index_min)
             }
+            Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();
                 self.complete_shards(certified.handle, shards, Completion::Certified(certified));

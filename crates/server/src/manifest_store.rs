@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshledger_protocol::{Manifest, PublicKey, SignedManifest};
 use freshledger_transport::{FileError, TextFile};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 /// A manifest whose signature was verified.
 #[derive(Debug)]
@@ -17,13 +17,30 @@ pub(crate) struct VerifiedManifest {
 #[derive(Debug)]
 pub(crate) struct ManifestStore {
     newest: RwLock<Arc<VerifiedManifest>>,
+    root_key: PublicKey,
+    /// Locked during a write, so that an older manifest never replaces a newer one.
+    path: Mutex<PathBuf>,
 }
 
 impl ManifestStore {
     pub(crate) fn load(path: PathBuf, root_key: &PublicKey) -> Result<Self, FileError> {
         let signed = SignedManifest::load(&path)?;
         let contents = signed.open(root_key).map_err(|error| FileError::new(&path, error))?.clone();
-        Ok(Self { newest: RwLock::new(Arc::new(VerifiedManifest { signed, contents })) })
+        let newest = RwLock::new(Arc::new(VerifiedManifest { signed, contents }));
+        Ok(Self { newest, root_key: *root_key, path: Mutex::new(path) })
+    }
+
+    /// Makes a manifest that the core has adopted the newest, and saves it in the background.
+    pub(crate) fn replace_newest(self: &Arc<Self>, signed: SignedManifest) {
+        let contents = signed.open(&self.root_key).expect("the core verified the manifest").clone();
+        *self.newest.write() = Arc::new(VerifiedManifest { signed, contents });
+        let store = Arc::clone(self);
+        tokio::task::spawn_blocking(move || {
+            let path = store.path.lock();
+            if let Err(error) = store.get_newest().signed.save(&path) {
+                tracing::error!(%error, "cannot update manifest_file; the WAL holds the manifest");
+            }
+        });
     }
 
     pub(crate) fn get_newest(&self) -> Arc<VerifiedManifest> {

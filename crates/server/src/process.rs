@@ -132,7 +132,9 @@ fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
     let cell_index = manifests
         .get_newest()
         .contents
-        .find_node_cell(*id)
+        .cells
+        .iter()
+        .position(|cell| cell.find_member_of_any_epoch(*id).is_some())
         .ok_or_else(|| FileError::new(manifest_file, format!("node {id} is not a member")))?;
     let tls = NodeTls::new(root_public_key, &load_tls_identity(config)?)
         .map_err(|error| FileError::new(tls_identity_file, error))?;

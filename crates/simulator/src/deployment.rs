@@ -26,7 +26,12 @@ pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
         version: 1,
         shard_count: config.shard_count,
         window: config.window,
-        cells: vec![Cell { epoch: FIRST_EPOCH, shards, members: members.collect() }],
+        cells: vec![Cell {
+            epoch: FIRST_EPOCH,
+            shards,
+            members: members.collect(),
+            replacements: Vec::new(),
+        }],
     };
     TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key))
         .expect("shard_count and window are within the manifest's limits")

@@ -58,6 +58,10 @@ impl Coordinator {
         }
     }
 
+    pub(super) fn abandon_rounds(&mut self, requests: &mut Requests) {
+        self.rounds.drain(..).for_each(|round| round.requeue_waiters(requests));
+    }
+
     pub(super) fn advance_rounds(
         &mut self,
         context: &mut Context,

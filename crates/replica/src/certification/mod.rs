@@ -96,6 +96,13 @@ impl Certification {
         }
     }
 
+    /// Forgets every floor and proposal, so that nothing is signed for the previous epoch. Later
+    /// floors are recorded only after the new epoch's activation leaf.
+    pub(crate) fn handle_epoch_change(&mut self) {
+        self.signer = Signer::default();
+        self.coordinator.abandon_rounds(&mut self.requests);
+    }
+
     pub(crate) fn handle_applied(&mut self, entry: AppliedEntry) {
         let shard = entry.version.head.shard;
         let size_min = self.coordinator.find_lowest_floor(shard);

@@ -1,6 +1,6 @@
 //! The state that all replicas of a node share.
 
-use freshledger_protocol::{Cell, NodeId};
+use freshledger_protocol::{Cell, NodeId, PublicKey, SignedManifest, SigningKey};
 use rand::rngs::StdRng;
 
 use super::Tuning;
@@ -26,8 +26,13 @@ pub struct ConsensusCounters {
 
 pub(super) struct Context {
     pub(super) node: NodeId,
+    pub(super) signing_key: SigningKey,
+    pub(super) root_key: PublicKey,
+    pub(super) manifest: SignedManifest,
+    /// The node's cell in `manifest`.
     pub(super) cell: Cell,
-    pub(super) manifest_version: u64,
+    /// Whether `cell` has replaced this node.
+    pub(super) is_retired: bool,
     pub(super) tuning: Tuning,
     pub(super) rng: StdRng,
     pub(super) now: Time,

@@ -1,9 +1,12 @@
 //! The peer frame: the sender's incarnation vector and messages for any number of shards.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{DecodeError, NodeId, ShardId, ShardMask, decode};
+use freshledger_protocol::{
+    DecodeError, NodeId, ShardId, ShardMask, Signature, SignedManifest, decode,
+};
 
 use super::incarnation::IncarnationVector;
+use super::membership::MembershipError;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
 use crate::RaftPosition;
@@ -27,6 +30,9 @@ pub enum FrameError {
     /// A message holds terms or indexes that no Raft log can have.
     #[error("a message for shard {0} has inconsistent terms or indexes")]
     InvalidPosition(ShardId),
+    /// The frame holds a manifest that is invalid or conflicts with this node's.
+    #[error(transparent)]
+    Manifest(#[from] MembershipError),
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
@@ -47,10 +53,21 @@ pub(super) enum PeerMessage {
     },
     RecoveryRequest(RecoveryNonce),
     RecoveryAnswer(RecoveryNonce, Vec<ReplicaReport>),
+    Manifest(Box<SignedManifest>),
+    /// An old member's signature of the statement for the shard's joint configuration.
+    EpochStatement(ShardId, Signature),
+}
+
+/// Identifies the sender's manifest. The digest tells apart two manifests of one version.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct ManifestStamp {
+    pub(super) version: u64,
+    pub(super) cell_digest: [u8; 8],
 }
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Frame {
+    pub(super) manifest: ManifestStamp,
     pub(super) incarnations: IncarnationVector,
     pub(super) messages: Vec<PeerMessage>,
 }

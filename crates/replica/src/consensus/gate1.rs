@@ -77,7 +77,14 @@ impl Consensus {
             return;
         }
         let rng = &mut self.context.rng;
-        let nonce = self.recovery.get_or_insert_with(|| RecoveryRound::new(rng.random())).nonce;
+        let round = self.recovery.get_or_insert_with(|| RecoveryRound::new(rng.random()));
+        for replica in self.replicas.iter().filter(|replica| replica.needs_target()) {
+            round.record_report(
+                self.context.node,
+                replica.build_report(self.node_state.damaged_shards),
+            );
+        }
+        let nonce = round.nonce;
         self.broadcast(&PeerMessage::RecoveryRequest(nonce));
     }
 
@@ -95,7 +102,6 @@ impl Consensus {
         nonce: RecoveryNonce,
         reports: Vec<ReplicaReport>,
     ) {
-        let voters = self.list_members();
         let Some(round) = self.recovery.as_mut().filter(|round| round.nonce == nonce) else {
             return;
         };
@@ -108,7 +114,9 @@ impl Consensus {
             round.record_report(from, report);
             round.record_report(own_id, replica.build_report(self.node_state.damaged_shards));
             let is_vouched = self.vouched_shards.contains(report.shard);
-            if let Some(target) = round.find_target(own_id, report.shard, &voters, is_vouched) {
+            if let Some(target) =
+                round.find_target(own_id, report.shard, &self.context.cell, is_vouched)
+            {
                 replica.adopt_target(target);
                 round.discard_reports(report.shard);
             }
@@ -118,11 +126,12 @@ impl Consensus {
     /// Returns the peers that keep a replica from obtaining its recovery target.
     pub(super) fn list_awaited_peers(&self) -> Vec<NodeId> {
         let Some(round) = &self.recovery else { return Vec::new() };
-        let peers: Vec<NodeId> = self.list_peers();
+
         let waiting =
             self.replicas.iter().filter(|replica| replica.state() == ReplicaState::Waiting);
-        let awaited: BTreeSet<NodeId> =
-            waiting.flat_map(|replica| round.list_blocking(replica.shard(), &peers)).collect();
-        awaited.into_iter().collect()
+        let awaited: BTreeSet<NodeId> = waiting
+            .flat_map(|replica| round.list_blocking(replica.shard(), &self.context.cell))
+            .collect();
+        awaited.into_iter().filter(|&node| node != self.context.node).collect()
     }
 }

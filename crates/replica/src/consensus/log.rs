@@ -4,28 +4,37 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use raft::eraftpb::{Entry, Snapshot};
+use raft::eraftpb::{Entry, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use crate::RaftPosition;
 
 /// Memory that an entry takes beyond its data: its slot and the allocation headers.
-const ENTRY_OVERHEAD_BYTES: u64 = 96;
+const ENTRY_OVERHEAD_BYTES: u64 = 112;
 
 /// A Raft entry. Its index follows from its container.
 #[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct LogEntry {
     pub(super) term: u64,
+    /// For an epoch or activation entry, the epoch that it concerns.
+    pub(super) epoch: Option<u64>,
     pub(super) data: Bytes,
 }
 
 impl LogEntry {
     pub(super) fn from_raft(entry: Entry) -> Self {
-        Self { term: entry.term, data: entry.data }
+        let epoch = entry.context.first_chunk().copied().map(u64::from_le_bytes);
+        Self { term: entry.term, epoch, data: entry.data }
     }
 
     pub(super) fn into_raft(self, index: u64) -> Entry {
-        Entry { term: self.term, index, data: self.data, ..Entry::default() }
+        let mut entry = Entry { term: self.term, index, data: self.data, ..Entry::default() };
+        if let Some(epoch) = self.epoch {
+            // raft-rs reads only the type. It parses the data of proposals, which are never stepped.
+            entry.entry_type = EntryType::EntryConfChangeV2;
+            entry.context = Bytes::copy_from_slice(&epoch.to_le_bytes());
+        }
+        entry
     }
 }
 

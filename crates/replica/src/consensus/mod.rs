@@ -3,11 +3,13 @@
 //! Inputs only change memory. [`Consensus::flush`] turns everything since the previous flush into
 //! one WAL record and one frame for each peer. `docs/recovery.md` states the rules.
 
+mod configuration;
 mod context;
 mod frame;
 mod gate1;
 mod incarnation;
 mod log;
+mod membership;
 mod outbox;
 mod placement;
 mod raft_message;
@@ -23,18 +25,21 @@ mod wal_tracker;
 
 use std::time::Duration;
 
+use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{Cell, NodeId, NodeStatus, ReplicaState, ShardId, ShardMask};
 
+use self::configuration::Configuration;
 pub use self::context::ConsensusCounters;
 use self::context::Context;
-use self::frame::{Frame, PeerMessage};
+use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame::{FrameError, PEER_FRAME_BYTES_MAX};
 use self::incarnation::Incarnation;
+pub use self::membership::MembershipError;
 use self::recovery::RecoveryRound;
 use self::replica_set::ReplicaSet;
 pub use self::startup::{Startup, StartupError};
 pub use self::tuning::Tuning;
-use self::tuning::{HEARTBEAT_TICKS, RETRY_TICKS};
+use self::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, RETRY_TICKS};
 use self::wal_record::{NodeState, WalRecord};
 pub use self::wal_record::{WalError, WalReplay, format_record};
 use self::wal_tracker::UnsyncedRecord;
@@ -57,6 +62,10 @@ pub struct Consensus {
     vouched_shards: ShardMask,
     recovery: Option<RecoveryRound>,
     is_base_record_due: bool,
+    manifest_stamp: ManifestStamp,
+    peers: Vec<NodeId>,
+    /// Whether the runtime has yet to be told of the manifest.
+    is_manifest_dirty: bool,
 }
 
 impl Consensus {
@@ -80,6 +89,10 @@ impl Consensus {
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
         }
+        if tick.is_multiple_of(ELECTION_TICKS) {
+            self.update_peers();
+            self.offer_manifest();
+        }
     }
 
     /// Returns the monotonic time at which [`Self::handle_time`] is due.
@@ -95,8 +108,12 @@ impl Consensus {
         frame: &[u8],
     ) -> Result<Vec<CertificationMessage>, FrameError> {
         let frame = Frame::decode(frame, self.context.cell.shards)?;
+        if !self.exchange_manifests(from, &frame)? {
+            return Ok(Vec::new());
+        }
         if !self.is_peer(from) {
-            return Err(FrameError::UnknownPeer(from));
+            let retired = self.context.cell.find_member_of_any_epoch(from);
+            return retired.map(|_| Vec::new()).ok_or(FrameError::UnknownPeer(from));
         }
         if !self.admit_frame(from, &frame) {
             return Ok(Vec::new());
@@ -127,6 +144,10 @@ impl Consensus {
                 PeerMessage::RecoveryAnswer(nonce, reports) => {
                     self.handle_recovery_answer(from, nonce, reports);
                 }
+                PeerMessage::Manifest(_) => {}
+                PeerMessage::EpochStatement(shard, signature) => {
+                    self.replicas.get_mut(shard).handle_epoch_statement(context, from, signature);
+                }
             }
         }
         Ok(certification_messages)
@@ -152,7 +173,7 @@ impl Consensus {
 
     /// Notes that a shard's state machine has reached `version`.
     pub fn handle_applied(&mut self, version: &ShardVersion) {
-        self.replicas.get_mut(version.head.shard).handle_applied(version);
+        self.replicas.get_mut(version.head.shard).handle_applied(&self.context, version);
     }
 
     /// Notes that a checkpoint of `shard` at `position` is durable.
@@ -164,7 +185,7 @@ impl Consensus {
     /// Completes an [`Output::FetchSnapshot`]: `version` is the state and a durable checkpoint.
     pub fn handle_snapshot_installed(&mut self, version: &ShardVersion) {
         self.context.counters.snapshot_count += 1;
-        self.replicas.get_mut(version.head.shard).handle_snapshot_installed(version);
+        self.replicas.get_mut(version.head.shard).handle_snapshot_installed(&self.context, version);
         self.handle_checkpoint_saved(version.head.shard, version.position);
     }
 
@@ -209,7 +230,12 @@ impl Consensus {
         let is_incarnation_durable =
             self.incarnation_sequence <= self.context.wal.synced_sequence();
         let is_base = is_incarnation_durable && std::mem::take(&mut self.is_base_record_due);
-        let mut record = WalRecord { is_base, ..WalRecord::default() };
+        let has_manifest = is_base && self.context.cell.epoch > FIRST_EPOCH;
+        let manifest = has_manifest.then(|| self.context.manifest.clone());
+        let mut record = WalRecord { is_base, manifest, ..WalRecord::default() };
+        if std::mem::take(&mut self.is_manifest_dirty) {
+            outputs.push(Output::StoreManifest(Box::new(self.context.manifest.clone())));
+        }
         let mut passed_shards = self.passed_shards;
         for replica in self.replicas.take_dirty(is_base) {
             record.updates.extend(replica.flush(&mut self.context, is_base, outputs));
@@ -235,13 +261,22 @@ impl Consensus {
         }
         self.context.outbox.finish_flush(self.context.wal.next_sequence() - 1);
         if is_incarnation_durable {
-            self.context.outbox.emit_frames(&self.node_state.incarnations, outputs);
+            self.context.outbox.emit_frames(
+                self.manifest_stamp,
+                &self.node_state.incarnations,
+                outputs,
+            );
         }
     }
 
-    /// Returns whether the replica of `shard` has passed both gates.
+    /// Returns whether the replica of `shard` may sign: it has passed both gates, and has applied
+    /// the activation of the manifest's epoch, of which this node is a member.
     pub fn is_active(&self, shard: ShardId) -> bool {
-        self.replicas.find(shard).is_some_and(|replica| replica.state() == ReplicaState::Active)
+        let configuration = Configuration::from_cell(&self.context.cell);
+        !self.context.is_retired
+            && self.replicas.find(shard).is_some_and(|replica| {
+                replica.state() == ReplicaState::Active && replica.configuration() == configuration
+            })
     }
 
     /// Returns the leader of `shard`, as far as this node knows.
@@ -264,9 +299,13 @@ impl Consensus {
         NodeStatus {
             node: self.context.node,
             incarnation: self.get_incarnation().counter().into(),
-            manifest_version: self.context.manifest_version,
+            manifest_version: self.manifest_stamp.version,
             waiting_for: self.list_awaited_peers(),
-            replicas: self.replicas.iter().map(|replica| replica.build_status()).collect(),
+            replicas: self
+                .replicas
+                .iter()
+                .map(|replica| replica.build_status(self.is_active(replica.shard())))
+                .collect(),
         }
     }
 
@@ -297,20 +336,12 @@ impl Consensus {
         self.node_state.incarnations.get(self.context.node)
     }
 
-    fn list_members(&self) -> Vec<NodeId> {
-        self.context.cell.members.iter().map(|member| member.id).collect()
-    }
-
-    fn list_peers(&self) -> Vec<NodeId> {
-        self.list_members().into_iter().filter(|&node| node != self.context.node).collect()
-    }
-
     fn is_peer(&self, node: NodeId) -> bool {
-        node != self.context.node && self.context.cell.find_member(node).is_some()
+        self.peers.contains(&node)
     }
 
     fn broadcast(&mut self, message: &PeerMessage) {
-        for peer in self.list_peers() {
+        for &peer in &self.peers {
             self.context.outbox.send_after_sync(self.incarnation_sequence, peer, message.clone());
         }
     }

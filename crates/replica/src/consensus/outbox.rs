@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use freshledger_protocol::{NodeId, encode};
 
-use super::frame::PeerMessage;
+use super::frame::{ManifestStamp, PeerMessage};
 use super::incarnation::IncarnationVector;
 use crate::Output;
 
@@ -87,7 +87,12 @@ impl Outbox {
     }
 
     /// Emits the sendable messages in the encoding of [`Frame`](super::frame::Frame).
-    pub(super) fn emit_frames(&mut self, vector: &IncarnationVector, outputs: &mut Vec<Output>) {
+    pub(super) fn emit_frames(
+        &mut self,
+        manifest: ManifestStamp,
+        vector: &IncarnationVector,
+        outputs: &mut Vec<Output>,
+    ) {
         for (&to, queue) in &mut self.queues {
             let mut remaining = &queue.sendable[..];
             while std::mem::take(&mut queue.is_vector_due) || !remaining.is_empty() {
@@ -99,7 +104,7 @@ impl Outbox {
                 };
                 let (messages, rest) =
                     remaining.split_at(remaining.iter().take_while(fits).count());
-                outputs.push(Output::Send { to, frame: encode(&(vector, messages)) });
+                outputs.push(Output::Send { to, frame: encode(&(manifest, vector, messages)) });
                 remaining = rest;
             }
             queue.sendable.clear();

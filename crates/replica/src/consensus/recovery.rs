@@ -10,8 +10,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{NodeId, ShardId};
+use freshledger_protocol::{Cell, NodeId, ShardId};
 
+use super::configuration::{Configuration, list_voters};
 use super::raft_message::COUNTER_MAX;
 use crate::{BrokenVariant, RaftPosition};
 
@@ -26,6 +27,10 @@ pub(super) struct ReplicaReport {
     pub(super) is_damaged: bool,
     pub(super) term: u64,
     pub(super) last: RaftPosition,
+    /// The newest applied configuration.
+    pub(super) configuration: Configuration,
+    /// The newest epoch that is applied or in the log.
+    pub(super) logged_epoch: u64,
 }
 
 impl ReplicaReport {
@@ -68,27 +73,41 @@ impl RecoveryRound {
         &self,
         asker: NodeId,
         shard: ShardId,
-        voters: &[NodeId],
+        cell: &Cell,
         is_vouched: bool,
     ) -> Option<RecoveryTarget> {
-        if !self.has_quorum(asker, shard, voters, is_vouched) {
+        let voter_sets = self.list_voter_sets(shard, cell)?;
+        if !voter_sets.iter().all(|voters| self.has_quorum(asker, shard, voters, is_vouched)) {
             return None;
         }
-        let reports = || self.list_reports(shard, voters).map(|(_, report)| report);
+        let voters = voter_sets.concat();
+        let reports = || self.list_reports(shard, &voters).map(|(_, report)| report);
         Some(RecoveryTarget {
             term: reports().map(|report| report.term).max()?,
             position: reports().map(|report| report.last).max()?,
         })
     }
 
-    /// Returns the `voters` that have not answered or, if all have, those with damaged disks.
-    pub(super) fn list_blocking(&self, shard: ShardId, voters: &[NodeId]) -> Vec<NodeId> {
+    /// Returns the voters that have not answered or, if all have, those with damaged disks.
+    pub(super) fn list_blocking(&self, shard: ShardId, cell: &Cell) -> Vec<NodeId> {
+        let voters = self.list_voter_sets(shard, cell).unwrap_or_default().concat();
         let is_missing = |voter: &NodeId| !self.reports.contains_key(&(shard, *voter));
         if voters.iter().any(is_missing) {
-            return voters.iter().copied().filter(is_missing).collect();
+            return voters.into_iter().filter(is_missing).collect();
         }
-        let damaged = self.list_reports(shard, voters).filter(|(_, report)| report.is_damaged);
+        let damaged = self.list_reports(shard, &voters).filter(|(_, report)| report.is_damaged);
         damaged.map(|(node, _)| node).collect()
+    }
+
+    /// Returns the voters of each epoch from the newest applied configuration that was reported to
+    /// the newest epoch in any reported log. An entry that leads beyond those cannot be committed:
+    /// a quorum of the last set would have reported it.
+    fn list_voter_sets(&self, shard: ShardId, cell: &Cell) -> Option<Vec<Vec<NodeId>>> {
+        let reports = self.reports.range((shard, NodeId(0))..=(shard, NodeId(u32::MAX)));
+        let reports = reports.map(|(_, report)| report);
+        let applied = reports.clone().map(|report| report.configuration).max()?;
+        let logged_epoch = reports.map(|report| report.logged_epoch).fold(applied.epoch, u64::max);
+        (applied.oldest_epoch()..=logged_epoch).map(|epoch| list_voters(cell, epoch)).collect()
     }
 
     fn has_quorum(

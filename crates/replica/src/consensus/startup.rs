@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
+    Cell, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::context::Context;
+use super::frame::ManifestStamp;
 use super::incarnation::Incarnation;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
@@ -74,16 +76,33 @@ impl Startup {
         }
     }
 
+    /// Returns the version of the newer of the configured manifest and the WAL's, and keeps it.
+    fn select_manifest(&mut self) -> Result<u64, StartupError> {
+        let configured_version = self.manifest.open(&self.root_key)?.version;
+        let Some(logged) = self.wal.manifest.take() else { return Ok(configured_version) };
+        let logged_version = logged.open(&self.root_key)?.version;
+        if logged_version >= configured_version {
+            self.manifest = logged;
+        }
+        Ok(logged_version.max(configured_version))
+    }
+
     fn build_context(&self) -> Result<Context, StartupError> {
         let manifest = self.manifest.open(&self.root_key)?;
         let public_key = self.signing_key.public_key();
-        let cell = manifest.cells.iter().find(|cell| {
-            cell.find_member(self.node).is_some_and(|member| member.public_key == public_key)
-        });
+        let lists_node = |cell: &&Cell| {
+            cell.find_member_of_any_epoch(self.node)
+                .is_some_and(|member| member.public_key == public_key)
+        };
+        let cell =
+            manifest.cells.iter().find(lists_node).ok_or(StartupError::NotMember(self.node))?;
         let mut context = Context {
             node: self.node,
-            cell: cell.ok_or(StartupError::NotMember(self.node))?.clone(),
-            manifest_version: manifest.version,
+            signing_key: self.signing_key.clone(),
+            root_key: self.root_key,
+            manifest: self.manifest.clone(),
+            cell: cell.clone(),
+            is_retired: cell.find_member(self.node).is_none(),
             tuning: self.tuning,
             // Certification publishes values that it derives from the same seed.
             rng: StdRng::from_seed(hash_leaf(&[&b"consensus"[..], &self.seed].concat())),
@@ -104,8 +123,10 @@ impl Startup {
 impl Consensus {
     /// Restores a node. Call [`Self::flush`] next.
     pub fn new(mut startup: Startup) -> Result<Self, StartupError> {
-        let context = startup.build_context()?;
         let mut node_state = startup.take_node_state()?;
+        let configured_manifest = startup.manifest.clone();
+        let manifest_version = startup.select_manifest()?;
+        let context = startup.build_context()?;
         let shards = context.cell.shards;
         let mut lost_shards = if startup.wal.has_base { ShardMask::EMPTY } else { shards };
         let mut replicas = ReplicaSet::default();
@@ -122,6 +143,9 @@ impl Consensus {
         node_state.damaged_shards = node_state.damaged_shards | lost_shards;
         let mut consensus = Self {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
+            manifest_stamp: ManifestStamp::new(manifest_version, &context.cell),
+            peers: Vec::new(),
+            is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,
             node_state,
@@ -132,6 +156,7 @@ impl Consensus {
             recovery: None,
             is_base_record_due: true,
         };
+        consensus.update_peers();
         // The mark covers only the WAL, so it proves nothing about a disk that lost other files.
         match startup.mark.filter(|_| lost_shards.is_empty()) {
             Some(mark) => consensus.resume_incarnation(mark),

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{ClusterId, DecodeError, NodeId, ShardId, ShardMask, decode, encode};
+use freshledger_protocol::{
+    ClusterId, DecodeError, NodeId, ShardId, ShardMask, SignedManifest, decode, encode,
+};
 
 use super::incarnation::IncarnationVector;
 use super::log::{LogEntry, MemoryLog};
@@ -56,6 +58,8 @@ pub(super) struct WalRecord {
     /// Whether the record holds the node state and an update for every shard that has any state.
     pub(super) is_base: bool,
     pub(super) node_state: Option<NodeState>,
+    /// The newest manifest, in base records once a member has been replaced.
+    pub(super) manifest: Option<SignedManifest>,
     pub(super) updates: Vec<ShardUpdate>,
 }
 
@@ -69,7 +73,7 @@ impl WalRecord {
 /// may write it: it asserts that the node has never acknowledged anything.
 pub fn format_record(cluster_id: ClusterId, node: NodeId) -> Vec<u8> {
     let state = NodeState::new(cluster_id, node);
-    WalRecord { is_base: true, node_state: Some(state), updates: Vec::new() }.encode()
+    WalRecord { is_base: true, node_state: Some(state), ..WalRecord::default() }.encode()
 }
 
 /// A WAL record that cannot be replayed.
@@ -99,6 +103,7 @@ pub(super) struct ReplayedShard {
 pub struct WalReplay {
     pub(super) has_base: bool,
     pub(super) node_state: Option<NodeState>,
+    pub(super) manifest: Option<SignedManifest>,
     pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
 }
 
@@ -115,6 +120,7 @@ impl WalReplay {
         }
         self.has_base |= record.is_base;
         self.node_state = record.node_state.or(self.node_state.take());
+        self.manifest = record.manifest.or(self.manifest.take());
         for update in record.updates {
             let shard = self.shards.entry(update.shard).or_default();
             (shard.hard_state, shard.commit) = (update.hard_state, update.commit);

@@ -3,6 +3,7 @@
 //! Its whole state is a deterministic function of the leaves, whatever their division into Raft
 //! entries. `docs/records.md` describes the rules.
 
+mod membership;
 mod plan;
 mod replay;
 mod restore;
@@ -50,6 +51,7 @@ pub struct StateMachine {
 struct Batch {
     editor: Editor,
     epoch: u64,
+    is_activated: bool,
     results: Vec<WriteResult>,
 }
 
@@ -65,7 +67,12 @@ impl StateMachine {
             state_root: state.root(),
         };
         Self {
-            version: Arc::new(ShardVersion { position: RaftPosition::default(), head, state }),
+            version: Arc::new(ShardVersion {
+                position: RaftPosition::default(),
+                head,
+                state,
+                is_activated: true,
+            }),
             frontier: Frontier::default(),
             window: Window::new(config.window, 0),
             leaf_bytes: Vec::new(),
@@ -100,9 +107,14 @@ impl StateMachine {
     }
 
     fn begin_batch(&self) -> Batch {
-        let ShardVersion { head, state, .. } = &*self.version;
+        let ShardVersion { head, state, is_activated, .. } = &*self.version;
         assert_eq!(self.frontier.size(), head.size, "the state machine was used after an error");
-        Batch { editor: state.edit(), epoch: head.epoch, results: Vec::new() }
+        Batch {
+            editor: state.edit(),
+            epoch: head.epoch,
+            is_activated: *is_activated,
+            results: Vec::new(),
+        }
     }
 
     /// If `command` adds a leaf, returns its hash and leaves its encoding in `self.leaf_bytes`.
@@ -114,7 +126,10 @@ impl StateMachine {
     ) -> Result<Option<Hash>, PageError> {
         let content = match command {
             Command::Write(credential, write) => self.execute_write(batch, credential, write)?,
-            Command::Epoch(_) | Command::Activation(..) => None,
+            Command::Epoch(manifest) => self.execute_epoch(batch, manifest)?,
+            Command::Activation(epoch, signatures) => {
+                self.execute_activation(batch, epoch, signatures)?
+            }
         };
         let Some(content) = content else { return Ok(None) };
         let leaf = Leaf { format_version: Leaf::FORMAT_VERSION, timestamp_ms, content };
@@ -127,7 +142,7 @@ impl StateMachine {
     }
 
     fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
-        let Batch { editor, epoch, results } = batch;
+        let Batch { editor, epoch, is_activated, results } = batch;
         let size = self.frontier.size();
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }
@@ -135,7 +150,7 @@ impl StateMachine {
             let state = editor.finish();
             let (log_root, state_root) = (self.frontier.root(), state.root());
             let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
-            ShardVersion { position, head, state }
+            ShardVersion { position, head, state, is_activated }
         });
         AppliedEntry { version: Arc::clone(&self.version), results }
     }

@@ -8,12 +8,14 @@ use freshledger_protocol::wire::{
     CertifiedRequest, Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
 use freshledger_protocol::{
-    Command, Credential, CredentialRole, Nonce, ShardId, ShardMask, encode,
+    Command, Credential, CredentialRole, Nonce, ShardId, ShardMask, SignedManifest, encode,
 };
+use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::build_response;
 use freshledger_replica::{
     CertifiedRound, CertifiedShards, ClientRequest, EncodedWrite, RequestHandle,
 };
+use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::admission::{Class, Permit, REQUEST_COST, estimate_cost};
@@ -93,7 +95,8 @@ impl Session {
                 self.start_consistency_proof(id, shard, from, to)
             }
             Request::GetStatus => self.start_status(id),
-            Request::GetManifest | Request::InstallManifest(_) => {
+            Request::InstallManifest(manifest) => self.start_manifest_install(id, manifest),
+            Request::GetManifest => {
                 self.admit(CredentialRole::Reader, Class::Write, REQUEST_COST).map(|_| {
                     let manifest = self.service.context.manifests.get_newest().signed.clone();
                     self.responses
@@ -200,6 +203,21 @@ impl Session {
         let core = self.service.context.core.clone();
         self.defer_response(id, None, permit, async move {
             Some(Response::Status(core.get_status().await?.status))
+        });
+        Ok(())
+    }
+
+    fn start_manifest_install(&self, id: u64, manifest: SignedManifest) -> Result<(), Refusal> {
+        let permit = self.admit(CredentialRole::Admin, Class::Write, REQUEST_COST)?;
+        let (reply, result) = oneshot::channel();
+        self.service.context.core.send(Event::InstallManifest(Box::new(manifest), reply));
+        self.defer_response(id, None, permit, async move {
+            let refusal = match result.await.ok()? {
+                Ok(newest) => return Some(Response::Manifest(newest)),
+                Err(MembershipError::TooFewActiveMembers(_)) => Refusal::NoQuorum,
+                Err(error) => Refusal::Invalid(error.to_string()),
+            };
+            Some(Response::Refused(ShardMask::EMPTY, refusal))
         });
         Ok(())
     }

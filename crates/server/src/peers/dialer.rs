@@ -20,8 +20,15 @@ pub(crate) struct PeerDialer {
 }
 
 impl PeerDialer {
-    pub(super) fn find_member(&self, peer: NodeId) -> Option<Member> {
-        self.manifests.get_newest().contents.cells[self.cell_index].find_member(peer).cloned()
+    pub(super) fn is_member(&self, peer: NodeId) -> bool {
+        self.manifests.get_newest().contents.cells[self.cell_index].find_member(peer).is_some()
+    }
+
+    /// Finds retired members too, which vote until their successor's epoch is activated.
+    fn find_member(&self, peer: NodeId) -> Option<Member> {
+        self.manifests.get_newest().contents.cells[self.cell_index]
+            .find_member_of_any_epoch(peer)
+            .cloned()
     }
 
     pub(super) async fn open_stream(

@@ -53,7 +53,7 @@ async fn serve_peer(
         // The core decides whose frames count, because it knows the voters of every epoch.
         return read_frames(peer, stream, context).await;
     }
-    if preamble == Purpose::Transfer.to_preamble() && dialer.find_member(peer).is_some() {
+    if preamble == Purpose::Transfer.to_preamble() && dialer.is_member(peer) {
         context.shards.serve_transfer(stream);
         return Ok(());
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{EMPTY_ROOT, read_frontier};
+use freshledger_merkle::state::PageError;
 use freshledger_protocol::{ClusterId, Head, decode, encode};
 use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
@@ -94,7 +95,16 @@ impl CheckpointStore {
             cluster_id,
             has_failed: false,
         };
-        Ok((store, ShardVersion { position, head, state: tree }))
+        let version = ShardVersion::load(position, head, tree).map_err(|error| {
+            let path = location.directory.join(STATE_DIRECTORY);
+            match error {
+                PageError::Corrupt { .. } => {
+                    StorageError::Corrupt { path, reason: error.to_string() }
+                }
+                _ => StorageError::Io { path, error: std::io::Error::other(error) },
+            }
+        })?;
+        Ok((store, version))
     }
 
     fn create(
@@ -125,7 +135,7 @@ impl CheckpointStore {
             cluster_id,
             has_failed: false,
         };
-        Ok((store, ShardVersion { position, head, state: tree }))
+        Ok((store, ShardVersion { state: tree, ..*empty }))
     }
 
     /// Makes `version` the durable checkpoint. The log must already hold its leaves.

@@ -179,6 +179,7 @@ impl Process {
         let Self { node, shards, sessions, wal_writer, .. } = self;
         for output in outputs {
             match output {
+                Output::StoreManifest(_) => {}
                 Output::Send { to, frame } => {
                     environment.send_frame(machine.node, to, frame);
                     machine.pass_step(StorageStep::FrameSent)?;

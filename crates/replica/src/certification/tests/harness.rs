@@ -86,7 +86,7 @@ pub(super) fn build_version(shard: u8, size: u64) -> Arc<ShardVersion> {
     let log_root = hash_leaf(&size.to_le_bytes());
     let head = Head { shard: ShardId(shard), epoch: 1, size, log_root, state_root: [0; 32] };
     let position = RaftPosition { term: 1, index: size };
-    Arc::new(ShardVersion { position, head, state: StateTree::new() })
+    Arc::new(ShardVersion { position, head, state: StateTree::new(), is_activated: true })
 }
 
 impl TestCell {
@@ -105,7 +105,12 @@ impl TestCell {
             address: String::new(),
             peer_address: String::new(),
         });
-        let cell = Cell { epoch: 1, shards: ALL_SHARDS, members: members.collect() };
+        let cell = Cell {
+            epoch: 1,
+            shards: ALL_SHARDS,
+            members: members.collect(),
+            replacements: Vec::new(),
+        };
         let versions: Vec<_> = (0..SHARD_COUNT).map(|shard| build_version(shard, 0)).collect();
         let nodes = (0..5u8).map(|index| {
             let identity = Identity {

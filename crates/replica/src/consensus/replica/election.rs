@@ -73,6 +73,7 @@ impl Replica {
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
         self.has_passed_gate_1()
+            && self.epoch.has_voters
             && self.raft.promotable()
             && !self.fetch.blocks_apply()
             && !context.is_stopping
@@ -134,14 +135,15 @@ impl Replica {
     }
 
     /// Transfers to the first current peer that precedes this node in the succession, or to any
-    /// current peer if this node cannot continue.
-    fn transfer_leadership(&mut self, context: &mut Context) {
+    /// current peer if this node cannot continue. Returns whether a transfer is in progress.
+    pub(super) fn transfer_leadership(&mut self, context: &mut Context) -> bool {
         if self.raft.lead_transferee.is_some() {
-            return;
+            return true;
         }
         let (shard, tick) = (self.shard(), context.tick);
-        let must_transfer =
-            !self.can_campaign(context) || self.timers.backlog_ticks > BACKLOG_TICKS_MAX;
+        let must_transfer = context.is_retired
+            || !self.can_campaign(context)
+            || self.timers.backlog_ticks > BACKLOG_TICKS_MAX;
         let is_current = |node: NodeId| {
             self.raft.prs().get(node.0.into()).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
@@ -157,6 +159,7 @@ impl Replica {
             self.timers.transfer_deadline_tick = tick + ELECTION_TICKS;
             self.step_local(MessageType::MsgTransferLeader, successor);
         }
+        successor.is_some()
     }
 
     fn step_local(&mut self, msg_type: MessageType, subject: NodeId) {

@@ -102,6 +102,8 @@ impl Replica {
             is_damaged: damaged_shards.contains(self.shard()),
             term: self.raft.term,
             last,
+            configuration: self.configuration,
+            logged_epoch: self.find_logged_epoch(),
         }
     }
 

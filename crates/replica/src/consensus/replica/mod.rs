@@ -4,6 +4,7 @@
 //! which WAL record it depends on, and it runs the timers itself, from the node's seed.
 
 mod election;
+mod epoch;
 mod gates;
 mod inbound;
 mod outbound;
@@ -12,13 +13,15 @@ mod snapshot;
 
 use std::collections::VecDeque;
 
-use freshledger_protocol::{Head, NodeId, ReplicaStatus, ShardId};
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use freshledger_protocol::{Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
+
 use raft::{Config, INVALID_ID, Raft, StateRole};
 
 use self::election::{LEASE_TICKS, Timers};
+use self::epoch::EpochProgress;
 use self::gates::Gate;
 use self::snapshot::SnapshotFetch;
+use super::configuration::Configuration;
 use super::context::Context;
 use super::log::MemoryLog;
 use super::wal_record::{HardState, ReplayedShard};
@@ -38,6 +41,10 @@ pub(super) struct Replica {
     fetch: SnapshotFetch,
     /// The newest applied head.
     head: Head,
+    configuration: Configuration,
+    epoch: EpochProgress,
+    /// Whether the commit index must be written even without new entries.
+    is_commit_dirty: bool,
     /// Commands that wait to be appended or forwarded.
     commands: VecDeque<Vec<u8>>,
     /// The last index handed to the state machine.
@@ -79,28 +86,22 @@ impl Replica {
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft = Raft::new(&config, log, &logger).expect("the Raft configuration is valid");
-        for member in &context.cell.members {
-            let mut change = ConfChangeV2::default();
-            change.changes.push(ConfChangeSingle {
-                change_type: ConfChangeType::AddNode,
-                node_id: member.id.0.into(),
-                ..ConfChangeSingle::default()
-            });
-            raft.apply_conf_change(&change).expect("adding one voter is valid");
-        }
         (raft.term, raft.vote) = (hard_state.term, hard_state.vote.into());
         if last.term > raft.term {
             raft.become_follower(last.term, INVALID_ID);
         }
         raft.raft_log.committed = commit.clamp(applied.index, last.index);
         raft.raft_log.applied = applied.index;
-        Self {
+        let mut replica = Self {
             written_hard_state: get_hard_state(&raft),
             raft,
             gate: Gate::Waiting,
             timers: Timers::default(),
             fetch: SnapshotFetch::default(),
             head: checkpoint.head,
+            configuration: Configuration::from_version(checkpoint),
+            epoch: EpochProgress::default(),
+            is_commit_dirty: false,
             commands: VecDeque::new(),
             dispatched_index: applied.index,
             announced_index: 0,
@@ -109,7 +110,9 @@ impl Replica {
             locations,
             hard_state_sequence: 0,
             update_sequence: 0,
-        }
+        };
+        replica.update_voters(&context.cell);
+        replica
     }
 
     pub(super) fn shard(&self) -> ShardId {
@@ -133,10 +136,11 @@ impl Replica {
         RaftPosition { term: log.last_term(), index: log.last_index() }
     }
 
-    pub(super) fn build_status(&self) -> ReplicaStatus {
+    pub(super) fn build_status(&self, is_active: bool) -> ReplicaStatus {
+        let state_max = if is_active { ReplicaState::Active } else { ReplicaState::CatchingUp };
         ReplicaStatus {
             shard: self.shard(),
-            state: self.state(),
+            state: self.state().min(state_max),
             leader: self.leader(),
             term: self.raft.term,
             epoch: self.head.epoch,
@@ -149,12 +153,20 @@ impl Replica {
         self.raft.on_persist_entries(position.index, position.term);
     }
 
-    pub(super) fn handle_applied(&mut self, version: &ShardVersion) {
+    pub(super) fn handle_applied(&mut self, context: &Context, version: &ShardVersion) {
+        if version.position.index <= self.raft.raft_log.applied {
+            return;
+        }
         // Assigned directly, because `commit_apply` rejects an index above the local durable log.
         // A committed entry is durable on a majority, so a slow local disk need not delay it.
-        if version.position.index > self.raft.raft_log.applied {
-            self.raft.raft_log.applied = version.position.index;
-            self.head = version.head;
+        self.raft.raft_log.applied = version.position.index;
+        self.head = version.head;
+        if self.configuration != Configuration::from_version(version) {
+            self.configuration = Configuration::from_version(version);
+            self.epoch = EpochProgress::default();
+            self.update_voters(&context.cell);
+            // Otherwise a cold start of an idle shard would wait for the retired member.
+            self.is_commit_dirty = true;
         }
     }
 

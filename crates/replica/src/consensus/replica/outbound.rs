@@ -22,8 +22,11 @@ impl Replica {
         is_base: bool,
         outputs: &mut Vec<Output>,
     ) -> Option<ShardUpdate> {
+        self.update_voters(&context.cell);
+        self.advance_epoch(context);
         self.flush_commands(context);
-        let update = self.take_update(context.wal.next_sequence(), is_base);
+        let is_forced = std::mem::take(&mut self.is_commit_dirty) || is_base;
+        let update = self.take_update(context.wal.next_sequence(), is_forced);
         self.advance_gates(context);
         self.announce_commit(context);
         self.send_messages(context);
@@ -33,12 +36,12 @@ impl Replica {
     }
 
     /// Moves raft-rs's unstable entries to the log, as part of WAL record `sequence`.
-    fn take_update(&mut self, sequence: u64, is_base: bool) -> Option<ShardUpdate> {
+    fn take_update(&mut self, sequence: u64, is_forced: bool) -> Option<ShardUpdate> {
         let (shard, hard_state) = (self.shard(), get_hard_state(&self.raft));
         let log = &mut self.raft.r.raft_log;
         if hard_state != self.written_hard_state {
             (self.written_hard_state, self.hard_state_sequence) = (hard_state, sequence);
-        } else if log.unstable.entries.is_empty() && !is_base {
+        } else if log.unstable.entries.is_empty() && !is_forced {
             return None;
         }
         let index = log.unstable.offset - 1;

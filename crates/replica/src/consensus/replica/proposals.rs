@@ -1,12 +1,12 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
 use freshledger_protocol::encode;
-use raft::eraftpb::Entry;
 
 use super::Replica;
 use crate::EntryData;
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
+use crate::consensus::log::LogEntry;
 
 /// A batch is closed once its commands take this many bytes.
 const BATCH_BYTES_TARGET: u64 = 256 << 10;
@@ -33,7 +33,7 @@ impl Replica {
             }
             let commands = self.take_batch(context);
             match self.leader() {
-                Some(_) if self.is_leader() => self.append_commands(context, commands),
+                Some(_) if self.is_leader() => self.append_commands(context, commands, None),
                 Some(leader) => {
                     context.outbox.send(leader, PeerMessage::Forward(self.shard(), commands));
                 }
@@ -60,9 +60,16 @@ impl Replica {
         batch
     }
 
-    fn append_commands(&mut self, context: &mut Context, commands: Vec<Vec<u8>>) {
+    pub(super) fn append_commands(
+        &mut self,
+        context: &mut Context,
+        commands: Vec<Vec<u8>>,
+        epoch: Option<u64>,
+    ) {
         let data = encode(&EntryData { timestamp_ms: context.now.unix_ms, commands }).into();
-        let is_appended = self.raft.append_entry(&mut [Entry { data, ..Entry::default() }]);
+        let entry = LogEntry { term: self.raft.term, epoch, data };
+        let index = self.raft.raft_log.last_index() + 1;
+        let is_appended = self.raft.append_entry(&mut [entry.into_raft(index)]);
         assert!(is_appended, "max_uncommitted_size is unlimited");
         self.raft.bcast_append();
         self.timers.backlog_ticks = 0;

@@ -36,7 +36,7 @@ impl Replica {
         self.fetch.retry_tick = tick + RETRY_TICKS;
     }
 
-    pub(crate) fn handle_snapshot_installed(&mut self, version: &ShardVersion) {
+    pub(crate) fn handle_snapshot_installed(&mut self, context: &Context, version: &ShardVersion) {
         let position = version.position;
         assert!(position.index >= self.dispatched_index, "the snapshot is below index_min");
         self.fetch = SnapshotFetch::default();
@@ -59,7 +59,7 @@ impl Replica {
         }
         self.raft.raft_log.commit_to(position.index);
         self.dispatched_index = position.index;
-        self.handle_applied(version);
+        self.handle_applied(context, version);
     }
 
     /// Handles the message by which the leader `from` says that its log starts after `position`.

@@ -57,7 +57,12 @@ pub(super) fn build_member(node: u32) -> Member {
 
 pub(super) fn build_manifest(shard_count: u8) -> Manifest {
     let shards = (0..shard_count).map(ShardId).collect();
-    let cell = Cell { epoch: 1, shards, members: NODES.map(build_member).into() };
+    let cell = Cell {
+        epoch: 1,
+        shards,
+        members: NODES.map(build_member).into(),
+        replacements: Vec::new(),
+    };
     let cluster_id = derive_key(0).public_key().to_cluster_id();
     Manifest { cluster_id, version: 1, shard_count, window: 64, cells: vec![cell] }
 }

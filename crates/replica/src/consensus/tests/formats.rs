@@ -14,7 +14,7 @@ use crate::consensus::{
 fn encode_frame(cluster: &Cluster, shard: ShardId, term: u64, body: RaftBody) -> Vec<u8> {
     let incarnations = cluster.driver(1).node_state.incarnations.clone();
     let messages = vec![PeerMessage::Raft(shard, RaftMessage { term, body })];
-    encode(&Frame { incarnations, messages })
+    encode(&Frame { manifest: cluster.driver(1).manifest_stamp, incarnations, messages })
 }
 
 #[test]
@@ -78,6 +78,6 @@ fn a_node_refuses_another_nodes_directory_or_key() {
     assert_eq!(Consensus::new(startup.clone()).err(), Some(StartupError::WrongNode(NodeId(2))));
     startup.wal.push(2, &format_record(ClusterId([1; 32]), NodeId(1))).unwrap();
     assert_eq!(Consensus::new(startup.clone()).err(), Some(StartupError::WrongCluster));
-    startup.signing_key = derive_key(2);
+    (startup.wal, startup.signing_key) = (WalReplay::default(), derive_key(2));
     assert_eq!(Consensus::new(startup).err(), Some(StartupError::NotMember(NodeId(1))));
 }

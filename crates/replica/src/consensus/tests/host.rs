@@ -19,7 +19,12 @@ impl Machine {
     pub(super) fn to_version(&self, shard: ShardId) -> Arc<ShardVersion> {
         let size = self.commands.len() as u64;
         let head = Head { shard, epoch: 1, size, log_root: [0; 32], state_root: [0; 32] };
-        Arc::new(ShardVersion { position: self.position, head, state: StateTree::new() })
+        Arc::new(ShardVersion {
+            position: self.position,
+            head,
+            state: StateTree::new(),
+            is_activated: true,
+        })
     }
 
     fn apply_entry(&mut self, entry: &CommittedEntry) {
@@ -101,6 +106,7 @@ impl Host {
                     Output::FetchSnapshot { shard, from, index_min } => {
                         self.fetches.push((shard, from, index_min));
                     }
+                    Output::StoreManifest(_) => {}
                     _ => panic!("unexpected output {output:?}"),
                 }
             }

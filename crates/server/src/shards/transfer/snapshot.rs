@@ -82,9 +82,8 @@ impl Snapshot<'_, '_> {
         }
         let state = self.copy_state()?;
         self.copy_log_suffix()?;
-        self.shard
-            .restore_machine(ShardVersion { position, head, state }.into())
-            .map_err(make_rebuild_error)
+        let version = ShardVersion::load(position, head, state).map_err(make_rebuild_error)?;
+        self.shard.restore_machine(version.into()).map_err(make_rebuild_error)
     }
 
     fn replay_leaves(

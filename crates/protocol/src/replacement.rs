@@ -1,0 +1,102 @@
+//! A cell's history of replaced members, from which the members of every epoch follow.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::FIRST_EPOCH;
+use crate::{Cell, InputError, Manifest, Member, NodeId};
+
+/// The difference between two consecutive epochs.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Replacement {
+    /// The member that left.
+    pub retired: Member,
+    /// The member that took its index in `members`.
+    pub successor: NodeId,
+}
+
+impl Cell {
+    /// Returns the members in `epoch`, or `None` if the cell has not had that epoch.
+    pub fn list_epoch_members(&self, epoch: u64) -> Option<Vec<&Member>> {
+        let first_undone = usize::try_from(epoch.checked_sub(FIRST_EPOCH)?).ok()?;
+        let mut members: Vec<&Member> = self.members.iter().collect();
+        for Replacement { retired, successor } in
+            self.replacements.get(first_undone..)?.iter().rev()
+        {
+            *members.iter_mut().find(|member| member.id == *successor)? = retired;
+        }
+        Some(members)
+    }
+
+    /// Iterates over the nodes that are members in `epoch` or in any later one.
+    pub fn list_members_since(&self, epoch: u64) -> impl Iterator<Item = &Member> {
+        let replacements =
+            self.replacements.iter().skip(epoch.saturating_sub(FIRST_EPOCH) as usize);
+        self.members.iter().chain(replacements.map(|replacement| &replacement.retired))
+    }
+
+    /// Returns the present or retired member with id `node`.
+    pub fn find_member_of_any_epoch(&self, node: NodeId) -> Option<&Member> {
+        self.list_members_since(FIRST_EPOCH).find(|member| member.id == node)
+    }
+
+    /// Returns whether this cell has the shards and the history of members and keys of `older`.
+    pub fn extends(&self, older: &Self) -> bool {
+        let is_same = |(a, b): (&Member, &Member)| (a.id, a.public_key) == (b.id, b.public_key);
+        let members = self.list_epoch_members(older.epoch);
+        self.shards == older.shards
+            && self.replacements.starts_with(&older.replacements)
+            && members.is_some_and(|members| members.into_iter().zip(&older.members).all(is_same))
+    }
+}
+
+impl Manifest {
+    /// Returns the next version, in which `successor` replaces the member `retired`.
+    pub fn replace_member(&self, retired: NodeId, successor: Member) -> Result<Self, InputError> {
+        let not_member = || InputError::new("node", format!("node {retired} is not a member"));
+        let mut manifest = self.clone();
+        let cell = &mut manifest.cells[self.find_node_cell(retired).ok_or_else(not_member)?];
+        let slot =
+            cell.members.iter_mut().find(|member| member.id == retired).ok_or_else(not_member)?;
+        let successor_id = successor.id;
+        cell.replacements.push(Replacement {
+            retired: std::mem::replace(slot, successor),
+            successor: successor_id,
+        });
+        cell.epoch += 1;
+        manifest.version += 1;
+        manifest.validate()?;
+        Ok(manifest)
+    }
+
+    /// Returns an id that no present or retired member has.
+    pub fn compute_unused_node_id(&self) -> NodeId {
+        NodeId(self.list_all_members().map(|member| member.id.0).max().unwrap_or(0) + 1)
+    }
+
+    /// Checks that each history leads back to the first epoch, and reuses no id or key.
+    pub(crate) fn validate_replacements(&self) -> Result<(), InputError> {
+        for (cell_index, cell) in self.cells.iter().enumerate() {
+            if cell.epoch != FIRST_EPOCH + cell.replacements.len() as u64
+                || cell.list_epoch_members(FIRST_EPOCH).is_none()
+            {
+                let reason =
+                    format!("those of cell {cell_index} do not lead to epoch {}", cell.epoch);
+                return Err(InputError::new("replacements", reason));
+            }
+        }
+        for Replacement { retired, .. } in self.cells.iter().flat_map(|cell| &cell.replacements) {
+            let is_same = |member: &&Member| {
+                member.id == retired.id || member.public_key == retired.public_key
+            };
+            if self.list_all_members().filter(is_same).count() > 1 {
+                let reason = format!("the id or key of retired node {} is used again", retired.id);
+                return Err(InputError::new("replacements", reason));
+            }
+        }
+        Ok(())
+    }
+
+    fn list_all_members(&self) -> impl Iterator<Item = &Member> {
+        self.cells.iter().flat_map(|cell| cell.list_members_since(FIRST_EPOCH))
+    }
+}

@@ -1,0 +1,148 @@
+//! The node's side of a membership change: which manifest it holds, and who its peers are.
+
+use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{Cell, ManifestError, NodeId, SignedManifest, encode};
+
+use super::Consensus;
+use super::configuration::Configuration;
+use super::frame::{Frame, FrameError, ManifestStamp, PeerMessage};
+
+/// Why a node does not adopt a manifest. Nothing was changed.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum MembershipError {
+    /// The manifest is not valid.
+    #[error(transparent)]
+    Manifest(#[from] ManifestError),
+    /// The manifest was not derived from the one that the node holds.
+    #[error("manifest version {offered} does not continue the node's version {current}")]
+    Conflict {
+        /// The version of the refused manifest.
+        offered: u64,
+        /// The version of the node's manifest.
+        current: u64,
+    },
+    /// The change could not finish, and the cell would serve nothing until it does. A later
+    /// attempt may succeed.
+    #[error("{0} of the members that remain are active; a replacement needs {QUORUM}")]
+    TooFewActiveMembers(usize),
+}
+
+impl ManifestStamp {
+    pub(super) fn new(version: u64, cell: &Cell) -> Self {
+        let digest = hash_leaf(&encode(cell));
+        Self { version, cell_digest: *digest.first_chunk().expect("a digest has 32 bytes") }
+    }
+}
+
+impl Consensus {
+    /// Adopts an operator's manifest if it is newer, passes it to the peers, and starts the
+    /// membership change that it describes. Repeating the call has no effect.
+    pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), MembershipError> {
+        let Some((version, cell)) = self.open_newer_manifest(&manifest)? else { return Ok(()) };
+        let active_count =
+            cell.members.iter().filter(|member| self.is_member_active(member.id)).count();
+        if cell.epoch > self.context.cell.epoch && active_count < QUORUM {
+            return Err(MembershipError::TooFewActiveMembers(active_count));
+        }
+        self.adopt_manifest(manifest, version, cell);
+        Ok(())
+    }
+
+    /// Returns the newest manifest that the node holds.
+    pub fn manifest(&self) -> &SignedManifest {
+        &self.context.manifest
+    }
+
+    /// Returns whether that manifest has replaced this node.
+    pub fn is_retired(&self) -> bool {
+        self.context.is_retired
+    }
+
+    /// Adopts a manifest in `frame`, and returns whether the node knows the sender's members.
+    /// Without them it could not apply the sender's incarnation vector.
+    pub(super) fn exchange_manifests(
+        &mut self,
+        from: NodeId,
+        frame: &Frame,
+    ) -> Result<bool, FrameError> {
+        if frame.manifest == self.manifest_stamp {
+            return Ok(true);
+        }
+        let is_sender_behind = frame.manifest.version < self.manifest_stamp.version;
+        for message in &frame.messages {
+            match message {
+                PeerMessage::Manifest(manifest) => {
+                    if let Some((version, cell)) = self.open_newer_manifest(manifest)? {
+                        self.adopt_manifest(SignedManifest::clone(manifest), version, cell);
+                    }
+                }
+                PeerMessage::Ping { .. } if is_sender_behind => self.send_manifest(from),
+                _ => {}
+            }
+        }
+        Ok(is_sender_behind || frame.manifest.cell_digest == self.manifest_stamp.cell_digest)
+    }
+
+    /// A peer whose manifest does not list this node answers nothing, so it appears to be down.
+    pub(super) fn offer_manifest(&mut self) {
+        if self.context.cell.replacements.is_empty() {
+            return;
+        }
+        for peer in self.peers.clone() {
+            if !self.context.detector.is_up(peer, self.context.tick) {
+                self.send_manifest(peer);
+            }
+        }
+    }
+
+    /// Keeps a retired member as a peer for as long as it votes in any replica's configuration.
+    pub(super) fn update_peers(&mut self) {
+        let configurations = self.replicas.iter().map(|replica| replica.configuration());
+        let epoch =
+            configurations.map(Configuration::oldest_epoch).min().expect("a cell has a shard");
+        let members = self.context.cell.list_members_since(epoch).map(|member| member.id);
+        self.peers = members.filter(|&member| member != self.context.node).collect();
+    }
+
+    /// Returns the version of `signed` and this node's cell in it, unless it holds nothing new.
+    fn open_newer_manifest(
+        &self,
+        signed: &SignedManifest,
+    ) -> Result<Option<(u64, Cell)>, MembershipError> {
+        let manifest = signed.open(&self.context.root_key)?;
+        let (offered, current) = (manifest.version, self.manifest_stamp.version);
+        if offered < current || *signed == self.context.manifest {
+            return Ok(None);
+        }
+        match manifest.cells.iter().find(|cell| cell.extends(&self.context.cell)) {
+            Some(cell) if offered > current => Ok(Some((offered, cell.clone()))),
+            _ => Err(MembershipError::Conflict { offered, current }),
+        }
+    }
+
+    fn adopt_manifest(&mut self, manifest: SignedManifest, version: u64, cell: Cell) {
+        tracing::info!(version, epoch = cell.epoch, "adopted a newer manifest");
+        self.manifest_stamp = ManifestStamp::new(version, &cell);
+        self.context.is_retired = cell.find_member(self.context.node).is_none();
+        (self.context.manifest, self.context.cell) = (manifest, cell);
+        (self.is_manifest_dirty, self.is_base_record_due) = (true, true);
+        self.update_peers();
+        for peer in self.peers.clone() {
+            self.send_manifest(peer);
+        }
+    }
+
+    fn send_manifest(&mut self, to: NodeId) {
+        let manifest = Box::new(self.context.manifest.clone());
+        self.context.outbox.send(to, PeerMessage::Manifest(manifest));
+    }
+
+    fn is_member_active(&self, node: NodeId) -> bool {
+        let context = &self.context;
+        self.replicas.iter().all(|replica| match node == context.node {
+            true => replica.can_lead(context),
+            false => context.detector.can_lead(node, replica.shard(), context.tick),
+        })
+    }
+}
