@@ -76,8 +76,10 @@ impl Page {
         ENCODED_PAGE_HEADER_BYTES + self.encoded_record_bytes as usize
     }
 
+    /// Includes the allocator's rounding to one of four size classes for each power of two.
     pub(super) fn resident_bytes(&self) -> usize {
-        self.data.capacity() + self.entries.capacity() * size_of::<Entry>()
+        let sizes = [self.data.capacity(), self.entries.capacity() * size_of::<Entry>()];
+        sizes.iter().map(|size| size.next_multiple_of((size.next_power_of_two() / 8).max(8))).sum()
     }
 
     pub(super) fn is_oversized(&self) -> bool {

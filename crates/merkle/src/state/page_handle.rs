@@ -49,6 +49,9 @@ pub trait PageSource: Send + Sync {
     /// Reports that `page` holds `resident_bytes` of memory until [`PageHandle::evict`].
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize);
 
+    /// Reports that `page` could not be read or failed verification.
+    fn report_damage(&self, slot: u32, page: &Arc<PageHandle>);
+
     /// Reports an access to a stored page that was resident.
     fn record_hit(&self);
 
@@ -181,7 +184,12 @@ impl PageHandle {
         Ok(result)
     }
 
-    fn load_page(&self, location: &Location) -> Result<Page, PageError> {
+    fn load_page(self: &Arc<Self>, location: &Location) -> Result<Page, PageError> {
+        let result = self.read_stored_copy(location);
+        result.inspect_err(|_| location.source.report_damage(location.slot, self))
+    }
+
+    fn read_stored_copy(&self, location: &Location) -> Result<Page, PageError> {
         let slot = location.slot;
         let mut buffer = [0; PAGE_BYTES];
         location.source.read_page(slot, &mut buffer).map_err(|error| match error.kind() {
@@ -197,7 +205,7 @@ impl PageHandle {
     }
 
     /// Reads and verifies the stored copy, bypassing the cache. A dirty page passes.
-    pub fn verify_stored_copy(&self) -> Result<(), PageError> {
+    pub fn verify_stored_copy(self: &Arc<Self>) -> Result<(), PageError> {
         self.location.get().map_or(Ok(()), |location| self.load_page(location).map(drop))
     }
 

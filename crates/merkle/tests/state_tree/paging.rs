@@ -53,6 +53,8 @@ impl PageSource for MemorySource {
 
     fn admit_page(&self, _page: &Arc<PageHandle>, _resident_bytes: usize) {}
 
+    fn report_damage(&self, _slot: u32, _page: &Arc<PageHandle>) {}
+
     fn record_hit(&self) {}
 
     fn release_slot(&self, slot: u32, _resident_bytes: usize) {

@@ -27,6 +27,7 @@ pub(crate) struct StorageCounters {
     /// A gauge: the segments that wait for a backfill or a repair.
     pub(crate) missing_segment_count: AtomicU64,
     pub(crate) scrubbed_bytes: AtomicU64,
+    pub(crate) repaired_page_count: AtomicU64,
 }
 
 pub(super) struct Context {

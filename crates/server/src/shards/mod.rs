@@ -4,6 +4,7 @@ mod apply_pool;
 mod checkpoint_store;
 mod checkpoints;
 mod context;
+mod page_scrub;
 mod rate_limit;
 mod segment_maintenance;
 mod settings;
@@ -151,6 +152,7 @@ impl Shards {
         shards.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
         shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
+        shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         Ok((shards, versions))
     }
 

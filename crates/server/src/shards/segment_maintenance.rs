@@ -24,7 +24,7 @@ const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Shards take turns with this many segments, so that all of them get their newest segments first.
 const REPAIR_BATCH_COUNT: usize = 8;
 /// The first pass starts early, so that a node that restarts daily is scrubbed too.
-const FIRST_SCRUB_DELAY_MAX: Duration = Duration::from_secs(600);
+pub(super) const FIRST_SCRUB_DELAY_MAX: Duration = Duration::from_secs(600);
 
 pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
     let mut tasks: Vec<_> =

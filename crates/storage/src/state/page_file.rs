@@ -1,12 +1,12 @@
 //! A shard's file of fixed-size page slots. A slot is written only while nothing refers to it.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use freshledger_merkle::state::{PAGE_BYTES, PageHandle, PageSource};
 use parking_lot::Mutex;
@@ -23,6 +23,9 @@ const FIRST_SLOT: u32 = 1;
 
 /// Bounds the writes that a WAL fsync can find queued ahead of it on the same device.
 const PAGES_PER_SYNC: usize = 1024;
+
+/// A page that does not fit in the queue is reported again by its next read or scrub.
+const DAMAGED_PAGES_MAX: usize = 1024;
 
 struct SlotAllocator {
     /// Lowest first, so that a batch is written in file order and adjacent slots coalesce.
@@ -44,6 +47,8 @@ pub(super) struct PageFile {
     file: File,
     path: PathBuf,
     allocator: Mutex<SlotAllocator>,
+    /// The pages that await a repair, by slot.
+    pub(super) damaged_pages: Mutex<BTreeMap<u32, Weak<PageHandle>>>,
     pub(super) cache: Arc<PageCache>,
 }
 
@@ -85,7 +90,13 @@ impl PageFile {
         }
         let free_slots = (FIRST_SLOT..slot_count).filter(|&slot| !is_slot_used[slot as usize]);
         let allocator = SlotAllocator { free_slots: free_slots.map(Reverse).collect(), slot_count };
-        Ok(Arc::new(Self { file, path, allocator: Mutex::new(allocator), cache: cache.clone() }))
+        Ok(Arc::new(Self {
+            file,
+            path,
+            allocator: Mutex::new(allocator),
+            damaged_pages: Mutex::default(),
+            cache: cache.clone(),
+        }))
     }
 
     /// Makes dirty `pages` durable and evictable. After an error the unwritten pages stay dirty.
@@ -138,6 +149,13 @@ impl PageSource for PageFile {
         self.cache.admit_page(page, resident_bytes);
     }
 
+    fn report_damage(&self, slot: u32, page: &Arc<PageHandle>) {
+        let mut damaged_pages = self.damaged_pages.lock();
+        if damaged_pages.len() < DAMAGED_PAGES_MAX {
+            damaged_pages.insert(slot, Arc::downgrade(page));
+        }
+    }
+
     fn record_hit(&self) {
         self.cache.record_hit();
     }
@@ -146,6 +164,7 @@ impl PageSource for PageFile {
         if resident_bytes > 0 {
             self.cache.discount_page(resident_bytes);
         }
+        self.damaged_pages.lock().remove(&slot);
         self.allocator.lock().free_slots.push(Reverse(slot));
     }
 }

@@ -6,7 +6,7 @@
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
@@ -162,6 +162,11 @@ impl StateStore {
         index.remove_other_generations(&self.directory)
     }
 
+    /// Returns the pages that failed a read or a verification, and await [`Self::repair_page`].
+    pub fn list_damaged_pages(&self) -> Vec<Arc<PageHandle>> {
+        self.page_file.damaged_pages.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
     /// Rewrites the stored copy of `page` from its resident copy, or else from `records`, which
     /// need not be trusted. Returns false, and writes nothing, if `page` is not in this store, or
     /// is not resident and `records` are not exactly its records.
@@ -177,6 +182,7 @@ impl StateStore {
         }
         // The encoding is deterministic, so a torn write damages no byte that was intact.
         self.page_file.write_slots(&[slot], &encoded)?;
+        self.page_file.damaged_pages.lock().remove(&slot);
         Ok(true)
     }
 }

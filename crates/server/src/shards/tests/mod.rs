@@ -1,5 +1,6 @@
 //! Shards on real files, with in-memory connections between them.
 
 mod harness;
+mod page_scrub;
 mod restart;
 mod transfer;

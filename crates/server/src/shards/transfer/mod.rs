@@ -16,7 +16,7 @@ use freshledger_protocol::NodeId;
 use freshledger_storage::StorageError;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-pub(super) use self::client::try_each_peer;
+pub(super) use self::client::{PeerClient, try_each_peer};
 pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot};
 pub(super) use self::source::{PinnedVersions, serve_connection};
 use super::context::Cancelled;

@@ -87,6 +87,8 @@ fn corrupt_page_is_repaired_only_from_its_own_records() {
     assert!(!repair_from(&StateTree::new()));
     assert!(!repair_from(&write_records(&peer_tree, 5..6, 2)));
     assert_eq!(tree.get(&make_key(5)), Err(PageError::Corrupt { slot }));
+    assert_eq!(store.list_damaged_pages().len(), 1);
     assert!(repair_from(&peer_tree));
+    assert!(store.list_damaged_pages().is_empty());
     assert_recovers(directory.path(), &peer_tree, b"");
 }
