@@ -11,6 +11,9 @@ use freshledger_protocol::{SignedCredential, decode};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf};
 
+/// A response and the length of its payload.
+pub(crate) type ReadResult = Result<(ResponseFrame, usize), FrameError>;
+
 /// Its owner polls it directly, so a request or a response passes through no other task.
 pub(crate) struct Connection {
     reader: FrameReader<ReadHalf<TlsStream>>,
@@ -51,11 +54,7 @@ impl Connection {
         Ok(())
     }
 
-    /// Returns the next response and the length of its payload.
-    pub(crate) fn poll_response(
-        &mut self,
-        context: &mut Context<'_>,
-    ) -> Poll<Result<(ResponseFrame, usize), FrameError>> {
+    pub(crate) fn poll_response(&mut self, context: &mut Context<'_>) -> Poll<ReadResult> {
         let payload = ready!(pin!(self.reader.read_frame()).poll(context))?
             .ok_or_else(|| std::io::Error::other("the node closed the connection"))?;
         Poll::Ready(Ok((decode(payload)?, payload.len())))

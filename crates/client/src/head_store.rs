@@ -64,9 +64,14 @@ impl HeadStore {
             self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
         if let Some(stored) = &stored {
             let pairs = stored.heads().iter().filter_map(|head| {
-                let is_linked = flushed.get_head(head.shard).is_some_and(|own| **own == **head);
-                let own = current.get_head(head.shard).filter(|_| !is_linked)?;
-                Some(HeadPair::new(own.clone(), head.clone()))
+                let own = current.get_head(head.shard)?;
+                // Both descend from the flushed head, so they are linked if the smaller is that head.
+                let smaller = std::cmp::min_by_key(own, head, |head| head.size);
+                let is_linked = own.size != head.size
+                    && flushed
+                        .get_head(head.shard)
+                        .is_some_and(|base| base.head() == smaller.head());
+                (!is_linked).then(|| HeadPair::new(own.clone(), head.clone()))
             });
             scope.link_heads(pairs.collect()).await?;
         }

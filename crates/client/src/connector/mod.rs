@@ -60,7 +60,7 @@ struct Candidate<'a> {
 
 /// Connects to the first live node of `members`. It retries until it succeeds or is dropped.
 ///
-/// It calls `report_unreachable` whenever all members have failed again.
+/// It calls `report_unreachable` after each unsuccessful pass over `members` but the first.
 pub(crate) async fn connect_to_any<N: Network>(
     network: &N,
     members: &[Member],
@@ -70,22 +70,23 @@ pub(crate) async fn connect_to_any<N: Network>(
     let build_candidate = |member| Candidate { member, is_in_handshake: false, has_failed: false };
     let mut candidates: Vec<_> = members.iter().map(build_candidate).collect();
     let mut handshakes = FuturesUnordered::new();
-    let mut race_at = None;
+    // A race waits for both: the delay of a further handshake, and the backoff between passes.
+    let (mut race_at, mut pass_at) = (None, None);
     let mut pass_count = 0;
     loop {
         let mut order = order_candidates(&candidates);
         if order.is_empty() {
+            if pass_count > 0 && candidates.iter().any(|candidate| candidate.has_failed) {
+                report_unreachable();
+            }
             candidates.iter_mut().for_each(|candidate| candidate.has_failed = false);
             order = order_candidates(&candidates);
             let delay = compute_backoff(RECONNECT_DELAY_MIN, pass_count, RECONNECT_DELAY_MAX);
-            race_at = race_at.max(Some(Instant::now() + delay));
-            if pass_count > 0 && handshakes.is_empty() {
-                report_unreachable();
-            }
+            pass_at = Some(Instant::now() + delay);
             pass_count += 1;
         }
         let race = async {
-            if let Some(race_at) = race_at {
+            if let Some(race_at) = race_at.max(pass_at) {
                 sleep_until(race_at).await;
             }
             let race_timeout = compute_backoff(RACE_TIMEOUT_MIN, pass_count, RACE_TIMEOUT_MAX);

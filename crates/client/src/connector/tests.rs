@@ -15,6 +15,7 @@ enum NodeState {
     Live,
     DropsPackets,
     RefusesConnections,
+    FailsHandshakes,
     Paused,
     /// Drops every SYN during the first 100 ms.
     BacklogFull,
@@ -28,6 +29,13 @@ struct SimulatedNetwork {
     zone_round_trip: Duration,
     started_at: Instant,
     handshake_count: Cell<usize>,
+}
+
+impl SimulatedNetwork {
+    fn new(states: [NodeState; 5], round_trip_ms: u64) -> Self {
+        let zone_round_trip = Duration::from_millis(round_trip_ms);
+        Self { states, zone_round_trip, started_at: Instant::now(), handshake_count: Cell::new(0) }
+    }
 }
 
 impl Network for SimulatedNetwork {
@@ -52,6 +60,7 @@ impl Network for SimulatedNetwork {
     async fn run_handshake(&self, round_trip: Duration, node: NodeId) -> io::Result<()> {
         self.handshake_count.update(|count| count + 1);
         match self.states[node.0 as usize] {
+            FailsHandshakes => return Err(io::ErrorKind::InvalidData.into()),
             Paused => std::future::pending().await,
             Overloaded => sleep(Duration::from_millis(300)).await,
             _ => sleep(round_trip).await,
@@ -88,12 +97,7 @@ fn build_permutation(mut index: usize) -> Vec<Member> {
 async fn connect_herd(states: [NodeState; 5], round_trip_ms: u64) -> HerdResult {
     let mut result = HerdResult::default();
     for index in 0..CLIENT_COUNT {
-        let network = SimulatedNetwork {
-            states,
-            zone_round_trip: Duration::from_millis(round_trip_ms),
-            started_at: Instant::now(),
-            handshake_count: Cell::new(0),
-        };
+        let network = SimulatedNetwork::new(states, round_trip_ms);
         let (node, ()) =
             connect_to_any(&network, &build_permutation(index), |_, _| {}, || {}).await;
         result.client_counts[node.0 as usize] += 1;
@@ -142,4 +146,13 @@ async fn dropped_syn_is_repeated_before_tcp_would_resend_it() {
     let result = connect_herd([BacklogFull; 5], 2).await;
     assert_eq!(result.client_counts, [24; 5]);
     assert!(result.virtual_ms_max < 300);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failing_handshakes_back_off_and_are_reported() {
+    let network = SimulatedNetwork::new([FailsHandshakes; 5], 2);
+    let (members, is_reported) = (build_permutation(0), Cell::new(false));
+    let connect = connect_to_any(&network, &members, |_, _| {}, || is_reported.set(true));
+    assert!(timeout(Duration::from_secs(1), connect).await.is_err());
+    assert!(is_reported.get() && network.handshake_count.get() <= 35);
 }

@@ -135,7 +135,10 @@ impl Driver {
             } else if *is_permitted
                 .get_or_insert_with(|| self.permit_hedge(node, now - sent_at, hedge_at - sent_at))
             {
-                self.pool.get_coordinator(node).avoid_shard(part.shard, now);
+                let coordinator = self.pool.get_coordinator(node);
+                if !coordinator.is_silent {
+                    coordinator.avoid_shard(part.shard, now);
+                }
                 part.jobs.iter().for_each(|job| self.queue.push(job.clone()));
                 part.is_hedged = true;
             }
@@ -143,6 +146,9 @@ impl Driver {
         }
         if is_permitted == Some(true) {
             self.shared.statistics.lock().hedge_count += 1;
+        } else if is_complete && self.pool.get_coordinator(node).received_at <= sent_at {
+            // The callers' timeouts were shorter than the delay. Later calls must still move away.
+            self.pool.demote_coordinator(node);
         }
         is_complete
     }

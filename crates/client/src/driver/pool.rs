@@ -9,15 +9,14 @@ use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use freshledger_protocol::wire::ResponseFrame;
 use freshledger_protocol::{Member, NodeId, ShardId};
-use freshledger_transport::{FrameError, TlsStream};
+use freshledger_transport::TlsStream;
 use freshledger_verifier::TrustedManifest;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::Timer;
-use crate::connection::Connection;
+use crate::connection::{Connection, ReadResult};
 use crate::connector::connect_to_any;
 use crate::discovery::start_discovery;
 use crate::job::{Class, PerClass};
@@ -165,10 +164,14 @@ impl Pool {
         self.connector = None;
     }
 
-    /// Marks `node` as silent and makes it the least preferred, also after it answers again.
+    /// Marks `node` as silent and makes it the least preferred, also after it answers again. Its zone
+    /// may have failed as a whole, so the other zones come first.
     pub(super) fn demote_coordinator(&mut self, node: NodeId) {
         self.get_coordinator(node).is_silent = true;
-        self.coordinators.sort_by_key(|coordinator| coordinator.node == node);
+        let cell = &self.manifest.cells[self.cell_index];
+        let find_zone = |node| cell.find_member(node).map(|member| &member.zone);
+        self.coordinators
+            .sort_by_key(|it| (it.node == node, find_zone(it.node) == find_zone(node)));
     }
 
     /// Adopts the client's newest manifest, and returns the connected nodes that left the cell.
@@ -277,7 +280,7 @@ impl Pool {
         &mut self,
         context: &mut Context<'_>,
         now: Instant,
-    ) -> Poll<(NodeId, Result<(ResponseFrame, usize), FrameError>)> {
+    ) -> Poll<(NodeId, ReadResult)> {
         for coordinator in &mut self.coordinators {
             if let Poll::Ready(result) = coordinator.connection.poll_response(context) {
                 (coordinator.received_at, coordinator.is_silent) = (now, false);

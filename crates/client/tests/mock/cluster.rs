@@ -1,0 +1,268 @@
+//! One cell of mock nodes on loopback. A test's handler decides what happens to each request.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_client::{
+    Client, ClientConfig, ClientOptions, ClientParts, SavedHeads, TrustedManifest,
+};
+use freshledger_protocol::limits::{REQUEST_BYTES_MAX, WINDOW_DEFAULT};
+use freshledger_protocol::wire::{
+    CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
+};
+use freshledger_protocol::{
+    Cell, Credential, CredentialId, CredentialRole, DocumentChange, Identifier, Manifest, Member,
+    NodeId, Principal, Role, ShardId, ShardMask, Signed, SignedCredential, SignedManifest, Write,
+    WriteBody,
+};
+use freshledger_transport::{
+    CERTIFICATE_VALIDITY_DEFAULT, FrameReader, FrameWriter, NodeTls, PrivateKey, TextFile,
+    TlsIdentity,
+};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+
+use crate::ledger::{Ledger, derive_node_key};
+
+/// For calls that must succeed, however slow the machine is.
+pub(crate) const OPTIONS: ClientOptions =
+    ClientOptions { timeout: Duration::from_secs(60), coordinator: None };
+/// For calls that must time out after at least one exchange.
+pub(crate) const SHORT_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Handler = Arc<Mutex<Box<dyn FnMut(Exchange) + Send>>>;
+
+/// A received request. Dropping it leaves the request unanswered.
+pub(crate) struct Exchange {
+    pub(crate) node: NodeId,
+    pub(crate) request: Request,
+    pub(crate) ledger: Arc<Mutex<Ledger>>,
+    id: u64,
+    /// For each shard, the size last sent on the connection.
+    sent_sizes: Arc<Mutex<[u64; 64]>>,
+    responses: UnboundedSender<Option<ResponseFrame>>,
+}
+
+impl Exchange {
+    pub(crate) fn get_certified(&self) -> Option<&CertifiedRequest> {
+        if let Request::Certified(request) = &self.request { Some(request) } else { None }
+    }
+
+    pub(crate) fn get_write(&self) -> Option<&Write> {
+        self.get_certified()?.shards[0].writes.first()
+    }
+
+    /// Applies the request's writes and returns a correct node's response.
+    pub(crate) fn build_response(&self) -> Response {
+        self.ledger.lock().handle_request(&self.request, &mut self.sent_sizes.lock())
+    }
+
+    pub(crate) fn send_response(&self, response: Response) {
+        drop(self.responses.send(Some(ResponseFrame { id: self.id, response })));
+    }
+
+    pub(crate) fn send_answer(&self) {
+        self.send_response(self.build_response());
+    }
+
+    pub(crate) fn send_refusal(&self, refusal: Refusal) {
+        let shards = self.get_certified().into_iter().flat_map(|request| &request.shards);
+        let shards: ShardMask = shards.map(|request| request.shard).collect();
+        self.send_response(Response::Refused(shards, refusal));
+    }
+
+    pub(crate) fn close_connection(&self) {
+        drop(self.responses.send(None));
+    }
+}
+
+pub(crate) struct Cluster {
+    pub(crate) root_key: PrivateKey,
+    pub(crate) ledger: Arc<Mutex<Ledger>>,
+    /// The manifest that new clients start with.
+    manifest: TrustedManifest,
+    handler: Handler,
+}
+
+impl Cluster {
+    pub(crate) async fn start(shard_count: u8) -> Self {
+        Self::start_with_window(shard_count, WINDOW_DEFAULT).await
+    }
+
+    pub(crate) async fn start_with_window(shard_count: u8, window: u64) -> Self {
+        let root_key = PrivateKey::generate();
+        let (members, listeners) = bind_members().await;
+        let cell = Cell { epoch: 1, shards: (0..shard_count).map(ShardId).collect(), members };
+        let cluster_id = root_key.to_public_key().to_cluster_id();
+        let manifest = Manifest { cluster_id, version: 1, shard_count, window, cells: vec![cell] };
+        let manifest = sign_manifest(&root_key, manifest);
+        let ledger = Arc::new(Mutex::new(Ledger::new(manifest.clone())));
+        let handler: Handler = Arc::new(Mutex::new(Box::new(|exchange| exchange.send_answer())));
+        let cluster = Self { root_key, ledger, manifest, handler };
+        cluster.spawn_nodes(listeners);
+        cluster
+    }
+
+    /// Starts the nodes on new ports too, and returns the next manifest, which lists those.
+    pub(crate) async fn move_nodes(&self) -> TrustedManifest {
+        let (members, listeners) = bind_members().await;
+        self.spawn_nodes(listeners);
+        let mut manifest = Manifest { version: 2, ..Manifest::clone(&self.manifest) };
+        manifest.cells[0].members = members;
+        let manifest = sign_manifest(&self.root_key, manifest);
+        self.ledger.lock().manifest = manifest.clone();
+        manifest
+    }
+
+    /// Gives new clients a manifest whose addresses close every connection at once.
+    pub(crate) async fn retire_addresses(&mut self) {
+        let (members, listeners) = bind_members().await;
+        for listener in listeners {
+            tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+        }
+        let mut manifest = Manifest::clone(&self.manifest);
+        manifest.cells[0].members = members;
+        self.manifest = sign_manifest(&self.root_key, manifest);
+    }
+
+    fn spawn_nodes(&self, listeners: Vec<TcpListener>) {
+        for (node, listener) in (1..).map(NodeId).zip(listeners) {
+            let identity = TlsIdentity::issue(&self.root_key, node, CERTIFICATE_VALIDITY_DEFAULT);
+            let tls = NodeTls::new(&self.root_key.to_public_key(), &identity).unwrap();
+            let (ledger, handler) = (self.ledger.clone(), self.handler.clone());
+            let server = Server { node, tls, ledger, handler };
+            tokio::spawn(async move {
+                while let Ok((stream, _)) = listener.accept().await {
+                    tokio::spawn(server.clone().serve_connection(stream));
+                }
+            });
+        }
+    }
+
+    pub(crate) fn set_handler(&self, handler: impl FnMut(Exchange) + Send + 'static) {
+        *self.handler.lock() = Box::new(handler);
+    }
+
+    /// Passes the requests that satisfy `predicate` to the test, and answers the others.
+    pub(crate) fn intercept_requests(
+        &self,
+        mut predicate: impl FnMut(&Exchange) -> bool + Send + 'static,
+    ) -> UnboundedReceiver<Exchange> {
+        let (sender, receiver) = unbounded_channel();
+        self.set_handler(move |exchange| match predicate(&exchange) {
+            true => drop(sender.send(exchange)),
+            false => exchange.send_answer(),
+        });
+        receiver
+    }
+
+    /// Intercepts all requests to the node that receives the next one.
+    pub(crate) fn intercept_next_node(&self) -> UnboundedReceiver<Exchange> {
+        let mut node = None;
+        self.intercept_requests(move |exchange| *node.get_or_insert(exchange.node) == exchange.node)
+    }
+
+    pub(crate) fn get_signed_manifest(&self) -> SignedManifest {
+        self.manifest.signed().clone()
+    }
+
+    fn issue_credential(&self, role: CredentialRole) -> SignedCredential {
+        Signed::new(Credential { id: CredentialId(1), role }, &self.root_key.to_signing_key())
+    }
+
+    pub(crate) fn build_parts(&self, role: CredentialRole) -> ClientParts {
+        let heads = SavedHeads::new(self.manifest.clone(), []);
+        ClientParts { credential: self.issue_credential(role), heads, seeds: Vec::new() }
+    }
+
+    pub(crate) fn create_client(&self) -> Client {
+        Client::from_parts(self.build_parts(CredentialRole::Admin), OPTIONS).unwrap()
+    }
+
+    pub(crate) fn write_config(&self, directory: &Path) -> ClientConfig {
+        let config = ClientConfig {
+            root_key: self.root_key.to_public_key(),
+            credential_file: directory.join("credential"),
+            manifest_file: directory.join("manifest"),
+            head_file: directory.join("heads.json"),
+            seeds: Vec::new(),
+        };
+        self.issue_credential(CredentialRole::Writer).save(&config.credential_file).unwrap();
+        self.manifest.signed().save(&config.manifest_file).unwrap();
+        config
+    }
+}
+
+#[derive(Clone)]
+struct Server {
+    node: NodeId,
+    tls: NodeTls,
+    ledger: Arc<Mutex<Ledger>>,
+    handler: Handler,
+}
+
+impl Server {
+    async fn serve_connection(self, stream: TcpStream) -> Option<()> {
+        let (reader, writer) = tokio::io::split(self.tls.accept_client(stream).await.ok()?);
+        let mut reader = FrameReader::new(reader, REQUEST_BYTES_MAX);
+        let mut writer = FrameWriter::new(writer);
+        reader.read_message::<Hello>().await.ok()??;
+        let (responses, mut outgoing) = unbounded_channel::<Option<ResponseFrame>>();
+        let sent_sizes = Arc::new(Mutex::new([0; 64]));
+        loop {
+            tokio::select! {
+                frame = outgoing.recv() => writer.send_message(&frame??).await.ok()?,
+                frame = reader.read_message() => {
+                    let RequestFrame { id, request } = frame.ok()??;
+                    let (sent_sizes, responses) = (sent_sizes.clone(), responses.clone());
+                    let (node, ledger) = (self.node, self.ledger.clone());
+                    self.handler.lock()(Exchange { node, request, ledger, id, sent_sizes, responses });
+                }
+            }
+        }
+    }
+}
+
+async fn bind_members() -> (Vec<Member>, Vec<TcpListener>) {
+    let mut nodes = Vec::new();
+    for (id, zone) in (1..).map(NodeId).zip(["a", "a", "b", "b", "c"]) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let member = Member {
+            id,
+            public_key: derive_node_key(id).public_key(),
+            zone: zone.to_owned(),
+            address: listener.local_addr().unwrap().to_string(),
+            peer_address: format!("unused-{id}"),
+        };
+        nodes.push((member, listener));
+    }
+    nodes.into_iter().unzip()
+}
+
+fn sign_manifest(root_key: &PrivateKey, manifest: Manifest) -> TrustedManifest {
+    let signed = Signed::new(manifest, &root_key.to_signing_key());
+    TrustedManifest::open(&root_key.to_public_key(), signed).unwrap()
+}
+
+pub(crate) fn build_id(index: usize) -> Identifier {
+    Identifier::parse("id", format!("id-{index}")).unwrap()
+}
+
+pub(crate) fn build_user(index: usize) -> Principal {
+    Principal::User(build_id(index))
+}
+
+/// Builds a write that makes a user a viewer of a document.
+pub(crate) fn build_grant(document_index: usize, user_index: usize) -> WriteBody {
+    let changes = vec![DocumentChange::Grant(build_user(user_index), Role::Viewer)];
+    WriteBody::Document { document: build_id(document_index), changes }
+}
+
+/// Checks user 0 on document 0.
+pub(crate) async fn check_access(
+    client: &Client,
+) -> Result<freshledger_client::Decision, freshledger_client::Error> {
+    Ok(client.check(&build_id(0), &build_user(0)).await?.decision)
+}

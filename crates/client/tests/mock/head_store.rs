@@ -1,0 +1,88 @@
+//! The head file. Each `Client::open` stands for a process: it has its own file lock.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use freshledger_client::{Client, ClientConfig, Error, load_cursor};
+use freshledger_protocol::ShardId;
+use futures_util::future::join_all;
+
+use crate::cluster::{Cluster, OPTIONS, build_grant, check_access};
+
+fn read_sizes(config: &ClientConfig) -> Vec<u64> {
+    let heads = load_cursor(&config.head_file, &config.root_key).unwrap();
+    heads.heads().iter().map(|head| head.size).collect()
+}
+
+#[tokio::test]
+async fn heads_are_stored_in_the_background_and_detect_a_later_rollback() {
+    let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let config = cluster.write_config(directory.path());
+    let (client, started_at) = (Client::open(&config, OPTIONS).await.unwrap(), Instant::now());
+    client.write(build_grant(0, 0)).await.unwrap();
+    while !config.head_file.exists() || read_sizes(&config) != [1] {
+        assert!(started_at.elapsed() < OPTIONS.timeout, "the head file was not written");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    cluster.ledger.lock().replace_history(0);
+    let restarted = Client::open(&config, OPTIONS).await.unwrap();
+    assert!(matches!(check_access(&restarted).await, Err(Error::Fork(_))));
+}
+
+#[tokio::test]
+async fn concurrent_processes_lose_no_head() {
+    let (cluster, directory) = (Cluster::start(16).await, tempfile::tempdir().unwrap());
+    let config = &cluster.write_config(directory.path());
+    let clients = join_all((0..16).map(|shard| async move {
+        let client = Client::open(config, OPTIONS).await.unwrap();
+        client.fetch_head(ShardId(shard)).await.unwrap();
+        client
+    }));
+    assert!(join_all(clients.await.iter().map(Client::flush)).await.iter().all(Result::is_ok));
+    assert_eq!(read_sizes(config).len(), 16);
+}
+
+#[tokio::test]
+async fn merge_keeps_the_larger_head_and_detects_a_fork() {
+    for is_forked in [false, true] {
+        let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+        let config = cluster.write_config(directory.path());
+        let client = Client::open(&config, OPTIONS).await.unwrap();
+        // The test is the other process, and holds the lock against the background flush.
+        let lock = fs::File::create(directory.path().join("heads.json.lock")).unwrap();
+        lock.lock().unwrap();
+        (0..3).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
+        client.fetch_heads().await.unwrap();
+        let result = client.with_timeout(Duration::from_millis(20)).flush().await;
+        assert!(matches!(result, Err(Error::Unavailable(_))));
+        if is_forked {
+            cluster.ledger.lock().replace_history(3);
+        }
+        cluster.ledger.lock().write(build_grant(3, 0));
+        let newer = cluster.create_client().fetch_heads().await.unwrap();
+        freshledger_client::save_cursor(&config.head_file, &newer).unwrap();
+        drop(lock);
+        match client.flush().await {
+            Err(Error::Fork(_)) => assert!(is_forked && check_access(&client).await.is_err()),
+            result => assert_eq!((result, is_forked), (Ok(()), false)),
+        }
+        assert_eq!(read_sizes(&config), [4]);
+    }
+}
+
+#[tokio::test]
+async fn corrupt_head_file_is_an_error_and_is_not_replaced() {
+    let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let config = cluster.write_config(directory.path());
+    let client = Client::open(&config, OPTIONS).await.unwrap();
+    client.write(build_grant(0, 0)).await.unwrap();
+    client.flush().await.unwrap();
+    let text = fs::read_to_string(&config.head_file).unwrap();
+    for corrupt in ["", &text[..text.len() / 2], &text.replace("\"size\": 1", "\"size\": 0")] {
+        fs::write(&config.head_file, corrupt).unwrap();
+        assert!(matches!(Client::open(&config, OPTIONS).await, Err(Error::File(_))));
+        client.write(build_grant(0, 0)).await.unwrap();
+        assert!(matches!(client.flush().await, Err(Error::File(_))));
+        assert_eq!(fs::read_to_string(&config.head_file).unwrap(), corrupt);
+    }
+}

@@ -1,0 +1,117 @@
+//! The state behind the mock nodes: one copy of each shard, certified without consensus.
+
+use std::sync::Arc;
+
+use freshledger_client::TrustedManifest;
+use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_consistency};
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardAnswer};
+use freshledger_protocol::{
+    Certificate, Command, CredentialId, NodeId, NodeSignature, RequestId, RoundStatement,
+    ShardMask, SigningKey, Write, WriteBody, build_heads_tree, encode,
+};
+use freshledger_replica::prover::{build_response, prove_shard};
+use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
+use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPosition};
+
+pub(crate) fn derive_node_key(node: NodeId) -> SigningKey {
+    SigningKey::from_seed(&[node.0 as u8; 32])
+}
+
+struct Shard {
+    machine: StateMachine,
+    log: MemoryLog,
+}
+
+impl Shard {
+    /// Returns the leaf index of each write.
+    fn apply_writes(&mut self, writes: &[Write]) -> Vec<Option<u64>> {
+        let encode_write = |write: &Write| encode(&Command::Write(CredentialId(1), write.clone()));
+        let data =
+            EntryData { timestamp_ms: 0, commands: writes.iter().map(encode_write).collect() };
+        let entry =
+            CommittedEntry { position: RaftPosition::default(), data: encode(&data).into() };
+        let applied = self.machine.apply(&entry, |leaf, _| self.log.append(leaf.to_vec().into()));
+        applied.unwrap().results.iter().map(|result| result.leaf_index).collect()
+    }
+}
+
+pub(crate) struct Ledger {
+    pub(crate) manifest: TrustedManifest,
+    shards: Vec<Shard>,
+}
+
+impl Ledger {
+    pub(crate) fn new(manifest: TrustedManifest) -> Self {
+        let (root_key, shard_count, window) =
+            (*manifest.root_key(), manifest.shard_count, manifest.window);
+        let shards = manifest.shards().iter().map(|shard| Shard {
+            machine: StateMachine::new(StateMachineConfig { root_key, shard, shard_count, window }),
+            log: MemoryLog::default(),
+        });
+        Self { shards: shards.collect(), manifest }
+    }
+
+    /// Applies another client's write.
+    pub(crate) fn write(&mut self, body: WriteBody) {
+        let shard = &mut self.shards[body.compute_shard(self.manifest.shard_count).index()];
+        let (request_id, base_size) = (RequestId(rand::random()), shard.log.size());
+        shard.apply_writes(&[Write { request_id, base_size, if_version: None, body }]);
+    }
+
+    /// Replaces the log with `size` unrelated leaves, and returns the previous ledger.
+    pub(crate) fn replace_history(&mut self, size: usize) -> Self {
+        let previous = std::mem::replace(self, Self::new(self.manifest.clone()));
+        (0..size).for_each(|index| self.write(crate::cluster::build_grant(index, 1)));
+        previous
+    }
+
+    pub(crate) fn handle_request(
+        &mut self,
+        request: &Request,
+        sent_sizes: &mut [u64; 64],
+    ) -> Response {
+        match *request {
+            Request::Certified(ref request) => self.answer_certified(request, sent_sizes),
+            Request::GetConsistencyProof { shard, from, to } => Response::ConsistencyProof(
+                prove_consistency(&self.shards[shard.index()].log, from, to).unwrap(),
+            ),
+            Request::GetManifest => Response::Manifest(self.manifest.signed().clone()),
+            _ => Response::Refused(ShardMask::EMPTY, Refusal::NotActive),
+        }
+    }
+
+    fn answer_certified(
+        &mut self,
+        request: &CertifiedRequest,
+        sent_sizes: &mut [u64; 64],
+    ) -> Response {
+        let shard_mask = request.validate(self.manifest.shard_count).unwrap();
+        let mut answers: Vec<ShardAnswer> = Vec::new();
+        for request in &request.shards {
+            let shard = &mut self.shards[request.shard.index()];
+            let indexes = shard.apply_writes(&request.writes);
+            let (version, log) = (shard.machine.version(), &shard.log);
+            let sent_size = std::mem::replace(&mut sent_sizes[request.shard.index()], log.size());
+            let linked_size = request.known_size.max(sent_size).min(log.size());
+            answers.push(
+                prove_shard(request, version, &indexes, linked_size, log, PageAccess::Load)
+                    .unwrap(),
+            );
+        }
+        let nonce_tree = Arc::new(MemoryTree::from_leaf_hashes(vec![request.nonce.hash_leaf()]));
+        let heads = answers.iter().map(|answer| &answer.head);
+        let heads_tree = Arc::new(build_heads_tree(self.manifest.shard_count, heads));
+        let (nonce_root, heads_root) = (nonce_tree.root(), heads_tree.root());
+        let cluster_id = self.manifest.cluster_id;
+        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+        let signatures = (1..=3).map(NodeId).map(|node| NodeSignature {
+            node,
+            shard_mask,
+            signature: derive_node_key(node).sign(&statement),
+        });
+        let certificate = Certificate { nonce_root, heads_root, signatures: signatures.collect() };
+        let round = CertifiedRound { certificate, nonce_tree, heads_tree };
+        Response::Certified(build_response(&round, 0, answers))
+    }
+}

@@ -1,0 +1,9 @@
+//! The client against mock nodes, which run the production state machine and prover.
+
+mod calls;
+mod cluster;
+mod failover;
+mod head_store;
+mod ledger;
+mod verification;
+mod writes;

@@ -1,0 +1,156 @@
+//! Retries, reissues and cancellation of writes.
+
+use std::time::Duration;
+
+use freshledger_client::{Client, Decision, Error};
+use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::{
+    CredentialRole, DocumentChange, Rejection, RequestId, Role, ShardId, Write, WriteBody,
+};
+
+use crate::cluster::{
+    Cluster, Exchange, OPTIONS, SHORT_TIMEOUT, build_grant, build_id, build_user, check_access,
+};
+
+fn build_revocation() -> WriteBody {
+    WriteBody::Document {
+        document: build_id(0),
+        changes: vec![DocumentChange::Revoke(build_user(0))],
+    }
+}
+
+/// Passes the first request with a write to `handler`, and answers all other requests.
+fn handle_first_write(cluster: &Cluster, handler: impl FnOnce(Exchange) + Send + 'static) {
+    let mut handler = Some(handler);
+    cluster.set_handler(move |exchange| {
+        match handler.take_if(|_| exchange.get_write().is_some()) {
+            Some(handler) => handler(exchange),
+            None => exchange.send_answer(),
+        }
+    });
+}
+
+#[tokio::test]
+async fn retry_repeats_the_write_byte_for_byte_with_a_new_nonce() {
+    let cluster = Cluster::start(1).await;
+    cluster.ledger.lock().write(build_grant(1, 1));
+    let client = cluster.create_client();
+    let mut writes = cluster.intercept_requests(|exchange| exchange.get_write().is_some());
+    let run_nodes = async {
+        let first = writes.recv().await.unwrap();
+        first.build_response();
+        first.close_connection();
+        let second = writes.recv().await.unwrap();
+        assert_eq!(first.get_write().unwrap().base_size, 1);
+        assert_eq!(first.get_write(), second.get_write());
+        assert_ne!(first.get_certified().unwrap().nonce, second.get_certified().unwrap().nonce);
+        second.send_answer();
+    };
+    let receipt = tokio::join!(client.write(build_grant(0, 0)), run_nodes).0.unwrap();
+    assert_eq!((receipt.leaf_index, receipt.size, receipt.is_changed), (1, 2, true));
+}
+
+#[tokio::test]
+async fn stale_base_is_reissued_unless_the_caller_chose_the_base() {
+    let cluster = Cluster::start(1).await;
+    handle_first_write(&cluster, |exchange| {
+        exchange.ledger.lock().write(build_revocation());
+        exchange.send_answer();
+    });
+    let client = cluster.create_client();
+    assert_eq!(client.write(build_grant(0, 0)).await.unwrap().leaf_index, 2);
+    assert_eq!(check_access(&client).await, Ok(Decision::Allowed(Role::Viewer)));
+    client.write(build_revocation()).await.unwrap();
+    let request_id = RequestId([7; 16]);
+    let write = Write { request_id, base_size: 0, if_version: None, body: build_grant(0, 0) };
+    assert_eq!(client.write(write).await, Err(Error::Rejected(Rejection::StaleBase)));
+}
+
+#[tokio::test]
+async fn cancelled_or_expired_write_is_neither_retried_nor_reissued() {
+    for is_cancelled in [true, false] {
+        let cluster = Cluster::start(1).await;
+        let client = cluster.create_client();
+        client.fetch_heads().await.unwrap();
+        let mut writes = cluster.intercept_requests(|exchange| exchange.get_write().is_some());
+        let late = if is_cancelled {
+            tokio::select! {
+                result = client.write(build_grant(0, 0)) => panic!("unexpected {result:?}"),
+                exchange = writes.recv() => exchange.unwrap(),
+            }
+        } else {
+            let result = client.with_timeout(SHORT_TIMEOUT).write(build_grant(0, 0)).await;
+            assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+            writes.recv().await.unwrap()
+        };
+        let request_count = client.statistics().request_count;
+        cluster.ledger.lock().write(build_revocation());
+        if is_cancelled {
+            late.send_refusal(Refusal::NoQuorum)
+        } else {
+            late.send_answer()
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        assert_eq!(client.statistics().request_count, request_count);
+        assert_eq!(check_access(&client).await, Ok(Decision::Denied));
+    }
+}
+
+#[tokio::test]
+async fn write_outside_the_window_is_reissued_only_if_it_was_never_applied() {
+    for (was_applied, expected) in
+        [(true, Decision::Denied), (false, Decision::Allowed(Role::Viewer))]
+    {
+        let cluster = Cluster::start_with_window(1, 8).await;
+        handle_first_write(&cluster, move |exchange| {
+            if was_applied {
+                exchange.build_response();
+            }
+            (0..100).for_each(|_| exchange.ledger.lock().write(build_revocation()));
+            exchange.close_connection();
+        });
+        let client = cluster.create_client();
+        let receipt = client.write(build_grant(0, 0)).await.unwrap();
+        assert_eq!(receipt.leaf_index, if was_applied { 0 } else { 100 });
+        assert_eq!(check_access(&client).await, Ok(expected));
+    }
+}
+
+#[tokio::test]
+async fn false_claim_of_an_expired_window_leaves_the_outcome_unknown() {
+    let cluster = Cluster::start(1).await;
+    handle_first_write(&cluster, |mut exchange| {
+        let freshledger_protocol::wire::Request::Certified(request) = &mut exchange.request else {
+            unreachable!("the request holds a write");
+        };
+        request.shards[0].writes[0].base_size = u64::MAX / 2;
+        let response = exchange.build_response();
+        assert!(
+            matches!(&response, Response::Certified(it) if it.answers[0].write_leaf_indexes == [None])
+        );
+        exchange.send_response(response);
+    });
+    let client = cluster.create_client();
+    assert!(matches!(client.write(build_grant(0, 0)).await, Err(Error::OutcomeUnknown(_))));
+    assert_eq!(client.fetch_head(ShardId(0)).await.unwrap().size, 0);
+}
+
+#[tokio::test]
+async fn only_a_write_that_was_not_sent_has_a_definite_error() {
+    let cluster = Cluster::start(1).await;
+    let reader = Client::from_parts(cluster.build_parts(CredentialRole::Reader), OPTIONS).unwrap();
+    assert!(matches!(reader.trash(&build_id(0)).await, Err(Error::Unauthorized(_))));
+    assert_eq!(reader.statistics().request_count, 0);
+
+    let client = cluster.create_client();
+    cluster.set_handler(|exchange| exchange.send_refusal(Refusal::NoQuorum));
+    let result = client.with_timeout(Duration::from_millis(50)).trash(&build_id(0)).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))));
+
+    cluster.set_handler(|exchange| match exchange.get_write() {
+        Some(_) => exchange.send_refusal(Refusal::Unauthorized("revoked".into())),
+        None => exchange.send_answer(),
+    });
+    let expected = Error::OutcomeUnknown(Box::new(Error::Unauthorized("revoked".into())));
+    assert_eq!(client.trash(&build_id(0)).await, Err(expected));
+}
