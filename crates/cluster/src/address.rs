@@ -1,0 +1,119 @@
+//! Validated `HOST:PORT` addresses.
+
+use std::fmt;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::str::FromStr;
+
+use freshledger_protocol::InputError;
+use serde::Deserialize;
+
+const HOST_BYTES_MAX: usize = 253;
+
+/// A DNS name, an IPv4 address or a bracketed IPv6 address, and a port.
+#[derive(Debug, Clone, PartialEq, Eq, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Address {
+    host: String,
+    port: u16,
+}
+
+impl Address {
+    pub(crate) fn on_loopback(port: u16) -> Self {
+        Self { host: Ipv4Addr::LOCALHOST.to_string(), port }
+    }
+
+    /// Returns the host, in lower case.
+    pub fn host(&self) -> &str {
+        &self.host
+    }
+
+    /// Returns the port.
+    pub fn port(&self) -> u16 {
+        self.port
+    }
+
+    pub(crate) fn with_port(&self, port: u16) -> Self {
+        Self { host: self.host.clone(), port }
+    }
+
+    pub(crate) fn is_loopback(&self) -> bool {
+        self.to_listen_address().ip().is_loopback()
+    }
+
+    /// Returns the socket address that a node binds in order to be reached at this address.
+    ///
+    /// A real host binds all interfaces, because behind NAT no interface has the advertised address.
+    pub(crate) fn to_listen_address(&self) -> SocketAddr {
+        let ip = match self.to_string().parse().map(|address: SocketAddr| address.ip()) {
+            Ok(ip) if ip.is_loopback() => ip,
+            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
+            _ => Ipv4Addr::UNSPECIFIED.into(),
+        };
+        SocketAddr::new(ip, self.port)
+    }
+}
+
+impl FromStr for Address {
+    type Err = InputError;
+
+    fn from_str(text: &str) -> Result<Self, InputError> {
+        let is_valid_host = |host: &str| {
+            let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+            let is_name =
+                (1..=HOST_BYTES_MAX).contains(&host.len()) && host.bytes().all(is_name_byte);
+            is_name || text.parse::<SocketAddr>().is_ok()
+        };
+        match text.rsplit_once(':').map(|(host, port)| (host, port.parse())) {
+            Some((host, Ok(port @ 1..))) if is_valid_host(host) => {
+                Ok(Self { host: host.to_ascii_lowercase(), port })
+            }
+            _ => Err(InputError::new(
+                "address",
+                format!("{text:?} is not HOST:PORT with a port between 1 and 65535"),
+            )),
+        }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = InputError;
+
+    fn try_from(text: String) -> Result<Self, InputError> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}", self.host, self.port)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_hosts_bind_loopback() {
+        for (text, expected) in [
+            ("127.0.0.2:80", "127.0.0.2:80"),
+            ("LocalHost:80", "127.0.0.1:80"),
+            ("[::1]:80", "[::1]:80"),
+            ("192.0.2.1:80", "0.0.0.0:80"),
+            ("ledger.example:80", "0.0.0.0:80"),
+            ("[2001:db8::1]:80", "[::]:80"),
+        ] {
+            assert_eq!(text.parse::<Address>().unwrap().to_listen_address().to_string(), expected);
+        }
+    }
+
+    #[test]
+    fn malformed_addresses_are_rejected() {
+        for text in
+            ["", "host", ":80", "host:0", "host:65536", "::1:80", "http://host:80", "a b:80"]
+        {
+            assert!(text.parse::<Address>().is_err(), "{text:?}");
+        }
+    }
+}

@@ -1,0 +1,35 @@
+//! Creates, starts, inspects and administers a cluster through its directory.
+//!
+//! [`ClusterDirectory`] is the operator's handle. [`TemporaryCluster`] wraps one for tests and
+//! benchmarks.
+
+mod address;
+mod admin;
+mod credentials;
+mod directory;
+mod error;
+mod files;
+mod init;
+mod launcher;
+mod lifecycle;
+mod node;
+mod node_files;
+mod ports;
+mod process;
+mod restart;
+mod status;
+mod temporary;
+mod topology;
+mod wait;
+
+pub use address::Address;
+pub use credentials::CredentialRecord;
+pub use directory::ClusterDirectory;
+pub use error::ClusterError;
+pub use init::InitOptions;
+pub use launcher::{Launcher, Watchdog};
+pub use node::{run_node_process, vouch_for_node};
+pub use ports::PortReservation;
+pub use status::{CellReport, ClusterStatus, NodeReport, NodeState, ShardReport};
+pub use temporary::TemporaryCluster;
+pub use topology::{Topology, TopologyNode};

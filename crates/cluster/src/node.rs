@@ -1,0 +1,93 @@
+//! The entry point of a node process, and the operator's voucher for its disk.
+//!
+//! A voucher must never apply to a later start, because the disk may be restored before it. So
+//! there is no flag or setting for it. A voucher names one running process, which stops, executes
+//! itself again, and deletes the voucher before it opens the disk. Any other process ignores it.
+
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::time::Duration;
+use std::{env, fs};
+
+use freshledger_server::NodeConfig;
+use freshledger_transport::{FileAccess, write_file_atomically};
+use rustix::process::Signal;
+
+use crate::ClusterError;
+use crate::error::WithPath;
+use crate::process::{NodeProcess, read_process_identity};
+use crate::wait::wait_until_resolved;
+
+const VOUCHER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Runs the node of `config_path` in this process until SIGTERM or SIGINT.
+///
+/// Every program that answers `node --config FILE` calls this, outside any tokio runtime.
+pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
+    let config = NodeConfig::load(config_path)?;
+    let process = NodeProcess::new(&config);
+    let _lock = process.acquire_lock()?;
+    // Resolved now, because an upgrade may replace the file while the node runs.
+    let program = env::current_exe().with_path(Path::new("/proc/self/exe"))?;
+    let voucher_path = process.voucher_path();
+    let is_vouched = is_own_voucher(&voucher_path);
+    if voucher_path.exists() {
+        fs::remove_file(&voucher_path).with_path(&voucher_path)?;
+    }
+    freshledger_server::run_node(config, is_vouched)?;
+    if is_own_voucher(&voucher_path) {
+        return Err(Command::new(&program).args(env::args_os().skip(1)).exec()).with_path(&program);
+    }
+    Ok(())
+}
+
+/// States that the data directory of the running node of `config_path` holds everything that the
+/// node ever wrote. **If that is false, the cluster's promises are void.**
+pub fn vouch_for_node(config_path: &Path) -> Result<(), ClusterError> {
+    let config = NodeConfig::load(config_path)?;
+    let node = config.id;
+    let process = NodeProcess::new(&config);
+    let pid = process.find_pid()?.ok_or(ClusterError::NotRunning { node })?;
+    let path = process.voucher_path();
+    write_file_atomically(&path, build_voucher(pid)?.as_bytes(), FileAccess::Public)?;
+    let result = process.send_signal(Signal::TERM).and_then(|_| {
+        wait_until_resolved(VOUCHER_TIMEOUT, || {
+            Ok(path.exists().then(|| format!("node {node} has not read the voucher")))
+        })
+    });
+    if result.is_err() {
+        fs::remove_file(&path).with_path(&path)?;
+    }
+    result?;
+    match process.find_pid()? {
+        Some(current_pid) if current_pid == pid => Ok(()),
+        _ => Err(ClusterError::VoucherDiscarded { node }),
+    }
+}
+
+fn build_voucher(pid: u32) -> Result<String, ClusterError> {
+    Ok(format!("freshledger-voucher v1 {}\n", read_process_identity(pid)?))
+}
+
+fn is_own_voucher(path: &Path) -> bool {
+    fs::read_to_string(path)
+        .is_ok_and(|text| build_voucher(std::process::id()).is_ok_and(|own| own == text))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn voucher_is_valid_only_for_the_process_that_it_names() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let own = build_voucher(std::process::id()).unwrap();
+        let other_process = build_voucher(std::os::unix::process::parent_id()).unwrap();
+        let reused_pid = own.replace('\n', "0\n");
+        for (voucher, expected) in [(own, true), (other_process, false), (reused_pid, false)] {
+            fs::write(&file, voucher).unwrap();
+            assert_eq!(is_own_voucher(file.path()), expected);
+        }
+    }
+}

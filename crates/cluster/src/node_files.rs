@@ -1,0 +1,142 @@
+//! The self-contained directory of one node.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use freshledger_protocol::{InputError, Member, NodeId, SignedManifest};
+use freshledger_server::NodeConfig;
+use freshledger_transport::{CERTIFICATE_VALIDITY_DEFAULT, PrivateKey, TextFile, TlsIdentity};
+
+use crate::directory::{MANIFEST_FILE, get_member};
+use crate::files::{create_private_directory, write_toml};
+use crate::topology::Placement;
+use crate::{ClusterDirectory, ClusterError};
+
+pub(crate) const DATA_DIRECTORY: &str = "data";
+pub(crate) const SIGNING_KEY_FILE: &str = "signing.key";
+pub(crate) const TLS_IDENTITY_FILE: &str = "tls.pem";
+/// Memory-backed, and writable without privileges.
+pub(crate) const LOCAL_RUNTIME_ROOT: &str = "/dev/shm";
+/// The `RuntimeDirectory` of the systemd unit.
+const REMOTE_RUNTIME_ROOT: &str = "/run/freshledger";
+const CERTIFICATE_VALIDITY_MIN: Duration = Duration::from_hours(1);
+const CERTIFICATE_VALIDITY_MAX: Duration = Duration::from_hours(100 * 366 * 24);
+
+/// A node that has no files yet.
+pub(crate) struct NewNode {
+    pub(crate) id: NodeId,
+    pub(crate) placement: Placement,
+    key: PrivateKey,
+}
+
+impl NewNode {
+    pub(crate) fn generate(id: NodeId, placement: Placement) -> Self {
+        Self { id, placement, key: PrivateKey::generate() }
+    }
+
+    pub(crate) fn to_member(&self) -> Member {
+        Member {
+            id: self.id,
+            public_key: self.key.to_public_key(),
+            zone: self.placement.zone.clone(),
+            address: self.placement.address.to_string(),
+            peer_address: self.placement.peer_address.to_string(),
+        }
+    }
+}
+
+impl ClusterDirectory {
+    /// Gives `nodes` new TLS keys and certificates, and returns the files. A running node reloads
+    /// its file when it changes.
+    pub fn renew_certificates(
+        &self,
+        nodes: &[NodeId],
+        validity: Duration,
+    ) -> Result<Vec<PathBuf>, ClusterError> {
+        if !(CERTIFICATE_VALIDITY_MIN..=CERTIFICATE_VALIDITY_MAX).contains(&validity) {
+            let reason = format!("{validity:?} is not between 1 hour and 100 years");
+            return Err(InputError::new("validity", reason).into());
+        }
+        let manifest = self.load_manifest()?;
+        for node in nodes {
+            get_member(&manifest, *node)?;
+        }
+        let root = self.load_root_private_key()?;
+        nodes.iter().map(|node| self.write_tls_identity(*node, &root, validity)).collect()
+    }
+
+    fn write_tls_identity(
+        &self,
+        node: NodeId,
+        root: &PrivateKey,
+        validity: Duration,
+    ) -> Result<PathBuf, ClusterError> {
+        let directory = self.node_directory(node);
+        create_private_directory(&directory)?;
+        let path = directory.join(TLS_IDENTITY_FILE);
+        TlsIdentity::issue(root, node, validity).save(&path)?;
+        Ok(path)
+    }
+
+    /// Writes everything that `node` needs, except its data directory.
+    pub(crate) fn write_node_files(
+        &self,
+        node: &NewNode,
+        root: &PrivateKey,
+        manifest: &SignedManifest,
+        settings: &toml::Table,
+    ) -> Result<NodeConfig, ClusterError> {
+        let config = self.build_node_config(node, settings)?;
+        self.write_tls_identity(node.id, root, CERTIFICATE_VALIDITY_DEFAULT)?;
+        let directory = self.node_directory(node.id);
+        node.key.save(&directory.join(SIGNING_KEY_FILE))?;
+        manifest.save(&directory.join(MANIFEST_FILE))?;
+        write_toml(&self.node_config_path(node.id), &config)?;
+        self.load_node_config(node.id)
+    }
+
+    /// Builds a table and not a [`NodeConfig`], so that the file does not pin today's defaults.
+    fn build_node_config(
+        &self,
+        NewNode { id, placement, .. }: &NewNode,
+        settings: &toml::Table,
+    ) -> Result<toml::Table, InputError> {
+        let format_path = |path: &Path| path.to_string_lossy().into_owned();
+        let default_root =
+            if placement.address.is_loopback() { LOCAL_RUNTIME_ROOT } else { REMOTE_RUNTIME_ROOT };
+        let runtime_root = placement.runtime_root.as_deref().unwrap_or(Path::new(default_root));
+        let runtime_directory =
+            format!("{}{id}", format_path(&self.build_runtime_prefix(runtime_root)));
+        let data_directory =
+            placement.data_directory.as_deref().unwrap_or(Path::new(DATA_DIRECTORY));
+        let listen_address = placement.address.to_listen_address();
+        let metrics_address = SocketAddr::new(listen_address.ip(), placement.metrics_port);
+        let mut config = toml::toml! {
+            id = (id.0)
+            root_public_key = (hex::encode(self.root_key.0))
+            manifest_file = MANIFEST_FILE
+            signing_key_file = SIGNING_KEY_FILE
+            tls_identity_file = TLS_IDENTITY_FILE
+            data_directory = (format_path(data_directory))
+            runtime_directory = runtime_directory
+            listen_address = (listen_address.to_string())
+            peer_listen_address = (placement.peer_address.to_listen_address().to_string())
+            metrics_listen_address = (metrics_address.to_string())
+        };
+        if let Some(key) = settings.keys().find(|key| config.contains_key(*key)) {
+            return Err(InputError::new("settings", format!("{key:?} differs for each node")));
+        }
+        config.extend(settings.clone());
+        match config.clone().try_into::<NodeConfig>() {
+            Ok(_) => Ok(config),
+            Err(error) => Err(InputError::new("settings", error.to_string().replace('\n', " "))),
+        }
+    }
+
+    /// Returns the path that, followed by a node's id, is that node's runtime directory.
+    pub(crate) fn build_runtime_prefix(&self, runtime_root: &Path) -> PathBuf {
+        let cluster_id = hex::encode(&self.root_key.to_cluster_id().0[..8]);
+        runtime_root.join(format!("freshledger-{cluster_id}-node-"))
+    }
+}

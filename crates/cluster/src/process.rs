@@ -1,0 +1,165 @@
+//! Finding and signalling node processes.
+//!
+//! A node holds a POSIX record lock on its lock file for as long as it runs, and the kernel reports
+//! the holder's pid. No pid is ever stored, so none can be stale or reused: a dead process or a
+//! zombie holds no lock, a paused one does, and it does not matter who started the node.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::ErrorKind;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::NodeId;
+use freshledger_server::NodeConfig;
+use freshledger_transport::{FileError, read_text_file};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::io::Errno;
+use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
+
+use crate::ClusterError;
+use crate::error::WithPath;
+
+/// Time for a node to hand over leadership and exit, before it is killed.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// A killed process still has to finish its disk I/O and free its memory.
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const EXIT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The process, if any, that runs one node on this machine.
+#[derive(Debug)]
+pub(crate) struct NodeProcess {
+    node: NodeId,
+    lock_path: PathBuf,
+}
+
+impl NodeProcess {
+    pub(crate) fn new(config: &NodeConfig) -> Self {
+        // The node can write to the manifest's directory, which outlives the data and runtime ones.
+        Self::in_directory(config.id, config.manifest_file.parent().unwrap_or(Path::new("")))
+    }
+
+    pub(crate) fn in_directory(node: NodeId, node_directory: &Path) -> Self {
+        Self { node, lock_path: node_directory.join(format!("node-{node}.lock")) }
+    }
+
+    pub(crate) fn acquire_lock(&self) -> Result<File, ClusterError> {
+        let path = &self.lock_path;
+        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path);
+        let file = file.with_path(path)?;
+        loop {
+            match fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
+                Err(Errno::AGAIN | Errno::ACCESS) => {}
+                result => return result.map(|()| file).with_path(path),
+            }
+            if let Some(pid) = self.find_pid()? {
+                return Err(ClusterError::AlreadyRunning { node: self.node, pid });
+            }
+        }
+    }
+
+    pub(crate) fn voucher_path(&self) -> PathBuf {
+        self.lock_path.with_extension("voucher")
+    }
+
+    fn find_lock_holder(&self) -> Result<Option<Pid>, ClusterError> {
+        let file = match File::open(&self.lock_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.with_path(&self.lock_path)?,
+        };
+        let lock = fcntl_getlk(&file, &FlockType::WriteLock.into()).with_path(&self.lock_path)?;
+        Ok(lock.and_then(|lock| lock.pid))
+    }
+
+    pub(crate) fn find_pid(&self) -> Result<Option<u32>, ClusterError> {
+        Ok(self.find_lock_holder()?.map(|pid| pid.as_raw_pid().unsigned_abs()))
+    }
+
+    /// Sends `signal` to the node, and returns whether it was running.
+    pub(crate) fn send_signal(&self, signal: Signal) -> Result<bool, ClusterError> {
+        let Some(pid) = self.find_lock_holder()? else { return Ok(false) };
+        match kill_process(pid, signal) {
+            Ok(()) => Ok(true),
+            Err(Errno::SRCH) => Ok(false),
+            Err(errno) => Err(ClusterError::Signal { node: self.node, cause: errno.into() }),
+        }
+    }
+}
+
+/// Stops `processes` gracefully and in parallel, and returns how many were running.
+pub(crate) fn stop_processes(processes: &[NodeProcess]) -> Result<usize, ClusterError> {
+    // A paused process handles SIGTERM only once it is resumed.
+    let mut exiting = signal_processes(processes, &[Signal::TERM, Signal::CONT])?;
+    let running_count = exiting.len();
+    wait_for_exit(&mut exiting, STOP_TIMEOUT);
+    if !exiting.is_empty() {
+        kill_processes(processes)?;
+    }
+    Ok(running_count)
+}
+
+/// Kills `processes` with SIGKILL, and waits until they have exited.
+pub(crate) fn kill_processes(processes: &[NodeProcess]) -> Result<(), ClusterError> {
+    let mut exiting = signal_processes(processes, &[Signal::KILL])?;
+    wait_for_exit(&mut exiting, KILL_TIMEOUT);
+    match exiting.first() {
+        None => Ok(()),
+        Some((node, pid)) => Err(ClusterError::Timeout {
+            timeout: KILL_TIMEOUT,
+            reason: format!("node {node} (pid {pid}) has not exited after SIGKILL"),
+        }),
+    }
+}
+
+fn signal_processes(
+    processes: &[NodeProcess],
+    signals: &[Signal],
+) -> Result<Vec<(NodeId, u32)>, ClusterError> {
+    let mut signalled = Vec::new();
+    for process in processes {
+        signalled.extend(process.find_pid()?.map(|pid| (process.node, pid)));
+        for signal in signals {
+            process.send_signal(*signal)?;
+        }
+    }
+    Ok(signalled)
+}
+
+/// Removes processes from `exiting` as they exit. The lock is no evidence of that, because the
+/// kernel may release it before it closes the listening sockets.
+fn wait_for_exit(exiting: &mut Vec<(NodeId, u32)>, timeout: Duration) {
+    let deadline = Instant::now() + timeout;
+    while !exiting.is_empty() && Instant::now() < deadline {
+        std::thread::sleep(EXIT_POLL_INTERVAL);
+        // The main thread is a zombie as soon as it exits, while other threads still hold the files.
+        exiting.retain(|(_, pid)| list_thread_states(*pid).any(|state| !"ZX".contains(state)));
+    }
+}
+
+/// Returns whether `pid` is stopped by a signal or a debugger.
+pub(crate) fn is_paused(pid: u32) -> bool {
+    let mut states = list_thread_states(pid).peekable();
+    states.peek().is_some() && states.all(|state| "Tt".contains(state))
+}
+
+/// Lists the state letter, as in proc_pid_stat(5), of each thread of `pid`.
+fn list_thread_states(pid: u32) -> impl Iterator<Item = char> {
+    fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().filter_map(|task| {
+        let stat = fs::read_to_string(task.ok()?.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.chars().next()
+    })
+}
+
+/// Returns a text that identifies the process `pid` among all that ever ran, and survives `exec`.
+pub(crate) fn read_process_identity(pid: u32) -> Result<String, ClusterError> {
+    // Field 22 of proc_pid_stat(5). The first field after the command name is field 3.
+    const START_TIME_INDEX: usize = 19;
+    let boot_id = read_text_file(Path::new("/proc/sys/kernel/random/boot_id"))?;
+    let stat_path = PathBuf::from(format!("/proc/{pid}/stat"));
+    let stat = read_text_file(&stat_path)?;
+    let start_time = stat
+        .rsplit_once(") ")
+        .and_then(|(_, fields)| fields.split(' ').nth(START_TIME_INDEX))
+        .ok_or_else(|| FileError::new(&stat_path, "the start time is missing"))?;
+    Ok(format!("{} {pid} {start_time}", boot_id.trim()))
+}

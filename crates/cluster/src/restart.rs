@@ -1,0 +1,44 @@
+//! The rolling restart.
+
+use std::time::Duration;
+
+use freshledger_protocol::Member;
+
+use crate::lifecycle::require_loopback;
+use crate::{ClusterDirectory, ClusterError, Launcher};
+
+impl ClusterDirectory {
+    /// Restarts the members one at a time, each only while its whole cell is active.
+    ///
+    /// `restart_node` must return only after the old process has exited. `timeout` bounds each
+    /// wait for a cell, so a node that does not recover ends the restart with four nodes serving.
+    pub fn restart_all_nodes(
+        &self,
+        timeout: Duration,
+        mut restart_node: impl FnMut(&Member) -> Result<(), ClusterError>,
+    ) -> Result<(), ClusterError> {
+        let _lock = self.lock_subdirectory(crate::directory::NODES_DIRECTORY)?;
+        for cell in &self.load_manifest()?.cells {
+            let nodes: Vec<_> = cell.members.iter().map(|member| member.id).collect();
+            self.wait_until_nodes_active(&nodes, timeout)?;
+            for member in &cell.members {
+                restart_node(member)?;
+                self.wait_until_nodes_active(&nodes, timeout)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stops `member` gracefully and starts it again, without waiting until it is active.
+    pub fn restart_local_node(
+        &self,
+        member: &Member,
+        launcher: &Launcher,
+    ) -> Result<(), ClusterError> {
+        require_loopback(member)?;
+        // A configuration that the node would refuse is detected while the node still runs.
+        self.load_node_config(member.id)?;
+        self.stop_node(member.id)?;
+        self.start_nodes(&[member.id], launcher, |_| {})
+    }
+}

@@ -1,0 +1,291 @@
+//! The operator's unverified view of a cluster.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use freshledger_client::TrustedManifest;
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{
+    Cell, Manifest, Member, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
+};
+use serde::Serialize;
+
+use crate::directory::get_member;
+use crate::process::is_paused;
+use crate::wait::wait_until_resolved;
+use crate::{Address, ClusterDirectory, ClusterError};
+
+/// The status of all nodes, cells and shards.
+#[derive(Debug, Clone, Serialize)]
+pub struct ClusterStatus {
+    /// The version of the directory's manifest.
+    pub manifest_version: u64,
+    /// The members, in ascending order of id.
+    pub nodes: Vec<NodeReport>,
+    /// The cells.
+    pub cells: Vec<CellReport>,
+    /// The shards.
+    pub shards: Vec<ShardReport>,
+}
+
+/// The state of a node: that of its process, or else of its least advanced replica.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    /// A node on loopback that has no process.
+    Stopped,
+    /// Its process is stopped by a signal.
+    Paused,
+    /// It did not answer.
+    Unreachable,
+    /// See [`ReplicaState::Waiting`].
+    Waiting,
+    /// See [`ReplicaState::Recovering`].
+    Recovering,
+    /// See [`ReplicaState::CatchingUp`].
+    CatchingUp,
+    /// All its replicas are active.
+    Active,
+}
+
+impl fmt::Display for NodeState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The status of one node.
+#[derive(Debug, Clone, Serialize)]
+pub struct NodeReport {
+    /// The node's id.
+    pub id: NodeId,
+    /// The index of its cell.
+    pub cell: usize,
+    /// Its zone.
+    pub zone: String,
+    /// Its process, if that runs from this directory.
+    pub pid: Option<u32>,
+    /// Where clients reach it.
+    pub address: String,
+    /// Its state.
+    pub state: NodeState,
+    /// Why it is not active.
+    pub detail: Option<String>,
+    /// The peers whose answers it needs before it can recover.
+    pub waiting_for: Vec<NodeId>,
+    /// The version of the newest manifest that it holds.
+    pub manifest_version: Option<u64>,
+    /// Its configuration file in this directory.
+    pub config: PathBuf,
+    /// Its data directory, unless its configuration was moved away.
+    pub data_directory: Option<PathBuf>,
+    /// Its runtime directory, unless its configuration was moved away.
+    pub runtime_directory: Option<PathBuf>,
+    /// Where it serves metrics, unless its configuration was moved away.
+    pub metrics_address: Option<String>,
+    /// Its replicas; empty if it did not answer.
+    #[serde(skip)]
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+/// The status of one cell.
+#[derive(Debug, Clone, Serialize)]
+pub struct CellReport {
+    /// The cell's index.
+    pub cell: usize,
+    /// Its epoch in the directory's manifest.
+    pub epoch: u64,
+    /// The lowest number of active replicas that any of its shards has.
+    pub active_replica_count: usize,
+    /// Whether every shard has a majority of active replicas.
+    pub available: bool,
+    /// How many more nodes can fail before a shard loses its majority.
+    pub tolerated_failure_count: usize,
+}
+
+/// The status of one shard.
+#[derive(Debug, Clone, Serialize)]
+pub struct ShardReport {
+    /// The shard.
+    pub shard: ShardId,
+    /// The node that reports itself as the leader in the highest reported term.
+    pub leader: Option<NodeId>,
+    /// The largest reported number of leaves; `None` if no replica answered.
+    pub size: Option<u64>,
+    /// The number of active replicas.
+    pub active_replica_count: usize,
+}
+
+impl NodeReport {
+    /// Describes the node's state in a sentence.
+    pub fn describe_state(&self) -> String {
+        let detail = self.detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
+        format!("node {} is {}{detail}", self.id, self.state)
+    }
+
+    fn apply_status(&mut self, status: NodeStatus) {
+        self.state = match status.replicas.iter().map(|replica| replica.state).min() {
+            None | Some(ReplicaState::Waiting) => NodeState::Waiting,
+            Some(ReplicaState::Recovering) => NodeState::Recovering,
+            Some(ReplicaState::CatchingUp) => NodeState::CatchingUp,
+            Some(ReplicaState::Active) => NodeState::Active,
+        };
+        let peers: Vec<_> = status.waiting_for.iter().map(NodeId::to_string).collect();
+        self.detail = match self.state {
+            NodeState::Active => None,
+            NodeState::Waiting if !peers.is_empty() => Some(format!(
+                "its disk is not proven current; it waits for nodes {}",
+                peers.join(", ")
+            )),
+            _ => {
+                let active_count = count_active(&status.replicas);
+                Some(format!("{active_count} of {} replicas are active", status.replicas.len()))
+            }
+        };
+        self.manifest_version = Some(status.manifest_version);
+        self.waiting_for = status.waiting_for;
+        self.replicas = status.replicas;
+    }
+}
+
+impl ClusterDirectory {
+    /// Asks all nodes in parallel. A node that does not answer costs at most two seconds in all.
+    pub fn get_status(&self) -> Result<ClusterStatus, ClusterError> {
+        let manifest = self.load_manifest()?;
+        let mut ids: Vec<_> = manifest.members().map(|member| member.id).collect();
+        ids.sort_unstable();
+        let nodes = self.query_nodes(&manifest, &ids)?;
+        let shards: Vec<_> =
+            manifest.shards().iter().map(|shard| build_shard_report(shard, &nodes)).collect();
+        let cells = manifest.cells.iter().enumerate();
+        let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &shards)).collect();
+        Ok(ClusterStatus { manifest_version: manifest.version, nodes, cells, shards })
+    }
+
+    /// Waits until every replica of every member is active.
+    pub fn wait_until_active(&self, timeout: Duration) -> Result<(), ClusterError> {
+        self.wait_until_nodes_active(&self.list_node_ids()?, timeout)
+    }
+
+    /// Waits until every replica of `nodes` is active.
+    pub fn wait_until_nodes_active(
+        &self,
+        nodes: &[NodeId],
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        let manifest = self.load_manifest()?;
+        wait_until_resolved(timeout, || {
+            self.describe_inactive(&self.query_nodes(&manifest, nodes)?)
+        })
+    }
+
+    /// Describes the nodes in `reports` that are not active. Fails if one has no process.
+    pub(crate) fn describe_inactive(
+        &self,
+        reports: &[NodeReport],
+    ) -> Result<Option<String>, ClusterError> {
+        if let Some(stopped) = reports.iter().find(|node| node.state == NodeState::Stopped) {
+            return Err(self.build_exit_error(stopped.id));
+        }
+        let inactive = reports.iter().filter(|node| node.state != NodeState::Active);
+        Ok(inactive.map(NodeReport::describe_state).reduce(|all, next| format!("{all}; {next}")))
+    }
+
+    pub(crate) fn query_nodes(
+        &self,
+        manifest: &TrustedManifest,
+        nodes: &[NodeId],
+    ) -> Result<Vec<NodeReport>, ClusterError> {
+        let mut reports = Vec::new();
+        let mut queried_nodes = Vec::new();
+        for node in nodes {
+            let member = get_member(manifest, *node)?;
+            let report = self.build_offline_report(manifest, member)?;
+            if report.state != NodeState::Paused {
+                queried_nodes.push(*node);
+            }
+            reports.push(report);
+        }
+        let responses =
+            self.broadcast_request(manifest, &queried_nodes, async |client, node| {
+                client.get_node_status(node).await
+            })?;
+        let queried = reports.iter_mut().filter(|report| report.state != NodeState::Paused);
+        for (report, response) in queried.zip(responses) {
+            match response {
+                Ok(status) => report.apply_status(status),
+                _ if report.state == NodeState::Stopped => {}
+                Err(error) => report.detail = Some(error.to_string()),
+            }
+        }
+        Ok(reports)
+    }
+
+    /// Builds the report of a node that has not answered.
+    fn build_offline_report(
+        &self,
+        manifest: &Manifest,
+        member: &Member,
+    ) -> Result<NodeReport, ClusterError> {
+        let address: Address = member.address.parse()?;
+        let pid = self.find_pid(member.id)?;
+        let config = self.load_node_config(member.id).ok();
+        let config = config.as_ref();
+        Ok(NodeReport {
+            id: member.id,
+            cell: manifest.find_node_cell(member.id).expect("a member has a cell"),
+            zone: member.zone.clone(),
+            pid,
+            address: member.address.clone(),
+            state: match pid {
+                None if address.is_loopback() => NodeState::Stopped,
+                Some(pid) if is_paused(pid) => NodeState::Paused,
+                _ => NodeState::Unreachable,
+            },
+            detail: None,
+            waiting_for: Vec::new(),
+            manifest_version: None,
+            config: self.node_config_path(member.id),
+            data_directory: config.map(|config| config.data_directory.clone()),
+            runtime_directory: config.map(|config| config.runtime_directory.clone()),
+            metrics_address: config
+                .map(|config| address.with_port(config.metrics_listen_address.port()).to_string()),
+            replicas: Vec::new(),
+        })
+    }
+}
+
+fn count_active<'a>(replicas: impl IntoIterator<Item = &'a ReplicaStatus>) -> usize {
+    replicas.into_iter().filter(|replica| replica.state == ReplicaState::Active).count()
+}
+
+fn build_shard_report(shard: ShardId, nodes: &[NodeReport]) -> ShardReport {
+    let (ids, replicas): (Vec<NodeId>, Vec<&ReplicaStatus>) = nodes
+        .iter()
+        .filter_map(|node| Some((node.id, node.replicas.iter().find(|r| r.shard == shard)?)))
+        .unzip();
+    let term = replicas.iter().map(|replica| replica.term).max();
+    // Followers keep naming a dead leader until their election timeout.
+    let leader = ids.into_iter().zip(&replicas).find_map(|(id, replica)| {
+        replica.leader.filter(|leader| *leader == id && Some(replica.term) == term)
+    });
+    ShardReport {
+        shard,
+        leader,
+        size: replicas.iter().map(|replica| replica.size).max(),
+        active_replica_count: count_active(replicas),
+    }
+}
+
+fn build_cell_report(index: usize, cell: &Cell, shards: &[ShardReport]) -> CellReport {
+    let counts = cell.shards.iter().map(|shard| shards[shard.index()].active_replica_count);
+    let active_replica_count = counts.min().expect("a cell has a shard");
+    CellReport {
+        cell: index,
+        epoch: cell.epoch,
+        active_replica_count,
+        available: active_replica_count >= QUORUM,
+        tolerated_failure_count: active_replica_count.saturating_sub(QUORUM),
+    }
+}
