@@ -1,0 +1,184 @@
+//! CSV: finding the header and the separator, and reading the three fields of each row.
+
+use std::io::Read;
+
+use csv_core::{ReadFieldResult, ReaderBuilder};
+use freshledger_protocol::{Principal, Role};
+
+use super::lines::{LineReader, ROW_BYTES_MAX};
+use super::{Row, parse_row};
+use crate::ImportError;
+
+const COLUMN_NAMES: [&str; 3] = ["document", "principal", "role"];
+const SEPARATORS: [u8; 4] = *b",;\t|";
+/// The header must be within this many lines of the start.
+const HEADER_LINE_MAX: u64 = 100;
+
+pub(super) struct CsvTable {
+    record: CsvRecord,
+    /// The index of each of [`COLUMN_NAMES`].
+    column_indexes: [usize; 3],
+    column_count: usize,
+}
+
+impl CsvTable {
+    /// Finds the header at or after the current line of `lines`.
+    pub(super) fn read_header(lines: &mut LineReader<impl Read>) -> Result<Self, ImportError> {
+        let mut error = ImportError::at_line(
+            lines.line_number,
+            "expected the CSV header document,principal,role, or one JSON object on each line",
+        );
+        loop {
+            for separator in SEPARATORS {
+                let mut record = CsvRecord::new(separator);
+                record.append_line(&lines.line);
+                match COLUMN_NAMES
+                    .map(|name| record.find_columns(name))
+                    .each_ref()
+                    .map(Vec::as_slice)
+                {
+                    [&[document], &[principal], &[role]] => {
+                        let column_count = record.count_used_fields();
+                        return Ok(Self {
+                            record,
+                            column_indexes: [document, principal, role],
+                            column_count,
+                        });
+                    }
+                    // Skipping a grant as if it were a title would lose it silently.
+                    _ if record.is_grant() => return Err(error),
+                    [[], [], []] => {}
+                    columns => error = describe_partial_header(lines.line_number, columns),
+                }
+            }
+            if lines.line_number >= HEADER_LINE_MAX || !lines.read_nonblank_line()? {
+                return Err(error);
+            }
+        }
+    }
+
+    pub(super) fn read_row(
+        &mut self,
+        lines: &mut LineReader<impl Read>,
+    ) -> Result<Option<Row>, ImportError> {
+        while lines.read_nonblank_line()? {
+            let line_number = lines.line_number;
+            let build_error = |reason: &str| ImportError::at_line(line_number, reason);
+            self.record.clear();
+            while !self.record.append_line(&lines.line) {
+                if self.record.raw_text.len() > ROW_BYTES_MAX || !lines.read_line()? {
+                    return Err(build_error("a quoted field is not closed"));
+                }
+            }
+            let (field_count, column_count) = (self.record.count_used_fields(), self.column_count);
+            if field_count > column_count {
+                return Err(build_error(&format!(
+                    "the row has {field_count} fields and the header {column_count}; quote a \
+                     field that contains the separator"
+                )));
+            }
+            let [document, principal, role] =
+                self.column_indexes.map(|index| self.record.get_value(index).map_err(build_error));
+            let fields = [document?, principal?, role?];
+            // Concatenated files repeat their header.
+            let is_header =
+                fields.iter().zip(COLUMN_NAMES).all(|(field, name)| is_column_name(field, name));
+            if field_count > 0 && !is_header {
+                return parse_row(line_number, fields).map(Some);
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn describe_partial_header(line_number: u64, columns: [&[usize]; 3]) -> ImportError {
+    let mut columns = COLUMN_NAMES.into_iter().zip(columns);
+    let (name, indexes) =
+        columns.find(|(_, indexes)| indexes.len() != 1).expect("the header is partial");
+    let quantity = if indexes.is_empty() { "no" } else { "more than one" };
+    ImportError::at_line(line_number, format!("the header has {quantity} column named {name}"))
+}
+
+fn is_column_name(field: &str, name: &str) -> bool {
+    field.trim().trim_matches(['"', '\u{feff}']).eq_ignore_ascii_case(name)
+}
+
+/// One record. It is parsed line by line, so that line numbers are exact and its size is bounded.
+struct CsvRecord {
+    parser: Box<csv_core::Reader>,
+    raw_text: String,
+    /// The unquoted fields, concatenated.
+    field_text: String,
+    field_ends: Vec<usize>,
+}
+
+impl CsvRecord {
+    fn new(separator: u8) -> Self {
+        let parser = Box::new(ReaderBuilder::new().delimiter(separator).build());
+        Self { parser, raw_text: String::new(), field_text: String::new(), field_ends: Vec::new() }
+    }
+
+    fn clear(&mut self) {
+        self.raw_text.clear();
+        self.field_text.clear();
+        self.field_ends.clear();
+    }
+
+    /// Parses `line`, and returns `false` if it ends inside a quoted field.
+    fn append_line(&mut self, line: &str) -> bool {
+        self.raw_text += line;
+        let mut output = std::mem::take(&mut self.field_text).into_bytes();
+        let (mut input, mut length, mut is_complete) = (line.as_bytes(), output.len(), false);
+        output.resize(length + input.len(), 0);
+        while !input.is_empty() {
+            let (result, read_bytes, written_bytes) =
+                self.parser.read_field(input, &mut output[length..]);
+            (input, length) = (&input[read_bytes..], length + written_bytes);
+            if let ReadFieldResult::Field { record_end } = result {
+                self.field_ends.push(length);
+                is_complete = record_end;
+            }
+        }
+        output.truncate(length);
+        self.field_text =
+            String::from_utf8(output).expect("the parser removes only whole characters");
+        is_complete
+    }
+
+    fn get_field(&self, index: usize) -> &str {
+        let Some(end) = self.field_ends.get(index) else { return "" };
+        &self.field_text[index.checked_sub(1).map_or(0, |previous| self.field_ends[previous])..*end]
+    }
+
+    /// Returns a field without the spaces around it, unless quotes make them part of the value.
+    fn get_value(&self, index: usize) -> Result<&str, &'static str> {
+        let field = self.get_field(index);
+        let trimmed = field.trim();
+        let is_quoted = || self.raw_text.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
+        if trimmed.len() == field.len() || is_quoted() {
+            Ok(field)
+        } else if trimmed.starts_with('"') {
+            Err("a space precedes an opening quote; remove the space")
+        } else {
+            Ok(trimmed)
+        }
+    }
+
+    /// Returns the number of fields, without the blank ones at the end.
+    fn count_used_fields(&self) -> usize {
+        let is_used = |index: &usize| !self.get_field(*index).trim().is_empty();
+        (0..self.field_ends.len()).rfind(is_used).map_or(0, |index| index + 1)
+    }
+
+    fn find_columns(&self, name: &str) -> Vec<usize> {
+        (0..self.field_ends.len())
+            .filter(|index| is_column_name(self.get_field(*index), name))
+            .collect()
+    }
+
+    fn is_grant(&self) -> bool {
+        let mut fields = (0..self.field_ends.len()).map(|index| self.get_field(index).trim());
+        fields.clone().any(|field| field.parse::<Role>().is_ok())
+            && fields.any(|field| Principal::parse_listed(field).is_ok())
+    }
+}

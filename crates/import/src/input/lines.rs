@@ -1,0 +1,75 @@
+//! Numbered lines of bounded length.
+
+use std::io::{BufRead, BufReader, Read};
+
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+use crate::ImportError;
+
+/// Bytes in one row, ignored columns included.
+pub(super) const ROW_BYTES_MAX: usize = 1 << 20;
+const READ_BUFFER_BYTES: usize = 64 << 10;
+
+/// Reads UTF-8, or UTF-16 with a byte order mark. A line ends with LF, CR LF or CR.
+pub(super) struct LineReader<R> {
+    reader: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    is_after_carriage_return: bool,
+    /// The current line, which always ends with one LF.
+    pub(super) line: String,
+    /// The number of the current line, from 1.
+    pub(super) line_number: u64,
+}
+
+impl<R: Read> LineReader<R> {
+    pub(super) fn new(input: R) -> Self {
+        let decoder =
+            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+        let reader = BufReader::with_capacity(READ_BUFFER_BYTES, decoder);
+        Self { reader, is_after_carriage_return: false, line: String::new(), line_number: 0 }
+    }
+
+    /// Moves to the next line that is not blank, and returns `false` at the end of the input.
+    pub(super) fn read_nonblank_line(&mut self) -> Result<bool, ImportError> {
+        while self.read_line()? {
+            if !self.line.trim().is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Moves to the next line, and returns `false` at the end of the input.
+    pub(super) fn read_line(&mut self) -> Result<bool, ImportError> {
+        let line_number = self.line_number + 1;
+        let mut bytes = std::mem::take(&mut self.line).into_bytes();
+        bytes.clear();
+        let mut is_terminated = false;
+        while !is_terminated {
+            let buffer =
+                self.reader.fill_buf().map_err(|e| ImportError::at_line(line_number, e))?;
+            if buffer.is_empty() && bytes.is_empty() {
+                return Ok(false);
+            }
+            if std::mem::take(&mut self.is_after_carriage_return) && buffer.starts_with(b"\n") {
+                self.reader.consume(1);
+                continue;
+            }
+            let end = memchr::memchr2(b'\n', b'\r', buffer);
+            bytes.extend_from_slice(&buffer[..end.unwrap_or(buffer.len())]);
+            self.is_after_carriage_return = end.is_some_and(|end| buffer[end] == b'\r');
+            is_terminated = end.is_some() || buffer.is_empty();
+            let consumed_bytes = end.map_or(buffer.len(), |end| end + 1);
+            self.reader.consume(consumed_bytes);
+            if bytes.len() > ROW_BYTES_MAX {
+                let reason = format!("the line exceeds the limit of {ROW_BYTES_MAX} bytes");
+                return Err(ImportError::at_line(line_number, reason));
+            }
+        }
+        bytes.push(b'\n');
+        self.line_number = line_number;
+        self.line = String::from_utf8(bytes).map_err(|_| {
+            ImportError::at_line(line_number, "the text is not UTF-8; save the file as UTF-8")
+        })?;
+        Ok(true)
+    }
+}

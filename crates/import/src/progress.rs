@@ -1,0 +1,83 @@
+//! The counters of a running import, and the summary of a finished one.
+
+use std::sync::OnceLock;
+use std::sync::atomic::AtomicU64;
+
+use serde::Serialize;
+
+const LISTED_LINES_MAX: usize = 20;
+
+/// Counters that another thread may read while an import runs.
+#[derive(Debug, Default)]
+pub struct Progress {
+    /// Rows that validation has read.
+    pub read_row_count: AtomicU64,
+    /// The number of distinct rows, set when validation has finished.
+    pub total_row_count: OnceLock<u64>,
+    /// Rows that are written or skipped.
+    pub finished_row_count: AtomicU64,
+}
+
+/// What happened to the distinct rows of a file.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct Summary {
+    /// Rows that this run wrote.
+    pub imported_count: u64,
+    /// Rows that an earlier run of the same import wrote.
+    pub already_imported_count: u64,
+    /// Rows skipped because their grant was revoked or set by someone else since the start.
+    pub superseded_count: u64,
+    /// Rows skipped because their document is deleted.
+    pub deleted_document_count: u64,
+    /// Rows that the ledger rejected because their document would have too many group grants.
+    pub rejected_count: u64,
+    /// The line numbers of the first superseded rows.
+    pub superseded_lines: Vec<u64>,
+    /// The line numbers of the first rejected rows.
+    pub rejected_lines: Vec<u64>,
+}
+
+/// What happened to one row.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RowOutcome {
+    Imported,
+    AlreadyImported,
+    Superseded,
+    DocumentDeleted,
+    Rejected,
+}
+
+impl Summary {
+    pub(crate) fn count_row(&mut self, outcome: RowOutcome, line_number: u64) {
+        match outcome {
+            RowOutcome::Imported => self.imported_count += 1,
+            RowOutcome::AlreadyImported => self.already_imported_count += 1,
+            RowOutcome::DocumentDeleted => self.deleted_document_count += 1,
+            RowOutcome::Superseded => {
+                self.superseded_count += 1;
+                keep_first_lines(&mut self.superseded_lines, [line_number]);
+            }
+            RowOutcome::Rejected => {
+                self.rejected_count += 1;
+                keep_first_lines(&mut self.rejected_lines, [line_number]);
+            }
+        }
+    }
+
+    pub(crate) fn merge(mut self, other: Self) -> Self {
+        self.imported_count += other.imported_count;
+        self.already_imported_count += other.already_imported_count;
+        self.superseded_count += other.superseded_count;
+        self.deleted_document_count += other.deleted_document_count;
+        self.rejected_count += other.rejected_count;
+        keep_first_lines(&mut self.superseded_lines, other.superseded_lines);
+        keep_first_lines(&mut self.rejected_lines, other.rejected_lines);
+        self
+    }
+}
+
+fn keep_first_lines(lines: &mut Vec<u64>, more_lines: impl IntoIterator<Item = u64>) {
+    lines.extend(more_lines);
+    lines.sort_unstable();
+    lines.truncate(LISTED_LINES_MAX);
+}

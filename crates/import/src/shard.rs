@@ -1,0 +1,263 @@
+//! Writes one shard's rows without undoing any change made since the import's start.
+//!
+//! Every write has `base_size = checked_size`, and the import has seen every leaf from its start up
+//! to that size. So a revocation below `checked_size` is in `changes`, and its row is skipped. For
+//! a revocation at or above it, the state machine rejects the write, however late that arrives;
+//! the import then reads the log further and finds the revocation.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use freshledger_client::{Client, Error as ClientError, LeafPage, ProvenLeaf, Receipt};
+use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
+use freshledger_protocol::{
+    DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Rejection, Role, ShardId, Write,
+    WriteBody,
+};
+
+use crate::progress::RowOutcome;
+use crate::record::{GrantKey, Record};
+use crate::spill_queue::{Run, SpillQueue};
+use crate::start::{Start, Tag};
+use crate::{ImportError, Progress, Summary};
+
+/// The client sends a batch of this size as one request.
+const BATCH_BYTES_MAX: usize = 160 << 10;
+/// A shard gives up when this many consecutive attempts have timed out.
+const ATTEMPT_COUNT_MAX: usize = 3;
+
+/// The two calls that an import makes for a shard. Tests wrap a [`Client`] to force races.
+pub trait ShardClient: Clone + Send + Sync + 'static {
+    /// Reads verified leaves from index `start`.
+    fn read_log(
+        &self,
+        shard: ShardId,
+        start: u64,
+    ) -> impl Future<Output = Result<LeafPage, ClientError>> + Send;
+
+    /// Sends `writes` exactly as they are, and returns a result for each.
+    fn submit_writes(
+        &self,
+        writes: Vec<Write>,
+    ) -> impl Future<Output = Vec<Result<Receipt, ClientError>>> + Send;
+}
+
+impl ShardClient for Client {
+    async fn read_log(&self, shard: ShardId, start: u64) -> Result<LeafPage, ClientError> {
+        let read = LeafRead::Range { start, count: LEAF_READ_COUNT_MAX };
+        self.with_bulk_priority().read_leaves(shard, read).await
+    }
+
+    async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
+        self.with_bulk_priority().write_many(writes.into_iter().map(Into::into).collect()).await
+    }
+}
+
+/// A row of the current batch, with what the log says about its key.
+struct PendingRow {
+    row: Record,
+    /// The role in this import's latest grant.
+    imported_role: Option<Role>,
+    is_superseded: bool,
+    is_sent: bool,
+    outcome: Option<RowOutcome>,
+}
+
+pub(crate) struct ShardImport<C> {
+    client: C,
+    shard: ShardId,
+    tags: Vec<Tag>,
+    batch_writes_max: usize,
+    checked_size: u64,
+    /// Whether the newest known head has `checked_size`.
+    is_log_checked: bool,
+    /// Logged changes whose keys no batch has reached yet.
+    changes: SpillQueue,
+    /// In ascending order of key.
+    batch: Vec<PendingRow>,
+    summary: Summary,
+    progress: Arc<Progress>,
+}
+
+impl<C: ShardClient> ShardImport<C> {
+    pub(crate) fn new(client: C, shard: ShardId, start: &Start, progress: Arc<Progress>) -> Self {
+        // The rest of the window is left for other writers.
+        let window_share = (start.heads.manifest().window / 4).clamp(1, SHARD_WRITES_MAX as u64);
+        Self {
+            client,
+            shard,
+            tags: start.tags.clone(),
+            batch_writes_max: window_share as usize,
+            checked_size: start.heads.get_head(shard).map_or(0, |head| head.size),
+            is_log_checked: false,
+            changes: SpillQueue::default(),
+            batch: Vec::new(),
+            summary: Summary::default(),
+            progress,
+        }
+    }
+
+    pub(crate) async fn write_rows(mut self, mut rows: Run) -> Result<Summary, ImportError> {
+        let mut next_row = rows.read_record()?;
+        let mut attempt_count = 1;
+        loop {
+            self.fill_batch(&mut next_row, &mut rows)?;
+            if self.batch.is_empty() {
+                return Ok(self.summary);
+            }
+            attempt_count = match self.attempt_batch().await {
+                Err(error) if error.is_unavailable() && attempt_count < ATTEMPT_COUNT_MAX => {
+                    attempt_count + 1
+                }
+                result => result.map(|()| 1)?,
+            };
+        }
+    }
+
+    fn fill_batch(
+        &mut self,
+        next_row: &mut Option<Record>,
+        rows: &mut Run,
+    ) -> Result<(), ImportError> {
+        let mut document_count = split_writes(&mut self.batch).count();
+        let mut batch_bytes: usize = self.batch.iter().map(|it| it.row.key.as_bytes().len()).sum();
+        while let Some(row) = next_row.take_if(|row| {
+            let is_new =
+                self.batch.last().is_none_or(|last| !last.row.key.has_same_document(&row.key));
+            document_count += usize::from(is_new);
+            batch_bytes += row.key.as_bytes().len();
+            document_count <= self.batch_writes_max && batch_bytes <= BATCH_BYTES_MAX
+        }) {
+            self.batch.push(PendingRow {
+                row,
+                imported_role: None,
+                is_superseded: false,
+                is_sent: false,
+                outcome: None,
+            });
+            *next_row = rows.read_record()?;
+        }
+        Ok(())
+    }
+
+    /// Removes from the batch every row whose outcome becomes known.
+    async fn attempt_batch(&mut self) -> Result<(), ImportError> {
+        while !self.is_log_checked {
+            let page = self.client.read_log(self.shard, self.checked_size).await?;
+            page.leaves.iter().try_for_each(|leaf| self.record_changes(leaf))?;
+            self.checked_size += page.leaves.len() as u64;
+            self.is_log_checked = self.checked_size >= page.head.size;
+        }
+        self.apply_changes()?;
+        self.remove_finished_rows();
+        let result = self.submit_batch().await;
+        self.remove_finished_rows();
+        result
+    }
+
+    fn record_changes(&mut self, leaf: &ProvenLeaf) -> Result<(), ImportError> {
+        // An `Unchanged` revocation counts: it may have come before the import reached the row.
+        let LeafContent::Write {
+            write: Write { request_id, body: WriteBody::Document { document, changes }, .. },
+            outcome: Outcome::Changed | Outcome::Unchanged,
+            ..
+        } = leaf.decode().map_err(ClientError::InvalidProof)?.content
+        else {
+            return Ok(());
+        };
+        let is_own = self.tags.contains(&Tag::from_prefix(&request_id.0));
+        let object = ObjectKey::for_document(&document);
+        for change in changes {
+            let (principal, role) = match change {
+                DocumentChange::Grant(principal, role) => (principal, is_own.then_some(role)),
+                DocumentChange::Revoke(principal) => (principal, None),
+                DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
+                    continue;
+                }
+            };
+            let key = GrantKey::new(&object, &document, &principal);
+            self.changes.push(Record { key, position: leaf.index, role })?;
+        }
+        Ok(())
+    }
+
+    fn apply_changes(&mut self) -> Result<(), ImportError> {
+        let last_key = self.batch.last().expect("the batch has a row").row.key.clone();
+        while let Some(change) = self.changes.pop_if(|change| change.key <= last_key)? {
+            if let Ok(index) = self.batch.binary_search_by(|it| it.row.key.cmp(&change.key)) {
+                self.batch[index].imported_role = change.role;
+                self.batch[index].is_superseded |= change.role.is_none();
+            }
+        }
+        for pending in &mut self.batch {
+            if pending.is_superseded {
+                pending.outcome = Some(RowOutcome::Superseded);
+            } else if pending.imported_role == pending.row.role {
+                pending.outcome = Some(if pending.is_sent {
+                    RowOutcome::Imported
+                } else {
+                    RowOutcome::AlreadyImported
+                });
+            }
+        }
+        Ok(())
+    }
+
+    async fn submit_batch(&mut self) -> Result<(), ImportError> {
+        let tag = *self.tags.last().expect("an import has its own tag");
+        let writes =
+            split_writes(&mut self.batch).map(|rows| build_write(rows, tag, self.checked_size));
+        let results = self.client.submit_writes(writes.collect()).await;
+
+        // If the log grew by exactly these writes, their receipts have shown every new leaf.
+        let expected_size = self.checked_size + results.len() as u64;
+        self.is_log_checked =
+            results.iter().all(|it| it.as_ref().is_ok_and(|receipt| receipt.size <= expected_size));
+        if self.is_log_checked {
+            self.checked_size = expected_size;
+        }
+        let mut batch_result = Ok(());
+        for (rows, result) in split_writes(&mut self.batch).zip(results) {
+            let outcome = match result {
+                Ok(_) => Some(RowOutcome::Imported),
+                Err(ClientError::Rejected(Rejection::DocumentDeleted)) => {
+                    Some(RowOutcome::DocumentDeleted)
+                }
+                Err(ClientError::Rejected(Rejection::TooManyGroups)) => Some(RowOutcome::Rejected),
+                Err(ClientError::Rejected(Rejection::StaleBase)) => None,
+                Err(error) => {
+                    batch_result = batch_result.and(Err(error.into()));
+                    None
+                }
+            };
+            for pending in rows {
+                (pending.outcome, pending.is_sent) = (outcome, true);
+            }
+        }
+        batch_result
+    }
+
+    fn remove_finished_rows(&mut self) {
+        let row_count = self.batch.len();
+        self.batch.retain(|PendingRow { row, outcome, .. }| {
+            outcome.inspect(|outcome| self.summary.count_row(*outcome, row.position)).is_none()
+        });
+        let finished_count = (row_count - self.batch.len()) as u64;
+        self.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
+    }
+}
+
+fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingRow]> {
+    batch
+        .chunk_by_mut(|left, right| left.row.key.has_same_document(&right.row.key))
+        .flat_map(|rows| rows.chunks_mut(WRITE_CHANGES_MAX))
+}
+
+fn build_write(rows: &[PendingRow], tag: Tag, base_size: u64) -> Write {
+    let build_grant = |PendingRow { row, .. }: &PendingRow| {
+        DocumentChange::Grant(row.key.decode_fields().1, row.role.expect("a row has a role"))
+    };
+    let document = rows[0].row.key.decode_fields().0;
+    let body = WriteBody::Document { document, changes: rows.iter().map(build_grant).collect() };
+    Write { request_id: tag.generate_request_id(), base_size, if_version: None, body }
+}
