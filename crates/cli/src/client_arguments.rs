@@ -1,0 +1,115 @@
+//! The options of every client command, and the life cycle of its client.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use freshledger_client::{Client, ClientConfig, ClientOptions, Error, ForkEvidence};
+use freshledger_protocol::NodeId;
+use freshledger_transport::{FileAccess, write_file_atomically};
+use tokio::runtime::Builder;
+
+use crate::output::print_diagnostic;
+use crate::values::{parse_duration, parse_node_id};
+
+#[derive(Debug, Args)]
+pub(crate) struct ClientArguments {
+    /// The client's configuration
+    #[arg(long, global = true, env = "FRESHLEDGER_CONFIG", value_name = "CLIENT_TOML")]
+    config: Option<PathBuf>,
+    /// The time limit of a request, with all its retries
+    #[arg(long, global = true, default_value = "5s", value_parser = parse_duration)]
+    timeout: Duration,
+    /// Use only this node as the coordinator for its cell
+    #[arg(long, global = true, value_name = "ID", value_parser = parse_node_id)]
+    node: Option<NodeId>,
+}
+
+impl ClientArguments {
+    pub(crate) fn new(config: PathBuf, timeout: Duration) -> Self {
+        Self { config: Some(config), timeout, node: None }
+    }
+
+    pub(crate) fn load_config(&self) -> anyhow::Result<ClientConfig> {
+        let path = self.config.as_ref().context(
+            "the client configuration is missing; pass --config or set FRESHLEDGER_CONFIG",
+        )?;
+        ClientConfig::load(path).context("invalid client configuration")
+    }
+
+    /// Fails if writing to `output_path` would replace one of the client's own files.
+    pub(crate) fn validate_output_path(&self, output_path: Option<&Path>) -> anyhow::Result<()> {
+        let Some(Ok(output_path)) = output_path.map(Path::canonicalize) else { return Ok(()) };
+        let ClientConfig { credential_file, manifest_file, head_file, .. } = self.load_config()?;
+        let mut own_files =
+            [credential_file, manifest_file, head_file].into_iter().chain(self.config.clone());
+        let is_own_file =
+            own_files.any(|file| file.canonicalize().is_ok_and(|file| file == output_path));
+        ensure!(
+            !is_own_file,
+            "{output_path:?} is one of the client's own files; choose another path"
+        );
+        Ok(())
+    }
+
+    /// Runs `operation` on this thread, then stores the trusted heads, even after an error.
+    pub(crate) fn run_operation<T>(
+        &self,
+        operation: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.run_on_runtime(Builder::new_current_thread(), operation)
+    }
+
+    /// Like [`Self::run_operation`], with a worker thread for each core.
+    pub(crate) fn run_parallel_operation<T>(
+        &self,
+        operation: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.run_on_runtime(Builder::new_multi_thread(), operation)
+    }
+
+    fn run_on_runtime<T>(
+        &self,
+        mut builder: Builder,
+        operation: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let config = self.load_config()?;
+        let options = ClientOptions { timeout: self.timeout, coordinator: self.node };
+        let runtime = builder.enable_all().build()?;
+        let result = runtime.block_on(async {
+            let client = Client::open(&config, options).await?;
+            match (operation(&client).await, client.flush().await) {
+                (Ok(_), Err(error)) => Err(error)
+                    .context("the operation completed, but the trusted heads cannot be stored"),
+                (_, Err(fork @ Error::Fork(_))) => Err(fork.into()),
+                (result, _) => result,
+            }
+        });
+        // Dropping the runtime would wait for DNS lookups that have already timed out.
+        runtime.shutdown_background();
+        result.inspect_err(|error| {
+            if let Some(evidence) = error.downcast_ref().and_then(find_fork_evidence) {
+                save_fork_evidence(&config.head_file, evidence);
+            }
+        })
+    }
+}
+
+fn find_fork_evidence(error: &Error) -> Option<&ForkEvidence> {
+    match error {
+        Error::Fork(evidence) => Some(evidence),
+        Error::OutcomeUnknown(cause) => find_fork_evidence(cause),
+        _ => None,
+    }
+}
+
+fn save_fork_evidence(head_file: &Path, evidence: &ForkEvidence) {
+    let head = evidence.heads().larger();
+    let path =
+        head_file.with_file_name(format!("fork-shard-{}-size-{}.json", head.shard, head.size));
+    match write_file_atomically(&path, evidence.to_json().as_bytes(), FileAccess::Public) {
+        Ok(()) => print_diagnostic(&format!("The two signed heads are saved in {path:?}.")),
+        Err(error) => print_diagnostic(&format!("The signed heads cannot be saved: {error}")),
+    }
+}

@@ -1,0 +1,92 @@
+//! The `group` commands.
+
+use clap::{Args, Subcommand};
+use freshledger_protocol::{GroupChange, Principal, WriteBody};
+use serde_json::json;
+
+use super::read::build_listing_report;
+use super::write::{WriteCondition, submit_write};
+use crate::client_arguments::ClientArguments;
+use crate::exit::ExitStatus;
+use crate::output::Report;
+use crate::values::{parse_account, parse_group};
+
+#[derive(Debug, Args)]
+pub(crate) struct GroupArguments {
+    #[command(subcommand)]
+    command: GroupCommand,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Debug, Subcommand)]
+enum GroupCommand {
+    /// Add a member
+    Add(ChangeArguments),
+    /// Remove a member
+    Remove(ChangeArguments),
+    /// List all members
+    List {
+        /// group:ID
+        group: String,
+    },
+    /// Decide whether a principal is a member
+    Check(MemberArguments),
+}
+
+#[derive(Debug, Args)]
+struct MemberArguments {
+    /// group:ID
+    group: String,
+    /// user:ID or service:ID
+    principal: String,
+}
+
+#[derive(Debug, Args)]
+struct ChangeArguments {
+    #[command(flatten)]
+    member: MemberArguments,
+    #[command(flatten)]
+    condition: WriteCondition,
+}
+
+pub(crate) fn run_group_command(
+    GroupArguments { command, client }: GroupArguments,
+) -> anyhow::Result<Report> {
+    match command {
+        GroupCommand::Add(arguments) => change_group(&client, &arguments, GroupChange::Add),
+        GroupCommand::Remove(arguments) => change_group(&client, &arguments, GroupChange::Remove),
+        GroupCommand::List { group } => {
+            let group = parse_group(&group)?;
+            let listing =
+                client.run_operation(async |client| Ok(client.list_members(&group).await?))?;
+            Ok(build_listing_report(&listing))
+        }
+        GroupCommand::Check(arguments) => check_membership(&client, &arguments),
+    }
+}
+
+fn change_group(
+    client: &ClientArguments,
+    ChangeArguments { member, condition }: &ChangeArguments,
+    build_change: fn(Principal) -> GroupChange,
+) -> anyhow::Result<Report> {
+    let group = parse_group(&member.group)?;
+    let changes = vec![build_change(parse_account(&member.principal)?)];
+    submit_write(client, condition, WriteBody::Group { group, changes })
+}
+
+fn check_membership(
+    client: &ClientArguments,
+    arguments: &MemberArguments,
+) -> anyhow::Result<Report> {
+    let (group, account) = (parse_group(&arguments.group)?, parse_account(&arguments.principal)?);
+    let is_member =
+        client.run_operation(async |client| Ok(client.is_member(&group, &account).await?))?;
+    let (text, status) = if is_member {
+        ("member", ExitStatus::Success)
+    } else {
+        ("not a member", ExitStatus::NotAllowed)
+    };
+    Ok(Report::new(text, json!({ "member": is_member })).with_status(status))
+}

@@ -1,0 +1,133 @@
+//! `import`: its arguments, progress bar and summary.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use clap::Args;
+use freshledger_client::load_cursor;
+use freshledger_import::{
+    ConflictPolicy, ImportError, ImportOptions, Progress, StartStore, Summary, forget_import,
+    prepare_import,
+};
+use indicatif::{ProgressBar, ProgressStyle};
+use serde_json::json;
+
+use crate::client_arguments::ClientArguments;
+use crate::exit::ExitStatus;
+use crate::output::Report;
+use crate::values::parse_keyword;
+
+const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Args)]
+pub(crate) struct ImportArguments {
+    /// CSV with the columns document,principal,role, or JSON Lines; - is standard input
+    file: PathBuf,
+    /// If rows give one principal two roles on a document: reject, last or highest
+    #[arg(long, value_name = "POLICY", default_value = "reject", value_parser = parse_keyword::<ConflictPolicy>)]
+    on_conflict: ConflictPolicy,
+    /// Also preserve every change after this cursor, saved before the file was exported
+    #[arg(long, value_name = "CURSOR")]
+    since: Option<PathBuf>,
+    /// Import nothing, and forget the import's start: the next one restores revoked grants
+    #[arg(long, conflicts_with = "since")]
+    forget: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> {
+    let config = arguments.client.load_config()?;
+    let store = StartStore::new(&config);
+    let file = &arguments.file;
+    let options = ImportOptions {
+        path: if file.as_os_str() == "-" { "/dev/stdin".into() } else { file.clone() },
+        conflict_policy: arguments.on_conflict,
+        since: arguments
+            .since
+            .as_ref()
+            .map(|path| load_cursor(path, &config.root_key))
+            .transpose()?,
+    };
+    let progress = Arc::new(Progress::default());
+    let import_file = async |client: &_| {
+        let describe_failure =
+            |error| convert_error(error).context(format!("nothing was imported from {file:?}"));
+        if arguments.forget {
+            forget_import(client, &store, &options, &progress).await.map_err(describe_failure)?;
+            let text = "The next import of this file overwrites every grant that it lists.";
+            return Ok(Report::new(text, json!({ "forgotten": true })));
+        }
+        let import =
+            prepare_import(client, &store, &options, &progress).await.map_err(describe_failure)?;
+        let summary = import.write_rows(client).await.map_err(|error| {
+            convert_error(error)
+                .context("the import is incomplete; repeat the command to resume it")
+        })?;
+        Ok(build_report(&summary))
+    };
+    arguments.client.run_parallel_operation(async |client| {
+        tokio::select! {
+            result = import_file(client) => result,
+            never = draw_progress(&progress) => match never {},
+        }
+    })
+}
+
+/// Unwraps a client's error, which decides the exit code.
+fn convert_error(error: ImportError) -> anyhow::Error {
+    match error {
+        ImportError::Client(error) => anyhow!(error),
+        error => anyhow!(error),
+    }
+}
+
+/// Draws on standard error if that is a terminal. Dropping the future clears the bar.
+async fn draw_progress(progress: &Progress) -> std::convert::Infallible {
+    let build_style =
+        |template| ProgressStyle::with_template(template).expect("the template is valid");
+    let bar =
+        ProgressBar::no_length().with_style(build_style("{spinner} validating: {human_pos} rows"));
+    loop {
+        tokio::time::sleep(REDRAW_INTERVAL).await;
+        let Some(total_row_count) = progress.total_row_count.get() else {
+            bar.set_position(progress.read_row_count.load(Ordering::Relaxed));
+            continue;
+        };
+        if bar.length().is_none() {
+            bar.reset();
+            bar.set_length(*total_row_count);
+            bar.set_style(build_style(
+                "importing {wide_bar} {human_pos}/{human_len} rows, {eta} left",
+            ));
+        }
+        bar.set_position(progress.finished_row_count.load(Ordering::Relaxed));
+    }
+}
+
+fn build_report(summary: &Summary) -> Report {
+    let mut text = format!("imported: {}", summary.imported_count);
+    for (label, row_count, lines) in [
+        ("already imported", summary.already_imported_count, &[][..]),
+        ("skipped, document deleted", summary.deleted_document_count, &[]),
+        (
+            "skipped, revoked or changed since the import began",
+            summary.superseded_count,
+            &summary.superseded_lines,
+        ),
+        ("rejected, too many group grants", summary.rejected_count, &summary.rejected_lines),
+    ] {
+        if row_count > 0 {
+            text += &format!("\n{label}: {row_count}");
+        }
+        if !lines.is_empty() {
+            text += &format!(", first lines: {lines:?}");
+        }
+    }
+    let status =
+        if summary.rejected_count == 0 { ExitStatus::Success } else { ExitStatus::Rejected };
+    Report::new(text, summary).with_status(status)
+}

@@ -1,0 +1,85 @@
+//! The commands. Each returns a [`Report`], which `main` prints.
+
+mod check;
+mod cluster;
+mod cluster_status;
+mod credential;
+mod demo;
+mod group;
+mod import;
+mod node;
+mod read;
+mod write;
+
+use clap::Subcommand;
+use freshledger_protocol::DocumentChange;
+
+use crate::output::Report;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Start a temporary local cluster, show the main job and its failure cases, and clean up
+    Demo,
+    /// Create, start, inspect, change and stop a cluster
+    #[command(subcommand)]
+    Cluster(cluster::ClusterCommand),
+    /// Issue, revoke and list client credentials
+    #[command(subcommand)]
+    Credential(credential::CredentialCommand),
+    /// Run one node in the foreground
+    Node(node::NodeArguments),
+    /// State that a waiting node's disk is current; a wrong statement voids every promise
+    Vouch(node::VouchArguments),
+    /// Set a principal's role on a document
+    Grant(write::GrantArguments),
+    /// Remove a principal's grant on a document
+    Revoke(write::RevokeArguments),
+    /// Delete a document permanently
+    Delete(write::DocumentWriteArguments),
+    /// Move a document to the trash, keeping its ACL
+    Trash(write::DocumentWriteArguments),
+    /// Restore a document from the trash
+    Untrash(write::DocumentWriteArguments),
+    /// Delete a user's or service's account permanently
+    DeleteAccount(write::DeleteAccountArguments),
+    /// Change and read a group's members
+    Group(group::GroupArguments),
+    /// Decide whether a principal may access a document
+    Check(check::CheckArguments),
+    /// List all grants of a document
+    Acl(read::DocumentArguments),
+    /// Show whether a document is active, trashed or deleted, and its version
+    DocumentStatus(read::DocumentArguments),
+    /// Show whether an account is active or deleted
+    AccountStatus(read::AccountArguments),
+    /// Fetch a certified head for every shard
+    Heads(read::HeadsArguments),
+    /// Verify a saved proof, or fork evidence, offline
+    Verify(check::VerifyArguments),
+    /// Load grants from CSV or JSON Lines; repeat the command to resume
+    Import(import::ImportArguments),
+}
+
+pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Report> {
+    match command {
+        Command::Demo => demo::run_demo(is_json),
+        Command::Cluster(command) => cluster::run_cluster_command(command),
+        Command::Credential(command) => credential::run_credential_command(command),
+        Command::Node(arguments) => node::run_node(&arguments),
+        Command::Vouch(arguments) => node::run_vouch(&arguments),
+        Command::Grant(arguments) => write::run_grant(&arguments),
+        Command::Revoke(arguments) => write::run_revoke(&arguments),
+        Command::Delete(arguments) => write::change_document(&arguments, DocumentChange::Delete),
+        Command::Trash(arguments) => write::change_document(&arguments, DocumentChange::Trash),
+        Command::Untrash(arguments) => write::change_document(&arguments, DocumentChange::Untrash),
+        Command::DeleteAccount(arguments) => write::run_delete_account(&arguments),
+        Command::Group(arguments) => group::run_group_command(arguments),
+        Command::Check(arguments) => check::run_check(&arguments),
+        Command::Acl(arguments) => read::run_acl(&arguments),
+        Command::DocumentStatus(arguments) => read::run_document_status(&arguments),
+        Command::AccountStatus(arguments) => read::run_account_status(&arguments),
+        Command::Heads(arguments) => read::run_heads(&arguments),
+        Command::Verify(arguments) => check::run_verify(&arguments),
+        Command::Import(arguments) => import::run_import(&arguments),
+    }
+}

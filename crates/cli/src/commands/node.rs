@@ -1,0 +1,57 @@
+//! The commands that run on a node's own host.
+
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use clap::Args;
+use freshledger_cluster::{run_node_process, vouch_for_node};
+use freshledger_server::NodeConfig;
+use serde_json::json;
+
+use crate::output::{Report, print_diagnostic};
+
+#[derive(Debug, Args)]
+pub(crate) struct NodeArguments {
+    /// The node's configuration
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct VouchArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Confirm without a prompt: node-ID-disk-is-current
+    #[arg(long, value_name = "STATEMENT")]
+    confirm: Option<String>,
+}
+
+pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
+    run_node_process(&arguments.config)?;
+    Ok(Report::empty())
+}
+
+pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
+    let NodeConfig { id, data_directory, .. } = NodeConfig::load(&arguments.node.config)?;
+    print_diagnostic(&format!(
+        "WARNING: you are stating that {data_directory:?} holds everything that node {id}\n\
+         ever wrote. The node cannot check this. If the disk was restored from a backup or a\n\
+         snapshot, or lost synced writes, the cluster's promises are void: acknowledged writes can\n\
+         be lost, revoked access can be certified as fresh, and the log can fork.\n\
+         The safe alternative is to start the peers that `cluster status` says it waits for."
+    ));
+    let expected = format!("node-{id}-disk-is-current");
+    let mut statement = arguments.confirm.clone().unwrap_or_default();
+    if arguments.confirm.is_none() && io::stdin().is_terminal() {
+        print_diagnostic(&format!("To continue, type {expected}"));
+        io::stdin().read_line(&mut statement)?;
+    }
+    ensure!(
+        statement.trim() == expected,
+        "not confirmed; to accept the risk, pass --confirm {expected}"
+    );
+    vouch_for_node(&arguments.node.config)?;
+    let text = format!("Node {id} restarted with the voucher, which applies to no later start.");
+    Ok(Report::new(text, json!({ "vouched": id })))
+}

@@ -1,0 +1,93 @@
+//! The commands that read listings, statuses and heads.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use freshledger_client::{Listing, save_cursor};
+use freshledger_protocol::{Head, ObjectKey, Read, Role};
+use serde_json::json;
+
+use crate::client_arguments::ClientArguments;
+use crate::output::{Report, format_table, format_value};
+use crate::values::{parse_account, parse_document};
+
+#[derive(Debug, Args)]
+pub(crate) struct DocumentArguments {
+    /// The document's id
+    document: String,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct AccountArguments {
+    /// user:ID or service:ID
+    principal: String,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct HeadsArguments {
+    /// Also write the heads to a cursor file, which the application backs up with its data
+    #[arg(long, value_name = "CURSOR")]
+    save: Option<PathBuf>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_acl(
+    DocumentArguments { document, client }: &DocumentArguments,
+) -> anyhow::Result<Report> {
+    let document = parse_document(document)?;
+    let listing = client.run_operation(async |client| Ok(client.list_acl(&document).await?))?;
+    Ok(build_listing_report(&listing))
+}
+
+pub(crate) fn build_listing_report(listing: &Listing) -> Report {
+    let summary = format!(
+        "{} (shard {}, version {}), entries: {}",
+        format_value(listing.status),
+        listing.shard,
+        format_value(listing.version),
+        listing.entries.len()
+    );
+    let rows = listing.entries.iter().map(|entry| {
+        let note = if entry.is_deleted { "account deleted" } else { "" };
+        format!("{}\t{}\t{note}", entry.principal, entry.role.map_or("member", Role::as_str))
+    });
+    Report::new(format_table(&summary, rows), listing)
+}
+
+pub(crate) fn run_document_status(arguments: &DocumentArguments) -> anyhow::Result<Report> {
+    read_status(&arguments.client, ObjectKey::for_document(&parse_document(&arguments.document)?))
+}
+
+pub(crate) fn run_account_status(arguments: &AccountArguments) -> anyhow::Result<Report> {
+    read_status(&arguments.client, ObjectKey::for_account(&parse_account(&arguments.principal)?))
+}
+
+fn read_status(client: &ClientArguments, object: ObjectKey) -> anyhow::Result<Report> {
+    let read =
+        client.run_operation(async |client| Ok(client.read(Read::Header { object }).await?))?;
+    let (status, version, shard) = (read.status(), read.version(), read.shard());
+    Ok(Report::new(
+        format!("{} (shard {shard}, version {})", format_value(status), format_value(version)),
+        json!({ "status": status, "version": version, "shard": shard, "size": read.size() }),
+    ))
+}
+
+pub(crate) fn run_heads(
+    HeadsArguments { save, client }: &HeadsArguments,
+) -> anyhow::Result<Report> {
+    client.validate_output_path(save.as_deref())?;
+    let cursor = client.run_operation(async |client| Ok(client.fetch_heads().await?))?;
+    if let Some(path) = save {
+        save_cursor(path, &cursor)?;
+    }
+    let heads: Vec<_> = cursor.heads().iter().map(|head| head.head()).collect();
+    let rows = heads.iter().map(|Head { shard, epoch, size, log_root, .. }| {
+        format!("{shard}\t{epoch}\t{size}\t{}", hex::encode(log_root))
+    });
+    Ok(Report::new(format_table("SHARD\tEPOCH\tSIZE\tLOG ROOT", rows), json!({ "heads": heads })))
+}

@@ -1,0 +1,42 @@
+//! The `freshledger` command.
+
+mod client_arguments;
+mod commands;
+mod exit;
+mod output;
+mod values;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::exit::ExitStatus;
+
+/// A replicated ledger of permissions and deletions whose every answer is proven fresh.
+#[derive(Debug, Parser)]
+#[command(version, after_help = exit::EXIT_CODES_HELP)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Print the result, or the error, as one line of JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+fn main() -> ExitCode {
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if error.use_stderr() => {
+            // The message may quote an argument that holds control characters.
+            output::print_diagnostic(error.to_string().trim_end());
+            return ExitStatus::BadInput.into();
+        }
+        Err(help_or_version) => help_or_version.exit(),
+    };
+    let is_json = arguments.json;
+    commands::run_command(arguments.command, is_json)
+        .and_then(|report| output::print_report(&report, is_json))
+        .unwrap_or_else(|error| output::print_error(&error, is_json))
+        .into()
+}

@@ -1,0 +1,103 @@
+//! Everything that the command prints.
+
+use std::io::{self, ErrorKind, Write};
+
+use anyhow::Context;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tabwriter::TabWriter;
+
+use crate::exit::{ExitStatus, classify_error};
+
+/// The result of a command, in both output formats. `main` prints it after the command has
+/// returned, and so after the trusted heads are stored.
+#[derive(Debug)]
+pub(crate) struct Report {
+    text: String,
+    json: Value,
+    status: ExitStatus,
+}
+
+impl Report {
+    pub(crate) fn new(text: impl Into<String>, json: impl Serialize) -> Self {
+        let json = serde_json::to_value(json).expect("keys are strings and paths are UTF-8");
+        Self { text: text.into(), json, status: ExitStatus::Success }
+    }
+
+    /// Creates the report of a command that has nothing more to print.
+    pub(crate) fn empty() -> Self {
+        Self::new("", Value::Null)
+    }
+
+    pub(crate) fn with_status(self, status: ExitStatus) -> Self {
+        Self { status, ..self }
+    }
+}
+
+pub(crate) fn print_report(report: &Report, is_json: bool) -> anyhow::Result<ExitStatus> {
+    if is_json && !report.json.is_null() {
+        print_line(&report.json.to_string())?;
+    } else if !is_json && !report.text.is_empty() {
+        print_line(&report.text)?;
+    }
+    Ok(report.status)
+}
+
+pub(crate) fn print_error(error: &anyhow::Error, is_json: bool) -> ExitStatus {
+    let (status, message) = (classify_error(error), format!("{error:#}"));
+    print_diagnostic(&format!("error: {}", message.trim_end()));
+    if is_json {
+        // The error has already been reported on standard error.
+        let _ = print_line(&json!({ "error": status, "message": message }).to_string());
+    }
+    status
+}
+
+/// Writes a line to standard output, and returns `false` if the reader has closed the pipe.
+///
+/// A closed pipe is not an error, so that it never changes the exit code of a decision.
+pub(crate) fn print_line(text: &str) -> anyhow::Result<bool> {
+    match io::stdout().write_all(build_safe_line(text).as_bytes()) {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
+        result => result.map(|()| true).context("cannot write to standard output"),
+    }
+}
+
+/// Writes a line to standard error. A failure cannot be reported anywhere.
+pub(crate) fn print_diagnostic(text: &str) {
+    let _ = io::stderr().write_all(build_safe_line(text).as_bytes());
+}
+
+/// Escapes control characters, in JSON's notation, so that no text can drive the terminal.
+fn build_safe_line(text: &str) -> String {
+    let mut line = String::with_capacity(text.len() + 1);
+    for character in text.chars() {
+        if character.is_control() && !matches!(character, '\n' | '\t') {
+            line += &format!("\\u{:04x}", u32::from(character));
+        } else {
+            line.push(character);
+        }
+    }
+    line + "\n"
+}
+
+/// Aligns the tab-separated columns of `header` and `rows`.
+pub(crate) fn format_table(header: &str, rows: impl IntoIterator<Item = String>) -> String {
+    let format_rows = || {
+        let mut writer = TabWriter::new(Vec::new());
+        writeln!(writer, "{header}")?;
+        rows.into_iter().try_for_each(|row| writeln!(writer, "{row}"))?;
+        writer.into_inner().map_err(io::Error::other)
+    };
+    let bytes = format_rows().expect("writing to memory cannot fail");
+    String::from_utf8_lossy(&bytes).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
+}
+
+/// Formats a scalar as in the JSON output, without quotes and with `none` for null.
+pub(crate) fn format_value(value: impl Serialize) -> String {
+    match json!(value) {
+        Value::Null => "none".to_owned(),
+        Value::String(text) => text,
+        value => value.to_string(),
+    }
+}

@@ -1,0 +1,40 @@
+//! Parsers of argument values.
+//!
+//! Commands parse ids themselves, because clap's errors quote the value, and a link is a secret.
+
+use std::time::Duration;
+
+use freshledger_protocol::{Identifier, InputError, NodeId, Principal};
+
+pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
+    match humantime::parse_duration(text) {
+        Ok(Duration::ZERO) => Err("expected a duration above zero".to_owned()),
+        result => result.map_err(|error| error.to_string()),
+    }
+}
+
+/// Parses the name of an enum's variant, in any letter case.
+pub(crate) fn parse_keyword<T: serde::de::DeserializeOwned>(text: &str) -> serde_json::Result<T> {
+    serde_json::from_value(text.to_ascii_lowercase().into())
+}
+
+pub(crate) fn parse_node_id(text: &str) -> Result<NodeId, std::num::ParseIntError> {
+    text.parse().map(NodeId)
+}
+
+pub(crate) fn parse_document(text: &str) -> Result<Identifier, InputError> {
+    Identifier::parse("document", text)
+}
+
+/// Parses `group:ID`, and returns the id.
+pub(crate) fn parse_group(text: &str) -> Result<Identifier, InputError> {
+    let id =
+        text.strip_prefix("group:").ok_or_else(|| InputError::new("group", "expected group:ID"));
+    Identifier::parse("group", id?)
+}
+
+pub(crate) fn parse_account(text: &str) -> Result<Principal, InputError> {
+    Some(text.parse()?)
+        .filter(Principal::is_account)
+        .ok_or_else(|| InputError::new("principal", "expected user:ID or service:ID"))
+}

@@ -1,0 +1,221 @@
+//! `import`: the command, and the library with forced races.
+
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use freshledger_client::{Client, Error, LeafPage, Receipt};
+use freshledger_cluster::InitOptions;
+use freshledger_import::{
+    ConflictPolicy, ImportError, ImportOptions, ShardClient, StartStore, Summary, prepare_import,
+};
+use freshledger_protocol::{Identifier, Principal, ShardId, Write};
+use serde_json::json;
+
+use crate::support::{TestCluster, build_command, collect_output};
+
+const HEADER: &str = "document,principal,role\n";
+
+fn build_table(document_count: usize) -> String {
+    let rows = (0..document_count).map(|index| format!("d{index},anyone,editor\n"));
+    HEADER.to_owned() + &rows.collect::<String>()
+}
+
+fn count_leaves(cluster: &TestCluster) -> u64 {
+    let heads = cluster.run_successfully("heads");
+    heads["heads"].as_array().unwrap().iter().map(|head| head["size"].as_u64().unwrap()).sum()
+}
+
+/// Starts one shard whose window is so short that a batch has 4 writes.
+fn start_with_short_window() -> TestCluster {
+    TestCluster::start_with_options(InitOptions {
+        shard_count: 1,
+        window: 16,
+        ..InitOptions::default()
+    })
+}
+
+#[test]
+fn rows_of_one_document_share_writes() {
+    let cluster = TestCluster::start();
+    let rows: String =
+        (0..5000).map(|index| format!("d{},user:u{index},viewer\n", index % 2)).collect();
+    cluster.write_file("grants.csv", format!("{HEADER}{rows}{rows}"));
+    assert_eq!(cluster.run_successfully("import grants.csv")["imported_count"], 5000);
+    assert_eq!(cluster.run_successfully("acl d1")["entries"].as_array().unwrap().len(), 2500);
+    assert_eq!(cluster.run_successfully("import grants.csv")["already_imported_count"], 5000);
+    assert_eq!(count_leaves(&cluster), 6);
+}
+
+#[test]
+fn invalid_file_names_the_line_and_writes_nothing() {
+    let cluster = TestCluster::start();
+    let groups: String = (0..257).map(|index| format!("d1,group:{index:03},viewer\n")).collect();
+    for (rows, expected) in [
+        ("d1,user:alice,admin", "line 5002: invalid role"),
+        (&groups, "line 5258: the document exceeds the limit of 256 group grants"),
+        ("d1,anyone,viewer", "line 5002: line 3 gives the same principal another role"),
+    ] {
+        cluster.write_file("grants.csv", build_table(5000) + rows);
+        cluster.run_json("import grants.csv").expect_error(2, expected);
+    }
+    cluster.run_json("import missing.csv").expect_error(2, "No such file");
+    cluster
+        .run_json("import grants.csv --on-conflict last --config reader.toml")
+        .expect_error(2, "credential");
+    assert_eq!(count_leaves(&cluster), 0);
+    for (policy, expected) in [("highest", "editor"), ("last", "viewer")] {
+        cluster.run_successfully(&format!("import grants.csv --on-conflict {policy}"));
+        assert_eq!(cluster.check_access("d1 anyone"), expected);
+    }
+}
+
+#[test]
+fn repeated_import_restores_nothing_however_long_ago_it_changed() {
+    let cluster = start_with_short_window();
+    cluster.write_file("grants.csv", build_table(4));
+    cluster.run_successfully("import grants.csv");
+    for command in ["revoke d0 anyone", "grant d1 anyone viewer"] {
+        cluster.run_successfully(command);
+    }
+    // The state machine no longer remembers the two changes after these writes.
+    cluster.write_file("other.csv", build_table(40).replace("anyone", "user:bob"));
+    cluster.run_successfully("import other.csv");
+
+    let rows = (0..4).rev().map(
+        |index| json!({ "document": format!("d{index}"), "principal": "anyone", "role": "editor" }),
+    );
+    cluster.write_file("renamed.jsonl", rows.map(|row| format!("{row}\n")).collect::<String>());
+    for file in ["grants.csv", "renamed.jsonl"] {
+        assert_eq!(cluster.run_successfully(&format!("import {file}"))["superseded_count"], 2);
+    }
+    let mut command = build_command(cluster.path(), "import - --json --timeout 2m");
+    let output =
+        collect_output(command.stdin(File::open(cluster.path().join("grants.csv")).unwrap()));
+    assert_eq!(output.expect_json(0)["superseded_lines"], json!([2, 3]));
+
+    // An edited file corrects its own rows only, and the old version does not undo that.
+    cluster.write_file(
+        "grants.csv",
+        build_table(5).replace("d2,anyone,editor", "d2,anyone,commenter"),
+    );
+    assert_eq!(cluster.run_successfully("import grants.csv")["imported_count"], 2);
+    assert_eq!(cluster.run_successfully("import renamed.jsonl")["superseded_count"], 3);
+    let roles: Vec<_> =
+        (0..5).map(|index| cluster.check_access(&format!("d{index} anyone"))).collect();
+    assert_eq!(roles, ["denied", "viewer", "commenter", "editor", "editor"]);
+
+    cluster.run_successfully("import grants.csv --forget");
+    assert_eq!(cluster.check_access("d0 anyone"), "denied");
+    cluster.run_successfully("import grants.csv");
+    assert_eq!(cluster.check_access("d0 anyone"), "editor");
+}
+
+#[test]
+fn start_is_the_first_run_or_an_earlier_cursor() {
+    let cluster = TestCluster::start();
+    cluster.write_file("grants.csv", build_table(3));
+    for command in ["revoke d0 anyone", "delete d1", "heads --save cursor", "revoke d2 anyone"] {
+        cluster.run_successfully(command);
+    }
+    assert_eq!(
+        cluster.run_successfully("import grants.csv --since cursor")["deleted_document_count"],
+        1
+    );
+    cluster.run_successfully("import grants.csv");
+    let roles = ["d0 anyone", "d1 anyone", "d2 anyone"].map(|check| cluster.check_access(check));
+    assert_eq!(roles, ["editor", "deleted", "denied"]);
+
+    for record in cluster.path().join("clients/writer/imports").read_dir().unwrap() {
+        std::fs::write(record.unwrap().path(), "corrupt").unwrap();
+    }
+    cluster.run_json("import grants.csv").expect_error(2, "imports");
+}
+
+/// Disturbs the import's second batch, after the import has checked the log for it.
+#[derive(Clone)]
+struct FaultyClient {
+    client: Client,
+    batch_count: Arc<AtomicUsize>,
+    /// The number of documents, from `d0`, whose grant is revoked before the batch is sent.
+    revoked_count: usize,
+    /// Replaces the results of the batch, which is applied nonetheless.
+    error: Option<Error>,
+}
+
+impl ShardClient for FaultyClient {
+    async fn read_log(&self, shard: ShardId, start: u64) -> Result<LeafPage, Error> {
+        self.client.read_log(shard, start).await
+    }
+
+    async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, Error>> {
+        if self.batch_count.fetch_add(1, Ordering::Relaxed) != 1 {
+            return self.client.submit_writes(writes).await;
+        }
+        for index in 0..self.revoked_count {
+            let document = Identifier::parse("document", format!("d{index}")).unwrap();
+            self.client.revoke(&document, &Principal::Anyone).await.unwrap();
+        }
+        let results = self.client.submit_writes(writes).await;
+        results.into_iter().map(|result| self.error.clone().map_or(result, Err)).collect()
+    }
+}
+
+async fn import_with_fault(
+    cluster: &TestCluster,
+    revoked_count: usize,
+    error: Option<Error>,
+) -> Result<Summary, ImportError> {
+    let client = cluster.open_client().await;
+    let store = StartStore::new(&cluster.load_client_config());
+    let path = cluster.path().join("grants.csv");
+    let options = ImportOptions { path, conflict_policy: ConflictPolicy::Reject, since: None };
+    let import = prepare_import(&client, &store, &options, &Arc::default()).await?;
+    import
+        .write_rows(&FaultyClient { client, batch_count: Arc::default(), revoked_count, error })
+        .await
+}
+
+#[tokio::test]
+async fn revocation_during_the_import_wins() {
+    // 10 revocations stay within the batch's window, and 30 push the batch out of it.
+    for document_count in [10, 30] {
+        let cluster = start_with_short_window();
+        let table = build_table(document_count);
+        cluster.write_file("grants.csv", table.replace("anyone", "user:bob") + &table);
+        let summary = import_with_fault(&cluster, document_count, None).await.unwrap();
+        assert_eq!(summary.superseded_count, document_count as u64 - 4);
+        for index in 0..document_count {
+            let expected =
+                json!([{ "principal": "user:bob", "role": "editor", "is_deleted": false }]);
+            assert_eq!(cluster.run_successfully(&format!("acl d{index}"))["entries"], expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn lost_receipts_cause_no_second_write() {
+    let cluster = start_with_short_window();
+    cluster.write_file("grants.csv", build_table(20));
+    let error = Error::OutcomeUnknown(Box::new(Error::Unavailable("injected".to_owned())));
+    assert_eq!(import_with_fault(&cluster, 0, Some(error)).await.unwrap().imported_count, 20);
+    assert_eq!(count_leaves(&cluster), 20);
+}
+
+#[tokio::test]
+async fn interrupted_import_resumes_and_keeps_revocations() {
+    let cluster = start_with_short_window();
+    cluster.write_file("grants.csv", build_table(20));
+    import_with_fault(&cluster, 0, Some(Error::Unauthorized("injected".to_owned())))
+        .await
+        .unwrap_err();
+    assert_eq!(count_leaves(&cluster), 8);
+    for index in 0..10 {
+        cluster.run_successfully(&format!("revoke d{index} anyone"));
+    }
+    assert_eq!(cluster.run_successfully("import grants.csv")["superseded_count"], 10);
+    for index in 0..20 {
+        let expected = if index < 10 { "denied" } else { "editor" };
+        assert_eq!(cluster.check_access(&format!("d{index} anyone")), expected);
+    }
+}

@@ -1,0 +1,150 @@
+//! Runs the command, and owns the clusters of tests.
+
+use std::fs;
+use std::ops::Deref;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use freshledger_client::{Client, ClientConfig, ClientOptions};
+use freshledger_cluster::{InitOptions, TemporaryCluster};
+use serde_json::Value;
+
+pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger");
+/// For everything that must succeed. Only a defect reaches it.
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Debug)]
+pub(crate) struct Output {
+    pub(crate) code: Option<i32>,
+    pub(crate) stdout: String,
+    pub(crate) stderr: String,
+}
+
+impl Output {
+    #[track_caller]
+    pub(crate) fn expect_code(self, expected: i32) -> Self {
+        assert_eq!(self.code, Some(expected), "{self:#?}");
+        self
+    }
+
+    #[track_caller]
+    pub(crate) fn expect_json(self, expected_code: i32) -> Value {
+        serde_json::from_str(&self.expect_code(expected_code).stdout).unwrap()
+    }
+
+    #[track_caller]
+    pub(crate) fn expect_error(self, expected_code: i32, expected_text: &str) -> Self {
+        assert!(self.stderr.contains(expected_text), "expected {expected_text:?} in {self:#?}");
+        self.expect_code(expected_code)
+    }
+}
+
+/// Builds the command with the space-separated `arguments`, to run in `directory`.
+pub(crate) fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(arguments.split(' ')).current_dir(directory).stdin(Stdio::null());
+    command.env("FRESHLEDGER_CONFIG", "client.toml");
+    command
+}
+
+pub(crate) fn collect_output(command: &mut Command) -> Output {
+    let output = command.output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|it| String::from_utf8(it).unwrap());
+    Output { code: output.status.code(), stdout, stderr }
+}
+
+pub(crate) fn run_command(directory: &Path, arguments: &str) -> Output {
+    collect_output(&mut build_command(directory, arguments))
+}
+
+#[track_caller]
+pub(crate) fn wait_until(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < TIMEOUT, "the condition is still false after {TIMEOUT:?}");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+/// Replaces `destination` with a copy of `source`.
+pub(crate) fn copy_directory(source: &Path, destination: &Path) {
+    let _ = fs::remove_dir_all(destination);
+    assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
+}
+
+pub(crate) struct TestCluster(TemporaryCluster);
+
+impl TestCluster {
+    pub(crate) fn create(options: InitOptions) -> Self {
+        Self(TemporaryCluster::create(PROGRAM, options).unwrap())
+    }
+
+    pub(crate) fn start_with_options(options: InitOptions) -> Self {
+        Self(TemporaryCluster::start(PROGRAM, options).unwrap())
+    }
+
+    pub(crate) fn start() -> Self {
+        Self::start_with_options(InitOptions { shard_count: 4, ..InitOptions::default() })
+    }
+
+    /// Runs the command in the cluster's directory.
+    pub(crate) fn run_command(&self, arguments: &str) -> Output {
+        run_command(self.path(), arguments)
+    }
+
+    /// Runs a command that takes `--timeout`, with JSON output and [`TIMEOUT`].
+    pub(crate) fn run_json(&self, arguments: &str) -> Output {
+        self.run_command(&format!("{arguments} --json --timeout {}s", TIMEOUT.as_secs()))
+    }
+
+    #[track_caller]
+    pub(crate) fn run_successfully(&self, arguments: &str) -> Value {
+        self.run_json(arguments).expect_json(0)
+    }
+
+    /// Runs `check`, and returns the role if access is allowed and else the decision.
+    #[track_caller]
+    pub(crate) fn check_access(&self, arguments: &str) -> String {
+        let output = self.run_json(&format!("check {arguments}"));
+        let (code, field) =
+            if output.stdout.contains("\"allowed\"") { (0, "role") } else { (1, "decision") };
+        output.expect_json(code)[field].as_str().unwrap().to_owned()
+    }
+
+    pub(crate) fn read_status(&self) -> Value {
+        self.run_command("cluster status --dir . --json").expect_json(0)
+    }
+
+    pub(crate) fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {
+        fs::write(self.path().join(name), contents).unwrap();
+    }
+
+    pub(crate) fn read_file(&self, name: &str) -> String {
+        fs::read_to_string(self.path().join(name)).unwrap()
+    }
+
+    pub(crate) fn load_client_config(&self) -> ClientConfig {
+        ClientConfig::load(self.client_config_path()).unwrap()
+    }
+
+    pub(crate) async fn open_client(&self) -> Client {
+        let options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };
+        Client::open(&self.load_client_config(), options).await.unwrap()
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = TemporaryCluster;
+
+    fn deref(&self) -> &TemporaryCluster {
+        &self.0
+    }
+}
+
+impl Drop for TestCluster {
+    /// Nodes that a command started are detached, so the temporary cluster would not end them.
+    fn drop(&mut self) {
+        let _ = self.stop_all_nodes();
+    }
+}
