@@ -51,6 +51,9 @@ pub struct NodeStatus {
     pub manifest_version: u64,
     /// The peers whose answers gate 1 still needs.
     pub waiting_for: Vec<NodeId>,
+    /// Old log segments that the node has yet to backfill or repair. Until this is 0, the cell has
+    /// fewer than five copies of them.
+    pub missing_segment_count: u64,
     /// Its replicas, in ascending order of shard.
     pub replicas: Vec<ReplicaStatus>,
 }

@@ -173,7 +173,10 @@ impl CoreLoop {
                 self.node.cancel_request(handle);
             }
             Event::GetStatus(reply) => drop(reply.send(CoreStatus {
-                status: self.node.status(),
+                status: NodeStatus {
+                    missing_segment_count: self.context.shards.count_missing_segments(),
+                    ..self.node.status()
+                },
                 metrics: self.node.metrics(),
                 is_stopping: self.stop_deadline.is_some(),
             })),

@@ -165,7 +165,7 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
             (
                 "missing_segments",
                 "Awaiting backfill or repair",
-                storage.missing_segment_count.load(Relaxed),
+                context.shards.count_missing_segments(),
             ),
             ("cache_budget_bytes", "Configured size of the page cache", cache.budget_bytes),
             ("cache_resident_bytes", "Stored pages in memory", cache.resident_bytes),

@@ -301,6 +301,8 @@ impl Consensus {
             incarnation: self.get_incarnation().counter().into(),
             manifest_version: self.manifest_stamp.version,
             waiting_for: self.list_awaited_peers(),
+            // The runtime stores the segments, and fills this in.
+            missing_segment_count: 0,
             replicas: self
                 .replicas
                 .iter()

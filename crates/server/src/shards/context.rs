@@ -13,7 +13,7 @@ use super::shard::Shard;
 use super::transfer::PinnedVersions;
 use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
 
-/// Totals since the process started, except where a field says otherwise.
+/// Totals since the process started.
 #[derive(Debug, Default)]
 pub(crate) struct StorageCounters {
     pub(crate) checkpoint_count: AtomicU64,
@@ -24,8 +24,6 @@ pub(crate) struct StorageCounters {
     pub(crate) archive_error_count: AtomicU64,
     /// Segments that were backfilled or repaired from a peer.
     pub(crate) fetched_segment_count: AtomicU64,
-    /// A gauge: the segments that wait for a backfill or a repair.
-    pub(crate) missing_segment_count: AtomicU64,
     pub(crate) scrubbed_bytes: AtomicU64,
     pub(crate) repaired_page_count: AtomicU64,
 }

@@ -201,6 +201,11 @@ impl Shards {
         &self.context.get_shard(shard).log
     }
 
+    /// Returns an upper bound on the log segments that await a backfill or repair.
+    pub(crate) fn count_missing_segments(&self) -> u64 {
+        self.context.shards.iter().map(|shard| shard.count_missing_segments()).sum()
+    }
+
     pub(crate) fn get_counters(&self) -> &StorageCounters {
         &self.context.counters
     }

@@ -37,8 +37,6 @@ pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
             task.apply_retention();
             context.sleep(Duration::ZERO)?;
         }
-        let missing_count = tasks.iter().map(|task| task.pending.len() + task.failed.len());
-        context.counters.missing_segment_count.store(missing_count.sum::<usize>() as u64, Relaxed);
         if repaired_count == 0 {
             context.sleep(POLL_INTERVAL)?;
         }
@@ -116,7 +114,11 @@ impl<'a> Maintenance<'a> {
     fn find_missing_segments(&mut self) {
         let (log, now) = (&self.shard.log, Instant::now());
         let mut segments = log.take_damaged_segments();
-        if self.shard.may_have_log_gap.swap(false, Relaxed) || now >= self.inventory_at {
+        let mut count = self.shard.missing_segment_count.lock();
+        let is_count_unknown = count.is_none();
+        count.get_or_insert(log.size() / SEGMENT_LEAF_COUNT);
+        drop(count);
+        if is_count_unknown || now >= self.inventory_at {
             self.inventory_at = now + INVENTORY_INTERVAL;
             match log.find_missing_segments(self.context.settings.compute_horizon_unix_seconds()) {
                 Ok(missing) => segments.extend(missing),
@@ -150,6 +152,9 @@ impl<'a> Maintenance<'a> {
                     self.retry_at = Instant::now() + REPAIR_RETRY_DELAY;
                 }
             }
+        }
+        if let Some(count) = &mut *self.shard.missing_segment_count.lock() {
+            *count = (self.pending.len() + self.failed.len()) as u64;
         }
         Ok(repaired_count)
     }

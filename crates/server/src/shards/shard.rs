@@ -1,7 +1,6 @@
 //! One shard's state machine, log and checkpoint.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
@@ -11,7 +10,7 @@ use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersi
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::file::sync_parent_directory;
-use freshledger_storage::log::Log;
+use freshledger_storage::log::{Log, SEGMENT_LEAF_COUNT};
 use freshledger_storage::state::PageCache;
 use parking_lot::Mutex;
 
@@ -34,8 +33,9 @@ pub(super) struct Shard {
     /// Holds at least the leaves of `version`.
     pub(super) log: Log,
     pub(super) store: Mutex<CheckpointStore>,
-    /// Set by a snapshot, and cleared when the backfill looks for missing segments.
-    pub(super) may_have_log_gap: AtomicBool,
+    /// The segments that await a backfill or repair. `None` from a start or a snapshot until the
+    /// maintenance thread looks for them.
+    pub(super) missing_segment_count: Mutex<Option<u64>>,
     config: StateMachineConfig,
     /// `None` while the state is unreadable, or while a transfer replays leaves on it.
     machine: Mutex<Option<StateMachine>>,
@@ -104,7 +104,7 @@ impl Shard {
             id,
             log,
             store: Mutex::new(store),
-            may_have_log_gap: AtomicBool::new(false),
+            missing_segment_count: Mutex::new(None),
             config,
             version: Mutex::new(machine.version().clone()),
             machine: Mutex::new(Some(machine)),
@@ -118,6 +118,11 @@ impl Shard {
 
     pub(super) fn get_dirty_bytes(&self) -> u64 {
         self.version.lock().state.dirty_bytes().get()
+    }
+
+    /// Returns an upper bound, which is exact once the maintenance thread has looked.
+    pub(super) fn count_missing_segments(&self) -> u64 {
+        self.missing_segment_count.lock().unwrap_or(self.log.size() / SEGMENT_LEAF_COUNT)
     }
 
     /// Returns the length of the duplicate window in leaves.
@@ -218,7 +223,7 @@ impl Shard {
         self.publish_version(&version);
         drop(store);
         *self.machine.lock() = Some(machine);
-        self.may_have_log_gap.store(true, std::sync::atomic::Ordering::Relaxed);
+        *self.missing_segment_count.lock() = None;
         Ok(version)
     }
 
