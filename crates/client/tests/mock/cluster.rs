@@ -94,7 +94,12 @@ impl Cluster {
     pub(crate) async fn start_with_window(shard_count: u8, window: u64) -> Self {
         let root_key = PrivateKey::generate();
         let (members, listeners) = bind_members().await;
-        let cell = Cell { epoch: 1, shards: (0..shard_count).map(ShardId).collect(), members };
+        let cell = Cell {
+            epoch: 1,
+            shards: (0..shard_count).map(ShardId).collect(),
+            members,
+            replacements: Vec::new(),
+        };
         let cluster_id = root_key.to_public_key().to_cluster_id();
         let manifest = Manifest { cluster_id, version: 1, shard_count, window, cells: vec![cell] };
         let manifest = sign_manifest(&root_key, manifest);
