@@ -67,7 +67,7 @@ impl Node {
         self.certification.handle_request(&mut self.consensus, handle, request);
     }
 
-    /// Forgets a request, if it is live. Writes that were already proposed may still be applied.
+    /// Forgets a request: no later output names it. Writes already proposed may still be applied.
     pub fn cancel_request(&mut self, handle: RequestHandle) {
         self.certification.cancel_request(handle);
     }

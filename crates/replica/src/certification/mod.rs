@@ -74,6 +74,10 @@ impl Certification {
 
     pub(crate) fn cancel_request(&mut self, handle: RequestHandle) {
         self.requests.remove_request(handle);
+        // A refusal at admission is the only output that can be waiting for a flush.
+        self.context.outputs.retain(
+            |output| !matches!(output, Output::Refused { handle: refused, .. } if *refused == handle),
+        );
     }
 
     pub(crate) fn handle_message(

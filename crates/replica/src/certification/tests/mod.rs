@@ -273,6 +273,16 @@ fn a_write_is_proposed_again_after_a_leader_change_or_timeout_until_it_is_cancel
 }
 
 #[test]
+fn a_request_that_is_canceled_before_the_flush_gets_no_refusal() {
+    let mut cell = TestCell::with_zone_down();
+    cell.nodes[0].raft.inactive_shards = ALL_SHARDS;
+    let handles = [cell.send_read(SHARD_0), cell.send_read(SHARD_0)];
+    cell.nodes[0].certification.cancel_request(handles[0]);
+    cell.run_for(TICK);
+    assert_eq!(handles.map(|handle| cell.list_refusals(handle).len()), [0, 1]);
+}
+
+#[test]
 fn reads_and_writes_are_limited_separately() {
     let tuning =
         CertificationTuning { read_request_count_max: 1, write_count_max: 2, ..Default::default() };
