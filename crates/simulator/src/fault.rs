@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{NodeId, ShardId};
 
-use crate::host::HostEvent;
+use crate::host::{HostEvent, Hosts};
 use crate::{Counter, LinkState, Violation, World};
 
 /// The fault model tolerates this many bad disks at a time.
@@ -90,7 +90,8 @@ pub enum Fault {
     BackUpDisk(u32),
     /// Kills a node and damages its disk, unless two other disks are bad.
     DamageDisk(u32, DiskFault),
-    /// Makes a shard's state unreadable in a running process, so that it needs a snapshot.
+    /// Makes a shard's state unreadable in a running process, so that it needs a snapshot. The disk
+    /// counts as bad until then.
     FailStateReads(u32, ShardId),
     /// Flips a bit in every log root that the running process computes from now on.
     CorruptLogRoots(u32),
@@ -112,6 +113,11 @@ pub enum Fault {
     RestoreClient(usize),
 }
 
+fn may_damage_disk(hosts: &Hosts, node: u32) -> bool {
+    let others = hosts.iter().filter(|host| host.machine.node != NodeId(node));
+    others.filter(|host| host.machine.is_disk_bad).count() < BAD_DISK_COUNT_MAX
+}
+
 impl World {
     /// Injects `fault` now.
     pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
@@ -128,8 +134,7 @@ impl World {
             Fault::Resume(node) => hosts[node].resume_process(environment),
             Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
             Fault::DamageDisk(node, fault) => {
-                let others = hosts.iter().filter(|host| host.machine.node != NodeId(node));
-                if others.filter(|host| host.machine.is_disk_bad).count() < BAD_DISK_COUNT_MAX {
+                if may_damage_disk(hosts, node) {
                     hosts[node].damage_disk(environment, fault);
                     if hosts.iter().filter(|host| host.machine.is_disk_bad).count() > 1 {
                         environment.increment_counter(Counter::SecondBadDisk);
@@ -137,7 +142,10 @@ impl World {
                 }
             }
             Fault::FailStateReads(node, shard) => {
-                hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
+                if may_damage_disk(hosts, node) && hosts[node].is_running() {
+                    hosts[node].machine.is_disk_bad = true;
+                    hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
+                }
             }
             Fault::CorruptLogRoots(node) => {
                 hosts[node].handle_event(environment, HostEvent::LogRootsCorrupted)?;

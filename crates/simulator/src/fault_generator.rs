@@ -200,8 +200,7 @@ impl World {
         match self.random().random_range(0..3) {
             0 => self.schedule_start(Fault::ResetConnection(peer, node)),
             1 => self.schedule_interval(Fault::BackUpClient(client), Fault::RestoreClient(client)),
-            // Always on one node, so that a majority can still lead and serve snapshots.
-            _ => self.schedule_start(Fault::FailStateReads(1, shard)),
+            _ => self.schedule_start(Fault::FailStateReads(node, shard)),
         }
     }
 }

@@ -41,7 +41,7 @@ pub(crate) enum HostEvent {
     ClientDisconnected(usize),
     StateUnreadable(ShardId),
     LogRootsCorrupted,
-    /// The process `process_id` asks the peer `from` for a snapshot.
+    /// The process `process_id` asks its peers for a snapshot, `from` first.
     SnapshotRequested {
         process_id: u64,
         shard: ShardId,
@@ -138,6 +138,10 @@ impl Host {
         self.process.as_ref().map(|process| &process.status)
     }
 
+    pub(crate) fn is_running(&self) -> bool {
+        self.process.is_some() && self.paused_events.is_none()
+    }
+
     pub(crate) fn is_wal_synced(&self) -> bool {
         self.process.as_ref().is_none_or(|process| process.wal_writer.is_idle())
     }
@@ -227,7 +231,7 @@ impl Host {
     }
 
     fn pin_snapshot(&self, shard: ShardId, index_min: u64) -> Option<Checkpoint> {
-        let process = self.process.as_ref().filter(|_| self.paused_events.is_none())?;
+        let process = self.process.as_ref().filter(|_| self.is_running())?;
         process.shards[shard.index()].pin_checkpoint(index_min)
     }
 }
@@ -262,9 +266,13 @@ impl Hosts {
         let has_failed =
             environment.random.random_bool(environment.config.snapshot_failure_probability);
         let network = &environment.network;
-        let is_reachable = network.is_open(node, from) && network.is_open(from, node);
-        let snapshot =
-            self[from.0].pin_snapshot(shard, index_min).filter(|_| is_reachable && !has_failed);
+        let peers = [from].into_iter().chain(self.iter().map(|host| host.machine.node));
+        let snapshot = peers
+            .filter(|&peer| {
+                peer != node && network.is_open(node, peer) && network.is_open(peer, node)
+            })
+            .find_map(|peer| self[peer.0].pin_snapshot(shard, index_min))
+            .filter(|_| !has_failed);
         let task = Task::FinishSnapshot(shard, snapshot);
         let delay = environment.random.draw_duration(TRANSFER_DELAY_MAX);
         environment.schedule_event(delay, Event::Host(node, HostEvent::Task { process_id, task }));

@@ -216,7 +216,8 @@ impl Process {
         machine: &mut Machine,
     ) -> Result<(), Violation> {
         let previous = std::mem::replace(&mut self.status, self.node.status());
-        machine.is_disk_bad &= !self.is_active();
+        machine.is_disk_bad &=
+            !self.is_active() || self.shards.iter().any(|shard| shard.is_state_unreadable);
         let NodeStatus { node, incarnation, replicas, .. } = &self.status;
         for (old, new) in previous.replicas.iter().zip(replicas) {
             if (old.state, old.term, old.leader, old.size, previous.incarnation)

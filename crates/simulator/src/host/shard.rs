@@ -22,7 +22,7 @@ pub(super) struct ShardRuntime {
     state_machine: StateMachine,
     pub(super) log: MemoryLog,
     unapplied: VecDeque<CommittedEntry>,
-    is_state_unreadable: bool,
+    pub(super) is_state_unreadable: bool,
     pub(super) is_log_root_corrupt: bool,
 }
 

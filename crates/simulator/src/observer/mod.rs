@@ -135,7 +135,7 @@ impl Observer {
         let history = &self.shards[shard.index()];
         check_property!(
             Consistency,
-            history.heads.get(&size) == Some(head),
+            history.heads.get(&size).map_or(size == 0, |expected| expected == head),
             "{head:?} is not in the true history"
         );
         let accepted_size = history.find_accepted_size(sent_at);

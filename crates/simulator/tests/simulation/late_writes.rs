@@ -1,0 +1,68 @@
+//! Grants that reach the log after a later revocation was acknowledged.
+
+use std::time::Duration;
+
+use freshledger_simulator::{CallResult, Config, Counter, CrashKind, Fault, World};
+
+use crate::script::*;
+
+/// Leaves a grant that has timed out in the paused node 5, and then revokes.
+fn start_with_paused_grant(config: Config) -> ScriptResult<World> {
+    let mut world = start_with_grant(config)?;
+    world.inject_fault(Fault::Pause(5))?;
+    let grant = world.start_call(WRITER, &[5], build_grant(), Duration::from_millis(50));
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
+    complete_change(&mut world, &[1], build_revocation())?;
+    Ok(world)
+}
+
+/// Resumes node 5, and asserts that its grant ends as `expected` and restores no access.
+fn assert_late_grant_ends_as(world: &mut World, expected: Counter) -> ScriptResult {
+    assert_eq!(world.collect_statistics().get_count(expected), 0);
+    world.inject_fault(Fault::Resume(5))?;
+    world.run_for(Duration::from_secs(2))?;
+    assert!(world.collect_statistics().get_count(expected) > 0);
+    assert_denied_after_healing(world)
+}
+
+#[test]
+fn a_late_grant_inside_its_window_is_rejected() -> ScriptResult {
+    let mut world = start_with_paused_grant(Config::default())?;
+    assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
+}
+
+#[test]
+fn a_late_grant_is_rejected_by_a_window_that_was_rebuilt_from_checkpoints() -> ScriptResult {
+    let config = Config { checkpoint_probability: 1.0, ..Config::default() };
+    let mut world = start_with_paused_grant(config)?;
+    world.run_for(Duration::from_secs(1))?;
+    restart_nodes(&mut world, &[1, 2, 3, 4], CrashKind::Kill)?;
+    assert_eq!(get_size(&world, 1), 2, "the checkpoint holds the revocation");
+    assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
+}
+
+#[test]
+fn a_late_grant_is_not_applied_on_either_side_of_the_end_of_its_window() -> ScriptResult {
+    for write_count in 0..6 {
+        let mut world = start_with_paused_grant(Config { window: 4, ..Config::default() })?;
+        for _ in 0..write_count {
+            world.complete_call(WRITER, &[1], build_unrelated_write())?;
+        }
+        let expected =
+            if write_count < 3 { Counter::StaleBaseWrite } else { Counter::ExpiredWrite };
+        assert_late_grant_ends_as(&mut world, expected)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_late_copy_of_an_acknowledged_grant_is_a_duplicate() -> ScriptResult {
+    let mut world = start_with_grant(Config::default())?;
+    world.inject_fault(Fault::Pause(5))?;
+    // Some of these go to node 5 first, and succeed through node 1 on a retry.
+    for _ in 0..8 {
+        world.complete_call(WRITER, &[1, 5], build_grant())?;
+    }
+    complete_change(&mut world, &[1], build_revocation())?;
+    assert_late_grant_ends_as(&mut world, Counter::DuplicateWrite)
+}

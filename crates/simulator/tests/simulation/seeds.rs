@@ -1,0 +1,28 @@
+//! Random runs from fixed seeds.
+
+use freshledger_simulator::{Counter, Statistics, run_seed};
+
+#[test]
+fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
+    use Counter::*;
+    let mut total = Statistics::default();
+    for seed in 0..200 {
+        let result = run_seed(seed, false);
+        total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    let faults = [CrashAtStorageStep, CrashDuringRecovery, SecondBadDisk, RejectedReplay];
+    let recoveries = [StartWithMark, StartWithoutMark, Election, Snapshot, WalTruncation];
+    let writes = [AcknowledgedWrite, DuplicateWrite, StaleBaseWrite, ExpiredWrite];
+    for counter in [&faults[..], &recoveries, &writes, &[Decision, CrossedReply, Refusal]].concat()
+    {
+        assert!(total.get_count(counter) >= 50, "too few of {counter:?}:\n{total}");
+    }
+}
+
+#[test]
+fn a_seed_determines_its_run() {
+    for seed in 0..10 {
+        assert_eq!(run_seed(seed, false), run_seed(seed, false));
+    }
+    assert_ne!(run_seed(0, false), run_seed(1, false));
+}
