@@ -1,0 +1,311 @@
+//! Runs one process's part of a plan against a system, and judges every answer.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+
+use crate::clock::PreciseTimer;
+use crate::dataset::mix_bits;
+use crate::measurement::{CallOutcome, Measurement, StreamMeasurement};
+use crate::plan::{Benchmark, Herd, Pacing, Part, Plan, Stream};
+use crate::system::{Answers, CallError, Session, System, Traffic};
+use crate::workload::{Change, Check, Workload};
+
+/// Bounds the memory of an open-loop stream in one process. A call beyond it counts as failed.
+const OUTSTANDING_OPERATIONS_MAX: u32 = 500_000;
+
+#[derive(Debug, Clone, Copy)]
+enum CallKind {
+    Restore,
+    Check,
+    Write,
+}
+
+/// The state that all tasks of one process share.
+pub(crate) struct Generator<S: System> {
+    system: S,
+    workload: Workload,
+    plan: Plan,
+    part: Part,
+    /// The measured time, after the warm-up.
+    run: Range<Instant>,
+    /// Background writes outlast `run` while this process still has clients that are not ready.
+    is_herd_running: AtomicBool,
+    /// The benchmark's own sessions. They stay connected until the run ends.
+    sessions: Mutex<Vec<Arc<S::Session>>>,
+    reads: Mutex<StreamMeasurement>,
+    writes: Mutex<StreamMeasurement>,
+}
+
+impl<S: System> Generator<S> {
+    /// Generates `part` of `plan`. The measured time begins at `start`.
+    pub(crate) async fn run_plan(
+        system: S,
+        plan: Plan,
+        part: Part,
+        start: Instant,
+    ) -> Result<Measurement> {
+        let shard_count = system.get_shard_count();
+        let generator = Arc::new(Self {
+            workload: Workload::new(
+                plan.dataset.to_dataset(),
+                plan.keys,
+                S::CHECK_SCOPE,
+                shard_count,
+            ),
+            system,
+            plan,
+            part,
+            run: start..start + plan.duration,
+            is_herd_running: AtomicBool::new(matches!(plan.benchmark, Benchmark::Herd(_))),
+            sessions: Mutex::default(),
+            reads: Mutex::default(),
+            writes: Mutex::default(),
+        });
+        let benchmark = tokio::spawn(Arc::clone(&generator).run_benchmark());
+        let background = tokio::spawn(Arc::clone(&generator).run_background_writes());
+        // Tokio's timer may fire 2 ms late, by when an instant herd has already used CPU time.
+        tokio::time::sleep_until((start - Duration::from_millis(2)).into()).await;
+        let (warmup_cpu_seconds, warmup_traffic) = (read_cpu_seconds(), generator.sum_traffic());
+        benchmark.await??;
+        background.await??;
+        Ok(Measurement {
+            reads: std::mem::take(&mut generator.reads.lock()),
+            writes: std::mem::take(&mut generator.writes.lock()),
+            traffic: generator.sum_traffic().combine_with(warmup_traffic, u64::saturating_sub),
+            client_cpu_seconds: read_cpu_seconds() - warmup_cpu_seconds,
+            shard_count,
+            server: None,
+        })
+    }
+
+    async fn run_benchmark(self: Arc<Self>) -> Result<()> {
+        let (kind, stream) = match self.plan.benchmark {
+            Benchmark::Herd(herd) => return self.run_herd(herd).await,
+            Benchmark::Checks(stream) => (CallKind::Check, stream),
+            Benchmark::Writes(stream) => (CallKind::Write, stream),
+        };
+        let sessions = self.create_sessions(&stream);
+        self.sessions.lock().clone_from(&sessions);
+        self.run_stream(kind, stream, &sessions).await
+    }
+
+    async fn run_background_writes(self: Arc<Self>) -> Result<()> {
+        let Some(stream) = self.plan.background_writes else { return Ok(()) };
+        self.run_stream(CallKind::Write, stream, &self.create_sessions(&stream)).await
+    }
+
+    /// Every process has a share of the stream's calls, so it gets at least one session.
+    fn create_sessions(&self, stream: &Stream) -> Vec<Arc<S::Session>> {
+        let indexes = self.part.list_indexes(stream.client_count.max(self.part.index + 1));
+        indexes.map(|index| Arc::new(self.system.create_session(index))).collect()
+    }
+
+    fn sum_traffic(&self) -> Traffic {
+        let sessions = self.sessions.lock();
+        sessions.iter().fold(Traffic::default(), |total, session| {
+            total.combine_with(session.get_traffic(), u64::saturating_add)
+        })
+    }
+
+    fn create_rng(&self, kind: CallKind, index: u64) -> SmallRng {
+        SmallRng::seed_from_u64(
+            mix_bits(mix_bits(!self.plan.dataset.seed) ^ kind as u64) ^ mix_bits(index),
+        )
+    }
+
+    async fn run_herd(self: &Arc<Self>, herd: Herd) -> Result<()> {
+        let build_arrival = |client_index| {
+            let mut rng = self.create_rng(CallKind::Restore, client_index);
+            (self.run.start + herd.arrival_window.mul_f64(rng.random()), client_index, rng)
+        };
+        let mut arrivals: Vec<_> =
+            self.part.list_indexes(herd.client_count).map(build_arrival).collect();
+        arrivals.sort_by_key(|(scheduled, ..)| *scheduled);
+        let (mut timer, mut clients) = (PreciseTimer::new()?, JoinSet::new());
+        for (scheduled, client_index, mut rng) in arrivals {
+            timer.sleep_until(scheduled).await?;
+            let generator = Arc::clone(self);
+            clients.spawn(async move {
+                let checks = generator.sample_checks(herd.working_set_size, &mut rng);
+                let session = generator.system.restore_session(client_index);
+                let answers = session.restore_working_set(&checks).await;
+                generator.record_call(
+                    CallKind::Restore,
+                    scheduled,
+                    judge_answers(&checks, answers),
+                );
+                generator.sessions.lock().push(Arc::new(session));
+            });
+        }
+        clients.join_all().await;
+        self.is_herd_running.store(false, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn run_stream(
+        self: &Arc<Self>,
+        kind: CallKind,
+        stream: Stream,
+        sessions: &[Arc<S::Session>],
+    ) -> Result<()> {
+        match stream.pacing {
+            Pacing::OpenLoop { operations_per_second } => {
+                self.run_open_loop(kind, stream.batch_size, operations_per_second, sessions).await
+            }
+            Pacing::ClosedLoop { caller_count } => {
+                self.run_closed_loop(kind, stream.batch_size, caller_count, sessions).await;
+                Ok(())
+            }
+        }
+    }
+
+    /// Starts call `n` at a random time within the `n`-th period, so that the rate is exact.
+    async fn run_open_loop(
+        self: &Arc<Self>,
+        kind: CallKind,
+        batch_size: u64,
+        operations_per_second: u64,
+        sessions: &[Arc<S::Session>],
+    ) -> Result<()> {
+        let period_seconds = batch_size as f64 / operations_per_second as f64;
+        let mut timer = PreciseTimer::new()?;
+        let outstanding = Arc::new(Semaphore::new(OUTSTANDING_OPERATIONS_MAX as usize));
+        for (call_index, session) in self.part.list_indexes(u64::MAX).zip(sessions.iter().cycle()) {
+            let mut rng = self.create_rng(kind, call_index);
+            let offset_seconds = (call_index as f64 + rng.random::<f64>()) * period_seconds;
+            let scheduled =
+                self.run.start - self.plan.warmup + Duration::from_secs_f64(offset_seconds);
+            if scheduled >= self.run.end && !self.is_herd_running.load(Ordering::Relaxed) {
+                break;
+            }
+            timer.sleep_until(scheduled).await?;
+            let Ok(permit) = Arc::clone(&outstanding).try_acquire_many_owned(batch_size as u32)
+            else {
+                let reason = format!(
+                    "{OUTSTANDING_OPERATIONS_MAX} operations are outstanding in one process"
+                );
+                self.record_call(kind, scheduled, CallError::Failed(reason).into());
+                continue;
+            };
+            let (generator, session) = (Arc::clone(self), Arc::clone(session));
+            tokio::spawn(async move {
+                let outcome = generator.execute_call(kind, batch_size, &session, &mut rng).await;
+                generator.record_call(kind, scheduled, outcome);
+                drop(permit);
+            });
+        }
+        drop(outstanding.acquire_many(OUTSTANDING_OPERATIONS_MAX).await?);
+        Ok(())
+    }
+
+    async fn run_closed_loop(
+        self: &Arc<Self>,
+        kind: CallKind,
+        batch_size: u64,
+        caller_count: u64,
+        sessions: &[Arc<S::Session>],
+    ) {
+        tokio::time::sleep_until((self.run.start - self.plan.warmup).into()).await;
+        let mut callers = JoinSet::new();
+        for (caller_index, session) in
+            self.part.list_indexes(caller_count).zip(sessions.iter().cycle())
+        {
+            let (generator, session) = (Arc::clone(self), Arc::clone(session));
+            callers.spawn(async move {
+                let mut rng = generator.create_rng(kind, caller_index);
+                let mut scheduled = Instant::now();
+                while scheduled < generator.run.end {
+                    let outcome =
+                        generator.execute_call(kind, batch_size, &session, &mut rng).await;
+                    scheduled = generator.record_call(kind, scheduled, outcome);
+                    // A call that fails without I/O would otherwise never yield.
+                    tokio::task::consume_budget().await;
+                }
+            });
+        }
+        callers.join_all().await;
+    }
+
+    fn sample_checks(&self, count: u64, rng: &mut SmallRng) -> Vec<Check> {
+        (0..count).map(|_| self.workload.sample_check(rng)).collect()
+    }
+
+    async fn execute_call(
+        &self,
+        kind: CallKind,
+        batch_size: u64,
+        session: &S::Session,
+        rng: &mut SmallRng,
+    ) -> CallOutcome {
+        if !matches!(kind, CallKind::Write) {
+            let checks = self.sample_checks(batch_size, rng);
+            return judge_answers(&checks, session.check_batch(&checks).await);
+        }
+        let write_change = |change: Change| async move {
+            let result = session.write_change(&change).await;
+            result.inspect(|_| self.workload.record_acknowledgement(change))
+        };
+        let changes = (0..batch_size).map(|_| self.workload.sample_change(rng));
+        let mut outcome = CallOutcome { operation_count: batch_size, ..CallOutcome::default() };
+        for result in join_all(changes.map(write_change)).await {
+            match result {
+                Ok(shard) => outcome.shards.insert(shard),
+                Err(error) => outcome.errors.push(error),
+            }
+        }
+        outcome
+    }
+
+    /// Records a call that has just returned, and returns the current time.
+    fn record_call(&self, kind: CallKind, scheduled: Instant, mut outcome: CallOutcome) -> Instant {
+        let now = Instant::now();
+        // The session's own timeout starts later if the generator is behind its schedule.
+        if now - scheduled > self.plan.timeout && outcome.errors.is_empty() {
+            let reason =
+                format!("answered more than {:?} after the scheduled time", self.plan.timeout);
+            outcome.errors.push(CallError::Failed(reason));
+        }
+        let stream = if matches!(kind, CallKind::Write) { &self.writes } else { &self.reads };
+        stream.lock().record_call(&self.run, scheduled..now, outcome);
+        now
+    }
+}
+
+fn judge_answers(checks: &[Check], answers: Result<Answers, CallError>) -> CallOutcome {
+    let Answers { decisions, shards } = match answers {
+        Ok(answers) => answers,
+        Err(error) => return error.into(),
+    };
+    if decisions.len() != checks.len() {
+        return CallError::Wrong(format!("{} answers to {} checks", decisions.len(), checks.len()))
+            .into();
+    }
+    let mut outcome =
+        CallOutcome { operation_count: checks.len() as u64, shards, ..CallOutcome::default() };
+    for (check, actual) in checks.iter().zip(decisions) {
+        outcome.probe_count += u64::from(check.probed_grant.is_some());
+        if !check.is_correct(actual) {
+            outcome.errors.push(CallError::Wrong(format!("{actual:?} is the answer to {check:?}")));
+        }
+    }
+    outcome
+}
+
+fn read_cpu_seconds() -> f64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,99 @@
+//! `freshledger-bench`: a load generator that verifies every answer. See `docs/benchmark-tool.md`.
+
+mod affinity;
+mod clock;
+mod dataset;
+mod deployment;
+mod etcd;
+mod fault;
+mod generator;
+mod latencies;
+mod ledger;
+mod measurement;
+mod metrics;
+mod options;
+mod plan;
+mod recording;
+mod report;
+mod runner;
+mod summary;
+mod system;
+mod worker;
+mod workload;
+
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Write;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use serde::Serialize;
+
+use crate::fault::{Fault, FaultKind};
+use crate::options::{Command, RunOptions};
+use crate::plan::{Benchmark, Plan};
+use crate::recording::Recording;
+use crate::report::Report;
+
+const EXIT_ERROR: u8 = 2;
+const EXIT_WRONG_ANSWER: u8 = 4;
+
+fn main() -> ExitCode {
+    run_command(Command::parse()).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        EXIT_ERROR.into()
+    })
+}
+
+fn run_command(command: Command) -> Result<ExitCode> {
+    match command {
+        Command::Herd(mut options) => {
+            let faults = &mut options.run.cluster.faults;
+            if faults.is_empty() && !options.no_fault && options.run.generator.config.is_none() {
+                faults.push(Fault { kind: FaultKind::ZoneDown, offset: None });
+            }
+            return run_benchmark(options.to_plan(), &options.run);
+        }
+        Command::Checks(options) => {
+            return run_benchmark(options.to_plan(Benchmark::Checks), &options.run);
+        }
+        Command::Writes(options) => {
+            return run_benchmark(options.to_plan(Benchmark::Writes), &options.run);
+        }
+        Command::Merge { files, json } => {
+            return print_report(Recording::merge_files(&files)?, json);
+        }
+        Command::Load(options) => {
+            print_output(
+                &ledger::load_part(&options.config, options.dataset, options.part)?,
+                options.json,
+            )?;
+        }
+        Command::Node { config } => freshledger_cluster::run_node_process(&config)?,
+        Command::Worker => worker::run_worker()?,
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn run_benchmark(plan: Plan, options: &RunOptions) -> Result<ExitCode> {
+    // Created first, so that a bad path does not cost a finished run.
+    let create_file =
+        |path| File::create(path).with_context(|| format!("cannot create --output {path:?}"));
+    let output = options.output.as_ref().map(create_file).transpose()?;
+    let recording = runner::run_repeats(plan, options)?;
+    output.map(|file| recording.save(file)).transpose()?;
+    print_report(recording, options.json)
+}
+
+fn print_report(recording: Recording, is_json: bool) -> Result<ExitCode> {
+    let report = Report::from(recording);
+    print_output(&report, is_json)?;
+    let has_wrong_answer = report.list_systems().any(|system| system.median.calls.wrong_count > 0);
+    Ok(if has_wrong_answer { EXIT_WRONG_ANSWER.into() } else { ExitCode::SUCCESS })
+}
+
+fn print_output(output: &(impl Display + Serialize), is_json: bool) -> Result<()> {
+    let text = if is_json { serde_json::to_string(output)? + "\n" } else { output.to_string() };
+    Ok(std::io::stdout().write_all(text.as_bytes())?)
+}

@@ -1,0 +1,205 @@
+//! Raw results, which merge across processes and machines.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::{ShardId, ShardMask};
+use serde::{Deserialize, Serialize};
+
+use crate::latencies::Latencies;
+use crate::system::{CallError, Traffic};
+
+/// Width of one point of the timeline.
+pub(crate) const TIMELINE_INTERVAL: Duration = Duration::from_millis(500);
+const ERROR_SAMPLES_MAX: usize = 5;
+
+/// The outcome of one call: a restore, a batch of checks or a write.
+#[derive(Debug, Default)]
+pub(crate) struct CallOutcome {
+    /// Checks or writes with the expected answer.
+    pub(crate) operation_count: u64,
+    pub(crate) probe_count: u64,
+    /// The shards that answered.
+    pub(crate) shards: ShardMask,
+    pub(crate) errors: Vec<CallError>,
+}
+
+impl From<CallError> for CallOutcome {
+    fn from(error: CallError) -> Self {
+        Self { errors: vec![error], ..Self::default() }
+    }
+}
+
+/// The results of one stream of calls.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StreamMeasurement {
+    /// Latencies, by the [`TIMELINE_INTERVAL`] in which the call was scheduled.
+    pub(crate) timeline: Vec<Latencies>,
+    /// For each millisecond, the bits of the shards that answered in it.
+    answering_shards: Vec<u64>,
+    /// Operations that completed within the measured duration, whenever they were scheduled.
+    pub(crate) goodput_count: u64,
+    pub(crate) probe_count: u64,
+    /// Wrong answers, during the warm-up too.
+    pub(crate) wrong_count: u64,
+    pub(crate) wrong_samples: BTreeSet<String>,
+    pub(crate) failure_samples: BTreeSet<String>,
+}
+
+impl StreamMeasurement {
+    /// Records a call that ran during `call`, in a run that is measured during `run`.
+    pub(crate) fn record_call(
+        &mut self,
+        run: &std::ops::Range<Instant>,
+        call: std::ops::Range<Instant>,
+        outcome: CallOutcome,
+    ) {
+        let is_success = outcome.errors.is_empty();
+        self.probe_count += outcome.probe_count;
+        if let Some(offset) = call.start.checked_duration_since(run.start) {
+            let index = (offset.as_millis() / TIMELINE_INTERVAL.as_millis()) as usize;
+            let latency = is_success.then(|| call.end - call.start);
+            get_or_extend(&mut self.timeline, index).record_call(latency);
+        }
+        if is_success && let Some(offset) = call.end.checked_duration_since(run.start) {
+            *get_or_extend(&mut self.answering_shards, offset.as_millis() as usize) |=
+                outcome.shards.0;
+            self.goodput_count += if call.end < run.end { outcome.operation_count } else { 0 };
+        }
+        for error in outcome.errors {
+            match error {
+                CallError::Failed(reason) => add_samples(&mut self.failure_samples, [reason]),
+                CallError::Wrong(reason) => {
+                    self.wrong_count += 1;
+                    add_samples(&mut self.wrong_samples, [reason]);
+                }
+            }
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        for (index, latencies) in other.timeline.iter().enumerate() {
+            get_or_extend(&mut self.timeline, index).merge(latencies);
+        }
+        for (index, shards) in other.answering_shards.iter().enumerate() {
+            *get_or_extend(&mut self.answering_shards, index) |= shards;
+        }
+        self.goodput_count += other.goodput_count;
+        self.probe_count += other.probe_count;
+        self.wrong_count += other.wrong_count;
+        add_samples(&mut self.wrong_samples, other.wrong_samples);
+        add_samples(&mut self.failure_samples, other.failure_samples);
+    }
+
+    pub(crate) fn sum_latencies(&self) -> Latencies {
+        let mut total = Latencies::default();
+        self.timeline.iter().for_each(|latencies| total.merge(latencies));
+        total
+    }
+
+    /// Returns when the last successful call completed, rounded up.
+    pub(crate) fn get_last_completion_ms(&self) -> usize {
+        self.answering_shards.len()
+    }
+
+    /// Returns the longest time within `duration` in which none of `shards` answered.
+    pub(crate) fn find_longest_gap_ms(&self, shards: ShardMask, duration: Duration) -> usize {
+        let padded = self.answering_shards.iter().chain(std::iter::repeat(&0));
+        let gaps = padded.take(duration.as_millis() as usize).scan(0, |gap_ms, answering| {
+            *gap_ms = if answering & shards.0 == 0 { *gap_ms + 1 } else { 0 };
+            Some(*gap_ms)
+        });
+        gaps.max().unwrap_or(0)
+    }
+
+    /// Returns the longest gap of any single shard.
+    pub(crate) fn find_longest_shard_gap_ms(&self, shard_count: u8, duration: Duration) -> usize {
+        let find_gap = |shard| self.find_longest_gap_ms(ShardId(shard).into(), duration);
+        (0..shard_count).map(find_gap).max().unwrap_or(0)
+    }
+}
+
+fn get_or_extend<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if index >= items.len() {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
+}
+
+fn add_samples(samples: &mut BTreeSet<String>, reasons: impl IntoIterator<Item = String>) {
+    samples.extend(reasons.into_iter().take(ERROR_SAMPLES_MAX.saturating_sub(samples.len())));
+}
+
+/// What the nodes' metrics say about the run, summed over the nodes.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct ServerUsage {
+    /// Nodes that answered at least two scrapes.
+    pub(crate) scraped_node_count: u64,
+    pub(crate) server_cpu_seconds: f64,
+    pub(crate) round_count: u64,
+    pub(crate) signature_count: u64,
+    pub(crate) election_count: u64,
+    pub(crate) refusal_count: u64,
+    /// The highest resident memory of any one node.
+    pub(crate) node_memory_bytes_max: u64,
+}
+
+/// The results of one process, one machine or a whole run.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Measurement {
+    /// Restores or checks.
+    pub(crate) reads: StreamMeasurement,
+    pub(crate) writes: StreamMeasurement,
+    /// Traffic of the benchmark's own clients, without the background writers.
+    pub(crate) traffic: Traffic,
+    pub(crate) client_cpu_seconds: f64,
+    pub(crate) shard_count: u8,
+    /// Only the first part of a run scrapes the nodes.
+    pub(crate) server: Option<ServerUsage>,
+}
+
+impl Measurement {
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.reads.merge(other.reads);
+        self.writes.merge(other.writes);
+        self.traffic = self.traffic.combine_with(other.traffic, u64::saturating_add);
+        self.client_cpu_seconds += other.client_cpu_seconds;
+        self.shard_count = self.shard_count.max(other.shard_count);
+        self.server = self.server.or(other.server);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Records calls `(start_ms, end_ms, shard)` in a run that is measured from 100 to 200 ms.
+    fn record_calls(calls: &[(u64, u64, u8)]) -> StreamMeasurement {
+        let origin = Instant::now();
+        let get_instant = |ms| origin + Duration::from_millis(ms);
+        let mut stream = StreamMeasurement::default();
+        for &(start_ms, end_ms, shard) in calls {
+            let shards = ShardId(shard).into();
+            let outcome = CallOutcome { operation_count: 1, shards, ..CallOutcome::default() };
+            let call = get_instant(start_ms)..get_instant(end_ms);
+            stream.record_call(&(get_instant(100)..get_instant(200)), call, outcome);
+        }
+        stream
+    }
+
+    #[test]
+    fn latency_follows_the_scheduled_time_and_goodput_the_completion_time() {
+        let stream = record_calls(&[(10, 20, 0), (90, 110, 0), (150, 900, 0), (160, 900, 0)]);
+        assert_eq!(stream.goodput_count, 1);
+        assert_eq!(stream.sum_latencies().count_completed(), 2);
+    }
+
+    #[test]
+    fn gaps_merge_across_processes_and_reveal_a_stalled_shard() {
+        let mut stream = record_calls(&[(100, 110, 1), (100, 130, 0), (100, 190, 0)]);
+        stream.merge(record_calls(&[(100, 160, 0)]));
+        let duration = Duration::from_millis(100);
+        assert_eq!(stream.find_longest_gap_ms(ShardMask(0b11), duration), 29);
+        assert_eq!(stream.find_longest_shard_gap_ms(2, duration), 89);
+    }
+}

@@ -1,0 +1,291 @@
+//! The command line.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use clap::{Args, Parser, ValueEnum, value_parser};
+use serde::{Deserialize, Serialize};
+
+use crate::affinity::CpuList;
+use crate::dataset::Dataset;
+use crate::fault::Fault;
+use crate::plan::{Benchmark, Herd, Pacing, Part, Plan, Stream};
+
+const DURATION_MAX: Duration = Duration::from_secs(24 * 3600);
+
+/// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
+#[derive(Debug, Parser)]
+#[command(version)]
+pub(crate) enum Command {
+    /// Restoring clients. By default 12,000 within 30 s on 15 nodes, with 30,000 writes/s and a zone down
+    #[command(
+        mut_arg("nodes", |arg| arg.default_value("15")),
+        mut_arg("write_rate", |arg| arg.default_value("30000"))
+    )]
+    Herd(HerdOptions),
+    /// Steady checks. By default 1,000 concurrent single checks on 5 nodes
+    Checks(StreamOptions),
+    /// Steady grants and revocations. By default 1,000 concurrent single writes on 5 nodes
+    #[command(
+        mut_arg("write_rate", |arg| arg.hide(true).value_parser(value_parser!(u64).range(0..=0))),
+        mut_arg("write_clients", |arg| arg.hide(true))
+    )]
+    Writes(StreamOptions),
+    /// Writes the data set into a running cluster
+    Load(LoadOptions),
+    /// Combines the --output files of all parts of a run into one report
+    Merge {
+        /// One file for each part
+        #[arg(required = true)]
+        files: Vec<PathBuf>,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Runs one node of a temporary cluster
+    #[command(hide = true)]
+    Node {
+        #[arg(long)]
+        config: PathBuf,
+    },
+    /// Generates load for the parent process
+    #[command(hide = true)]
+    Worker,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct HerdOptions {
+    /// Restoring clients
+    #[arg(long, default_value_t = 12_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
+    clients: u64,
+    /// The clients arrive at random times within this window; 0s is the instant herd
+    #[arg(long, default_value = "30s", value_parser = parse_duration)]
+    arrival_window: Duration,
+    /// Checks that a client needs before it is ready
+    #[arg(long, default_value_t = 256, value_parser = value_parser!(u64).range(1..=100_000))]
+    working_set: u64,
+    /// Inject no fault. Without this option, --fault or --config, one zone is down
+    #[arg(long, conflicts_with = "faults")]
+    pub(crate) no_fault: bool,
+    #[command(flatten)]
+    pub(crate) run: RunOptions,
+}
+
+impl HerdOptions {
+    pub(crate) fn to_plan(&self) -> Plan {
+        let herd = Herd {
+            client_count: self.clients,
+            arrival_window: self.arrival_window,
+            working_set_size: self.working_set,
+        };
+        self.run.build_plan(Benchmark::Herd(herd), self.arrival_window.max(Duration::from_secs(1)))
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct StreamOptions {
+    /// Closed loop: callers that each start a call when their previous one returns
+    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u64).range(1..=10_000_000))]
+    concurrency: u64,
+    /// Open loop: operations per second, started on schedule
+    #[arg(long, conflicts_with = "concurrency", value_parser = value_parser!(u64).range(1..=1_000_000_000))]
+    rate: Option<u64>,
+    /// Clients that the calls are spread over, each with its own connections
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    clients: u64,
+    /// Operations in one call
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(1..=100_000))]
+    batch: u64,
+    /// The measured time
+    #[arg(long, default_value = "10s", value_parser = parse_positive_duration)]
+    duration: Duration,
+    #[command(flatten)]
+    pub(crate) run: RunOptions,
+}
+
+impl StreamOptions {
+    pub(crate) fn to_plan(&self, build_benchmark: fn(Stream) -> Benchmark) -> Plan {
+        let (pacing, client_count) = match self.rate {
+            Some(operations_per_second) => {
+                (Pacing::OpenLoop { operations_per_second }, self.clients)
+            }
+            None => (
+                Pacing::ClosedLoop { caller_count: self.concurrency },
+                self.clients.min(self.concurrency),
+            ),
+        };
+        let stream = Stream { pacing, client_count, batch_size: self.batch };
+        self.run.build_plan(build_benchmark(stream), self.duration)
+    }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct LoadOptions {
+    /// The cluster's client.toml, with a writer's credential
+    #[arg(long)]
+    pub(crate) config: PathBuf,
+    /// Write only part I of N, counted from 0
+    #[arg(long, value_name = "I/N", default_value = "0/1")]
+    pub(crate) part: Part,
+    /// Print JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+    #[command(flatten)]
+    pub(crate) dataset: DatasetOptions,
+}
+
+/// A system to compare with.
+#[derive(Debug, Clone, Copy, ValueEnum)]
+pub(crate) enum Peer {
+    /// Five members of the `etcd` on PATH
+    Etcd,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct RunOptions {
+    /// Background writes per second, open loop
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000_000_000))]
+    write_rate: u64,
+    /// Clients that send the background writes; at least one in each process
+    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    write_clients: u64,
+    /// Unmeasured steady load before the measured time
+    #[arg(long, default_value = "2s", default_value_if("cold_cache", "true", "0s"), value_parser = parse_duration)]
+    warmup: Duration,
+    /// A call that takes longer fails, and its latency counts as infinite
+    #[arg(long, default_value = "10s", value_parser = parse_positive_duration)]
+    timeout: Duration,
+    /// Run the same work on another system too, alternately
+    #[arg(long, conflicts_with = "config")]
+    pub(crate) peer: Option<Peer>,
+    /// Runs of each system; a local cluster is new for each
+    #[arg(long, default_value = "1", conflicts_with = "start_at")]
+    pub(crate) repeats: NonZeroUsize,
+    /// Print JSON
+    #[arg(long)]
+    pub(crate) json: bool,
+    /// Also save the raw histograms, for `merge`
+    #[arg(long, value_name = "FILE")]
+    pub(crate) output: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Data and skew")]
+    dataset: DatasetOptions,
+    #[command(flatten)]
+    keys: KeyOptions,
+    #[command(flatten, next_help_heading = "Local cluster")]
+    pub(crate) cluster: LocalClusterOptions,
+    #[command(flatten, next_help_heading = "Load generator")]
+    pub(crate) generator: GeneratorOptions,
+}
+
+impl RunOptions {
+    fn build_plan(&self, benchmark: Benchmark, duration: Duration) -> Plan {
+        let background_writes = (self.write_rate > 0).then_some(Stream {
+            pacing: Pacing::OpenLoop { operations_per_second: self.write_rate },
+            client_count: self.write_clients,
+            batch_size: 1,
+        });
+        let Self { warmup, timeout, dataset, keys, .. } = *self;
+        Plan { benchmark, background_writes, warmup, duration, timeout, dataset, keys }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
+pub(crate) struct DatasetOptions {
+    /// Grants and group memberships in the data set
+    #[arg(long = "records", default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..=1 << 40))]
+    pub(crate) record_count: u64,
+    /// Determines the data set, the keys and the arrival times
+    #[arg(long, default_value_t = 1)]
+    pub(crate) seed: u64,
+}
+
+impl DatasetOptions {
+    pub(crate) fn to_dataset(self) -> Dataset {
+        Dataset::new(self.seed, self.record_count)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
+pub(crate) struct KeyOptions {
+    /// Zipf exponent of the documents' popularity; 0 is uniform
+    #[arg(long, default_value_t = 0.9, value_parser = parse_number::<4>)]
+    pub(crate) zipf: f64,
+    /// Share of checks redirected to one document
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    pub(crate) hot_document_share: f64,
+    /// Share of writes redirected to one shard
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    pub(crate) hot_shard_share: f64,
+    /// Share of checks redirected to a document with a group grant, whose members then ask
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    pub(crate) group_share: f64,
+    /// Share of checks that target a grant or revocation that was just acknowledged
+    #[arg(long, value_name = "SHARE", default_value_t = 0.02, value_parser = parse_number::<1>)]
+    pub(crate) probe_share: f64,
+}
+
+#[derive(Debug, Args)]
+#[group(multiple = true, conflicts_with = "config")]
+pub(crate) struct LocalClusterOptions {
+    /// Nodes, a multiple of 5
+    #[arg(long, default_value_t = 5)]
+    pub(crate) nodes: usize,
+    /// Shards
+    #[arg(long, default_value_t = 64)]
+    pub(crate) shards: u8,
+    /// A line of TOML for every node's configuration, such as storage.cache_mib=64; repeatable
+    #[arg(long = "node-setting", value_name = "KEY=VALUE")]
+    pub(crate) node_settings: Vec<String>,
+    /// Restart the servers and evict their files from the page cache before the run
+    #[arg(long)]
+    pub(crate) cold_cache: bool,
+    /// zone-down, zone-rollback, node-pause, node-kill or node-rebuild, at a measured TIME or else before the run; repeatable
+    #[arg(long = "fault", value_name = "KIND[@TIME]")]
+    pub(crate) faults: Vec<Fault>,
+    /// CPUs for the servers, such as 0-7
+    #[arg(long, value_name = "LIST")]
+    pub(crate) server_cpus: Option<CpuList>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct GeneratorOptions {
+    /// The client.toml of a running cluster that `load` has filled with the same --records and --seed
+    #[arg(long)]
+    pub(crate) config: Option<PathBuf>,
+    /// Generate only part I of N of the load, counted from 0
+    #[arg(long, value_name = "I/N", requires_all = ["start_at", "output"])]
+    pub(crate) part: Option<Part>,
+    /// When the measured time begins, in seconds since the Unix epoch
+    #[arg(long, value_name = "SECONDS", requires = "config", value_parser = parse_unix_time)]
+    pub(crate) start_at: Option<SystemTime>,
+    /// Load generator processes [default: enough for the CPUs and the open file limit]
+    #[arg(long, value_parser = value_parser!(u64).range(1..=1_024))]
+    pub(crate) processes: Option<u64>,
+    /// CPUs for the load generator, such as 8-15,24-31
+    #[arg(long, value_name = "LIST")]
+    pub(crate) client_cpus: Option<CpuList>,
+}
+
+pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
+    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
+    if duration > DURATION_MAX { Err("the limit is 24h".to_owned()) } else { Ok(duration) }
+}
+
+fn parse_positive_duration(text: &str) -> Result<Duration, String> {
+    let duration = parse_duration(text)?;
+    if duration.is_zero() { Err("expected more than 0s".to_owned()) } else { Ok(duration) }
+}
+
+fn parse_number<const MAX: u8>(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (0.0..=f64::from(MAX)).contains(number));
+    number.ok_or_else(|| format!("expected a number from 0 to {MAX}"))
+}
+
+fn parse_unix_time(text: &str) -> Result<SystemTime, &'static str> {
+    let offset = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
+    let (time, now) =
+        (offset.and_then(|offset| SystemTime::UNIX_EPOCH.checked_add(offset)), SystemTime::now());
+    time.filter(|time| (now..now + DURATION_MAX).contains(time))
+        .ok_or("expected seconds since the Unix epoch, within the next 24h")
+}

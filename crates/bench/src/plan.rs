@@ -1,0 +1,128 @@
+//! The load of one run, and its division over machines and processes.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::options::{DatasetOptions, KeyOptions};
+
+/// One of `count` equal shares. Part `index` owns the items whose index is `index` modulo `count`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub(crate) index: u64,
+    pub(crate) count: u64,
+}
+
+impl Part {
+    pub(crate) const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Divides this part. Other parts may be divided by a different `count`.
+    pub(crate) fn split_into(self, count: u64) -> impl Iterator<Item = Self> {
+        (0..count).map(move |index| Self {
+            index: self.index + index * self.count,
+            count: self.count * count,
+        })
+    }
+
+    /// Iterates over this part's indexes below `total_count`.
+    pub(crate) fn list_indexes(self, total_count: u64) -> impl Iterator<Item = u64> + Send {
+        (self.index..total_count).step_by(self.count as usize)
+    }
+
+    pub(crate) fn count_indexes(self, total_count: u64) -> u64 {
+        total_count.saturating_sub(self.index).div_ceil(self.count)
+    }
+}
+
+impl FromStr for Part {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text.split_once('/').map(|(index, count)| (index.parse::<u16>(), count.parse())) {
+            Some((Ok(index), Ok(count))) if index < count => {
+                Ok(Self { index: index.into(), count: count.into() })
+            }
+            _ => Err("expected I/N with 0 <= I < N <= 65535"),
+        }
+    }
+}
+
+/// When calls start.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Pacing {
+    /// On a schedule, whether or not earlier calls have returned.
+    OpenLoop { operations_per_second: u64 },
+    /// Each caller starts its next call when the previous one returns.
+    ClosedLoop { caller_count: u64 },
+}
+
+/// A steady stream of calls.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stream {
+    pub(crate) pacing: Pacing,
+    pub(crate) client_count: u64,
+    /// Operations in one call.
+    pub(crate) batch_size: u64,
+}
+
+/// Restoring clients.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Herd {
+    pub(crate) client_count: u64,
+    pub(crate) arrival_window: Duration,
+    pub(crate) working_set_size: u64,
+}
+
+/// The calls whose figures a benchmark reports first.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Benchmark {
+    Herd(Herd),
+    Checks(Stream),
+    Writes(Stream),
+}
+
+impl Benchmark {
+    pub(crate) fn get_client_count(&self) -> u64 {
+        match self {
+            Self::Herd(herd) => herd.client_count,
+            Self::Checks(stream) | Self::Writes(stream) => stream.client_count,
+        }
+    }
+}
+
+/// The load of a whole run. Counts and rates are totals over all parts.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub(crate) benchmark: Benchmark,
+    pub(crate) background_writes: Option<Stream>,
+    pub(crate) warmup: Duration,
+    pub(crate) duration: Duration,
+    pub(crate) timeout: Duration,
+    pub(crate) dataset: DatasetOptions,
+    pub(crate) keys: KeyOptions,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unevenly_split_parts_cover_every_index_once() {
+        let machines = Part::WHOLE.split_into(3).zip([1, 4, 7]);
+        let parts: Vec<_> = machines.flat_map(|(part, count)| part.split_into(count)).collect();
+        let mut indexes: Vec<_> = parts.iter().flat_map(|part| part.list_indexes(100)).collect();
+        indexes.sort_unstable();
+        assert_eq!(indexes, Vec::from_iter(0..100));
+        assert_eq!(parts.iter().map(|part| part.count_indexes(100)).sum::<u64>(), 100);
+    }
+
+    #[test]
+    fn malformed_parts_are_rejected() {
+        for text in ["", "1", "1/1", "0/0", "-1/2", "a/b"] {
+            assert!(text.parse::<Part>().is_err(), "{text:?}");
+        }
+    }
+}

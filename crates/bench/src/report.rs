@@ -1,0 +1,192 @@
+//! Turns raw results into the figures that `--json` prints. An infinite latency is `null`.
+
+use std::collections::BTreeSet;
+
+use freshledger_protocol::ShardMask;
+use serde::Serialize;
+
+use crate::fault::Fault;
+use crate::latencies::Latencies;
+use crate::measurement::{Measurement, ServerUsage, StreamMeasurement, TIMELINE_INTERVAL};
+use crate::plan::{Benchmark, Pacing, Plan};
+use crate::recording::Recording;
+use crate::system::Traffic;
+
+#[derive(Debug, Clone, Serialize)]
+pub(crate) struct LatencyFigures {
+    pub(crate) completed_count: u64,
+    pub(crate) failed_count: u64,
+    pub(crate) p50_ms: Option<f64>,
+    pub(crate) p99_ms: Option<f64>,
+    pub(crate) max_ms: Option<f64>,
+}
+
+impl From<&Latencies> for LatencyFigures {
+    fn from(latencies: &Latencies) -> Self {
+        Self {
+            completed_count: latencies.count_completed(),
+            failed_count: latencies.failed_count,
+            p50_ms: latencies.compute_quantile_ms(0.5),
+            p99_ms: latencies.compute_quantile_ms(0.99),
+            max_ms: latencies.compute_quantile_ms(1.0),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Serialize)]
+struct TimelinePoint {
+    start_seconds: f64,
+    #[serde(flatten)]
+    latency: LatencyFigures,
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub(crate) struct StreamFigures {
+    pub(crate) operations_per_second: f64,
+    #[serde(flatten)]
+    pub(crate) latency: LatencyFigures,
+    completed_p99_ms: Option<f64>,
+    pub(crate) wrong_count: u64,
+    pub(crate) probe_count: u64,
+    pub(crate) longest_gap_ms: usize,
+    pub(crate) longest_shard_gap_ms: usize,
+    pub(crate) wrong_samples: BTreeSet<String>,
+    pub(crate) failure_samples: BTreeSet<String>,
+    timeline: Vec<TimelinePoint>,
+}
+
+impl StreamFigures {
+    fn new(plan: &Plan, stream: &StreamMeasurement, shard_count: u8) -> Self {
+        let latencies = stream.sum_latencies();
+        let build_point = |(latencies, index): (&Latencies, u32)| TimelinePoint {
+            start_seconds: (TIMELINE_INTERVAL * index).as_secs_f64(),
+            latency: latencies.into(),
+        };
+        Self {
+            operations_per_second: stream.goodput_count as f64 / plan.duration.as_secs_f64(),
+            latency: (&latencies).into(),
+            completed_p99_ms: latencies.compute_completed_quantile_ms(0.99),
+            wrong_count: stream.wrong_count,
+            probe_count: stream.probe_count,
+            longest_gap_ms: stream.find_longest_gap_ms(ShardMask(u64::MAX), plan.duration),
+            longest_shard_gap_ms: stream.find_longest_shard_gap_ms(shard_count, plan.duration),
+            wrong_samples: stream.wrong_samples.clone(),
+            failure_samples: stream.failure_samples.clone(),
+            timeline: stream.timeline.iter().zip(0..).map(build_point).collect(),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Serialize)]
+pub(crate) struct RunFigures {
+    /// The benchmark's own calls. Its `wrong_count` includes the background writes.
+    #[serde(flatten)]
+    pub(crate) calls: StreamFigures,
+    pub(crate) client_count: u64,
+    /// From the start of a herd until its last client is ready; `None` unless all are.
+    pub(crate) last_ready_ms: Option<f64>,
+    writes_per_second: f64,
+    pub(crate) client_cpu_seconds: f64,
+    #[serde(flatten)]
+    pub(crate) traffic: Traffic,
+    #[serde(flatten)]
+    pub(crate) server: Option<ServerUsage>,
+    pub(crate) background_writes: Option<StreamFigures>,
+}
+
+impl RunFigures {
+    fn new(plan: &Plan, measurement: &Measurement) -> Self {
+        let Measurement { reads, writes, traffic, client_cpu_seconds, shard_count, server } =
+            measurement;
+        let writes = StreamFigures::new(plan, writes, *shard_count);
+        let mut calls = match plan.benchmark {
+            Benchmark::Writes(_) => writes.clone(),
+            _ => StreamFigures::new(plan, reads, *shard_count),
+        };
+        calls.wrong_count = reads.wrong_count + writes.wrong_count;
+        let mut last_ready_ms = None;
+        if let Benchmark::Herd(herd) = plan.benchmark {
+            let elapsed_ms = reads.get_last_completion_ms().max(1) as f64;
+            let check_count = calls.latency.completed_count * herd.working_set_size;
+            let seconds = herd.arrival_window.as_secs_f64().max(elapsed_ms / 1e3);
+            calls.operations_per_second = check_count as f64 / seconds;
+            last_ready_ms = (calls.latency.failed_count == 0).then_some(elapsed_ms);
+        }
+        Self {
+            calls,
+            client_count: plan.benchmark.get_client_count(),
+            last_ready_ms,
+            writes_per_second: writes.operations_per_second,
+            client_cpu_seconds: *client_cpu_seconds,
+            traffic: *traffic,
+            server: *server,
+            background_writes: plan.background_writes.map(|_| writes),
+        }
+    }
+
+    /// Returns a key that sorts the best run first: by throughput in a closed loop, else by p99.
+    fn compute_rank(&self, plan: &Plan) -> (u64, i64) {
+        let is_closed_loop = matches!(
+            plan.benchmark,
+            Benchmark::Checks(stream) | Benchmark::Writes(stream) if matches!(stream.pacing, Pacing::ClosedLoop { .. })
+        );
+        let p99_micros = self.calls.latency.p99_ms.map_or(u64::MAX, |ms| (ms * 1e3) as u64);
+        (if is_closed_loop { 0 } else { p99_micros }, -self.calls.operations_per_second as i64)
+    }
+}
+
+/// All runs of one system.
+#[derive(Debug, Serialize)]
+pub(crate) struct SystemReport {
+    pub(crate) system: String,
+    /// The median run, except that `failed_count` and `wrong_count` are totals of all runs.
+    #[serde(flatten)]
+    pub(crate) median: RunFigures,
+    /// Only with more than one run, as is `runs`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) worst: Option<RunFigures>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) runs: Vec<RunFigures>,
+}
+
+impl SystemReport {
+    fn new(system: String, plan: &Plan, measurements: &[Measurement]) -> Self {
+        let runs: Vec<_> = measurements.iter().map(|run| RunFigures::new(plan, run)).collect();
+        let mut ranked = runs.clone();
+        ranked.sort_by_key(|run| run.compute_rank(plan));
+        let mut median = ranked[ranked.len() / 2].clone();
+        median.calls.wrong_count = runs.iter().map(|run| run.calls.wrong_count).sum();
+        median.calls.latency.failed_count =
+            runs.iter().map(|run| run.calls.latency.failed_count).sum();
+        if runs.len() == 1 {
+            return Self { system, median, worst: None, runs: Vec::new() };
+        }
+        Self { system, median, worst: ranked.pop(), runs }
+    }
+}
+
+/// The result of a benchmark.
+#[derive(Debug, Serialize)]
+pub(crate) struct Report {
+    #[serde(flatten)]
+    pub(crate) ledger: SystemReport,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) peer: Option<SystemReport>,
+    pub(crate) plan: Plan,
+    faults: Vec<Fault>,
+}
+
+impl From<Recording> for Report {
+    fn from(Recording { plan, faults, runs, peer_name, peer_runs, .. }: Recording) -> Self {
+        let name = format!("freshledger {}", env!("CARGO_PKG_VERSION"));
+        let ledger = SystemReport::new(name, &plan, &runs);
+        let peer = peer_name.map(|name| SystemReport::new(name, &plan, &peer_runs));
+        Self { ledger, peer, plan, faults }
+    }
+}
+
+impl Report {
+    pub(crate) fn list_systems(&self) -> impl Iterator<Item = &SystemReport> {
+        std::iter::once(&self.ledger).chain(&self.peer)
+    }
+}

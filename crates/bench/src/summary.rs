@@ -1,0 +1,136 @@
+//! The readable form of a report.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::plan::Benchmark;
+use crate::report::{LatencyFigures, Report, RunFigures, StreamFigures, SystemReport};
+
+impl Display for Report {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        for system in self.list_systems() {
+            write_system(formatter, system, self.plan.benchmark)?;
+        }
+        let Some(peer) = &self.peer else { return Ok(()) };
+        let (ledger_calls, peer_calls) = (&self.ledger.median.calls, &peer.median.calls);
+        let ratio = ledger_calls.operations_per_second / peer_calls.operations_per_second;
+        let [ledger_p99, peer_p99] =
+            [ledger_calls, peer_calls].map(|calls| format_ms(calls.latency.p99_ms));
+        writeln!(
+            formatter,
+            "{ratio:.2}x the throughput of {}; p99 {ledger_p99} against {peer_p99}",
+            peer.system
+        )
+    }
+}
+
+impl Display for LatencyFigures {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let [p50, p99, max] = [self.p50_ms, self.p99_ms, self.max_ms].map(format_ms);
+        write!(formatter, "p50 {p50}, p99 {p99}, max {max}")
+    }
+}
+
+fn format_ms(milliseconds: Option<f64>) -> String {
+    milliseconds.map_or("infinite".to_owned(), |ms| format!("{ms:.1} ms"))
+}
+
+fn write_row(formatter: &mut Formatter<'_>, label: &str, value: impl Display) -> fmt::Result {
+    writeln!(formatter, "  {label:<19}{value}")
+}
+
+fn write_system(
+    formatter: &mut Formatter<'_>,
+    report: &SystemReport,
+    benchmark: Benchmark,
+) -> fmt::Result {
+    let SystemReport { system, median, worst, runs } = report;
+    match runs.len() {
+        0 => writeln!(formatter, "{system}")?,
+        run_count => writeln!(formatter, "{system}, median of {run_count} runs")?,
+    }
+    match benchmark {
+        Benchmark::Herd(_) => {
+            write_stream(formatter, "time to ready", "checks", &median.calls)?;
+            let last_ready = format_ms(median.last_ready_ms);
+            write_row(
+                formatter,
+                "",
+                format_args!("last of {} clients ready at {last_ready}", median.client_count),
+            )?;
+        }
+        Benchmark::Checks(_) => write_stream(formatter, "checks", "checks", &median.calls)?,
+        Benchmark::Writes(_) => write_stream(formatter, "writes", "writes", &median.calls)?,
+    }
+    if let Some(writes) = &median.background_writes {
+        write_stream(formatter, "background writes", "writes", writes)?;
+        write_row(formatter, "freshness probes", median.calls.probe_count)?;
+    }
+    write_usage(formatter, median)?;
+    if let Some(RunFigures { calls, .. }) = worst {
+        write_row(
+            formatter,
+            "worst run",
+            format_args!("{}; {:.0}/s", calls.latency, calls.operations_per_second),
+        )?;
+    }
+    let all_runs = if runs.is_empty() { std::slice::from_ref(median) } else { runs };
+    for stream in all_runs.iter().flat_map(|run| run.background_writes.iter().chain([&run.calls])) {
+        for (label, samples) in
+            [("wrong answer", &stream.wrong_samples), ("failure", &stream.failure_samples)]
+        {
+            samples.iter().try_for_each(|text| {
+                write_row(formatter, label, text.replace(char::is_control, " "))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn write_stream(
+    formatter: &mut Formatter<'_>,
+    label: &str,
+    unit: &str,
+    stream: &StreamFigures,
+) -> fmt::Result {
+    let StreamFigures { operations_per_second: rate, latency, wrong_count, .. } = stream;
+    let LatencyFigures { completed_count, failed_count, .. } = latency;
+    write_row(formatter, label, format_args!("{latency}; {rate:.0} {unit}/s"))?;
+    write_row(
+        formatter,
+        "",
+        format_args!(
+            "{completed_count} calls completed, {failed_count} failed, {wrong_count} wrong answers"
+        ),
+    )?;
+    let (gap_ms, shard_gap_ms) = (stream.longest_gap_ms, stream.longest_shard_gap_ms);
+    write_row(
+        formatter,
+        "",
+        format_args!("longest gap {gap_ms} ms, on one shard {shard_gap_ms} ms"),
+    )
+}
+
+fn write_usage(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Result {
+    let RunFigures { traffic, client_cpu_seconds, server, .. } = run;
+    let clients = format!(
+        "{client_cpu_seconds:.1} CPU s, {} requests, {} retries, {} hedges, {:.1} MB received",
+        traffic.request_count,
+        traffic.retry_count,
+        traffic.hedge_count,
+        traffic.response_bytes as f64 / 1e6,
+    );
+    write_row(formatter, "clients", clients)?;
+    let Some(usage) = server else { return write_row(formatter, "servers", "no metrics") };
+    let servers = format!(
+        "{:.1} CPU s on {} nodes, at most {} MB each",
+        usage.server_cpu_seconds,
+        usage.scraped_node_count,
+        usage.node_memory_bytes_max / 1_000_000,
+    );
+    write_row(formatter, "servers", servers)?;
+    let events = format!(
+        "{} rounds, {} signatures, {} elections, {} refusals",
+        usage.round_count, usage.signature_count, usage.election_count, usage.refusal_count,
+    );
+    write_row(formatter, "", events)
+}

@@ -1,0 +1,157 @@
+//! Load generator processes. A worker talks only to its parent, in JSON lines over its pipes.
+//!
+//! The parent sends an [`Assignment`], the worker reports that it is prepared, the parent sends the
+//! start time, and the worker returns its [`Measurement`]. It exits when its input closes.
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::PathBuf;
+use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::time::SystemTime;
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::clock::convert_to_instant;
+use crate::etcd::EtcdSystem;
+use crate::generator::Generator;
+use crate::ledger::LedgerSystem;
+use crate::measurement::Measurement;
+use crate::plan::{Benchmark, Part, Plan};
+use crate::system::System;
+
+/// Open files that a worker needs besides the sockets of the benchmark's own clients.
+const RESERVED_FILE_COUNT: u64 = 256;
+
+/// How a worker reaches the system under test.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Target {
+    Ledger { config_path: PathBuf },
+    Etcd { addresses: Vec<String> },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Assignment {
+    target: Target,
+    plan: Plan,
+    part: Part,
+    thread_count: usize,
+}
+
+fn send_message(mut output: impl Write, message: &impl Serialize) -> Result<()> {
+    Ok(writeln!(output, "{}", serde_json::to_string(message)?)?)
+}
+
+fn receive_message<T: DeserializeOwned>(input: impl BufRead) -> Result<T> {
+    let line = input.lines().next().context("a load generator process exited early")??;
+    Ok(serde_json::from_str(&line)?)
+}
+
+/// The body of the `worker` subcommand.
+pub(crate) fn run_worker() -> Result<()> {
+    let assignment: Assignment = receive_message(io::stdin().lock())?;
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    let runtime = match assignment.thread_count {
+        1 => Builder::new_current_thread().enable_all().build()?,
+        count => Builder::new_multi_thread().worker_threads(count).enable_all().build()?,
+    };
+    let Assignment { target, plan, part, .. } = assignment;
+    match target {
+        Target::Ledger { config_path } => {
+            let system = runtime.block_on(LedgerSystem::prepare(&config_path, &plan, part))?;
+            generate_load(&runtime, system, plan, part)
+        }
+        Target::Etcd { addresses } => {
+            generate_load(&runtime, EtcdSystem::new(addresses, &plan), plan, part)
+        }
+    }
+}
+
+fn generate_load(runtime: &Runtime, system: impl System, plan: Plan, part: Part) -> Result<()> {
+    send_message(io::stdout(), &())?;
+    let start = convert_to_instant(receive_message(io::stdin().lock())?);
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(1);
+    });
+    let measurement = runtime.block_on(Generator::run_plan(system, plan, part, start))?;
+    send_message(io::stdout(), &measurement)
+}
+
+#[derive(Debug)]
+struct Worker {
+    process: Child,
+    input: ChildStdin,
+    output: BufReader<ChildStdout>,
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        let _ = self.process.kill();
+        let _ = self.process.wait();
+    }
+}
+
+/// The workers of one machine. They are killed when this is dropped.
+#[derive(Debug)]
+pub(crate) struct Workers(Vec<Worker>);
+
+impl Workers {
+    /// Starts workers for `part` of `plan`, and waits until all are prepared.
+    pub(crate) fn spawn(
+        target: &Target,
+        plan: &Plan,
+        part: Part,
+        process_count: Option<u64>,
+        sockets_per_client: u64,
+    ) -> Result<Self> {
+        let cpu_count = std::thread::available_parallelism()?.get() as u64;
+        let client_count = part.count_indexes(plan.benchmark.get_client_count());
+        ensure!(client_count > 0, "--clients is below the number of parts, {}", part.count);
+        let is_herd = matches!(plan.benchmark, Benchmark::Herd(_));
+        let process_count = process_count.unwrap_or_else(|| {
+            let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+            let clients_max = file_limit.saturating_sub(RESERVED_FILE_COUNT) / sockets_per_client;
+            // A steady client is cheapest on one thread. Restores are bursts, which need work stealing.
+            client_count.div_ceil(clients_max.max(1)).max(if is_herd { 1 } else { cpu_count })
+        });
+        let process_count = process_count.min(client_count);
+        let thread_count = if is_herd {
+            cpu_count.div_ceil(process_count)
+        } else {
+            (cpu_count / process_count).max(1)
+        };
+        let mut workers = Vec::new();
+        for part in part.split_into(process_count) {
+            let mut command = Command::new(std::env::current_exe()?);
+            let mut process =
+                command.arg("worker").stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+            let input = process.stdin.take().expect("stdin is piped");
+            let output = BufReader::new(process.stdout.take().expect("stdout is piped"));
+            let worker = Worker { process, input, output };
+            let assignment = Assignment {
+                target: target.clone(),
+                plan: *plan,
+                part,
+                thread_count: thread_count as usize,
+            };
+            send_message(&worker.input, &assignment)?;
+            workers.push(worker);
+        }
+        workers.iter_mut().try_for_each(|worker| receive_message::<()>(&mut worker.output))?;
+        Ok(Self(workers))
+    }
+
+    /// Runs the plan with its measured time beginning at `start`, and merges the results.
+    pub(crate) fn measure_from(&mut self, start: SystemTime) -> Result<Measurement> {
+        self.0.iter().try_for_each(|worker| send_message(&worker.input, &start))?;
+        let mut total = Measurement::default();
+        for worker in &mut self.0 {
+            total.merge(receive_message(&mut worker.output)?);
+        }
+        Ok(total)
+    }
+}

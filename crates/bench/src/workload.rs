@@ -1,0 +1,266 @@
+//! Chooses checks and writes, and knows the expected answer to each.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use freshledger_protocol::{ObjectKey, Role};
+use freshledger_verifier::Decision;
+use parking_lot::Mutex;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand_distr::Zipf;
+
+use crate::dataset::{Dataset, GROUP_DOCUMENT_PERIOD};
+use crate::options::KeyOptions;
+
+const DENIAL_SHARE: f64 = 0.2;
+/// Acknowledged grants that a process keeps before it revokes the oldest.
+const LIVE_GRANT_COUNT: usize = 64;
+/// A freshness probe targets one of this many most recently acknowledged writes.
+const RECENT_WRITE_COUNT: usize = 8;
+const HOT_SHARD_DOCUMENTS_MAX: usize = 4_096;
+
+/// A grant that is written during the run and revoked later. Its user is new, so no other write,
+/// in any process or run, touches its key.
+#[derive(Debug)]
+pub(crate) struct TemporaryGrant {
+    pub(crate) document: u64,
+    pub(crate) user: u64,
+    is_revocation_sent: AtomicBool,
+}
+
+/// Sets `grant` to `role`, or revokes it.
+#[derive(Debug, Clone)]
+pub(crate) struct Change {
+    pub(crate) grant: Arc<TemporaryGrant>,
+    pub(crate) role: Option<Role>,
+}
+
+/// One question and its expected answer.
+#[derive(Debug)]
+pub(crate) struct Check {
+    pub(crate) document: u64,
+    pub(crate) user: u64,
+    pub(crate) expected: Decision,
+    /// Set if the check targets a write that was acknowledged just before.
+    pub(crate) probed_grant: Option<Arc<TemporaryGrant>>,
+}
+
+impl Check {
+    /// Returns whether `actual` is right. Call it only after the answer has arrived.
+    pub(crate) fn is_correct(&self, actual: Decision) -> bool {
+        let is_revocation_sent =
+            |grant: &Arc<TemporaryGrant>| grant.is_revocation_sent.load(Ordering::SeqCst);
+        actual == self.expected
+            || actual == Decision::Denied
+                && self.probed_grant.as_ref().is_some_and(is_revocation_sent)
+    }
+}
+
+/// What a system's answer to a check takes into account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CheckScope {
+    /// The document's status, the account, and direct and group grants.
+    Decision,
+    /// The one key of the user's direct grant.
+    DirectGrant,
+}
+
+#[derive(Debug, Default)]
+struct AcknowledgedWrites {
+    live_grants: VecDeque<Arc<TemporaryGrant>>,
+    recent: VecDeque<Change>,
+}
+
+/// The source of one process's operations.
+#[derive(Debug)]
+pub(crate) struct Workload {
+    dataset: Dataset,
+    options: KeyOptions,
+    scope: CheckScope,
+    popularity: Zipf<f64>,
+    hot_shard_documents: Vec<u64>,
+    acknowledged: Mutex<AcknowledgedWrites>,
+}
+
+impl Workload {
+    pub(crate) fn new(
+        dataset: Dataset,
+        options: KeyOptions,
+        scope: CheckScope,
+        shard_count: u8,
+    ) -> Self {
+        let compute_shard = |document: u64| {
+            ObjectKey::for_document(&dataset.format_document(document)).compute_shard(shard_count)
+        };
+        let hot_shard = compute_shard(0);
+        let hot_shard_documents = (0..dataset.document_count)
+            .filter(|document| compute_shard(*document) == hot_shard)
+            .take(if options.hot_shard_share > 0.0 { HOT_SHARD_DOCUMENTS_MAX } else { 0 })
+            .collect();
+        let popularity = Zipf::new(dataset.document_count as f64, options.zipf)
+            .expect("the option parser limits the exponent");
+        Self {
+            dataset,
+            options,
+            scope,
+            popularity,
+            hot_shard_documents,
+            acknowledged: Mutex::default(),
+        }
+    }
+
+    fn sample_document(&self, rng: &mut SmallRng) -> u64 {
+        (rng.sample(self.popularity) as u64).clamp(1, self.dataset.document_count) - 1
+    }
+
+    /// Chooses a check. A probe's write is acknowledged before this returns, so before the call.
+    pub(crate) fn sample_check(&self, rng: &mut SmallRng) -> Check {
+        if rng.random_bool(self.options.probe_share)
+            && let Some(probe) = self.sample_probe(rng)
+        {
+            return probe;
+        }
+        let is_hot = rng.random_bool(self.options.hot_document_share);
+        let mut index = if is_hot { 0 } else { self.sample_document(rng) };
+        let is_group_forced = rng.random_bool(self.options.group_share);
+        if is_group_forced {
+            index = (index + 1).next_multiple_of(GROUP_DOCUMENT_PERIOD) - 1;
+        }
+        let document = self.dataset.get_document(index);
+        let grant_offset =
+            rng.random_range(0..document.grantees.count + u64::from(document.group.is_some()));
+        let user = match document.group {
+            _ if rng.random_bool(DENIAL_SHARE) => rng.random_range(0..self.dataset.user_count),
+            Some(group) if is_group_forced || grant_offset == document.grantees.count => {
+                let members = self.dataset.get_members(group);
+                members.get_user(rng.random_range(0..members.count))
+            }
+            _ => document.grantees.get_user(grant_offset),
+        };
+        let expected = match self.scope {
+            CheckScope::Decision => self.dataset.compute_decision(&document, user),
+            CheckScope::DirectGrant => {
+                document.find_direct_role(user).map_or(Decision::Denied, Decision::Allowed)
+            }
+        };
+        Check { document: index, user, expected, probed_grant: None }
+    }
+
+    fn sample_probe(&self, rng: &mut SmallRng) -> Option<Check> {
+        let recent_index = rng.random_range(0..RECENT_WRITE_COUNT);
+        let Change { grant, role } = self.acknowledged.lock().recent.get(recent_index)?.clone();
+        Some(Check {
+            document: grant.document,
+            user: grant.user,
+            expected: role.map_or(Decision::Denied, Decision::Allowed),
+            probed_grant: Some(grant),
+        })
+    }
+
+    /// Chooses a write that must change the state: a new grant, or the revocation of an earlier one.
+    pub(crate) fn sample_change(&self, rng: &mut SmallRng) -> Change {
+        let mut acknowledged = self.acknowledged.lock();
+        if acknowledged.live_grants.len() > LIVE_GRANT_COUNT
+            && let Some(grant) = acknowledged.live_grants.pop_front()
+        {
+            grant.is_revocation_sent.store(true, Ordering::SeqCst);
+            return Change { grant, role: None };
+        }
+        drop(acknowledged);
+        let document = loop {
+            let index = match self.hot_shard_documents.choose(rng) {
+                Some(index) if rng.random_bool(self.options.hot_shard_share) => *index,
+                _ => self.sample_document(rng),
+            };
+            if self.dataset.get_document(index).removal.is_none() {
+                break index;
+            }
+        };
+        // Not seeded: a second run on the same cluster must not meet this run's grants.
+        let user = rand::random_range(self.dataset.user_count..=u64::MAX);
+        let grant = TemporaryGrant { document, user, is_revocation_sent: AtomicBool::new(false) };
+        Change { grant: Arc::new(grant), role: Role::ALL.choose(rng).copied() }
+    }
+
+    pub(crate) fn record_acknowledgement(&self, change: Change) {
+        let mut acknowledged = self.acknowledged.lock();
+        if change.role.is_some() {
+            acknowledged.live_grants.push_back(Arc::clone(&change.grant));
+        }
+        acknowledged.recent.truncate(RECENT_WRITE_COUNT - 1);
+        acknowledged.recent.push_front(change);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+
+    use super::*;
+
+    const OPTIONS: KeyOptions = KeyOptions {
+        zipf: 0.9,
+        hot_document_share: 0.0,
+        hot_shard_share: 0.0,
+        group_share: 0.0,
+        probe_share: 0.0,
+    };
+
+    /// Returns in how many of 100 samples `predicate` holds, on average.
+    fn measure_percentage(
+        options: KeyOptions,
+        predicate: fn(&Workload, &mut SmallRng) -> bool,
+    ) -> usize {
+        let workload = Workload::new(Dataset::new(1, 400_000), options, CheckScope::Decision, 64);
+        let mut rng = SmallRng::seed_from_u64(1);
+        (0..50_000).filter(|_| predicate(&workload, &mut rng)).count() / 500
+    }
+
+    #[test]
+    fn one_check_in_five_is_a_denial() {
+        let percentage = measure_percentage(OPTIONS, |workload, rng| {
+            workload.sample_check(rng).expected == Decision::Denied
+        });
+        assert!((18..=21).contains(&percentage), "{percentage}");
+    }
+
+    #[test]
+    fn options_control_the_skew() {
+        for (options, expected) in [
+            (OPTIONS, 45..=50),
+            (KeyOptions { zipf: 0.0, ..OPTIONS }, 0..=1),
+            (KeyOptions { zipf: 0.0, hot_document_share: 0.33, ..OPTIONS }, 32..=34),
+        ] {
+            let percentage = measure_percentage(options, |workload, rng| {
+                workload.sample_check(rng).document < 1_000
+            });
+            assert!(expected.contains(&percentage), "{options:?}: {percentage}");
+        }
+    }
+
+    #[test]
+    fn group_share_routes_access_through_groups() {
+        let options = KeyOptions { group_share: 1.0, ..OPTIONS };
+        let percentage = measure_percentage(options, |workload, rng| {
+            let check = workload.sample_check(rng);
+            let document = workload.dataset.get_document(check.document);
+            check.expected.role() > document.find_direct_role(check.user)
+        });
+        assert!((72..=80).contains(&percentage), "{percentage}");
+    }
+
+    #[test]
+    fn hot_shard_takes_its_share_of_writes() {
+        let options = KeyOptions { zipf: 0.0, hot_shard_share: 0.33, ..OPTIONS };
+        let percentage = measure_percentage(options, |workload, rng| {
+            workload
+                .hot_shard_documents
+                .binary_search(&workload.sample_change(rng).grant.document)
+                .is_ok()
+        });
+        assert!((32..=35).contains(&percentage), "{percentage}");
+    }
+}

@@ -1,0 +1,207 @@
+//! Runs the binary against real clusters. The tests assert on counts, never on speed.
+
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::{Command, Output, Stdio};
+use std::time::{Duration, Instant, SystemTime};
+
+use freshledger_cluster::{InitOptions, TemporaryCluster};
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::Value;
+use tempfile::TempDir;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-bench");
+const SMALL_RUN: &str = "--records 5000 --warmup 0s --timeout 120s --processes 2";
+
+/// Builds a command whose working and temporary directory is `directory`.
+fn build_command(directory: &TempDir, arguments: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command
+        .args(arguments.split_whitespace())
+        .env("TMPDIR", directory.path())
+        .current_dir(directory);
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn parse_report(output: Output) -> Value {
+    let [stdout, stderr] =
+        [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stdout}\n{stderr}");
+    serde_json::from_str(&stdout).unwrap()
+}
+
+fn get_error(directory: &TempDir, arguments: &str) -> String {
+    let output = build_command(directory, arguments).output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{arguments}: {output:?}");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Counts the files in `directory` and the processes whose command line names it.
+fn count_leftovers(directory: &Path) -> usize {
+    let command_lines = std::fs::read_dir("/proc")
+        .unwrap()
+        .filter_map(|entry| std::fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
+    let process_count =
+        command_lines.filter(|line| line.contains(directory.to_str().unwrap())).count();
+    process_count + std::fs::read_dir(directory).unwrap().count()
+}
+
+/// Runs a benchmark on its own cluster, and checks that it leaves nothing behind.
+fn run_local(arguments: &str) -> Value {
+    let directory = TempDir::new().unwrap();
+    let arguments = format!("{arguments} {SMALL_RUN} --shards 4 --json");
+    let report = parse_report(build_command(&directory, &arguments).output().unwrap());
+    assert_eq!(count_leftovers(directory.path()), 0);
+    report
+}
+
+fn assert_all_completed(figures: &Value, expected_count: u64) {
+    let counts =
+        ["completed_count", "failed_count", "wrong_count"].map(|field| figures[field].as_u64());
+    assert_eq!(counts, [Some(expected_count), Some(0), Some(0)], "{figures}");
+}
+
+#[test]
+fn herd_becomes_ready_with_a_zone_down() {
+    let report = run_local(
+        "herd --nodes 10 --clients 21 --arrival-window 2s --write-rate 100 --group-share 0.3",
+    );
+    assert_all_completed(&report, 21);
+    assert_all_completed(&report["background_writes"], 200);
+    assert_eq!(report["client_count"], 21);
+    assert!(
+        report["scraped_node_count"].as_u64().unwrap() <= 7,
+        "the 3 nodes of a zone are silent"
+    );
+    for field in [
+        "operations_per_second",
+        "p50_ms",
+        "p99_ms",
+        "max_ms",
+        "client_cpu_seconds",
+        "response_bytes",
+    ] {
+        assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
+    }
+    for field in ["server_cpu_seconds", "round_count", "signature_count", "node_memory_bytes_max"] {
+        assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
+    }
+    assert!(report["writes_per_second"].is_number());
+}
+
+#[test]
+fn checks_stay_right_while_disks_are_replaced() {
+    for fault in ["zone-rollback@200ms", "node-rebuild@200ms --cold-cache"] {
+        let report = run_local(&format!(
+            "checks --rate 800 --batch 8 --duration 1s --write-rate 200 --fault {fault}"
+        ));
+        assert_all_completed(&report, 100);
+        assert_all_completed(&report["background_writes"], 200);
+    }
+}
+
+#[test]
+fn repeats_report_the_median_and_the_worst_run() {
+    let report = run_local("writes --concurrency 8 --duration 500ms --repeats 3");
+    let get_rate = |run: &Value| run["operations_per_second"].as_f64().unwrap();
+    let mut rates: Vec<_> = report["runs"].as_array().unwrap().iter().map(get_rate).collect();
+    rates.sort_by(f64::total_cmp);
+    assert_eq!([get_rate(&report["worst"]), get_rate(&report)], rates[..2]);
+    assert_eq!([&report["failed_count"], &report["wrong_count"]], [0, 0]);
+}
+
+#[test]
+fn parts_load_run_and_merge() {
+    let cluster =
+        TemporaryCluster::start(PROGRAM, InitOptions { shard_count: 4, ..InitOptions::default() })
+            .unwrap();
+    let directory = TempDir::new().unwrap();
+    let config = format!("--config {}", cluster.client_config_path().display());
+    assert!(
+        get_error(&directory, &format!("checks {config} {SMALL_RUN}"))
+            .contains("does not hold this data set")
+    );
+    for part in ["0/2", "1/2", "1/2"] {
+        let arguments = format!("load {config} --records 5000 --part {part} --json");
+        let report = parse_report(build_command(&directory, &arguments).output().unwrap());
+        assert!(report["record_count"].as_u64().unwrap() > 1_000);
+    }
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 15;
+    let processes = [0, 1].map(|index| {
+        let arguments = format!(
+            "herd {config} {SMALL_RUN} --clients 9 --arrival-window 0s --write-rate 0 --json \
+             --part {index}/2 --start-at {start_at} --output {index}.json"
+        );
+        build_command(&directory, &arguments).spawn().unwrap()
+    });
+    for (process, expected_count) in processes.into_iter().zip([5, 4]) {
+        assert_all_completed(&parse_report(process.wait_with_output().unwrap()), expected_count);
+    }
+    let merged =
+        parse_report(build_command(&directory, "merge 1.json 0.json --json").output().unwrap());
+    assert_all_completed(&merged, 9);
+    for files in ["0.json", "0.json 0.json"] {
+        assert!(
+            get_error(&directory, &format!("merge {files}")).contains("every part exactly once")
+        );
+    }
+}
+
+#[test]
+fn peer_runs_the_same_calls_or_names_the_missing_program() {
+    let arguments = "checks --peer etcd --rate 400 --batch 4 --duration 1s --write-rate 200";
+    if Command::new("etcd").arg("--version").output().is_err() {
+        assert!(get_error(&TempDir::new().unwrap(), arguments).contains("needs `etcd` on PATH"));
+        return;
+    }
+    let report = run_local(arguments);
+    assert!(report["peer"]["system"].as_str().unwrap().starts_with("etcd 3."));
+    for figures in [&report, &report["peer"]] {
+        assert_all_completed(figures, 100);
+        assert_all_completed(&figures["background_writes"], 200);
+    }
+}
+
+#[test]
+fn interrupt_removes_processes_and_files() {
+    let directory = TempDir::new().unwrap();
+    let arguments =
+        format!("checks {SMALL_RUN} --shards 4 --rate 10 --duration 5m --fault zone-down");
+    let mut process = build_command(&directory, &arguments).process_group(0).spawn().unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("measuring")));
+    assert!(count_leftovers(directory.path()) > 5);
+    kill_process_group(Pid::from_child(&process), Signal::INT).unwrap();
+    process.wait().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while count_leftovers(directory.path()) > 0 {
+        assert!(Instant::now() < deadline, "processes or files remain after 60 s");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn invalid_options_are_named() {
+    let directory = TempDir::new().unwrap();
+    for (arguments, expected) in [
+        ("herd --clients 0", "--clients"),
+        ("herd --nodes 7", "7 is not a multiple of 5"),
+        ("herd --part 0/2", "--start-at"),
+        ("herd --config absent.toml --start-at 5", "--start-at"),
+        ("herd --config absent.toml --fault node-kill", "cannot be used with"),
+        ("herd --config absent.toml", "absent.toml"),
+        ("herd --peer etcd --fault node-rebuild", "cannot rejoin"),
+        ("checks --zipf nan", "--zipf"),
+        ("checks --fault flood", "zone-down"),
+        ("checks --fault node-kill@11s", "not within the measured time"),
+        ("checks --node-setting storage.cache", "--node-setting"),
+        ("writes --write-rate 5", "--write-rate"),
+        ("merge absent.json", "absent.json"),
+    ] {
+        let error = get_error(&directory, arguments);
+        assert!(error.contains(expected), "{arguments}: {error}");
+    }
+    assert_eq!(count_leftovers(directory.path()), 0);
+}
