@@ -11,15 +11,19 @@ pub(crate) fn derive_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed(&[node.0 as u8; 32])
 }
 
-pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
-    let root_key = derive_key(NodeId(0));
-    let members = (1..=CELL_SIZE as u32).map(NodeId).map(|id| Member {
+pub(crate) fn build_member(id: NodeId) -> Member {
+    Member {
         id,
         public_key: derive_key(id).public_key(),
         zone: format!("zone-{}", id.0 / 2),
         address: format!("node-{id}:1"),
         peer_address: format!("node-{id}:2"),
-    });
+    }
+}
+
+pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
+    let root_key = derive_key(NodeId(0));
+    let members = (1..=CELL_SIZE as u32).map(NodeId).map(build_member);
     let shards = (0..config.shard_count).map(ShardId).collect();
     let manifest = Manifest {
         cluster_id: root_key.public_key().to_cluster_id(),

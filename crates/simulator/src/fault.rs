@@ -8,7 +8,7 @@ use crate::host::{HostEvent, Hosts};
 use crate::{Counter, LinkState, Violation, World};
 
 /// The fault model tolerates this many bad disks at a time.
-const BAD_DISK_COUNT_MAX: usize = 2;
+pub(crate) const BAD_DISK_COUNT_MAX: usize = 2;
 
 /// How a process ends. Either way, any suffix of its unsynced WAL records is lost.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

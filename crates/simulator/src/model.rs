@@ -16,8 +16,8 @@ use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_replica::BrokenVariant;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-const FRESHNESS: &str = "no quorum signs below a head accepted before the nonce";
-const REACHABILITY: &str = "a quorum signs for the nonce after a write";
+pub(crate) const FRESHNESS: &str = "no quorum signs below a head accepted before the nonce";
+pub(crate) const REACHABILITY: &str = "a quorum signs for the nonce after a write";
 
 /// The parameters of the model.
 #[derive(Debug, Clone, Copy)]
@@ -101,6 +101,24 @@ pub enum ReplicaAction {
     Sign(u8),
 }
 
+pub(crate) fn search_model<M>(model: M, thread_count: usize) -> ModelReport
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + std::hash::Hash + PartialEq + Send + Sync,
+    M::Action: Clone + std::fmt::Debug + PartialEq,
+{
+    let builder = model.checker().threads(thread_count);
+    let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let counterexample = checker
+        .discovery(FRESHNESS)
+        .map(|path| path.into_actions().iter().map(|action| format!("{action:?}")).collect());
+    ModelReport {
+        state_count: checker.unique_state_count(),
+        counterexample,
+        is_certificate_reachable: checker.discovery(REACHABILITY).is_some(),
+    }
+}
+
 impl CertificationModel {
     /// The variants that the model can express.
     pub const VARIANTS: [BrokenVariant; 4] = [
@@ -112,16 +130,7 @@ impl CertificationModel {
 
     /// Visits every reachable state, or stops at a counterexample.
     pub fn check_exhaustively(self, thread_count: usize) -> ModelReport {
-        let builder = self.checker().threads(thread_count);
-        let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-        let counterexample = checker
-            .discovery(FRESHNESS)
-            .map(|path| path.into_actions().iter().map(|action| format!("{action:?}")).collect());
-        ModelReport {
-            state_count: checker.unique_state_count(),
-            counterexample,
-            is_certificate_reachable: checker.discovery(REACHABILITY).is_some(),
-        }
+        search_model(self, thread_count)
     }
 
     fn is_broken(&self, variant: BrokenVariant) -> bool {

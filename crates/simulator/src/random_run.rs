@@ -10,7 +10,9 @@ use crate::environment::Random;
 use crate::fault_generator::FaultGenerator;
 use crate::violation::build_violation;
 use crate::workload::{build_write_to_all_shards, generate_call, generate_read};
-use crate::{Call, CallId, Config, CrashKind, Fault, Statistics, Violation, World};
+use crate::{
+    Call, CallId, Config, CrashKind, FIRST_MEMBERSHIP_SEED, Fault, Statistics, Violation, World,
+};
 
 const STEP_GAP_MAX: Duration = Duration::from_millis(400);
 /// Short, so that many writes are abandoned while copies of them are still in the system.
@@ -28,7 +30,9 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Result<Statistics, Violation> {
         let faults = FaultGenerator::new(&mut random);
         let fault_probability = random.choose_from(&[0.1, 0.25, 0.5]);
         for _ in 0..random.random_range(20..140) {
-            if random.random_bool(fault_probability) {
+            if seed >= FIRST_MEMBERSHIP_SEED && random.random_ratio(1, 15) {
+                world.start_random_replacement()?;
+            } else if random.random_bool(fault_probability) {
                 faults.schedule_fault(&mut world);
             } else {
                 run_call_step(&mut world, &mut random)?;
@@ -66,7 +70,8 @@ fn start_on_random_client(world: &mut World, call: Call, random: &mut Random) ->
 /// promises name. The observer checks that those answers include every acknowledged write.
 fn check_progress(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     world.heal_faults()?;
-    let nodes = world.shuffle_nodes();
+    let mut nodes = world.shuffle_nodes();
+    nodes.retain(|node| world.list_members().contains(node));
     check_service(world, &nodes)?;
     let (crash_kind, survivors) = match random.random_range(0..6) {
         0 => (None, &nodes[..QUORUM]),
@@ -85,7 +90,7 @@ fn check_progress(world: &mut World, random: &mut Random) -> Result<(), Violatio
 }
 
 fn check_service(world: &mut World, nodes: &[u32]) -> Result<(), Violation> {
-    world.wait_until_active(nodes)?;
+    world.wait_until_activated(nodes)?;
     let write = build_write_to_all_shards(world.environment.config.shard_count);
     world.complete_call(0, nodes, write)?;
     world.complete_call(1, &nodes[..1], Call::GetHeads)?;

@@ -26,6 +26,8 @@ pub enum Counter {
     StartWithMark,
     /// A process started without one.
     StartWithoutMark,
+    /// The operator signed a manifest that replaces a member.
+    Replacement,
     /// A leader was elected.
     Election,
     /// A snapshot was installed.

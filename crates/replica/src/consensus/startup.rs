@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use freshledger_merkle::log::hash_leaf;
-use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
     Cell, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
 };

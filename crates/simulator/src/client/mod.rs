@@ -8,12 +8,12 @@ use std::time::Duration;
 
 pub use call::{Call, CallId, CallResult};
 use freshledger_protocol::wire::{
-    CertifiedResponse, Request, RequestFrame, Response, ResponseFrame,
+    CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
 use freshledger_protocol::{NodeId, Nonce};
 use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadPair, HeadTracker, PendingRequest, SignatureCache,
-    UnlinkedAnswer, VerifiedAnswer, VerifyError,
+    TrustedManifest, UnlinkedAnswer, VerifiedAnswer, VerifyError,
 };
 use rand::RngExt;
 
@@ -167,11 +167,19 @@ impl Client {
             && let Some(replayed) = self.last_response.take()
         {
             let result = pending.verify_response(replayed, &self.signature_cache);
-            let is_rejected = matches!(result, Err(VerifyError::InvalidProof(_)));
+            let is_rejected = matches!(
+                result,
+                Err(VerifyError::InvalidProof(_) | VerifyError::EpochMismatch { .. })
+            );
             check_property!(Majority, is_rejected, "a replayed response gave {result:?}");
             environment.increment_counter(Counter::RejectedReplay);
         }
-        let coordinator = environment.random.choose_from(coordinators);
+        let mut coordinator = environment.random.choose_from(coordinators);
+        for replacement in &self.tracker.manifest().cells[0].replacements {
+            if replacement.retired.id == coordinator {
+                coordinator = replacement.successor;
+            }
+        }
         let id = self.send_request(
             environment,
             coordinator,
@@ -210,7 +218,13 @@ impl Client {
                     environment.observer.check_head(request.sent_at, &answer.head)?;
                 }
                 self.last_response = Some(response.clone());
-                for answer in request.pending.verify_response(response, &self.signature_cache)? {
+                let answers = match request.pending.verify_response(response, &self.signature_cache)
+                {
+                    // The node's manifest is not the client's.
+                    Err(VerifyError::EpochMismatch { .. }) => return Ok(()),
+                    result => result?,
+                };
+                for answer in answers {
                     self.accept_answer(environment, from, &request, answer)?;
                 }
             }
@@ -220,7 +234,11 @@ impl Client {
             (Response::ConsistencyProof(proof), _, Some(PendingLink::SupersededHead(heads))) => {
                 heads.verify_link(&proof)?;
             }
-            // A refusal, or a response to a request from before a restore. Calls retry by timer.
+            (Response::Refused(_, Refusal::ManifestOutdated(signed)), ..) => {
+                let manifest = TrustedManifest::open(self.tracker.manifest().root_key(), *signed);
+                self.tracker.update_manifest(manifest.expect("the root key signed the manifest"));
+            }
+            // Another refusal, or a response to a request from before a restore. Calls retry by timer.
             _ => {}
         }
         Ok(())

@@ -14,6 +14,7 @@ use freshledger_protocol::wire::RequestFrame;
 use freshledger_protocol::{NodeId, NodeStatus, ShardId, SigningKey};
 use freshledger_replica::Mark;
 use freshledger_replica::consensus::format_record;
+use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
 use self::clock::Clock;
@@ -42,6 +43,8 @@ pub(crate) enum HostEvent {
     StateUnreadable(ShardId),
     LogRootsCorrupted,
     /// The process `process_id` asks its peers for a snapshot, `from` first.
+    /// The operator installs a manifest.
+    Manifest(TrustedManifest),
     SnapshotRequested {
         process_id: u64,
         shard: ShardId,
@@ -76,6 +79,8 @@ pub(crate) struct Machine {
     pub(crate) crash_trigger: Option<(StorageStep, CrashKind)>,
     pub(crate) is_disk_bad: bool,
     signing_key: SigningKey,
+    /// The manifest file. It is never updated, as if every save of a newer one were lost.
+    manifest: TrustedManifest,
     disk: Disk,
     /// The runtime mark, with the chain value of the last WAL record that it covers.
     mark: Option<(Mark, u64)>,
@@ -127,6 +132,7 @@ impl Host {
             crash_trigger: None,
             is_disk_bad: false,
             signing_key: derive_key(node),
+            manifest: environment.manifest.clone(),
             disk: disk.clone(),
             mark: None,
             process_id: 0,
@@ -248,6 +254,13 @@ impl Hosts {
             hosts.push(host);
         }
         Ok(Self(hosts))
+    }
+
+    pub(crate) fn add_empty_host(&mut self, environment: &mut Environment, node: NodeId) {
+        let mut host = Host::format(environment, node);
+        (host.machine.disk, host.backup) = Default::default();
+        host.machine.is_disk_bad = true;
+        self.0.push(host);
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Host> {

@@ -40,7 +40,7 @@ pub(super) struct Process {
 
 impl Process {
     pub(super) fn start(environment: &mut Environment, machine: &mut Machine) -> Self {
-        let (disk, manifest) = (&machine.disk, environment.manifest.clone());
+        let (disk, manifest) = (&machine.disk, machine.manifest.clone());
         machine
             .mark
             .take_if(|(_, value)| disk.wal.iter().all(|record| record.chain_value != *value));
@@ -124,10 +124,16 @@ impl Process {
             }
             HostEvent::PeerDisconnected(peer) => node.handle_peer_disconnected(peer),
             HostEvent::Request { client, frame } => {
+                sessions.manifest_version = self.status.manifest_version;
                 sessions.handle_request(environment, node, shards, client, frame);
             }
             HostEvent::ClientDisconnected(client) => sessions.close_connection(node, client),
             HostEvent::StateUnreadable(shard) => shards[shard.index()].fail_state_reads(node),
+            HostEvent::Manifest(manifest) => {
+                let result = node.handle_manifest(manifest.signed().clone());
+                environment
+                    .trace_line(format_args!("node {} got a manifest: {result:?}", machine.node));
+            }
             HostEvent::LogRootsCorrupted => {
                 shards.iter_mut().for_each(|shard| shard.is_log_root_corrupt = true);
             }

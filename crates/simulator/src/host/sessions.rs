@@ -36,6 +36,7 @@ pub(super) struct Sessions {
     node: NodeId,
     /// The node's monotonic clock.
     pub(super) node_time: Duration,
+    pub(super) manifest_version: u64,
     /// In order of submission.
     pending: BTreeMap<RequestHandle, (Origin, Vec<PendingShard>)>,
     /// The size of the last head sent to each client for each shard.
@@ -49,6 +50,7 @@ impl Sessions {
         Self {
             node,
             node_time: Duration::ZERO,
+            manifest_version: 0,
             pending: BTreeMap::new(),
             sent_sizes: BTreeMap::new(),
             peer_send_times: BTreeMap::new(),
@@ -69,6 +71,15 @@ impl Sessions {
         RequestFrame { id, request }: RequestFrame,
     ) {
         match request {
+            Request::Certified(request) if request.manifest_version < self.manifest_version => {
+                let refusal = Refusal::ManifestOutdated(Box::new(node.manifest().clone()));
+                self.send_response(
+                    environment,
+                    client,
+                    id,
+                    Response::Refused(ShardMask::EMPTY, refusal),
+                );
+            }
             Request::Certified(request) => {
                 let (true_time, node_time) = (environment.now, self.node_time);
                 let origin = Origin { client, id, nonce: request.nonce, true_time, node_time };

@@ -1,0 +1,73 @@
+//! The operator's side of a membership change.
+
+use freshledger_protocol::{Member, NodeId, ReplicaState, Signed};
+use freshledger_verifier::TrustedManifest;
+use rand::RngExt;
+
+use crate::deployment::{build_member, derive_key};
+use crate::environment::Event;
+use crate::fault::BAD_DISK_COUNT_MAX;
+use crate::host::HostEvent;
+use crate::network::MESSAGE_DELAY_MAX;
+use crate::{Counter, Fault, Violation, World};
+
+/// Runs from this seed on also replace members.
+pub const FIRST_MEMBERSHIP_SEED: u64 = 1 << 32;
+/// Enough for a run to replace every founding member.
+const EPOCH_MAX: u64 = 6;
+
+impl World {
+    /// Returns the ids of the members in the operator's newest manifest.
+    pub fn list_members(&self) -> Vec<u32> {
+        self.environment.manifest.members().map(|member| member.id.0).collect()
+    }
+
+    /// Signs a manifest that replaces `retired`, and returns the successor: a stopped host with that
+    /// manifest and an empty disk. No running node is told.
+    pub fn sign_replacement(&mut self, retired: u32) -> u32 {
+        let (manifest, root_key) = (&self.environment.manifest, derive_key(NodeId(0)));
+        let member = manifest.cells[0].find_member(NodeId(retired)).expect("retired is a member");
+        let id = manifest.compute_unused_node_id();
+        let successor = Member { zone: member.zone.clone(), ..build_member(id) };
+        let next = manifest.replace_member(member.id, successor).expect("the successor is valid");
+        self.environment.manifest =
+            TrustedManifest::open(&root_key.public_key(), Signed::new(next, &root_key))
+                .expect("the root key signed the manifest");
+        self.environment.trace_line(format_args!("node {id} replaces node {retired}"));
+        self.environment.increment_counter(Counter::Replacement);
+        self.hosts.add_empty_host(&mut self.environment, id);
+        id.0
+    }
+
+    /// Hands the operator's newest manifest to `node`, which may refuse it.
+    pub fn install_manifest(&mut self, node: u32) -> Result<(), Violation> {
+        let event = HostEvent::Manifest(self.environment.manifest.clone());
+        self.hosts[node].handle_event(&mut self.environment, event)
+    }
+
+    /// Runs until every replica of `nodes` is active in the epoch of the operator's manifest.
+    pub fn wait_until_activated(&mut self, nodes: &[u32]) -> Result<(), Violation> {
+        let epoch = self.environment.manifest.cells[0].epoch;
+        self.wait_for_replicas(nodes, &format!("active replicas in epoch {epoch}"), |replica| {
+            replica.state == ReplicaState::Active && replica.epoch == epoch
+        })
+    }
+
+    /// Replaces a random member, even while an earlier replacement is unfinished.
+    pub(crate) fn start_random_replacement(&mut self) -> Result<(), Violation> {
+        // The successor's empty disk counts as a bad one.
+        let bad_disk_count = self.hosts.iter().filter(|host| host.machine.is_disk_bad).count();
+        if bad_disk_count == BAD_DISK_COUNT_MAX
+            || self.environment.manifest.cells[0].epoch == EPOCH_MAX
+        {
+            return Ok(());
+        }
+        let (members, random) = (self.list_members(), &mut self.environment.random);
+        let [retired, contacted] = [(); 2].map(|()| random.choose_from(&members));
+        let start_delay = random.draw_duration(MESSAGE_DELAY_MAX);
+        let is_installed = random.random_ratio(3, 4);
+        let successor = self.sign_replacement(retired);
+        self.environment.schedule_event(start_delay, Event::Fault(Fault::Start(successor)));
+        if is_installed { self.install_manifest(contacted) } else { Ok(()) }
+    }
+}
