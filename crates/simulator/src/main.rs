@@ -8,7 +8,8 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 #[cfg(feature = "broken-variants")]
 use freshledger_replica::BrokenVariant;
-use freshledger_simulator::model::CertificationModel;
+use freshledger_simulator::membership_model::MembershipModel;
+use freshledger_simulator::model::{CertificationModel, ModelReport};
 use freshledger_simulator::{Statistics, run_seed};
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 50_000;
@@ -49,6 +50,12 @@ enum Command {
         #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=3))]
         writes: u8,
     },
+    /// Visits every state of the membership model
+    MembershipModel {
+        /// The number of members that are replaced
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
+        retired: u8,
+    },
 }
 
 #[cfg(feature = "broken-variants")]
@@ -83,6 +90,10 @@ fn main() -> ExitCode {
             result.is_ok()
         }
         Command::Model { writes } => check_model(&arguments, writes),
+        Command::MembershipModel { retired } => {
+            let model = MembershipModel { retired_count: retired.into(), broken_rule: None };
+            print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -124,7 +135,11 @@ fn run_seeds(arguments: &Arguments, start: u64, count: u64) -> bool {
 fn check_model(arguments: &Arguments, size_max: u8) -> bool {
     let variant = CertificationModel::VARIANTS.into_iter().find(|variant| variant.is_enabled());
     let model = CertificationModel { size_max, variant };
-    let report = model.check_exhaustively(arguments.get_thread_count());
+    print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+}
+
+/// Returns whether the model passed.
+fn print_report(model: &impl std::fmt::Debug, report: &ModelReport) -> bool {
     println!("{model:?}\n{report:#?}");
     report.counterexample.is_none() && report.is_certificate_reachable
 }

@@ -56,11 +56,8 @@ fn assert_serves(world: &mut World, nodes: &[u32]) -> Result<(), Violation> {
 #[test]
 fn the_model_is_fresh_with_every_rule_and_stale_without_any_one() {
     use MembershipRule::{AwaitActivation, CollectStatements, PassGate2, StopSigningOldEpoch};
-    for retired_count in [1, 3] {
-        let report = MembershipModel { retired_count, broken_rule: None }.check_exhaustively(2);
-        println!("retired_count {retired_count}: {report:?}");
-        assert!(report.counterexample.is_none() && report.is_certificate_reachable);
-    }
+    let report = MembershipModel { retired_count: 1, broken_rule: None }.check_exhaustively(2);
+    assert!(report.counterexample.is_none() && report.is_certificate_reachable, "{report:?}");
     for rule in [StopSigningOldEpoch, CollectStatements, AwaitActivation, PassGate2] {
         let model = MembershipModel { retired_count: 1, broken_rule: Some(rule) };
         assert!(model.check_exhaustively(2).counterexample.is_some(), "{rule:?} is not needed");

@@ -5,5 +5,6 @@ mod cluster;
 mod formats;
 mod host;
 mod leadership;
+mod membership;
 mod recovery;
 mod replication;
