@@ -5,4 +5,5 @@ mod cluster;
 mod credentials;
 mod import;
 mod init;
+mod storage;
 mod support;

@@ -1,0 +1,116 @@
+//! Archiving, rebuilds and repairs of stored data.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use freshledger_client::{Client, ClientOptions};
+use freshledger_cluster::InitOptions;
+use freshledger_protocol::{LeafRead, NodeId, ShardId};
+
+use crate::support::{TIMEOUT, TestCluster, wait_until};
+
+const NODE: NodeId = NodeId(1);
+/// Fills the first log segment, and moves the duplicate window past it.
+const SEALING_ROW_COUNT: usize = 70_000;
+
+fn start_cluster(storage_settings: &str) -> TestCluster {
+    let settings =
+        format!("[storage]\ncheckpoint_interval_seconds = 1\n{storage_settings}").parse().unwrap();
+    TestCluster::start_with_options(InitOptions {
+        shard_count: 1,
+        window: 4096,
+        settings,
+        ..InitOptions::default()
+    })
+}
+
+fn import_documents(cluster: &TestCluster, document_count: usize) {
+    let rows: String =
+        (0..document_count).map(|index| format!("d{index},user:a,editor\n")).collect();
+    cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
+    cluster.run_successfully("import table.csv");
+}
+
+fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    cluster.load_node_config(node).unwrap().data_directory
+}
+
+fn get_archived_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
+    let cluster_id = hex::encode(cluster.load_client_config().root_key.to_cluster_id().0);
+    get_data_directory(cluster, node).join(format!("archive/{cluster_id}/00/000000000000.leaves"))
+}
+
+/// Flips one bit in each 4 KiB block after the first, in place.
+fn corrupt_file(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes.iter_mut().skip(4096 + 100).step_by(4096).for_each(|byte| *byte ^= 1);
+    fs::File::options().write(true).open(path).unwrap().write_all_at(&bytes, 0).unwrap();
+}
+
+fn run_with_client<T>(cluster: &TestCluster, operation: impl AsyncFnOnce(Client) -> T) -> T {
+    let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NODE) };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        operation(Client::open(&cluster.load_client_config(), options).await.unwrap()).await
+    })
+}
+
+#[test]
+fn wiped_node_refills_its_archive_and_proves_a_head_from_an_archived_segment() {
+    let cluster =
+        start_cluster("local_leaves_mib = 0\nbackup_horizon_days = 0\nscrub_interval_seconds = 2");
+    for document in ["a", "b", "c"] {
+        cluster.run_successfully(&format!("grant {document} user:a owner"));
+    }
+    let head_file = cluster.load_client_config().head_file;
+    let old_heads = fs::read(&head_file).unwrap();
+    cluster.run_successfully("revoke a user:a");
+    import_documents(&cluster, SEALING_ROW_COUNT);
+    for node in (1..=5).map(NodeId) {
+        let log_directory = get_data_directory(&cluster, node).join("shards/00/log");
+        wait_until(|| !log_directory.join("000000000000.leaves").exists());
+    }
+
+    // After a restart, no peer has the Raft entries below its checkpoint.
+    cluster.stop_all_nodes().unwrap();
+    fs::remove_dir_all(get_data_directory(&cluster, NODE)).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    wait_until(|| {
+        run_with_client(&cluster, async |client| client.get_node_status(NODE).await.unwrap())
+            .missing_segment_count
+            == 0
+    });
+    let expected = fs::read(get_archived_path(&cluster, NodeId(2))).unwrap();
+    let archived_path = get_archived_path(&cluster, NODE);
+    let is_archive_intact = || fs::read(&archived_path).is_ok_and(|bytes| bytes == expected);
+    let local_path = get_data_directory(&cluster, NODE).join("shards/00/log/000000000000.hashes");
+    wait_until(|| is_archive_intact() && !local_path.exists());
+
+    corrupt_file(&archived_path);
+    wait_until(|| is_archive_intact() && !local_path.exists());
+
+    fs::write(&head_file, old_heads).unwrap();
+    assert_eq!(cluster.check_access(&format!("a user:a --node {NODE}")), "denied");
+    assert_eq!(cluster.check_access(&format!("d69999 user:a --node {NODE}")), "editor");
+    let read = LeafRead::Range { start: 65_000, count: 1000 };
+    let page = run_with_client(&cluster, async |client| client.read_leaves(ShardId(0), read).await);
+    assert_eq!(page.unwrap().leaves.len(), 1000);
+}
+
+#[test]
+fn node_with_corrupt_state_pages_heals_while_it_runs() {
+    let cluster = start_cluster("");
+    let pages_path = get_data_directory(&cluster, NODE).join("shards/00/state/pages");
+    import_documents(&cluster, 2000);
+    wait_until(|| pages_path.metadata().unwrap().len() > 100_000);
+    cluster.stop_node(NODE).unwrap();
+    corrupt_file(&pages_path);
+    cluster.start_stopped_nodes().unwrap();
+    let pid = cluster.find_pid(NODE).unwrap();
+
+    cluster.run_successfully("revoke d7 user:a");
+    assert_eq!(cluster.check_access(&format!("d7 user:a --node {NODE}")), "denied");
+    assert_eq!(cluster.check_access(&format!("d8 user:a --node {NODE}")), "editor");
+    assert_eq!(cluster.find_pid(NODE).unwrap(), pid);
+}
