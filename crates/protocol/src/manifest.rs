@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX};
+use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX, WINDOW_MAX};
 use crate::{
     ClusterId, InputError, NodeId, PublicKey, Replacement, ShardId, ShardMask, Signable, Signed,
 };
@@ -113,8 +113,9 @@ impl Manifest {
             let reason = format!("{} is not between 1 and {SHARD_COUNT_MAX}", self.shard_count);
             return Err(InputError::new("shards", reason));
         }
-        if self.window == 0 {
-            return Err(InputError::new("window", "expected at least 1 leaf"));
+        if !(1..=WINDOW_MAX).contains(&self.window) {
+            let reason = format!("{} is not between 1 and {WINDOW_MAX}", self.window);
+            return Err(InputError::new("window", reason));
         }
         for (cell_index, cell) in self.cells.iter().enumerate() {
             cell.validate(cell_index)?;

@@ -14,7 +14,7 @@
 //!   of `previous`. Then both held when the first of those nonces was sent.
 //!
 //! Each step makes the group's head known, so the first rule ends a check in at most four steps
-//! unless the document gains new groups, or this very membership is removed and added, meanwhile.
+//! unless the principal's own memberships, or the grants to its groups, keep changing meanwhile.
 
 use freshledger_protocol::{
     Entry, EntryPosition, Identifier, Nonce, ObjectKey, ObjectStatus, Principal, Read, Role,
@@ -125,7 +125,8 @@ impl Check {
             .list_raising_groups(document)
             .map(|(group, _)| Read::Entry { object: ObjectKey::for_group(group), position })
             .collect();
-        if group_reads.is_empty() {
+        // Only accounts can be members of a group.
+        if group_reads.is_empty() || !self.principal.is_account() {
             return build_result(self.decide_without_groups(document), document);
         }
         if let Some((_, previous)) = &self.previous

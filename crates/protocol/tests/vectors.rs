@@ -1,0 +1,281 @@
+//! Fixed bytes of every hashed and signed structure, and of the certified request and response.
+//!
+//! The expected values were computed in Python, without this crate. Stored logs, saved proofs and
+//! other verifiers depend on them: a change needs a new format version.
+
+use freshledger_protocol::wire::*;
+use freshledger_protocol::*;
+
+const HEAD: Head =
+    Head { shard: ShardId(1), epoch: 2, size: 3, log_root: [4; 32], state_root: [5; 32] };
+
+#[track_caller]
+fn assert_hex(actual: impl AsRef<[u8]>, expected: &str) {
+    assert_eq!(hex::encode(actual), expected);
+}
+
+fn build_key() -> SigningKey {
+    SigningKey::from_seed(&[0; 32])
+}
+
+fn build_id(text: &str) -> Identifier {
+    Identifier::parse("id", text).unwrap()
+}
+
+fn build_user() -> Principal {
+    Principal::User(build_id("alice"))
+}
+
+fn build_write() -> Write {
+    let changes = vec![DocumentChange::Grant(build_user(), Role::Editor)];
+    let body = WriteBody::Document { document: build_id("report"), changes };
+    Write { request_id: RequestId([0xaa; 16]), base_size: 5, if_version: Some(Some(4)), body }
+}
+
+#[test]
+fn principals_match_their_vectors() {
+    let principals: [Principal; 5] = ["anyone", "user:alice", "service:s", "link:token", "group:g"]
+        .map(|text| text.parse().unwrap());
+    assert_hex(
+        encode(&principals),
+        "000105000000616c69636502010000007303b33cc7c5c742892ef154ce552b11321a13e9c964cc7dac01d15a\
+         b9d428eb0893040100000067",
+    );
+    assert_hex(
+        principals.each_ref().map(Principal::compute_digest).concat(),
+        "6e340b9cffb37a989ca544e6bb780a2c78901d3fb33738768511a30617afa01d395fced32ca1987666678d46\
+         6cdf9b8a59daf590930631eab7b6fda7c8d0be0adc94d220830d8f3e09882b1d4aa06230a7c42889c6205e6f\
+         fe56fe6536540dbd3c6793a4b47077d715e09c1d71faa6f19c9fc944d5b3c6df030fec3bd2e744056ca20733\
+         db7765b67c12c4330e7d4ab9cbac81dcf6c9dce4e9843365dc3444fe",
+    );
+    assert_eq!(
+        principals.map(|principal| EntryPosition::for_principal(&principal).section),
+        [1, 2, 2, 2, 1]
+    );
+}
+
+#[test]
+fn state_keys_match_their_vectors() {
+    let document = ObjectKey::for_document(&build_id("report"));
+    assert_eq!(document.compute_shard(64), ShardId(13));
+    assert_hex(
+        document.to_entry_key(&EntryPosition::for_principal(&build_user())),
+        "00cc764c6dd6384adc88509a875665b57dd8dcf614a0b25588cd60e4e6f17f7dda02395fced32ca198766667\
+         8d466cdf9b8a59daf590930631eab7b6fda7c8d0be0a",
+    );
+    let objects = [
+        ObjectKey::for_group(&build_id("g")),
+        ObjectKey::for_account(&build_user()),
+        ObjectKey::for_credential(CredentialId(7)),
+        ObjectKey::for_membership(),
+    ];
+    assert_hex(
+        encode(&objects),
+        "018238c84ee53f69cfba89ae0503a316229633aef4aba87d4d15b31730949b896a02065300f198433f5494ab\
+         7c6fce51ac8118a25e2c0fc1e96e173cd0842035e95b0339c5364da786c95f2d693045774281aba2849a4125\
+         bb70c14da1c67f1727c5b204e52d9c508c502347344d8c07ad91cbd6068afc75ff6292f062a09ca381c89e71",
+    );
+}
+
+#[test]
+fn state_values_match_their_vectors() {
+    let header = Header { status: ObjectStatus::Trashed, last_leaf_index: 9, version: Some(8) };
+    assert_hex(encode(&header), "010900000000000000010800000000000000");
+    let grant = Entry { principal: build_user(), role: Some(Role::Editor), added_index: None };
+    assert_hex(encode(&grant), "0105000000616c696365010200");
+    let member = Entry { principal: build_user(), role: None, added_index: Some(6) };
+    assert_hex(encode(&member), "0105000000616c69636500010600000000000000");
+    assert_hex(encode(&Role::ALL), "00010203");
+    assert_hex(encode(&[ObjectStatus::Active, ObjectStatus::Deleted]), "0002");
+}
+
+#[test]
+fn write_leaves_match_their_vectors() {
+    let credential = CredentialId(7);
+    let content = LeafContent::Write {
+        credential,
+        write: build_write(),
+        outcome: Outcome::Changed,
+        previous_leaf_index: Some(4),
+    };
+    assert_hex(
+        encode(&Leaf { format_version: Leaf::FORMAT_VERSION, timestamp_ms: 1000, content }),
+        "01e8030000000000000007000000aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa0500000000000000010104000000\
+         0000000000060000007265706f727401000000000105000000616c6963650200010400000000000000",
+    );
+    let changes = [
+        DocumentChange::Revoke(build_user()),
+        DocumentChange::Trash,
+        DocumentChange::Untrash,
+        DocumentChange::Delete,
+    ];
+    assert_hex(encode(&changes), "010105000000616c696365020304");
+    let changes = vec![GroupChange::Add(build_user()), GroupChange::Remove(build_user())];
+    let bodies = [
+        WriteBody::Group { group: build_id("g"), changes },
+        WriteBody::DeleteAccount(build_user()),
+        WriteBody::RevokeCredential { shard: ShardId(1), credential },
+    ];
+    assert_hex(
+        encode(&bodies),
+        "01010000006702000000000105000000616c696365010105000000616c696365020105000000616c69636503\
+         0107000000",
+    );
+    let rejections = [
+        Rejection::CredentialRevoked,
+        Rejection::DocumentDeleted,
+        Rejection::VersionMismatch,
+        Rejection::StaleBase,
+        Rejection::TooManyGroups,
+    ];
+    assert_hex(encode(&rejections.map(Outcome::Rejected)), "02000201020202030204");
+}
+
+#[test]
+fn manifest_and_membership_leaves_match_their_vectors() {
+    let member = Member {
+        id: NodeId(8),
+        public_key: PublicKey([9; 32]),
+        zone: "z".into(),
+        address: "h:1".into(),
+        peer_address: "h:2".into(),
+    };
+    let replacements = vec![Replacement { retired: member.clone(), successor: NodeId(10) }];
+    let cells = vec![Cell { epoch: 5, shards: ShardMask(7), members: vec![member], replacements }];
+    let cluster_id = ClusterId([1; 32]);
+    let manifest = Manifest { cluster_id, version: 2, shard_count: 3, window: 4, cells };
+    assert_hex(
+        encode(&LeafContent::Epoch(Signed::new(manifest, &build_key()))),
+        "0101010101010101010101010101010101010101010101010101010101010101010200000000000000030400\
+         0000000000000100000005000000000000000700000000000000010000000800000009090909090909090909\
+         09090909090909090909090909090909090909090909010000007a03000000683a3103000000683a32010000\
+         00080000000909090909090909090909090909090909090909090909090909090909090909010000007a0300\
+         0000683a3103000000683a320a0000008e65573b251af333a5b25f39324f79dcf7297deface97b03513fd647\
+         4bcd9f09fbf7c7ad3dc1640baf5641519e754f4bf5a6a8044526ba12f824a2e4d33d200b",
+    );
+    assert_hex(
+        encode(&LeafContent::Activation(2, vec![(NodeId(8), Signature([6; 64]))])),
+        "0202000000000000000100000008000000060606060606060606060606060606060606060606060606060606\
+         06060606060606060606060606060606060606060606060606060606060606060606060606",
+    );
+    assert_hex(
+        EpochStatement { cluster_id, shard: ShardId(2), epoch: 3 }.to_message(),
+        "66726573686c65646765722f76312f65706f6368000101010101010101010101010101010101010101010101\
+         010101010101010101020300000000000000",
+    );
+}
+
+#[test]
+fn heads_and_round_statements_match_their_vectors() {
+    assert_hex(
+        encode(&HEAD),
+        "0102000000000000000300000000000000040404040404040404040404040404040404040404040404040404\
+         04040404040505050505050505050505050505050505050505050505050505050505050505",
+    );
+    assert_hex(
+        build_heads_tree(3, [&HEAD]).root(),
+        "5e14cb0c57dc5b42c161abbc801e1a761176db9c6f00d3e37391f376be76d8b0",
+    );
+    let statement = RoundStatement {
+        cluster_id: ClusterId([1; 32]),
+        nonce_root: [2; 32],
+        heads_root: [3; 32],
+        shard_mask: ShardMask(5),
+    };
+    assert_hex(
+        statement.to_message(),
+        "66726573686c65646765722f76312f726f756e64000101010101010101010101010101010101010101010101\
+         0101010101010101010202020202020202020202020202020202020202020202020202020202020202030303\
+         03030303030303030303030303030303030303030303030303030303030500000000000000",
+    );
+    assert_hex(
+        build_key().sign(&statement).0,
+        "91f87569c214672dbfeb804073d392cd33f42fe0139a2959257b2b0df2f8a3846cfb5b747266db176c627f69\
+         e0ab9a9f9f55657c66c98fe9ac7113097dfd5d03",
+    );
+    assert_hex(
+        build_key().public_key().to_cluster_id().0,
+        "139e3940e64b5491722088d9a0d741628fc826e09475d341a780acde3c4b8070",
+    );
+}
+
+#[test]
+fn hello_and_credential_match_their_vector() {
+    let credential = Credential { id: CredentialId(7), role: CredentialRole::Writer };
+    let credential = Signed::new(credential, &build_key());
+    assert_hex(
+        encode(&Hello { wire_version: WIRE_VERSION, credential }),
+        "01000700000001f16ad768b450e4962582581aa8b6de1adee55ff62e8f564ee5dab4fba8d853fcb090aa2443\
+         217d1e6a7d71b71af88c4ab529302b4168158a1598eeff9fae1c00",
+    );
+}
+
+#[test]
+fn certified_request_matches_its_vector() {
+    let object = ObjectKey::for_document(&build_id("report"));
+    let position = EntryPosition::for_principal(&build_user());
+    let shards = vec![ShardRequest {
+        shard: ShardId(1),
+        known_size: 4,
+        reads: vec![
+            Read::Header { object },
+            Read::Entry { object, position },
+            Read::Access { object, position },
+            Read::List { object, start: position, limit: 5 },
+        ],
+        writes: vec![build_write()],
+        leaf_read: Some(LeafRead::History { start: 6, count: 7 }),
+    }];
+    let request =
+        CertifiedRequest { nonce: Nonce([2; 32]), manifest_version: 3, is_bulk: true, shards };
+    assert_hex(
+        encode(&RequestFrame { id: 1, request: Request::Certified(request) }),
+        "0100000000000000000202020202020202020202020202020202020202020202020202020202020202030000\
+         00000000000101000000010400000000000000040000000000cc764c6dd6384adc88509a875665b57dd8dcf6\
+         14a0b25588cd60e4e6f17f7dda0100cc764c6dd6384adc88509a875665b57dd8dcf614a0b25588cd60e4e6f1\
+         7f7dda02395fced32ca1987666678d466cdf9b8a59daf590930631eab7b6fda7c8d0be0a0200cc764c6dd638\
+         4adc88509a875665b57dd8dcf614a0b25588cd60e4e6f17f7dda02395fced32ca1987666678d466cdf9b8a59\
+         daf590930631eab7b6fda7c8d0be0a0300cc764c6dd6384adc88509a875665b57dd8dcf614a0b25588cd60e4\
+         e6f17f7dda02395fced32ca1987666678d466cdf9b8a59daf590930631eab7b6fda7c8d0be0a050000000100\
+         0000aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa0500000000000000010104000000000000000006000000726570\
+         6f727401000000000105000000616c696365020101060000000000000007000000",
+    );
+}
+
+#[test]
+fn certified_response_matches_its_vector() {
+    let signatures = vec![NodeSignature {
+        node: NodeId(8),
+        shard_mask: ShardMask(2),
+        signature: Signature([6; 64]),
+    }];
+    let response = CertifiedResponse {
+        certificate: Certificate { nonce_root: [2; 32], heads_root: [3; 32], signatures },
+        nonce_index: 1,
+        nonce_count: 2,
+        nonce_proof: vec![[7; 32]],
+        heads_proof: vec![[8; 32]],
+        answers: vec![ShardAnswer {
+            head: HEAD,
+            linked_size: 2,
+            consistency_proof: vec![[9; 32]],
+            state_proof: vec![10],
+            write_leaf_indexes: vec![Some(2), None],
+            leaves: vec![(2, vec![11])],
+            leaves_proof: vec![[12; 32]],
+        }],
+    };
+    assert_hex(
+        encode(&ResponseFrame { id: 1, response: Response::Certified(response) }),
+        "0100000000000000000202020202020202020202020202020202020202020202020202020202020202030303\
+         0303030303030303030303030303030303030303030303030303030303010000000800000002000000000000\
+         0006060606060606060606060606060606060606060606060606060606060606060606060606060606060606\
+         0606060606060606060606060606060606060606060100000002000000010000000707070707070707070707\
+         0707070707070707070707070707070707070707070100000008080808080808080808080808080808080808\
+         0808080808080808080808080801000000010200000000000000030000000000000004040404040404040404\
+         0404040404040404040404040404040404040404040405050505050505050505050505050505050505050505\
+         0505050505050505050502000000000000000100000009090909090909090909090909090909090909090909\
+         09090909090909090909010000000a0200000001020000000000000000010000000200000000000000010000\
+         000b010000000c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c",
+    );
+}

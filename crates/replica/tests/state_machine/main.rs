@@ -1,0 +1,6 @@
+//! Tests of the state machine: single rules, a plain-map model, replay and restore.
+
+mod model;
+mod recovery;
+mod rules;
+mod shard;

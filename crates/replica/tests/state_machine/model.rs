@@ -1,0 +1,242 @@
+//! Compares the state machine with a model of plain maps that searches its whole log.
+
+use std::collections::BTreeMap;
+
+use freshledger_merkle::state::{KEY_MAX, KEY_MIN, Key};
+use freshledger_protocol::{
+    Command, CredentialId, DocumentChange, Entry, EntryPosition, GroupChange, Header, LeafContent,
+    ObjectKey, ObjectKind, ObjectStatus, Outcome, Principal, Rejection, Role, ShardId, Version,
+    Write, WriteBody, encode,
+};
+use freshledger_replica::state_machine::StateMachine;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
+use crate::shard::{TestShard, build_body, build_id, build_user};
+
+#[derive(Clone, Default, PartialEq)]
+struct Object {
+    status: ObjectStatus,
+    last_leaf_index: Option<u64>,
+    version: Version,
+    entries: BTreeMap<Principal, Entry>,
+}
+
+/// A principal's entry, or `None` for the status.
+type WrittenKey = Option<Principal>;
+
+impl Object {
+    /// Returns the object after the write at `leaf_index`, and the keys that `body` names.
+    fn apply_body(&self, body: &WriteBody, leaf_index: u64) -> (Self, Vec<WrittenKey>) {
+        let changes = match body {
+            WriteBody::Document { changes, .. } => changes.clone(),
+            WriteBody::Group { changes, .. } => {
+                Vec::from_iter(changes.iter().cloned().map(|change| match change {
+                    GroupChange::Add(member) => DocumentChange::Grant(member, Role::Viewer),
+                    GroupChange::Remove(member) => DocumentChange::Revoke(member),
+                }))
+            }
+            _ => vec![DocumentChange::Delete],
+        };
+        let (mut next, mut keys) = (self.clone(), Vec::new());
+        for change in changes {
+            keys.push(match &change {
+                DocumentChange::Grant(principal, _) | DocumentChange::Revoke(principal) => {
+                    Some(principal.clone())
+                }
+                _ => None,
+            });
+            match change {
+                DocumentChange::Grant(principal, role) => {
+                    let entry = if matches!(body, WriteBody::Group { .. }) {
+                        let old_entry = self.entries.get(&principal).cloned();
+                        old_entry.unwrap_or(Entry {
+                            principal,
+                            role: None,
+                            added_index: Some(leaf_index),
+                        })
+                    } else {
+                        Entry { principal, role: Some(role), added_index: None }
+                    };
+                    next.entries.insert(entry.principal.clone(), entry);
+                }
+                DocumentChange::Revoke(principal) => drop(next.entries.remove(&principal)),
+                DocumentChange::Trash => next.status = ObjectStatus::Trashed,
+                DocumentChange::Untrash => next.status = ObjectStatus::Active,
+                DocumentChange::Delete => {
+                    (next.status, next.entries) = (ObjectStatus::Deleted, BTreeMap::new())
+                }
+            }
+        }
+        (next, keys)
+    }
+
+    fn is_wider_than(&self, old: &Self, key: &WrittenKey) -> bool {
+        let Some(principal) = key else {
+            return self.status == ObjectStatus::Active && old.status != ObjectStatus::Active;
+        };
+        let get_role = |object: &Self| object.entries.get(principal).map(|entry| entry.role);
+        get_role(self) > get_role(old)
+    }
+}
+
+#[derive(Default)]
+struct Model {
+    objects: BTreeMap<ObjectKey, Object>,
+    leaves: Vec<LeafContent>,
+    last_written: BTreeMap<(ObjectKey, WrittenKey), u64>,
+}
+
+impl Model {
+    fn apply_write(&mut self, credential: CredentialId, write: &Write, window: u64) -> Option<u64> {
+        let size = self.leaves.len() as u64;
+        let is_copy = |leaf: &LeafContent| matches!(leaf, LeafContent::Write { write: other, .. } if other == write);
+        if let Some(index) = self.leaves.iter().position(is_copy) {
+            return Some(index as u64).filter(|index| index + window >= size);
+        }
+        if !(write.base_size..write.base_size + window).contains(&size) {
+            return None;
+        }
+        let object_key = write.body.compute_object_key();
+        let get_object = |key| self.objects.get(&key).cloned().unwrap_or_default();
+        let mut object = get_object(object_key);
+        let (next, keys) = object.apply_body(&write.body, size);
+        let is_stale = |key: &WrittenKey| {
+            self.last_written.get(&(object_key, key.clone())) >= Some(&write.base_size)
+        };
+        let outcome = if get_object(ObjectKey::for_credential(credential)).status
+            == ObjectStatus::Deleted
+        {
+            Outcome::Rejected(Rejection::CredentialRevoked)
+        } else if (object_key.kind, object.status) == (ObjectKind::Document, ObjectStatus::Deleted)
+        {
+            Outcome::Rejected(Rejection::DocumentDeleted)
+        } else if write.if_version.is_some_and(|version| version != object.version) {
+            Outcome::Rejected(Rejection::VersionMismatch)
+        } else if keys.iter().any(|key| next.is_wider_than(&object, key) && is_stale(key)) {
+            Outcome::Rejected(Rejection::StaleBase)
+        } else {
+            self.last_written.extend(keys.into_iter().map(|key| ((object_key, key), size)));
+            if next == object { Outcome::Unchanged } else { Outcome::Changed }
+        };
+        if outcome == Outcome::Changed {
+            object = Object { version: Some(size), ..next };
+        }
+        let previous_leaf_index = object.last_leaf_index.replace(size);
+        self.objects.insert(object_key, object);
+        self.leaves.push(LeafContent::Write {
+            credential,
+            write: write.clone(),
+            outcome,
+            previous_leaf_index,
+        });
+        Some(size)
+    }
+
+    fn list_records(&self) -> BTreeMap<Key, Vec<u8>> {
+        let mut records = BTreeMap::new();
+        for (key, Object { status, last_leaf_index, version, entries }) in self.objects.clone() {
+            let header = Header { status, last_leaf_index: last_leaf_index.unwrap(), version };
+            records.insert(key.to_header_key(), encode(&header));
+            for (principal, entry) in entries {
+                records.insert(
+                    key.to_entry_key(&EntryPosition::for_principal(&principal)),
+                    encode(&entry),
+                );
+            }
+        }
+        records
+    }
+}
+
+#[derive(Debug, Clone)]
+enum Operation {
+    Write { credential: u32, base_age: i64, if_version: Option<bool>, body: WriteBody },
+    Retry { age: usize },
+}
+
+fn generate_body() -> impl Strategy<Value = WriteBody> {
+    let accounts = vec![build_user(0), Principal::Service(build_id(0))];
+    let others = vec![Principal::Anyone, Principal::Group(build_id(0)), Principal::Link([0; 32])];
+    let (principal, account) = (select([accounts.clone(), others].concat()), select(accounts));
+    let document_change = prop_oneof![
+        40 => (principal.clone(), select(&Role::ALL[..])).prop_map(|(principal, role)| DocumentChange::Grant(principal, role)),
+        20 => principal.prop_map(DocumentChange::Revoke),
+        20 => select(vec![DocumentChange::Trash, DocumentChange::Untrash]),
+        1 => Just(DocumentChange::Delete),
+    ];
+    let group_change = prop_oneof![
+        account.clone().prop_map(GroupChange::Add),
+        account.clone().prop_map(GroupChange::Remove),
+    ];
+    let revocation = WriteBody::RevokeCredential { shard: ShardId(0), credential: CredentialId(0) };
+    prop_oneof![
+        30 => (0..2, vec(document_change, 1..4)).prop_map(|(id, changes)| build_body(id, changes)),
+        15 => (0..2, vec(group_change, 1..4))
+            .prop_map(|(id, changes)| WriteBody::Group { group: build_id(id), changes }),
+        2 => account.prop_map(WriteBody::DeleteAccount),
+        1 => Just(revocation),
+    ]
+}
+
+fn generate_operation() -> impl Strategy<Value = Operation> {
+    let write = (0..4u32, -1..8i64, prop::option::weighted(0.2, any::<bool>()), generate_body());
+    prop_oneof![
+        5 => write.prop_map(|(credential, base_age, if_version, body)| {
+            Operation::Write { credential, base_age, if_version, body }
+        }),
+        1 => (0..16usize).prop_map(|age| Operation::Retry { age }),
+    ]
+}
+
+/// Each element of `entries` holds an entry's operations, and whether a restart follows it.
+fn compare_with_model(window: u64, entries: Vec<(Vec<Operation>, bool)>, chunk_size: usize) {
+    let (mut shard, mut model, mut sent) = (TestShard::new(window), Model::default(), Vec::new());
+    for (operations, is_restarted) in entries {
+        let (mut commands, mut expected_indexes) = (Vec::new(), Vec::new());
+        for operation in operations {
+            let mut age = 0;
+            match operation {
+                Operation::Retry { age: retry_age } => age = retry_age,
+                Operation::Write { credential, base_age, if_version, body } => {
+                    let object = model.objects.get(&body.compute_object_key());
+                    let if_version =
+                        if_version.map(|is_current| object.filter(|_| is_current)?.version);
+                    let base_size = (model.leaves.len() as u64).saturating_add_signed(-base_age);
+                    let write = Write { base_size, if_version, ..shard.build_write(body) };
+                    sent.push((CredentialId(credential), write));
+                }
+            }
+            let Some((credential, write)) = sent.iter().nth_back(age) else { continue };
+            commands.push(Command::Write(*credential, write.clone()));
+            if write.body.validate().is_ok() {
+                expected_indexes.push(model.apply_write(*credential, write, window));
+            }
+        }
+        assert_eq!(shard.apply_commands(&commands), expected_indexes);
+        let records = shard.machine.version().state.scan(&KEY_MIN, &KEY_MAX, usize::MAX).unwrap();
+        let records = records.into_iter().map(|(key, value)| (key, value.to_vec()));
+        assert_eq!(BTreeMap::from_iter(records), model.list_records());
+        if is_restarted {
+            shard.restore_machine();
+        }
+    }
+    let leaves = (0..shard.log.size()).map(|index| shard.decode_leaf(index).content);
+    assert_eq!(Vec::from_iter(leaves), model.leaves);
+
+    let mut replayed = StateMachine::new(shard.config);
+    shard.log.leaves().chunks(chunk_size).for_each(|chunk| replayed.replay_leaves(chunk).unwrap());
+    assert_eq!(replayed.version().head, shard.machine.version().head);
+}
+
+proptest! {
+    #[test]
+    fn apply_restore_and_replay_agree_with_the_model(
+        window in 1..12u64,
+        entries in vec((vec(generate_operation(), 0..6), prop::bool::weighted(0.2)), 1..40),
+        chunk_size in 1..20usize,
+    ) {
+        compare_with_model(window, entries, chunk_size);
+    }
+}

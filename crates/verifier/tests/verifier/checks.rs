@@ -1,0 +1,153 @@
+//! Decisions, the number of sequential steps, and races between a check and writes.
+
+use freshledger_protocol::Role::{Commenter, Editor, Owner, Viewer};
+use freshledger_verifier::Decision::{self, Allowed, Deleted, Denied, Trashed};
+use freshledger_verifier::{Check, HeadTracker};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::select;
+
+use crate::ledger::*;
+
+/// Checks document `d`, and returns the decision and the step count. `before_read` runs before each
+/// read. Steps alternate between the two orders of their parallel reads.
+fn run_check(
+    ledger: &mut TestLedger,
+    tracker: &mut HeadTracker,
+    principal: &str,
+    mut is_reversed: bool,
+    mut before_read: impl FnMut(&mut TestLedger, &mut HeadTracker),
+) -> (Decision, usize) {
+    let mut check = Check::new(&build_id("d"), principal.parse().unwrap());
+    for step_count in 1..100 {
+        let mut reads = check.reads().to_vec();
+        if is_reversed {
+            reads.reverse();
+        }
+        let mut results = Vec::new();
+        for read in reads {
+            before_read(ledger, tracker);
+            results.insert(
+                if is_reversed { 0 } else { results.len() },
+                ledger.run_read(tracker, read),
+            );
+        }
+        if let Some(result) = check.handle_reads(&results) {
+            return (result.decision, step_count);
+        }
+        is_reversed = !is_reversed;
+    }
+    panic!("the check did not finish in 100 steps");
+}
+
+#[test]
+fn decisions_and_step_counts_without_concurrent_writes() {
+    for (script, principal, expected) in [
+        ("", "user:u", (Denied, 1)),
+        ("grant d user:u owner; grant d user:u viewer", "user:u", (Allowed(Viewer), 1)),
+        ("grant d user:u owner; revoke d user:u", "user:u", (Denied, 1)),
+        ("grant d user:u owner", "service:u", (Denied, 1)),
+        ("grant d user:u viewer; grant d anyone commenter", "user:u", (Allowed(Commenter), 1)),
+        ("grant d user:u owner; trash d", "user:u", (Trashed, 1)),
+        ("grant d user:u owner; trash d; untrash d", "user:u", (Allowed(Owner), 1)),
+        ("trash d; delete d; grant d user:u owner; delete-account user:u", "user:u", (Deleted, 1)),
+        ("grant d anyone viewer; delete-account user:u", "user:u", (Denied, 1)),
+        ("grant d group:g owner; add g user:u; delete-account user:u", "user:u", (Denied, 1)),
+        ("grant d link:token editor", "link:token", (Allowed(Editor), 1)),
+        ("grant d link:token editor; grant d group:g owner", "link:other", (Denied, 1)),
+        ("grant d anyone viewer; grant d group:g owner", "anyone", (Allowed(Viewer), 1)),
+        ("grant d group:g viewer; grant d group:h owner", "group:g", (Allowed(Viewer), 1)),
+        (
+            "grant d user:u editor; grant d group:g editor; add g user:u",
+            "user:u",
+            (Allowed(Editor), 1),
+        ),
+        ("grant d user:u viewer; grant d group:g editor", "user:u", (Allowed(Viewer), 2)),
+        ("grant d group:g editor; add g user:u; remove g user:u", "user:u", (Denied, 2)),
+        (
+            "grant d group:g viewer; grant d group:h owner; add g user:u",
+            "user:u",
+            (Allowed(Viewer), 2),
+        ),
+        (
+            "grant d group:g viewer; grant d group:h owner; add g user:u; add h user:u",
+            "user:u",
+            (Allowed(Owner), 2),
+        ),
+    ] {
+        let mut ledger = TestLedger::new(4, script);
+        let mut tracker = ledger.create_tracker();
+        ledger.refresh_heads(&mut tracker).unwrap();
+        let actual = run_check(&mut ledger, &mut tracker, principal, false, |_, _| {});
+        assert_eq!(actual, expected, "{principal} after {script:?}");
+    }
+}
+
+#[test]
+fn restoring_client_allows_through_a_group_in_two_steps() {
+    let mut ledger = TestLedger::new(4, "grant d group:g editor; add g user:u");
+    let (mut tracker, mut read_count) = (ledger.create_tracker(), 0);
+    let result = run_check(&mut ledger, &mut tracker, "user:u", false, |ledger, tracker| {
+        read_count += 1;
+        if read_count == 2 {
+            ledger.refresh_heads(tracker).unwrap();
+        }
+    });
+    assert_eq!(result, (Allowed(Editor), 2));
+}
+
+#[test]
+fn constant_writes_to_document_and_group_do_not_starve_a_check() {
+    let mut ledger = TestLedger::new(4, "grant d group:g editor; add g user:u");
+    let (mut tracker, mut index) = (ledger.create_tracker(), 0);
+    let (decision, step_count) =
+        run_check(&mut ledger, &mut tracker, "user:u", false, |ledger, _| {
+            index += 1;
+            ledger.apply_script(&format!(
+                "grant d group:{index} owner; add g user:{index}; add g user:u"
+            ));
+        });
+    assert_eq!(decision, Allowed(Editor));
+    assert!(step_count <= 4, "{step_count} steps");
+}
+
+/// Each cycle returns to its start, and none of its states allows `user:u`.
+const DENYING_CYCLES: [[&str; 4]; 2] = [
+    ["revoke d group:g", "add g user:u", "remove g user:u", "grant d group:g editor"],
+    ["trash d", "add g user:u", "remove g user:u", "untrash d"],
+];
+
+#[test]
+fn user_who_joins_after_the_group_lost_the_document_is_denied() {
+    let mut ledger = TestLedger::new(4, "grant d group:g editor; grant d group:h viewer");
+    let mut tracker = ledger.create_tracker();
+    let mut scripts = ["", "revoke d group:g; add g user:u"].into_iter();
+    let (decision, _) = run_check(&mut ledger, &mut tracker, "user:u", false, |ledger, tracker| {
+        ledger.apply_script(scripts.next().unwrap_or_default());
+        ledger.refresh_heads(tracker).unwrap();
+    });
+    assert_eq!(decision, Denied);
+}
+
+proptest! {
+    /// Each element of `schedule` holds the number of writes before a read, and whether other calls
+    /// of the same client then advance its heads.
+    #[test]
+    fn no_interleaving_allows_on_states_that_never_held_together(
+        cycle in select(&DENYING_CYCLES[..]),
+        schedule in vec((select(&[0, 0, 1, 2, 2, 3][..]), any::<bool>()), 10),
+        is_reversed: bool,
+    ) {
+        let mut ledger = TestLedger::new(4, "grant d group:g editor; grant d group:h viewer");
+        let (mut writes, mut schedule) = (cycle.into_iter().cycle(), schedule.into_iter());
+        let mut tracker = ledger.create_tracker();
+        let (decision, _) = run_check(&mut ledger, &mut tracker, "user:u", is_reversed, |ledger, tracker| {
+            let (write_count, is_refreshed) = schedule.next().unwrap_or_default();
+            writes.by_ref().take(write_count).for_each(|write| ledger.apply_script(write));
+            if is_refreshed {
+                ledger.refresh_heads(tracker).unwrap();
+            }
+        });
+        prop_assert_eq!(decision.role(), None);
+    }
+}

@@ -1,0 +1,179 @@
+//! Saved checks and saved heads.
+
+use freshledger_protocol::wire::CertifiedResponse;
+use freshledger_protocol::{Nonce, Role};
+use freshledger_verifier::*;
+use serde_json::{Value, json};
+
+use crate::ledger::*;
+
+const GROUP_SCRIPT: &str = "grant d group:g editor; add g user:u; grant d user:v owner";
+const NONCE: Nonce = Nonce([1; 32]);
+
+fn create_recorder(ledger: &TestLedger, principal: &str) -> CheckRecorder {
+    CheckRecorder::new(ledger.manifest.clone(), build_id("d"), principal.parse().unwrap())
+}
+
+/// Answers each shard separately, with a link and a signature that the file does not need.
+fn answer_step(
+    ledger: &mut TestLedger,
+    recorder: &CheckRecorder,
+    nonce: Nonce,
+) -> Vec<CertifiedResponse> {
+    let answer_shard = |request| {
+        let answer = ledger.prove_request(&request, 1);
+        let mut response = ledger.certify_answers(nonce, vec![answer]);
+        response.certificate.signatures.push(sign_round(&response.certificate, 99, SHARD.into()));
+        response
+    };
+    recorder.build_requests().into_iter().map(answer_shard).collect()
+}
+
+/// Records a check whose first nonce is [`NONCE`].
+fn record_check(script: &str, principal: &str) -> SavedCheck {
+    let mut ledger = TestLedger::new(4, script);
+    let mut recorder = create_recorder(&ledger, principal);
+    let run_step = |seed| {
+        let responses = answer_step(&mut ledger, &recorder, recorder.derive_nonce(seed));
+        recorder.handle_responses(seed, responses).unwrap()
+    };
+    (1..=4).map(|byte| [byte; 32]).find_map(run_step).unwrap()
+}
+
+fn save_heads() -> SavedHeads {
+    let mut ledger = TestLedger::new(4, GROUP_SCRIPT);
+    let mut tracker = ledger.create_tracker();
+    ledger.refresh_heads(&mut tracker).unwrap();
+    tracker.update_manifest(sign_manifest(build_manifest(4, 2, 2)));
+    tracker.to_saved()
+}
+
+/// Lists copies of `text` in which one digit is replaced, for every `stride`th digit.
+fn list_corruptions(text: &str, stride: usize) -> impl Iterator<Item = String> {
+    text.match_indices(|character: char| character.is_ascii_hexdigit()).step_by(stride).map(
+        |(offset, digit)| {
+            format!(
+                "{}{}{}",
+                &text[..offset],
+                if digit == "1" { 2 } else { 1 },
+                &text[offset + 1..]
+            )
+        },
+    )
+}
+
+#[test]
+fn saved_check_verifies_only_for_its_nonce_and_root_key() {
+    for (script, principal, expected) in [
+        (GROUP_SCRIPT, "user:u", Decision::Allowed(Role::Editor)),
+        (GROUP_SCRIPT, "user:other", Decision::Denied),
+        ("grant d link:secret viewer", "link:secret", Decision::Allowed(Role::Viewer)),
+        ("grant d anyone viewer; delete-account user:u", "user:u", Decision::Denied),
+        ("delete d", "user:u", Decision::Deleted),
+    ] {
+        let saved = record_check(script, principal);
+        let text = saved.to_json();
+        assert!(!text.contains("secret"));
+        assert_eq!((saved.result.decision, saved.result.nonce), (expected, NONCE));
+        assert_eq!(
+            verify_file(&text, &get_root_key(), Some(NONCE)),
+            Ok(VerifiedFile::Check(saved.into()))
+        );
+        assert_eq!(verify_file(&text, &get_root_key(), None), Err(FileError::MissingNonce));
+        assert!(matches!(
+            verify_file(&text, &get_root_key(), Some(generate_nonce())),
+            Err(FileError::Verify(_))
+        ));
+        assert!(matches!(
+            verify_file(&text, &build_key(1).public_key(), Some(NONCE)),
+            Err(FileError::Verify(_))
+        ));
+    }
+}
+
+#[test]
+fn every_corrupt_byte_of_a_saved_check_is_rejected() {
+    for text in list_corruptions(&record_check(GROUP_SCRIPT, "user:u").to_json(), 2) {
+        assert!(verify_file(&text, &get_root_key(), Some(NONCE)).is_err(), "{text}");
+    }
+}
+
+#[test]
+fn edited_fields_of_a_saved_check_are_rejected() {
+    let file: Value =
+        serde_json::from_str(&record_check(GROUP_SCRIPT, "user:u").to_json()).unwrap();
+    let steps = file["steps"].as_array().unwrap();
+    for (field, value) in [
+        ("decision", json!("denied")),
+        ("role", json!("owner")),
+        ("principal", json!("user:other")),
+        ("document", json!("other")),
+        ("comment", json!("unproven")),
+        ("format_version", json!(2)),
+        ("steps", json!(steps[..steps.len() - 1])),
+        ("steps", json!([&steps[..], &steps[..1]].concat())),
+    ] {
+        let mut edited = file.clone();
+        edited[field] = value;
+        assert!(verify_file(&edited.to_string(), &get_root_key(), Some(NONCE)).is_err(), "{field}");
+    }
+}
+
+#[test]
+fn membership_certified_before_the_first_step_is_rejected() {
+    let mut ledger = TestLedger::new(4, GROUP_SCRIPT);
+    let run_first_step = |ledger: &mut TestLedger| {
+        let mut recorder = create_recorder(ledger, "user:u");
+        let responses = answer_step(ledger, &recorder, NONCE);
+        assert_eq!(recorder.handle_responses(NONCE.0, responses), Ok(None));
+        recorder
+    };
+    let (seed, earlier) = ([2; 32], run_first_step(&mut ledger));
+    let old_responses = answer_step(&mut ledger, &earlier, earlier.derive_nonce(seed));
+    ledger.apply_script("remove g user:u; grant d group:g owner");
+    let result = run_first_step(&mut ledger).handle_responses(seed, old_responses);
+    assert!(matches!(result, Err(VerifyError::InvalidProof(InvalidProof::Nonce(_)))));
+}
+
+#[test]
+fn saved_heads_restore_the_tracker_and_detect_corruption() {
+    let (saved, root_key) = (save_heads(), get_root_key());
+    let text = saved.to_json();
+    assert_eq!(SavedHeads::from_json(&text, &root_key).as_ref(), Ok(&saved));
+    assert_eq!(SavedHeads::from_trusted_json(&text, &root_key).as_ref(), Ok(&saved));
+    assert_eq!(HeadTracker::from_saved(&saved).to_saved(), saved);
+    assert!(SavedHeads::from_trusted_json(&text, &build_key(1).public_key()).is_err());
+    assert!(
+        list_corruptions(&text, 3)
+            .all(|text| SavedHeads::from_trusted_json(&text, &root_key).is_err())
+    );
+}
+
+#[test]
+fn heads_without_a_certificate_convince_no_third_party() {
+    let mut ledger = TestLedger::new(4, "");
+    let head = freshledger_protocol::Head { size: 9, ..*save_heads().heads()[0] };
+    let pinned = SavedHeads::from_trusted_heads(ledger.manifest.clone(), [head]);
+    assert!(matches!(
+        SavedHeads::from_json(&pinned.to_json(), &get_root_key()),
+        Err(FileError::Verify(_))
+    ));
+    let Err(VerifyError::Fork(evidence)) =
+        ledger.refresh_heads(&mut HeadTracker::from_saved(&pinned))
+    else {
+        panic!("expected a rollback")
+    };
+    assert!(matches!(
+        verify_file(&evidence.to_json(), &get_root_key(), None),
+        Err(FileError::Verify(_))
+    ));
+}
+
+#[test]
+fn files_of_format_version_1_still_verify() {
+    let text = include_str!("../fixtures/check-v1.json");
+    let expected = VerifiedFile::Check(record_check(GROUP_SCRIPT, "user:u").into());
+    assert_eq!(verify_file(text, &get_root_key(), Some(NONCE)), Ok(expected));
+    let text = include_str!("../fixtures/heads-v1.json");
+    assert_eq!(SavedHeads::from_json(text, &get_root_key()).unwrap().to_json(), text);
+}

@@ -1,0 +1,249 @@
+//! An in-memory cluster that certifies every request at once, and a client for it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{self, MemoryLog, MemoryTree};
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::wire::{
+    CertifiedRequest, CertifiedResponse, Request, ShardAnswer, ShardRequest,
+};
+use freshledger_protocol::*;
+use freshledger_replica::prover::{build_response, prove_shard};
+use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
+use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPosition};
+use freshledger_verifier::*;
+
+pub(crate) const SHARD: ShardId = ShardId(0);
+
+/// Returns the key of node `seed`; 0 is the root key.
+pub(crate) fn build_key(seed: u32) -> SigningKey {
+    SigningKey::from_seed(&[seed as u8; 32])
+}
+
+pub(crate) fn get_root_key() -> PublicKey {
+    build_key(0).public_key()
+}
+
+pub(crate) fn generate_nonce() -> Nonce {
+    static NONCE_COUNT: AtomicU64 = AtomicU64::new(0);
+    Nonce(log::hash_leaf(&NONCE_COUNT.fetch_add(1, Ordering::Relaxed).to_le_bytes()))
+}
+
+/// Puts two shards in each cell. The nodes with ids below `epoch` have been replaced.
+pub(crate) fn build_manifest(shard_count: u8, version: u64, epoch: u64) -> Manifest {
+    let build_member = |id| Member {
+        id: NodeId(id),
+        public_key: build_key(id).public_key(),
+        zone: (id % 3).to_string(),
+        address: format!("c{id}"),
+        peer_address: format!("p{id}"),
+    };
+    let cells = (0..shard_count.div_ceil(2)).map(|cell_index| {
+        let first_id = u32::from(cell_index) * 5 + 1;
+        let shards =
+            (0..shard_count).filter(|shard| shard / 2 == cell_index).map(ShardId).collect();
+        let members = (first_id..first_id + 5).map(build_member).collect();
+        Cell { epoch: 1, shards, members, replacements: Vec::new() }
+    });
+    let cluster_id = get_root_key().to_cluster_id();
+    let mut manifest =
+        Manifest { cluster_id, version, shard_count, window: 1_000, cells: cells.collect() };
+    for id in 1..epoch as u32 {
+        manifest = manifest.replace_member(NodeId(id), build_member(id + 20)).unwrap();
+    }
+    Manifest { version, ..manifest }
+}
+
+pub(crate) fn sign_manifest(manifest: Manifest) -> TrustedManifest {
+    TrustedManifest::open(&get_root_key(), Signed::new(manifest, &build_key(0))).unwrap()
+}
+
+pub(crate) fn sign_round(
+    certificate: &Certificate,
+    node: u32,
+    shard_mask: ShardMask,
+) -> NodeSignature {
+    let Certificate { nonce_root, heads_root, .. } = *certificate;
+    let cluster_id = get_root_key().to_cluster_id();
+    let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+    NodeSignature { node: NodeId(node), shard_mask, signature: build_key(node).sign(&statement) }
+}
+
+pub(crate) fn build_id(text: &str) -> Identifier {
+    Identifier::parse("id", text).unwrap()
+}
+
+/// Parses a write such as `grant DOCUMENT PRINCIPAL ROLE` or `add GROUP PRINCIPAL`.
+pub(crate) fn parse_body(text: &str) -> WriteBody {
+    let words: Vec<&str> = text.split_whitespace().collect();
+    let parse_principal = || words[2].parse().unwrap();
+    let build_group_body =
+        |change| WriteBody::Group { group: build_id(words[1]), changes: vec![change] };
+    let change = match words[0] {
+        "grant" => DocumentChange::Grant(parse_principal(), words[3].parse().unwrap()),
+        "revoke" => DocumentChange::Revoke(parse_principal()),
+        "trash" => DocumentChange::Trash,
+        "untrash" => DocumentChange::Untrash,
+        "delete" => DocumentChange::Delete,
+        "add" => return build_group_body(GroupChange::Add(parse_principal())),
+        "remove" => return build_group_body(GroupChange::Remove(parse_principal())),
+        "delete-account" => return WriteBody::DeleteAccount(words[1].parse().unwrap()),
+        verb => panic!("unknown write {verb:?}"),
+    };
+    WriteBody::Document { document: build_id(words[1]), changes: vec![change] }
+}
+
+pub(crate) fn build_access(document: &str, principal: &str) -> Read {
+    Check::new(&build_id(document), principal.parse().unwrap()).reads()[0]
+}
+
+pub(crate) struct TestLedger {
+    pub(crate) manifest: TrustedManifest,
+    pub(crate) shards: Vec<(StateMachine, MemoryLog)>,
+}
+
+impl TestLedger {
+    /// Creates a ledger and applies `script`.
+    pub(crate) fn new(shard_count: u8, script: &str) -> Self {
+        let manifest = sign_manifest(build_manifest(shard_count, 1, 1));
+        let (root_key, window) = (get_root_key(), manifest.window);
+        let shards = manifest.shards().iter().map(|shard| {
+            let config = StateMachineConfig { root_key, shard, shard_count, window };
+            (StateMachine::new(config), MemoryLog::default())
+        });
+        let mut ledger = Self { shards: shards.collect(), manifest };
+        ledger.apply_script(script);
+        ledger
+    }
+
+    pub(crate) fn create_tracker(&self) -> HeadTracker {
+        HeadTracker::new(self.manifest.clone())
+    }
+
+    /// Applies writes that semicolons separate. Equal scripts give equal logs.
+    pub(crate) fn apply_script(&mut self, script: &str) {
+        for text in script.split_terminator(';') {
+            self.apply_write(&self.build_write(parse_body(text)));
+        }
+    }
+
+    pub(crate) fn build_write(&self, body: WriteBody) -> Write {
+        let base_size = self.shards[body.compute_shard(self.manifest.shard_count).index()].1.size();
+        let request_id =
+            RequestId(*log::hash_leaf(&encode(&(base_size, &body))).first_chunk().unwrap());
+        Write { request_id, base_size, if_version: None, body }
+    }
+
+    pub(crate) fn apply_write(&mut self, write: &Write) -> Option<u64> {
+        let (machine, log) =
+            &mut self.shards[write.body.compute_shard(self.manifest.shard_count).index()];
+        let commands = vec![encode(&Command::Write(CredentialId(1), write.clone()))];
+        let data = encode(&EntryData { timestamp_ms: 0, commands }).into();
+        let entry = CommittedEntry { position: RaftPosition::default(), data };
+        machine.apply(&entry, |leaf, _| log.append(leaf.to_vec().into())).unwrap().results[0]
+            .leaf_index
+    }
+
+    pub(crate) fn prove_request(
+        &mut self,
+        request: &ShardRequest,
+        linked_size: u64,
+    ) -> ShardAnswer {
+        let indexes: Vec<_> = request.writes.iter().map(|write| self.apply_write(write)).collect();
+        let (machine, log) = &self.shards[request.shard.index()];
+        prove_shard(request, machine.version(), &indexes, linked_size, log, PageAccess::Load)
+            .unwrap()
+    }
+
+    /// Has the first three members of the cell sign the heads of `answers`, whatever they are.
+    pub(crate) fn certify_answers(
+        &self,
+        nonce: Nonce,
+        answers: Vec<ShardAnswer>,
+    ) -> CertifiedResponse {
+        let heads = answers.iter().map(|answer| &answer.head);
+        let shard_mask = heads.clone().map(|head| head.shard).collect();
+        let heads_tree = Arc::new(build_heads_tree(self.manifest.shard_count, heads));
+        let nonce_tree = Arc::new(MemoryTree::from_leaf_hashes(vec![[7; 32], nonce.hash_leaf()]));
+        let (nonce_root, heads_root) = (nonce_tree.root(), heads_tree.root());
+        let mut certificate = Certificate { nonce_root, heads_root, signatures: Vec::new() };
+        for member in &self.manifest.cells[answers[0].head.shard.index() / 2].members[..3] {
+            certificate.signatures.push(sign_round(&certificate, member.id.0, shard_mask));
+        }
+        certificate.signatures.sort_by_key(|signer| signer.node);
+        build_response(&CertifiedRound { certificate, nonce_tree, heads_tree }, 1, answers)
+    }
+
+    pub(crate) fn answer_request(&mut self, request: &CertifiedRequest) -> CertifiedResponse {
+        let answers = request
+            .shards
+            .iter()
+            .map(|shard| self.prove_request(shard, shard.known_size))
+            .collect();
+        self.certify_answers(request.nonce, answers)
+    }
+
+    pub(crate) fn prove_consistency(&self, request: Request) -> Vec<Hash> {
+        let Request::GetConsistencyProof { shard, from, to } = request else {
+            panic!("expected GetConsistencyProof, found {request:?}");
+        };
+        log::prove_consistency(&self.shards[shard.index()].1, from, to).unwrap()
+    }
+
+    pub(crate) fn run_request(
+        &mut self,
+        tracker: &mut HeadTracker,
+        request: ShardRequest,
+    ) -> Result<CertifiedAnswer, VerifyError> {
+        let pending = tracker.begin_request(generate_nonce(), false, vec![request]);
+        let answer = verify_single(&pending, self.answer_request(pending.request()))?;
+        tracker.accept_answer(answer).map(expect_delivery)
+    }
+
+    pub(crate) fn run_read(&mut self, tracker: &mut HeadTracker, read: Read) -> ProvenRead {
+        let request =
+            build_read_request(read.object().compute_shard(self.manifest.shard_count), read);
+        self.run_request(tracker, request).unwrap().into_results().reads.remove(0)
+    }
+
+    pub(crate) fn refresh_heads(&mut self, tracker: &mut HeadTracker) -> Result<(), VerifyError> {
+        let mut shards = self.manifest.shards().iter();
+        shards
+            .try_for_each(|shard| self.run_request(tracker, ShardRequest::new(shard, 0)).map(drop))
+    }
+}
+
+pub(crate) fn build_read_request(shard: ShardId, read: Read) -> ShardRequest {
+    ShardRequest { reads: vec![read], ..ShardRequest::new(shard, 0) }
+}
+
+pub(crate) fn begin_head_request(tracker: &HeadTracker) -> PendingRequest {
+    tracker.begin_request(generate_nonce(), false, vec![ShardRequest::new(SHARD, 0)])
+}
+
+pub(crate) fn verify_single(
+    pending: &PendingRequest,
+    response: CertifiedResponse,
+) -> Result<VerifiedAnswer, VerifyError> {
+    Ok(pending.verify_response(response, &SignatureCache::default())?.remove(0))
+}
+
+pub(crate) fn expect_delivery(acceptance: Acceptance) -> CertifiedAnswer {
+    match acceptance {
+        Acceptance::Delivered(answer) => answer,
+        other => panic!("expected a delivery, found {other:?}"),
+    }
+}
+
+#[track_caller]
+pub(crate) fn expect_invalid(
+    pending: &PendingRequest,
+    response: CertifiedResponse,
+) -> InvalidProof {
+    match verify_single(pending, response) {
+        Err(VerifyError::InvalidProof(error)) => error,
+        other => panic!("expected an invalid proof, found {other:?}"),
+    }
+}

@@ -1,0 +1,9 @@
+//! Tests of the verifier against responses from the real state machine and prover.
+
+mod checks;
+mod files;
+mod heads;
+mod ledger;
+mod quorum;
+mod responses;
+mod tampering;
