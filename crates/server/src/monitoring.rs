@@ -146,6 +146,7 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
         ("archive_errors", "Failed archive operations", &storage.archive_error_count),
         ("fetched_segments", "Segments backfilled or repaired", &storage.fetched_segment_count),
         ("scrubbed_bytes", "Bytes checked by the scrub", &storage.scrubbed_bytes),
+        ("repaired_pages", "State pages repaired", &storage.repaired_page_count),
     ];
     register_counters(
         registry,

@@ -96,6 +96,14 @@ fn cold_check_reads_one_page() {
 }
 
 #[test]
+fn cold_check_of_a_large_acl_reads_two_pages() {
+    let model = make_documents(1, 50_000);
+    let (tree, source) = build_evicted_tree(&model);
+    assert_proven(&tree, &model, &make_check_queries(0, 7));
+    assert_eq!(source.take_read_count(), 2);
+}
+
+#[test]
 fn removing_a_large_acl_reads_only_boundary_pages() {
     let (tree, source) = build_evicted_tree(&make_documents(3, 5000));
     let query = make_document_query(1, 2);
