@@ -36,7 +36,8 @@ impl Address {
         Self { host: self.host.clone(), port }
     }
 
-    pub(crate) fn is_loopback(&self) -> bool {
+    /// Returns whether the host is this machine's loopback interface.
+    pub fn is_loopback(&self) -> bool {
         self.to_listen_address().ip().is_loopback()
     }
 

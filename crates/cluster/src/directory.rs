@@ -109,8 +109,11 @@ impl ClusterDirectory {
 
     /// Reads the newest manifest that was signed in this directory.
     pub fn load_manifest(&self) -> Result<TrustedManifest, ClusterError> {
-        let path = self.path.join(MANIFEST_FILE);
-        TrustedManifest::open(&self.root_key, SignedManifest::load(&path)?).with_path(&path)
+        self.load_manifest_file(&self.path.join(MANIFEST_FILE))
+    }
+
+    pub(crate) fn load_manifest_file(&self, path: &Path) -> Result<TrustedManifest, ClusterError> {
+        TrustedManifest::open(&self.root_key, SignedManifest::load(path)?).with_path(path)
     }
 
     /// Lists the ids of the current members, in ascending order.

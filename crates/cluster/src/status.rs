@@ -70,12 +70,14 @@ pub struct NodeReport {
     pub address: String,
     /// Its state.
     pub state: NodeState,
-    /// Why it is not active.
+    /// Why it is not active, or what it still copies.
     pub detail: Option<String>,
     /// The peers whose answers it needs before it can recover.
     pub waiting_for: Vec<NodeId>,
     /// The version of the newest manifest that it holds.
     pub manifest_version: Option<u64>,
+    /// Old log segments that it has yet to copy from its peers.
+    pub missing_segment_count: Option<u64>,
     /// Its configuration file in this directory.
     pub config: PathBuf,
     /// Its data directory, unless its configuration was moved away.
@@ -133,7 +135,10 @@ impl NodeReport {
         };
         let peers: Vec<_> = status.waiting_for.iter().map(NodeId::to_string).collect();
         self.detail = match self.state {
-            NodeState::Active => None,
+            NodeState::Active if status.missing_segment_count == 0 => None,
+            NodeState::Active => {
+                Some(format!("old log segments to copy: {}", status.missing_segment_count))
+            }
             NodeState::Waiting if !peers.is_empty() => Some(format!(
                 "its disk is not proven current; it waits for nodes {}",
                 peers.join(", ")
@@ -144,6 +149,7 @@ impl NodeReport {
             }
         };
         self.manifest_version = Some(status.manifest_version);
+        self.missing_segment_count = Some(status.missing_segment_count);
         self.waiting_for = status.waiting_for;
         self.replicas = status.replicas;
     }
@@ -246,6 +252,7 @@ impl ClusterDirectory {
             detail: None,
             waiting_for: Vec::new(),
             manifest_version: None,
+            missing_segment_count: None,
             config: self.node_config_path(member.id),
             data_directory: config.map(|config| config.data_directory.clone()),
             runtime_directory: config.map(|config| config.runtime_directory.clone()),

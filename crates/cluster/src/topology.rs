@@ -70,7 +70,6 @@ impl TopologyNode {
     }
 
     fn validate(&self) -> Result<(), InputError> {
-        Identifier::parse("zone", &self.zone)?;
         validate_absolute("data_directory", self.data_directory.as_deref())?;
         validate_absolute("runtime_root", self.runtime_root.as_deref())
     }
@@ -135,20 +134,10 @@ impl Topology {
     }
 
     fn validate_zones(&self) -> Result<(), InputError> {
-        let mut zones: BTreeMap<String, (&str, usize)> = BTreeMap::new();
-        for TopologyNode { zone, .. } in &self.nodes {
-            let (spelling, node_count) =
-                zones.entry(zone.trim().to_lowercase()).or_insert((zone, 0));
-            // Two spellings of one zone would hide a majority in it.
-            if spelling != zone {
-                let reason = format!("{spelling:?} and {zone:?} differ only in case or spaces");
-                return Err(InputError::new("zone", reason));
-            }
-            *node_count += 1;
-        }
+        let zones = count_zone_nodes(self.nodes.iter().map(|node| node.zone.as_str()))?;
         let total_count = self.nodes.len();
         let limit = total_count / CELL_SIZE * (QUORUM - 1);
-        match zones.values().find(|(_, node_count)| *node_count > limit) {
+        match zones.iter().find(|(_, node_count)| *node_count > limit) {
             None => Ok(()),
             Some((zone, node_count)) => Err(InputError::new(
                 "zone",
@@ -216,6 +205,24 @@ impl<'a> PortAllocator<'a> {
         })?;
         Ok(*port)
     }
+}
+
+/// Validates the zone of each node, and returns each zone's number of nodes.
+pub(crate) fn count_zone_nodes<'a>(
+    node_zones: impl Iterator<Item = &'a str>,
+) -> Result<Vec<(&'a str, usize)>, InputError> {
+    let mut zones = BTreeMap::new();
+    for zone in node_zones {
+        Identifier::parse("zone", zone)?;
+        let (spelling, node_count) = zones.entry(zone.trim().to_lowercase()).or_insert((zone, 0));
+        // Two spellings of one zone would hide a majority in it.
+        if *spelling != zone {
+            let reason = format!("{spelling:?} and {zone:?} differ only in case or spaces");
+            return Err(InputError::new("zone", reason));
+        }
+        *node_count += 1;
+    }
+    Ok(zones.into_values().collect())
 }
 
 pub(crate) fn validate_node_count(node_count: usize) -> Result<(), InputError> {

@@ -14,6 +14,7 @@ use freshledger_protocol::{Member, NodeId};
 use freshledger_transport::CERTIFICATE_VALIDITY_DEFAULT;
 use serde_json::json;
 
+use super::cluster_replace::{ReplaceArguments, run_replace};
 use super::cluster_status::format_status;
 use crate::output::{Report, format_table, print_diagnostic};
 use crate::values::{parse_duration, parse_node_id};
@@ -26,6 +27,8 @@ pub(crate) enum ClusterCommand {
     Up(UpArguments),
     /// Show an unverified view of the nodes, cells and shards
     Status(DirectoryArgument),
+    /// Replace a member with one that has a new key, online; repeat the command to resume
+    Replace(ReplaceArguments),
     /// Restart the nodes one at a time
     Restart(RestartArguments),
     /// Give nodes new TLS keys and certificates, which they reload without a restart
@@ -108,6 +111,7 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
             let status = directory.open_cluster()?.get_status()?;
             Ok(Report::new(format_status(&status), status))
         }
+        ClusterCommand::Replace(arguments) => run_replace(arguments),
         ClusterCommand::Restart(arguments) => run_restart(&arguments),
         ClusterCommand::RenewCertificates(arguments) => renew_certificates(&arguments),
         ClusterCommand::Down(directory) => {

@@ -2,6 +2,7 @@
 
 mod check;
 mod cluster;
+mod cluster_replace;
 mod cluster_status;
 mod credential;
 mod demo;

@@ -6,19 +6,14 @@ use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Stdio;
-use std::sync::Arc;
 
-use freshledger_client::{Client, Decision};
 use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
-use freshledger_protocol::{Identifier, NodeId, Principal, Role};
-use futures_util::future::join_all;
+use freshledger_protocol::NodeId;
 use serde_json::{Value, json};
 
-use crate::support::{TestCluster, build_command, collect_output, run_command, wait_until};
-
-fn list_field<'a>(items: &'a Value, field: &str) -> Vec<&'a Value> {
-    items.as_array().unwrap().iter().map(|item| &item[field]).collect()
-}
+use crate::support::{
+    TestCluster, build_command, collect_output, list_field, run_command, wait_until,
+};
 
 /// Ends a cluster that the command itself has initialized.
 struct ClusterGuard(tempfile::TempDir);
@@ -161,28 +156,14 @@ fn voucher_needs_confirmation_and_applies_to_one_start() {
     simulate_reboot();
 }
 
-/// Changes a grant and reads it back until `is_finished`.
-async fn run_load(client: &Client, worker: usize, is_finished: impl Fn() -> bool) {
-    let document = Identifier::parse("document", format!("document-{worker}")).unwrap();
-    for role in Role::ALL.into_iter().cycle().take_while(|_| !is_finished()) {
-        client.grant(&document, &Principal::Anyone, role).await.unwrap();
-        let result = client.check(&document, &Principal::Anyone).await.unwrap();
-        assert_eq!(result.decision, Decision::Allowed(role));
-    }
-}
-
 #[tokio::test]
 async fn rolling_restart_under_load_fails_no_request() {
-    let cluster = Arc::new(TestCluster::start());
+    let cluster = TestCluster::start();
     let list_pids =
         || (1..=5).map(|id| cluster.find_pid(NodeId(id)).unwrap().unwrap()).collect::<Vec<_>>();
-    let (client, old_pids) = (cluster.open_client().await, list_pids());
-    let task_cluster = Arc::clone(&cluster);
-    let restart = tokio::task::spawn_blocking(move || {
-        task_cluster.run_successfully("cluster restart --dir .")
-    });
-    join_all((0..64).map(|worker| run_load(&client, worker, || restart.is_finished()))).await;
-    assert_eq!(restart.await.unwrap()["restarted"], json!([1, 2, 3, 4, 5]));
+    let old_pids = list_pids();
+    let report = cluster.run_under_load("cluster restart --dir .").await;
+    assert_eq!(report["restarted"], json!([1, 2, 3, 4, 5]));
     assert!(list_pids().iter().all(|pid| !old_pids.contains(pid)));
 }
 

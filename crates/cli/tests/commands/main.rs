@@ -6,4 +6,5 @@ mod credentials;
 mod import;
 mod init;
 mod storage;
+mod replace;
 mod support;

@@ -6,8 +6,10 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, ClientConfig, ClientOptions};
+use freshledger_client::{Client, ClientConfig, ClientOptions, Decision};
 use freshledger_cluster::{InitOptions, TemporaryCluster};
+use freshledger_protocol::{Identifier, Principal, Role};
+use futures_util::future::join_all;
 use serde_json::Value;
 
 pub(crate) const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger");
@@ -73,6 +75,20 @@ pub(crate) fn copy_directory(source: &Path, destination: &Path) {
     assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
 }
 
+pub(crate) fn list_field<'a>(items: &'a Value, field: &str) -> Vec<&'a Value> {
+    items.as_array().unwrap().iter().map(|item| &item[field]).collect()
+}
+
+/// Changes a grant and reads it back until `is_finished`.
+async fn run_load(client: &Client, worker: usize, is_finished: impl Fn() -> bool) {
+    let document = Identifier::parse("document", format!("document-{worker}")).unwrap();
+    for role in Role::ALL.into_iter().cycle().take_while(|_| !is_finished()) {
+        client.grant(&document, &Principal::Anyone, role).await.unwrap();
+        let result = client.check(&document, &Principal::Anyone).await.unwrap();
+        assert_eq!(result.decision, Decision::Allowed(role));
+    }
+}
+
 pub(crate) struct TestCluster(TemporaryCluster);
 
 impl TestCluster {
@@ -95,12 +111,25 @@ impl TestCluster {
 
     /// Runs a command that takes `--timeout`, with JSON output and [`TIMEOUT`].
     pub(crate) fn run_json(&self, arguments: &str) -> Output {
-        self.run_command(&format!("{arguments} --json --timeout {}s", TIMEOUT.as_secs()))
+        collect_output(&mut self.build_json_command(arguments))
     }
 
     #[track_caller]
     pub(crate) fn run_successfully(&self, arguments: &str) -> Value {
         self.run_json(arguments).expect_json(0)
+    }
+
+    /// Like [`Self::run_successfully`], beside 64 workers none of whose requests may fail.
+    pub(crate) async fn run_under_load(&self, arguments: &str) -> Value {
+        let client = self.open_client().await;
+        let mut command = self.build_json_command(arguments);
+        let task = tokio::task::spawn_blocking(move || collect_output(&mut command));
+        join_all((0..64).map(|worker| run_load(&client, worker, || task.is_finished()))).await;
+        task.await.unwrap().expect_json(0)
+    }
+
+    fn build_json_command(&self, arguments: &str) -> Command {
+        build_command(self.path(), &format!("{arguments} --json --timeout {}s", TIMEOUT.as_secs()))
     }
 
     /// Runs `check`, and returns the role if access is allowed and else the decision.

@@ -1,0 +1,61 @@
+//! `cluster replace`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::Args;
+use freshledger_cluster::{Address, SuccessorOptions};
+use freshledger_protocol::{Member, NodeId};
+use serde_json::json;
+
+use super::cluster::{DirectoryArgument, build_launcher};
+use crate::output::{Report, print_diagnostic};
+use crate::values::{parse_duration, parse_node_id};
+
+#[derive(Debug, Args)]
+pub(crate) struct ReplaceArguments {
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    /// The member to retire
+    #[arg(long, value_name = "ID", value_parser = parse_node_id)]
+    node: NodeId,
+    /// Where clients reach the new node [default: a free port on loopback, else the same address]
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<Address>,
+    /// Where peers reach the new node [default: the next free port]
+    #[arg(long, value_name = "HOST:PORT")]
+    peer_address: Option<Address>,
+    /// The new node's zone [default: the same zone]
+    #[arg(long)]
+    zone: Option<String>,
+    /// How long to wait for the new node to copy the cell's data
+    #[arg(long, default_value = "1h", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report> {
+    let ReplaceArguments { directory, node: retired, address, peer_address, zone, timeout } =
+        arguments;
+    let cluster = directory.open_cluster()?;
+    let options = SuccessorOptions { address, peer_address, zone };
+    let successor = cluster.begin_replacement(retired, &options, timeout)?;
+    let Member { id, address, .. } = &successor;
+    let next_step = if address.parse::<Address>()?.is_loopback() {
+        format!("Node {retired} is stopped and its keys are deleted; its data may now be deleted.")
+    } else {
+        print_diagnostic(&format!(
+            "Waiting for node {id}. Copy {:?} to its host, and start it at {address} with an empty data directory.",
+            cluster.node_directory(*id)
+        ));
+        format!("On the host of node {retired}: stop it, delete its keys, and only then its data.")
+    };
+    cluster
+        .activate_successor(&successor, &build_launcher()?, timeout)
+        .and_then(|()| cluster.decommission_retired_nodes(*id))
+        .context("the replacement is unfinished; repeat the command to resume it")?;
+    let config = cluster.node_config_path(*id);
+    Ok(Report::new(
+        format!("Node {id} at {address} has replaced node {retired}.\n{next_step}"),
+        json!({ "retired": retired, "id": id, "address": address, "config": config }),
+    ))
+}

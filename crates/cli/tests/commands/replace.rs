@@ -1,0 +1,164 @@
+//! `cluster replace`, and clients that are restored after it.
+
+use std::fs;
+use std::net::TcpListener;
+use std::process::Stdio;
+
+use freshledger_cluster::{InitOptions, SuccessorOptions};
+use freshledger_protocol::NodeId;
+use serde_json::json;
+
+use crate::support::{TIMEOUT, TestCluster, build_command, copy_directory, list_field, wait_until};
+
+#[tokio::test]
+async fn replacement_under_load_fails_no_request() {
+    let settings = "[clients]\nthread_count = 2".parse().unwrap();
+    let options =
+        InitOptions { node_count: 10, shard_count: 4, settings, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    assert_eq!(cluster.run_under_load("cluster replace --dir . --node 2").await["id"], 11);
+
+    let nodes = &cluster.read_status()["nodes"];
+    assert_eq!(list_field(nodes, "id"), [1, 3, 4, 5, 6, 7, 8, 9, 10, 11]);
+    assert_eq!(list_field(nodes, "manifest_version"), [2; 10]);
+    assert_eq!(
+        json!([nodes[9]["cell"], nodes[9]["zone"], nodes[9]["state"]]),
+        json!([0, "a", "active"])
+    );
+    assert!(cluster.read_file("nodes/11/node.toml").contains("thread_count = 2"));
+    assert_eq!(cluster.find_pid(NodeId(2)).unwrap(), None);
+    assert!(!cluster.path().join("nodes/2/signing.key").exists());
+    assert_eq!(cluster.run_successfully("cluster replace --dir . --node 2")["id"], 11);
+}
+
+#[test]
+fn lost_zone_is_replaced_and_a_key_rotates_at_its_address() {
+    let cluster = TestCluster::start();
+    cluster.run_successfully("grant plan user:alice editor");
+    cluster.kill_nodes(&[NodeId(1), NodeId(2)]).unwrap();
+    fs::remove_dir_all(cluster.node_directory(NodeId(1))).unwrap();
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    cluster.run_successfully("cluster replace --dir . --node 2");
+    let address = cluster.load_node_config(NodeId(3)).unwrap().listen_address.to_string();
+    let report =
+        cluster.run_successfully(&format!("cluster replace --dir . --node 3 --address {address}"));
+    assert_eq!(report["address"], address);
+    cluster.kill_nodes(&[NodeId(4), NodeId(5)]).unwrap();
+    assert_eq!(cluster.check_access("plan user:alice --node 8"), "editor");
+    cluster.run_successfully("revoke plan user:alice");
+}
+
+#[test]
+fn refused_replacement_changes_nothing() {
+    let cluster = TestCluster::start();
+    let manifest = cluster.read_file("manifest");
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.kill_node(NodeId(5)).unwrap();
+    let stopped_address = cluster.load_node_config(NodeId(5)).unwrap().metrics_listen_address;
+    for (options, expected) in [
+        ("--node 9", "not a member"),
+        ("--node 5 --zone a", "majority"),
+        ("--node 5 --zone A", "differ only in case"),
+        ("--node 5 --address nowhere", "HOST:PORT"),
+        (&format!("--node 1 --address {stopped_address}"), "in use"),
+        (&format!("--node 5 --address {}", listener.local_addr().unwrap()), "in use"),
+    ] {
+        cluster.run_json(&format!("cluster replace --dir . {options}")).expect_error(2, expected);
+    }
+    cluster.kill_node(NodeId(4)).unwrap();
+    cluster.run_json("cluster replace --dir . --node 1").expect_error(3, "a replacement needs 3");
+    assert_eq!(cluster.read_file("manifest"), manifest);
+    assert!(
+        !cluster.path().join("manifest.next").exists() && !cluster.path().join("nodes/6").exists()
+    );
+}
+
+#[test]
+fn replacement_resumes_after_each_step() {
+    let cluster = TestCluster::start();
+    let old_manifest = cluster.read_file("manifest");
+    let replace = |node: u32| cluster.run_json(&format!("cluster replace --dir . --node {node}"));
+
+    // The cell has the new manifest. An outdated copy of the directory must not sign another.
+    cluster.begin_replacement(NodeId(1), &SuccessorOptions::default(), TIMEOUT).unwrap();
+    let new_manifest = cluster.read_file("manifest");
+    cluster.write_file("manifest", old_manifest);
+    replace(2).expect_error(2, "has a newer manifest");
+    // This is the directory after a crash between the installation and the rename.
+    cluster.write_file("manifest.next", &new_manifest);
+    replace(2).expect_error(2, "the replacement of node 1 is unfinished");
+    replace(1).expect_code(0);
+    assert_eq!(cluster.read_file("manifest"), new_manifest);
+
+    for (node, last_file) in [(2, "nodes/7/tls.pem"), (3, "nodes/8/node.toml"), (4, "nodes/9/data")]
+    {
+        let mut command =
+            build_command(cluster.path(), &format!("cluster replace --dir . --node {node}"));
+        let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+        wait_until(|| cluster.path().join(last_file).exists());
+        child.kill().and_then(|()| child.wait()).unwrap();
+        assert_eq!(replace(node).expect_json(0)["id"], node + 5);
+    }
+    assert_eq!(cluster.read_status()["cells"][0]["epoch"], 5);
+    cluster.run_successfully("grant plan user:alice editor --node 9");
+}
+
+#[test]
+fn three_running_retired_nodes_cannot_certify() {
+    let cluster = TestCluster::start();
+    cluster.run_successfully("grant plan user:alice editor");
+    let [writer, backup, restored] =
+        ["clients/writer", "backup", "restored"].map(|it| cluster.path().join(it));
+    copy_directory(&writer, &backup);
+    // Paused nodes do not learn that they are retired.
+    for node in [1, 2, 3].map(NodeId) {
+        cluster.pause_node(node).unwrap();
+        let successor =
+            cluster.begin_replacement(node, &SuccessorOptions::default(), TIMEOUT).unwrap();
+        cluster.activate_successor(&successor, cluster.launcher(), TIMEOUT).unwrap();
+    }
+    cluster.run_successfully("revoke plan user:alice");
+    cluster.kill_nodes(&cluster.list_node_ids().unwrap()).unwrap();
+    (1..=3).for_each(|node| cluster.resume_node(NodeId(node)).unwrap());
+    for node in 1..=3 {
+        copy_directory(&backup, &restored);
+        let check = format!(
+            "check plan user:alice --config restored/client.toml --timeout 1s --node {node}"
+        );
+        assert_eq!(cluster.run_command(&check).expect_code(3).stdout, "");
+        assert!(cluster.find_pid(NodeId(node)).unwrap().is_some());
+    }
+    cluster.start_stopped_nodes().unwrap();
+    copy_directory(&backup, &restored);
+    assert_eq!(cluster.check_access("plan user:alice --config restored/client.toml"), "denied");
+}
+
+#[test]
+fn client_restores_after_members_certificates_and_credentials_have_rotated() {
+    let cluster = TestCluster::start();
+    cluster.run_successfully("grant plan user:alice editor");
+    cluster.run_successfully("heads");
+    copy_directory(&cluster.path().join("clients/writer"), &cluster.path().join("backup"));
+
+    cluster.run_command("credential issue admin-2 --role admin --default --dir .").expect_code(0);
+    cluster.run_command("credential issue writer-2 --role writer --default --dir .").expect_code(0);
+    cluster.run_successfully("credential revoke admin --dir .");
+    for node in 1..=5 {
+        cluster.run_successfully(&format!("cluster replace --dir . --node {node}"));
+    }
+    cluster.run_command("cluster renew-certificates --dir .").expect_code(0);
+    cluster.run_successfully("cluster restart --dir .");
+    cluster.run_successfully("revoke plan user:alice");
+
+    // Every address in the backup's manifest is dead, so only a seed leads to the cluster.
+    let check = "plan user:alice --config backup/client.toml";
+    cluster.run_command(&format!("check {check} --timeout 200ms")).expect_code(3);
+    let port = cluster.load_node_config(NodeId(10)).unwrap().listen_address.port();
+    let config = cluster.read_file("backup/client.toml");
+    cluster.write_file("backup/client.toml", format!("{config}seeds = ['localhost:{port}']"));
+    assert_eq!(cluster.check_access(check), "denied");
+
+    // The old credential overlaps with the new one until the backup horizon has passed.
+    cluster.run_successfully("credential revoke writer --dir .");
+    cluster.run_json(&format!("check {check}")).expect_error(2, "credential");
+}

@@ -1,0 +1,202 @@
+//! Replacement of a member by one with a new id and key.
+//!
+//! Each step is idempotent, and the files say which comes next, so repeating a call resumes it:
+//!
+//! 1. Write the successor's files, then `manifest.next`. No other manifest of that version is signed.
+//! 2. Install it on the cell, then rename it to `manifest`.
+//! 3. Start the successor on an empty data directory, and wait until it holds the whole log.
+//! 4. Stop the retired node and delete its keys.
+
+use std::fs;
+use std::time::Duration;
+
+use freshledger_client::{Error as ClientError, TrustedManifest};
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{Cell, InputError, Manifest, Member, NodeId, SignedManifest};
+use freshledger_transport::{FileError, TextFile};
+
+use crate::directory::{CLIENTS_DIRECTORY, MANIFEST_FILE, NODES_DIRECTORY, get_member};
+use crate::error::WithPath;
+use crate::lifecycle::require_loopback;
+use crate::node_files::{NewNode, SIGNING_KEY_FILE, TLS_IDENTITY_FILE};
+use crate::wait::wait_until_resolved;
+use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
+
+const NEXT_MANIFEST_FILE: &str = "manifest.next";
+
+impl ClusterDirectory {
+    /// Performs steps 1 and 2 for the member `retired`, and returns its successor.
+    pub fn begin_replacement(
+        &self,
+        retired: NodeId,
+        options: &SuccessorOptions,
+        timeout: Duration,
+    ) -> Result<Member, ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let current = self.load_manifest()?;
+        if let Some(successor) = find_successor(&current, retired) {
+            return options.require_match(successor);
+        }
+        get_member(&current, retired)?;
+        let next_path = self.path.join(NEXT_MANIFEST_FILE);
+        if !next_path.exists() {
+            self.check_replaceable(&current, retired)?;
+            self.create_successor(&current, retired, options)?.save(&next_path)?;
+        }
+        let next = self.load_manifest_file(&next_path)?;
+        let Some(successor) = find_successor(&next, retired) else {
+            let other = current.members().find(|member| next.find_node_cell(member.id).is_none());
+            let other = other.ok_or("it retires no member").with_path(&next_path)?.id;
+            let reason = format!("the replacement of node {other} is unfinished; repeat it first");
+            return Err(InputError::new("node", reason).into());
+        };
+        let successor = options.require_match(successor)?;
+        let peers = list_peers(&current, retired);
+        wait_until_resolved(timeout, || {
+            let results = self.install_manifest(&next, &peers)?;
+            let is_installed = results.iter().any(Result::is_ok);
+            let errors: Vec<_> =
+                results.into_iter().filter_map(Result::err).map(|e| e.to_string()).collect();
+            Ok((!is_installed)
+                .then(|| format!("no node accepted the manifest: {}", errors.join("; "))))
+        })?;
+        fs::rename(&next_path, self.path.join(MANIFEST_FILE)).with_path(&next_path)?;
+        Ok(successor)
+    }
+
+    /// Performs step 3. A successor on another host is only awaited: the operator starts it.
+    pub fn activate_successor(
+        &self,
+        successor: &Member,
+        launcher: &Launcher,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let manifest = self.load_manifest()?;
+        let cell = get_cell(&manifest, get_member(&manifest, successor.id)?.id);
+        self.distribute_manifest(&manifest)?;
+        if require_loopback(successor).is_ok() && self.find_pid(successor.id)?.is_none() {
+            for retired in list_retired(cell).filter(|it| it.address == successor.address) {
+                self.stop_node(retired.id)?;
+            }
+            self.start_nodes(&[successor.id], launcher, |_| {})?;
+        }
+        let nodes = [vec![successor.id], list_peers(&manifest, successor.id)].concat();
+        wait_until_resolved(timeout, || {
+            let mut reports = self.query_nodes(&manifest, &nodes)?;
+            // A member that is down must not block this, or a lost zone could never be replaced.
+            reports.retain(|node| node.id == successor.id || !node.replicas.is_empty());
+            let is_in_epoch =
+                |node: &NodeReport| node.replicas.iter().all(|it| it.epoch == cell.epoch);
+            let is_complete = reports.len() > QUORUM && reports.iter().all(is_in_epoch);
+            let pending =
+                (!is_complete).then(|| format!("epoch {} is not active everywhere", cell.epoch));
+            // Otherwise consecutive replacements could retire every copy of an old segment.
+            let backfill =
+                (reports[0].missing_segment_count != Some(0)).then(|| reports[0].describe_state());
+            Ok(self.describe_inactive(&reports)?.or(pending).or(backfill))
+        })
+    }
+
+    /// Performs step 4 for every retired node of the cell of `member`. Their data directories stay.
+    pub fn decommission_retired_nodes(&self, member: NodeId) -> Result<(), ClusterError> {
+        let manifest = self.load_manifest()?;
+        for retired in list_retired(get_cell(&manifest, get_member(&manifest, member)?.id)) {
+            self.stop_node(retired.id)?;
+            for name in [SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
+                let path = self.node_directory(retired.id).join(name);
+                if path.exists() {
+                    fs::remove_file(&path).with_path(&path)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_replaceable(
+        &self,
+        manifest: &TrustedManifest,
+        retired: NodeId,
+    ) -> Result<(), ClusterError> {
+        let others = manifest.members().map(|member| member.id).filter(|id| *id != retired);
+        let reports = self.query_nodes(manifest, &others.collect::<Vec<_>>())?;
+        if let Some(node) = reports.iter().find(|it| it.manifest_version > Some(manifest.version)) {
+            let reason =
+                format!("node {} has a newer manifest; copy its manifest file here", node.id);
+            return Err(FileError::new(&self.path.join(MANIFEST_FILE), reason).into());
+        }
+        let peers = list_peers(manifest, retired);
+        let is_active_peer =
+            |node: &&NodeReport| node.state == NodeState::Active && peers.contains(&node.id);
+        match reports.iter().filter(is_active_peer).count() {
+            QUORUM.. => Ok(()),
+            count => Err(ClusterError::Unavailable {
+                reason: format!(
+                    "{count} of the cell's other nodes are active; a replacement needs {QUORUM}"
+                ),
+            }),
+        }
+    }
+
+    fn create_successor(
+        &self,
+        manifest: &Manifest,
+        retired: NodeId,
+        options: &SuccessorOptions,
+    ) -> Result<SignedManifest, ClusterError> {
+        let root = self.load_root_private_key()?;
+        let placement = self.compute_successor_placement(manifest, retired, options)?;
+        let node = NewNode::generate(manifest.compute_unused_node_id(), placement);
+        let next = manifest.replace_member(retired, node.to_member())?;
+        let next = SignedManifest::new(next, &root.to_signing_key());
+        self.write_node_files(&node, &root, &next, &self.load_node_settings(retired)?)?;
+        Ok(next)
+    }
+
+    fn install_manifest(
+        &self,
+        manifest: &TrustedManifest,
+        nodes: &[NodeId],
+    ) -> Result<Vec<Result<(), ClientError>>, ClusterError> {
+        self.broadcast_request(manifest, nodes, async |client, node| {
+            client.install_manifest(node, manifest.signed().clone()).await.map(drop)
+        })
+    }
+
+    /// Gives `manifest` to this directory's clients, and to the other cells so that they serve it.
+    fn distribute_manifest(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
+        // A node of another cell that misses this still answers correctly for its own shards.
+        self.install_manifest(manifest, &self.list_node_ids()?)?;
+        for record in self.list_credentials()? {
+            let path = self.path.join(CLIENTS_DIRECTORY).join(record.name).join(MANIFEST_FILE);
+            if path.exists() {
+                manifest.signed().save(&path)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn get_cell(manifest: &Manifest, member: NodeId) -> &Cell {
+    &manifest.cells[manifest.find_node_cell(member).expect("a member has a cell")]
+}
+
+fn list_peers(manifest: &Manifest, member: NodeId) -> Vec<NodeId> {
+    get_cell(manifest, member)
+        .members
+        .iter()
+        .map(|peer| peer.id)
+        .filter(|id| *id != member)
+        .collect()
+}
+
+fn list_retired(cell: &Cell) -> impl Iterator<Item = &Member> {
+    cell.replacements.iter().map(|replacement| &replacement.retired)
+}
+
+/// Returns the current member, if any, that directly replaced `retired`.
+fn find_successor(manifest: &Manifest, retired: NodeId) -> Option<&Member> {
+    manifest.cells.iter().find_map(|cell| {
+        cell.find_member(cell.replacements.iter().find(|it| it.retired.id == retired)?.successor)
+    })
+}
