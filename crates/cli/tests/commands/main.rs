@@ -3,8 +3,9 @@
 mod client;
 mod cluster;
 mod credentials;
+mod deploy;
 mod import;
 mod init;
-mod storage;
 mod replace;
+mod storage;
 mod support;

@@ -1,0 +1,104 @@
+# The rules expect the job name and the `cell` label of prometheus.yml.
+groups:
+  - name: freshledger
+    rules:
+      # The first operand is absent when no node of the cell can be scraped.
+      - record: cell:freshledger_active_replicas:min
+        expr: |
+          min by (cell) (sum by (cell, shard) (freshledger_replica_active))
+            or 0 * count by (cell) (up{job="freshledger"})
+
+      - alert: FreshledgerCellUnavailable
+        expr: cell:freshledger_active_replicas:min < 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has no majority and refuses requests."
+
+      - alert: FreshledgerCellToleratesNoFailure
+        expr: cell:freshledger_active_replicas:min == 3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "One more failure stops cell {{ $labels.cell }}."
+
+      - alert: FreshledgerShardsWithoutLeader
+        expr: count by (cell) (sum by (cell, shard) (freshledger_replica_leader) == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has shards that accept no write."
+
+      - alert: FreshledgerNodeDown
+        expr: up{job="freshledger"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+
+      - alert: FreshledgerNodeNotActive
+        expr: min by (instance) (freshledger_replica_active) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that do not recover."
+
+      - alert: FreshledgerNodeWaitingForPeers
+        expr: count by (instance) (freshledger_waiting_for_peer)
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot recover until more peers answer."
+
+      - alert: FreshledgerReplicaLagging
+        # A scrape of a peer can be newer by one interval, so the comparison is with an older one.
+        expr: |
+          count by (instance) (
+            freshledger_replica_size < on (cell, shard) group_left
+              max by (cell, shard) (freshledger_replica_size offset 1m)
+          )
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is more than a minute behind its peers."
+
+      - alert: FreshledgerSlowFsync
+        expr: |
+          histogram_quantile(0.99,
+            sum by (instance, le) (rate(freshledger_wal_fsync_seconds_bucket[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 WAL fsync on {{ $labels.instance }} exceeds 100 ms."
+
+      - alert: FreshledgerRepeatedElections
+        expr: sum by (cell) (increase(freshledger_elections_total[5m])) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} keeps electing leaders."
+
+      - alert: FreshledgerRefusingRequests
+        expr: |
+          sum by (instance, reason)
+            (rate(freshledger_refusals_total{reason=~"overloaded|no_quorum|storage"}[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests: {{ $labels.reason }}."
+
+      - alert: FreshledgerArchiveFailing
+        expr: sum by (instance) (increase(freshledger_archive_errors_total[10m])) > 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive its log, so its disk fills."
+
+      - alert: FreshledgerSegmentsMissing
+        expr: |
+          sum by (instance) (freshledger_missing_segments) > 0
+            and on (instance) increase(freshledger_fetched_segments_total[10m]) == 0
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks log segments and fetches none."

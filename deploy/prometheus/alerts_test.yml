@@ -1,0 +1,81 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+
+tests:
+  - name: a cell loses one replica after another
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_replica_active{cell="0",instance="a",shard="0"}', values: 1x9 0x20}
+      - {series: 'freshledger_replica_active{cell="0",instance="b",shard="0"}', values: 1x11 0x20}
+      - {series: 'freshledger_replica_active{cell="0",instance="c",shard="0"}', values: 1x19 0x20}
+      - {series: 'freshledger_replica_active{cell="0",instance="d",shard="0"}', values: 1x30}
+      - {series: 'freshledger_replica_active{cell="0",instance="e",shard="0"}', values: 1x30}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellToleratesNoFailure"}', value: 1}
+      - expr: *firing
+        eval_time: 22m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
+      - expr: *firing
+        eval_time: 26m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
+          - {labels: '{alertname="FreshledgerNodeNotActive"}', value: 1}
+
+  - name: no node can be scraped
+    interval: 1m
+    input_series:
+      - {series: 'up{cell="0",instance="a",job="freshledger"}', values: 0x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 0m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
+          - {labels: '{alertname="FreshledgerNodeDown"}', value: 1}
+
+  - name: node a is unhealthy and node b is not
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_replica_leader{cell="0",instance="a",shard="0"}', values: 1x4 0x30}
+      - {series: 'freshledger_replica_leader{cell="0",instance="b",shard="0"}', values: 0x35}
+      - {series: 'freshledger_waiting_for_peer{cell="0",instance="a",peer="4"}', values: _x5 1x30}
+      - {series: 'freshledger_replica_size{cell="0",instance="a",shard="0"}', values: 0+10x35}
+      - {series: 'freshledger_replica_size{cell="0",instance="b",shard="0"}', values: 0+100x35}
+      - {series: 'freshledger_wal_fsync_seconds_bucket{cell="0",instance="a",le="0.05"}', values: 0+50x35}
+      - {series: 'freshledger_wal_fsync_seconds_bucket{cell="0",instance="a",le="1"}', values: 0+100x35}
+      - {series: 'freshledger_wal_fsync_seconds_bucket{cell="0",instance="a",le="+Inf"}', values: 0+100x35}
+      - {series: 'freshledger_wal_fsync_seconds_bucket{cell="0",instance="b",le="0.05"}', values: 0+100x35}
+      - {series: 'freshledger_wal_fsync_seconds_bucket{cell="0",instance="b",le="+Inf"}', values: 0+100x35}
+      - {series: 'freshledger_elections_total{cell="0",instance="a"}', values: 0+1x35}
+      - {series: 'freshledger_refusals_total{cell="0",instance="a",reason="overloaded"}', values: 0+600x35}
+      - {series: 'freshledger_refusals_total{cell="0",instance="b",reason="invalid"}', values: 0+600x35}
+      - {series: 'freshledger_archive_errors_total{cell="0",instance="a"}', values: 0+1x35}
+      - {series: 'freshledger_archive_errors_total{cell="0",instance="b"}', values: 3x35}
+      - {series: 'freshledger_missing_segments{cell="0",instance="a"}', values: 5x35}
+      - {series: 'freshledger_missing_segments{cell="0",instance="b"}', values: 50-1x35}
+      - {series: 'freshledger_fetched_segments_total{cell="0",instance="a"}', values: 0x35}
+      - {series: 'freshledger_fetched_segments_total{cell="0",instance="b"}', values: 0+1x35}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerArchiveFailing"}', value: 1}
+          - {labels: '{alertname="FreshledgerNodeWaitingForPeers"}', value: 1}
+          - {labels: '{alertname="FreshledgerRefusingRequests"}', value: 1}
+          - {labels: '{alertname="FreshledgerRepeatedElections"}', value: 1}
+          - {labels: '{alertname="FreshledgerReplicaLagging"}', value: 1}
+          - {labels: '{alertname="FreshledgerSegmentsMissing"}', value: 1}
+          - {labels: '{alertname="FreshledgerShardsWithoutLeader"}', value: 1}
+          - {labels: '{alertname="FreshledgerSlowFsync"}', value: 1}
