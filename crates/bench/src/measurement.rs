@@ -68,6 +68,7 @@ impl StreamMeasurement {
         }
         for error in outcome.errors {
             match error {
+                CallError::Failed(_) if call.start < run.start => {}
                 CallError::Failed(reason) => add_samples(&mut self.failure_samples, [reason]),
                 CallError::Wrong(reason) => {
                     self.wrong_count += 1;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use freshledger_protocol::ShardMask;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use crate::fault::Fault;
 use crate::latencies::Latencies;
@@ -89,9 +89,19 @@ pub(crate) struct RunFigures {
     pub(crate) client_cpu_seconds: f64,
     #[serde(flatten)]
     pub(crate) traffic: Traffic,
-    #[serde(flatten)]
+    #[serde(flatten, serialize_with = "serialize_server_usage")]
     pub(crate) server: Option<ServerUsage>,
     pub(crate) background_writes: Option<StreamFigures>,
+}
+
+/// Without metrics the fields are `null`, so that the report always has the same keys.
+fn serialize_server_usage<S: Serializer>(
+    usage: &Option<ServerUsage>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    let fields = serde_json::json!(usage.unwrap_or_default());
+    let fields = fields.as_object().expect("a struct is a JSON object");
+    serializer.collect_map(fields.iter().map(|(name, value)| (name, usage.and(Some(value)))))
 }
 
 impl RunFigures {

@@ -69,7 +69,9 @@ fn herd_becomes_ready_with_a_zone_down() {
         "herd --nodes 10 --clients 21 --arrival-window 2s --write-rate 100 --group-share 0.3",
     );
     assert_all_completed(&report, 21);
-    assert_all_completed(&report["background_writes"], 200);
+    // Writes continue past the 2 s until the last client is ready.
+    let writes = &report["background_writes"];
+    assert_all_completed(writes, writes["completed_count"].as_u64().unwrap().max(200));
     assert_eq!(report["client_count"], 21);
     assert!(
         report["scraped_node_count"].as_u64().unwrap() <= 7,
