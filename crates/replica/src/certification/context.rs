@@ -53,6 +53,9 @@ pub struct CertificationMetrics {
     pub signature_count: u64,
     /// Writes proposed again after a leader change or a timeout.
     pub write_retry_count: u64,
+    /// Proposed heads that differed from this node's head of the same size. Above zero, one of the
+    /// two nodes has corrupt state.
+    pub divergence_count: u64,
     /// Requests that are not yet fully answered.
     pub live_request_count: u64,
     /// Rounds that are not yet finished.

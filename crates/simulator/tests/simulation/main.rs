@@ -1,6 +1,7 @@
 //! Fixed seeds, scripted traces and the model. The observer checks P1 to P5 at every step of every
 //! script, in addition to the script's own assertions.
 
+mod availability;
 #[cfg(feature = "broken-variants")]
 mod broken_variants;
 mod failure_cases;

@@ -203,6 +203,7 @@ fn a_replica_does_not_sign_a_head_that_differs_from_its_own() {
     cell.send_read(SHARD_0);
     cell.run_for(Duration::from_millis(200));
     assert_eq!(cell.count_signatures(), 0);
+    assert!(cell.nodes[1].certification.metrics().divergence_count > 0);
 }
 
 #[test]
