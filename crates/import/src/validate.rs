@@ -1,24 +1,26 @@
 //! Reads the whole input into one sorted run of distinct rows for each shard.
 
 use std::fs::File;
+use std::io::BufRead;
 use std::path::Path;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
-use freshledger_protocol::{Hash, ObjectKey, Principal};
+use freshledger_protocol::{Hash, Identifier, ObjectKey, Principal};
 use freshledger_transport::FileError;
+use parking_lot::Mutex;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 
-use crate::input::{Row, RowReader};
+use crate::input::{Row, RowReader, decode_text};
 use crate::record::{GrantKey, Record};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::{ImportError, Progress};
 
-/// Rows go to a shard's sorting thread in chunks of this size.
-const CHUNK_ROW_COUNT: usize = 1024;
+/// One thread at a time splits off a block of this size, and parses it beside the others.
+const BLOCK_BYTES: usize = 1 << 20;
+const PARSER_COUNT_MAX: usize = 12;
 
 /// What to do with rows that give one principal different roles on one document.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -45,56 +47,76 @@ pub(crate) fn validate_file(
     progress: &Progress,
 ) -> Result<ValidatedFile, ImportError> {
     let file = File::open(path).map_err(|error| FileError::new(path, error))?;
-    let reader = RowReader::new(file)?;
-    let (shard_rows, digests): (Vec<Run>, Vec<Hash>) = thread::scope(|scope| {
-        let (senders, sorters): (Vec<_>, Vec<_>) = (0..shard_count)
-            .map(|_| {
-                let (sender, receiver) = sync_channel(2);
-                (sender, scope.spawn(move || sort_rows(&receiver, policy)))
-            })
-            .unzip();
-        distribute_rows(reader, senders, progress)?;
-        let results =
-            sorters.into_iter().map(|sorter| sorter.join().expect("sorting does not panic"));
-        results.collect::<Result<_, ImportError>>()
+    let reader = Mutex::new(Some(RowReader::new(decode_text(file))?));
+    let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
+    let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
+    map_in_parallel(0..thread_count, |_| {
+        // After an error no thread starts another block. Earlier blocks are still parsed.
+        distribute_rows(&reader, &queues, progress).inspect_err(|_| *reader.lock() = None)
     })?;
+    let sorted = map_in_parallel(queues, |queue| sort_rows(queue.into_inner(), policy))?;
+    let (shard_rows, digests): (Vec<Run>, Vec<Hash>) = sorted.into_iter().unzip();
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(Run::remaining_count).sum());
     Ok(ValidatedFile { shard_rows, digest: Sha256::digest(digests.concat()).into() })
 }
 
-/// Sends each row to its shard. A send fails only if that thread has an error of its own to report.
+/// Runs `task` on a thread for each item. Of several errors it returns that of the first line.
+fn map_in_parallel<T: Send, U: Send>(
+    items: impl IntoIterator<Item = T>,
+    task: impl Fn(T) -> Result<U, ImportError> + Sync,
+) -> Result<Vec<U>, ImportError> {
+    let mut results: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| task(item))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("the task does not panic")).collect()
+    });
+    results.sort_by_key(|result| match result {
+        Err(ImportError::InvalidLine { line_number, .. }) => *line_number,
+        _ => u64::MAX,
+    });
+    results.into_iter().collect()
+}
+
+/// Parses blocks of `reader` until it ends, and pushes each row to its shard's queue.
 fn distribute_rows(
-    mut reader: RowReader<File>,
-    senders: Vec<SyncSender<Vec<Record>>>,
+    reader: &Mutex<Option<RowReader<impl BufRead>>>,
+    queues: &[Mutex<SpillQueue>],
     progress: &Progress,
 ) -> Result<(), ImportError> {
-    let mut chunks = vec![Vec::new(); senders.len()];
-    while let Some(Row { line_number, document, principal, role }) = reader.read_row()? {
-        let object = ObjectKey::for_document(&document);
-        let key = GrantKey::new(&object, &document, &principal);
-        let index = object.compute_shard(senders.len() as u8).index();
-        chunks[index].push(Record { key, position: line_number, role: Some(role) });
-        if chunks[index].len() == CHUNK_ROW_COUNT {
-            progress.read_row_count.fetch_add(CHUNK_ROW_COUNT as u64, Ordering::Relaxed);
-            let chunk = std::mem::replace(&mut chunks[index], Vec::with_capacity(CHUNK_ROW_COUNT));
-            if senders[index].send(chunk).is_err() {
-                break;
+    let read_block = || reader.lock().as_mut().map_or(Ok(None), |it| it.read_block(BLOCK_BYTES));
+    let mut shard_rows = vec![Vec::new(); queues.len()];
+    while let Some(mut block) = read_block()? {
+        while let Some(Row { line_number, document, principal, role }) = block.read_row()? {
+            if !is_normalized(&document, &principal) {
+                progress.unnormalized_line.get_or_init(|| line_number);
             }
+            let object = ObjectKey::for_document(&document);
+            let key = GrantKey::new(&object, &document, &principal);
+            let index = object.compute_shard(queues.len() as u8).index();
+            shard_rows[index].push(Record { key, position: line_number, role: Some(role) });
         }
-    }
-    for (sender, chunk) in senders.into_iter().zip(chunks) {
-        let _ = sender.send(chunk);
+        // All queues fill at about the same time. In one order, every thread would wait for each spill.
+        let first_index = rand::random_range(0..queues.len());
+        for index in (first_index..queues.len()).chain(0..first_index) {
+            progress.read_row_count.fetch_add(shard_rows[index].len() as u64, Ordering::Relaxed);
+            let mut queue = queues[index].lock();
+            shard_rows[index].drain(..).try_for_each(|row| queue.push(row))?;
+        }
     }
     Ok(())
 }
 
+fn is_normalized(document: &Identifier, principal: &Principal) -> bool {
+    let is_nfc =
+        |id: &Identifier| id.as_str().is_ascii() || unicode_normalization::is_nfc(id.as_str());
+    is_nfc(document)
+        && match principal {
+            Principal::User(id) | Principal::Service(id) | Principal::Group(id) => is_nfc(id),
+            Principal::Anyone | Principal::Link(_) => true,
+        }
+}
+
 /// Returns one shard's distinct rows in order, and their digest.
-fn sort_rows(
-    chunks: &Receiver<Vec<Record>>,
-    policy: ConflictPolicy,
-) -> Result<(Run, Hash), ImportError> {
-    let mut queue = SpillQueue::default();
-    chunks.iter().flatten().try_for_each(|row| queue.push(row))?;
+fn sort_rows(mut queue: SpillQueue, policy: ConflictPolicy) -> Result<(Run, Hash), ImportError> {
     let (mut output, mut hasher) = (RunWriter::new(None)?, Sha256::new());
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {

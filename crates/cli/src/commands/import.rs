@@ -17,7 +17,7 @@ use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
-use crate::output::Report;
+use crate::output::{Report, print_diagnostic};
 use crate::values::parse_keyword;
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
@@ -63,6 +63,12 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
         }
         let import =
             prepare_import(client, &store, &options, &progress).await.map_err(describe_failure)?;
+        if let Some(line_number) = progress.unnormalized_line.get() {
+            print_diagnostic(&format!(
+                "warning: an id on line {line_number} is not in Unicode NFC; ids are compared byte \
+                 for byte, so it differs from the same text with composed accents"
+            ));
+        }
         let summary = import.write_rows(client).await.map_err(|error| {
             convert_error(error)
                 .context("the import is incomplete; repeat the command to resume it")

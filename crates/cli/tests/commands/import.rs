@@ -71,6 +71,14 @@ fn invalid_file_names_the_line_and_writes_nothing() {
 }
 
 #[test]
+fn decomposed_accents_are_kept_with_a_warning() {
+    let cluster = TestCluster::start();
+    cluster.write_file("grants.csv", format!("{HEADER}a,user:zoë,owner\na,user:zoe\u{308},viewer"));
+    cluster.run_json("import grants.csv").expect_error(0, "line 3 is not in Unicode NFC");
+    assert_eq!(cluster.check_access("a user:zoe\u{308}"), "viewer");
+}
+
+#[test]
 fn repeated_import_restores_nothing_however_long_ago_it_changed() {
     let cluster = start_with_short_window();
     cluster.write_file("grants.csv", build_table(4));

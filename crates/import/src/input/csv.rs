@@ -1,6 +1,6 @@
 //! CSV: finding the header and the separator, and reading the three fields of each row.
 
-use std::io::Read;
+use std::io::BufRead;
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 use freshledger_protocol::{Principal, Role};
@@ -14,6 +14,7 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must be within this many lines of the start.
 const HEADER_LINE_MAX: u64 = 100;
 
+#[derive(Clone)]
 pub(super) struct CsvTable {
     record: CsvRecord,
     /// The index of each of [`COLUMN_NAMES`].
@@ -23,7 +24,7 @@ pub(super) struct CsvTable {
 
 impl CsvTable {
     /// Finds the header at or after the current line of `lines`.
-    pub(super) fn read_header(lines: &mut LineReader<impl Read>) -> Result<Self, ImportError> {
+    pub(super) fn read_header(lines: &mut LineReader<impl BufRead>) -> Result<Self, ImportError> {
         let mut error = ImportError::at_line(
             lines.line_number,
             "expected the CSV header document,principal,role, or one JSON object on each line",
@@ -57,25 +58,37 @@ impl CsvTable {
         }
     }
 
+    /// Returns the text of the record that starts on the current line of `lines`.
+    pub(super) fn read_raw_record<'a>(
+        &'a mut self,
+        lines: &'a mut LineReader<impl BufRead>,
+    ) -> Result<&'a str, ImportError> {
+        if !lines.line.contains('"') {
+            return Ok(&lines.line);
+        }
+        self.record.read_lines(lines)?;
+        Ok(&self.record.raw_text)
+    }
+
     pub(super) fn read_row(
         &mut self,
-        lines: &mut LineReader<impl Read>,
+        lines: &mut LineReader<impl BufRead>,
     ) -> Result<Option<Row>, ImportError> {
         while lines.read_nonblank_line()? {
             let line_number = lines.line_number;
             let build_error = |reason: &str| ImportError::at_line(line_number, reason);
-            self.record.clear();
-            while !self.record.append_line(&lines.line) {
-                if self.record.raw_text.len() > ROW_BYTES_MAX || !lines.read_line()? {
-                    return Err(build_error("a quoted field is not closed"));
-                }
-            }
+            self.record.read_lines(lines)?;
             let (field_count, column_count) = (self.record.count_used_fields(), self.column_count);
             if field_count > column_count {
                 return Err(build_error(&format!(
                     "the row has {field_count} fields and the header {column_count}; quote a \
                      field that contains the separator"
                 )));
+            }
+            if field_count > 0 && self.column_indexes.iter().any(|index| *index >= field_count) {
+                let reason =
+                    format!("the row has only {field_count} of the header's {column_count} fields");
+                return Err(build_error(&reason));
             }
             let [document, principal, role] =
                 self.column_indexes.map(|index| self.record.get_value(index).map_err(build_error));
@@ -100,11 +113,12 @@ fn describe_partial_header(line_number: u64, columns: [&[usize]; 3]) -> ImportEr
 }
 
 fn is_column_name(field: &str, name: &str) -> bool {
-    field.trim().trim_matches(['"', '\u{feff}']).eq_ignore_ascii_case(name)
+    field.trim().trim_matches('"').eq_ignore_ascii_case(name)
 }
 
 /// One record. It is parsed line by line, so that line numbers are exact and its size is bounded.
 struct CsvRecord {
+    separator: u8,
     parser: Box<csv_core::Reader>,
     raw_text: String,
     /// The unquoted fields, concatenated.
@@ -112,21 +126,44 @@ struct CsvRecord {
     field_ends: Vec<usize>,
 }
 
+// `csv_core::Reader::clone` does not copy its whole transition table.
+impl Clone for CsvRecord {
+    fn clone(&self) -> Self {
+        Self::new(self.separator)
+    }
+}
+
 impl CsvRecord {
     fn new(separator: u8) -> Self {
         let parser = Box::new(ReaderBuilder::new().delimiter(separator).build());
-        Self { parser, raw_text: String::new(), field_text: String::new(), field_ends: Vec::new() }
+        Self {
+            separator,
+            parser,
+            raw_text: String::new(),
+            field_text: String::new(),
+            field_ends: Vec::new(),
+        }
     }
 
-    fn clear(&mut self) {
+    /// Parses the record that starts on the current line of `lines`.
+    fn read_lines(&mut self, lines: &mut LineReader<impl BufRead>) -> Result<(), ImportError> {
         self.raw_text.clear();
         self.field_text.clear();
         self.field_ends.clear();
+        let line_number = lines.line_number;
+        while !self.append_line(&lines.line) {
+            if self.raw_text.len() > ROW_BYTES_MAX || !lines.read_line()? {
+                return Err(ImportError::at_line(line_number, "a quoted field is not closed"));
+            }
+        }
+        Ok(())
     }
 
     /// Parses `line`, and returns `false` if it ends inside a quoted field.
     fn append_line(&mut self, line: &str) -> bool {
         self.raw_text += line;
+        // Concatenated files repeat their byte order mark.
+        let line = line.trim_start_matches('\u{feff}');
         let mut output = std::mem::take(&mut self.field_text).into_bytes();
         let (mut input, mut length, mut is_complete) = (line.as_bytes(), output.len(), false);
         output.resize(length + input.len(), 0);

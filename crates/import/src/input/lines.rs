@@ -1,18 +1,16 @@
 //! Numbered lines of bounded length.
 
-use std::io::{BufRead, BufReader, Read};
-
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+use std::io::BufRead;
 
 use crate::ImportError;
 
 /// Bytes in one row, ignored columns included.
 pub(super) const ROW_BYTES_MAX: usize = 1 << 20;
-const READ_BUFFER_BYTES: usize = 64 << 10;
 
-/// Reads UTF-8, or UTF-16 with a byte order mark. A line ends with LF, CR LF or CR.
+/// Reads UTF-8. A line ends with LF, CR LF or CR.
 pub(super) struct LineReader<R> {
-    reader: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    reader: R,
+    is_unread: bool,
     is_after_carriage_return: bool,
     /// The current line, which always ends with one LF.
     pub(super) line: String,
@@ -20,12 +18,15 @@ pub(super) struct LineReader<R> {
     pub(super) line_number: u64,
 }
 
-impl<R: Read> LineReader<R> {
-    pub(super) fn new(input: R) -> Self {
-        let decoder =
-            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-        let reader = BufReader::with_capacity(READ_BUFFER_BYTES, decoder);
-        Self { reader, is_after_carriage_return: false, line: String::new(), line_number: 0 }
+impl<R: BufRead> LineReader<R> {
+    pub(super) fn new(reader: R, first_line_number: u64) -> Self {
+        let (line, line_number) = (String::new(), first_line_number - 1);
+        Self { reader, is_after_carriage_return: false, is_unread: false, line, line_number }
+    }
+
+    /// Makes the next read return the current line again.
+    pub(super) fn unread_line(&mut self) {
+        self.is_unread = true;
     }
 
     /// Moves to the next line that is not blank, and returns `false` at the end of the input.
@@ -40,6 +41,9 @@ impl<R: Read> LineReader<R> {
 
     /// Moves to the next line, and returns `false` at the end of the input.
     pub(super) fn read_line(&mut self) -> Result<bool, ImportError> {
+        if std::mem::take(&mut self.is_unread) {
+            return Ok(true);
+        }
         let line_number = self.line_number + 1;
         let mut bytes = std::mem::take(&mut self.line).into_bytes();
         bytes.clear();

@@ -6,14 +6,17 @@ mod lines;
 mod tests;
 
 use std::borrow::Cow;
-use std::io::Read;
+use std::io::{BufRead, BufReader, Cursor, Read};
 
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use freshledger_protocol::{Identifier, InputError, Principal, Role};
 use serde::Deserialize;
 
 use self::csv::CsvTable;
 use self::lines::LineReader;
 use crate::ImportError;
+
+const READ_BUFFER_BYTES: usize = 64 << 10;
 
 pub(crate) struct Row {
     pub(crate) line_number: u64,
@@ -22,9 +25,10 @@ pub(crate) struct Row {
     pub(crate) role: Role,
 }
 
+#[derive(Clone)]
 enum Format {
     Csv(CsvTable),
-    JsonLines { is_at_first_row: bool },
+    JsonLines,
 }
 
 #[derive(Deserialize)]
@@ -42,31 +46,59 @@ pub(crate) struct RowReader<R> {
     format: Format,
 }
 
-impl<R: Read> RowReader<R> {
+impl<R: BufRead> RowReader<R> {
     pub(crate) fn new(input: R) -> Result<Self, ImportError> {
-        let mut lines = LineReader::new(input);
+        let mut lines = LineReader::new(input, 1);
         if !lines.read_nonblank_line()? {
             return Err(ImportError::at_line(1, "the file is empty"));
         }
         let format = if lines.line.trim_start().starts_with('{') {
-            Format::JsonLines { is_at_first_row: true }
+            lines.unread_line();
+            Format::JsonLines
         } else {
             Format::Csv(CsvTable::read_header(&mut lines)?)
         };
         Ok(Self { lines, format })
     }
 
-    pub(crate) fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
-        match &mut self.format {
-            Format::Csv(table) => table.read_row(&mut self.lines),
-            Format::JsonLines { is_at_first_row } => {
-                let has_row = std::mem::take(is_at_first_row) || self.lines.read_nonblank_line()?;
-                has_row
-                    .then(|| parse_json_line(self.lines.line_number, &self.lines.line))
-                    .transpose()
+    /// Splits off the next whole rows, about `block_bytes` of them, without validating them.
+    pub(crate) fn read_block(
+        &mut self,
+        block_bytes: usize,
+    ) -> Result<Option<RowReader<Cursor<String>>>, ImportError> {
+        if !self.lines.read_nonblank_line()? {
+            return Ok(None);
+        }
+        let first_line_number = self.lines.line_number;
+        let mut text = String::with_capacity(2 * block_bytes);
+        loop {
+            text += match &mut self.format {
+                Format::Csv(table) => table.read_raw_record(&mut self.lines)?,
+                Format::JsonLines => &self.lines.line,
+            };
+            if text.len() >= block_bytes || !self.lines.read_line()? {
+                let lines = LineReader::new(Cursor::new(text), first_line_number);
+                return Ok(Some(RowReader { lines, format: self.format.clone() }));
             }
         }
     }
+
+    pub(crate) fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
+        let lines = &mut self.lines;
+        match &mut self.format {
+            Format::Csv(table) => table.read_row(lines),
+            Format::JsonLines if lines.read_nonblank_line()? => {
+                parse_json_line(lines.line_number, &lines.line).map(Some)
+            }
+            Format::JsonLines => Ok(None),
+        }
+    }
+}
+
+/// Decodes UTF-8, or UTF-16 with a byte order mark.
+pub(crate) fn decode_text(input: impl Read) -> impl BufRead {
+    let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
+    BufReader::with_capacity(READ_BUFFER_BYTES, decoder)
 }
 
 fn parse_json_line(line_number: u64, line: &str) -> Result<Row, ImportError> {

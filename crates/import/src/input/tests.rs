@@ -4,13 +4,19 @@ const HEADER: &str = "document,principal,role\n";
 const CLEAN: &str = "document,principal,role\nplan,user:zoë,editor\nnotes,anyone,viewer\n";
 
 fn read_rows(input: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
-    let read_all = || {
-        let mut reader = RowReader::new(input.as_ref())?;
-        let rows = std::iter::from_fn(|| reader.read_row().transpose());
-        rows.map(|row| row.map(|row| format!("{}|{}|{}", row.document, row.principal, row.role)))
-            .collect::<Result<_, ImportError>>()
+    let read_blocks = |block_bytes| -> Result<_, ImportError> {
+        let (mut reader, mut rows) = (RowReader::new(decode_text(input.as_ref()))?, Vec::new());
+        while let Some(mut block) = reader.read_block(block_bytes)? {
+            while let Some(row) = block.read_row()? {
+                rows.push(format!("{}|{}|{}", row.document, row.principal, row.role));
+            }
+        }
+        Ok(rows)
     };
-    read_all().map_err(|error| error.to_string())
+    let [small, large] =
+        [1, 1 << 20].map(|size| read_blocks(size).map_err(|error| error.to_string()));
+    assert_eq!(small, large);
+    large
 }
 
 #[test]
@@ -58,7 +64,7 @@ fn errors_name_the_line_and_the_cause() {
         ("document,principal,role,role".to_owned(), "line 1: the header has more than one column"),
         (append_row("a,user:a,admin"), "line 5: invalid role"),
         (append_row("a,alice,viewer"), "line 5: invalid principal"),
-        (append_row("a,user:a"), "line 5: invalid role"),
+        (append_row("a,user:a"), "line 5: the row has only 2 of"),
         (append_row(",user:a,viewer"), "line 5: invalid document"),
         (append_row("\"a\nb\",user:a,viewer"), "line 5: invalid document: control character"),
         (append_row("a,user:a,viewer,b"), "line 5: the row has 4 fields"),
