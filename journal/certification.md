@@ -63,6 +63,7 @@ that a peer reports as stalled, and after two slow round trips in any case.
   the lowest floor. With floors 0, 10, 11, 12 and 13 the rule proposes 11, which only two can sign, and the
   round waits 50 ms for its timeout. Peers therefore report stalled shards, whose floors count last; that
   case then takes 6 ms. In the experiment above, where followers have equal floors, it changed nothing.
+  Over real Raft with jitter, the script of a replica 5 s behind fails without it.
 - **On a timeout, the highest floor counts only if the coordinator has applied it** or a quorum needs
   it. The replica that reported it may be a leader that has since paused.
 - **The coordinator signs last**, so a superseded proposal that answers nobody costs it no signature.

@@ -123,6 +123,7 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
             ("round_reproposals", "Proposals after a round's first", rounds.reproposal_count),
             ("round_timeouts", "Proposals that timed out", rounds.proposal_timeout_count),
             ("signatures", "Round signatures made", rounds.signature_count),
+            ("diverging_heads", "Proposed heads unlike the local one", rounds.divergence_count),
             ("write_retries", "Writes proposed again", rounds.write_retry_count),
             ("elections", "Elections won, transfers included", raft.election_count),
             ("leadership_transfers", "Leadership transfers started", raft.transfer_count),
