@@ -42,9 +42,9 @@ pub(crate) enum HostEvent {
     ClientDisconnected(usize),
     StateUnreadable(ShardId),
     LogRootsCorrupted,
-    /// The process `process_id` asks its peers for a snapshot, `from` first.
     /// The operator installs a manifest.
     Manifest(TrustedManifest),
+    /// The process `process_id` asks its peers for a snapshot, `from` first.
     SnapshotRequested {
         process_id: u64,
         shard: ShardId,

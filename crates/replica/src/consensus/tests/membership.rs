@@ -136,3 +136,17 @@ fn conflicting_manifests_are_refused_and_their_holders_ignore_each_other() {
     };
     assert_eq!(cluster.driver_mut(2).exchange_manifests(NodeId(3), &frame), Ok(false));
 }
+
+#[test]
+fn an_unapplied_membership_entry_blocks_another_one_and_any_campaign() {
+    let mut cluster = Cluster::start();
+    cluster.run_for_ms(100);
+    (1..=5).for_each(|node| cluster.host_mut(node).is_apply_stalled = true);
+    cluster.driver_mut(1).handle_manifest(sign_manifest(&[5])).unwrap();
+    cluster.run_for_ms(500);
+    assert_eq!(cluster.driver(1).counters().proposed_entry_count, 1);
+    let term = cluster.get_term(2);
+    cluster.kill_nodes(&[1]);
+    cluster.run_for_ms(2_000);
+    assert_eq!(cluster.get_term(2), term);
+}

@@ -4,6 +4,7 @@ mod broken_variants;
 mod cluster;
 mod formats;
 mod host;
+mod incarnations;
 mod leadership;
 mod membership;
 mod recovery;
