@@ -7,6 +7,7 @@ mod broken_variants;
 mod failure_cases;
 mod freshness_races;
 mod late_writes;
+mod membership;
 mod model;
 mod recovery_traces;
 mod script;

@@ -311,3 +311,22 @@ fn a_proposal_with_repeated_or_foreign_shards_is_dropped() {
         assert_eq!(cell.count_signatures(), 0);
     }
 }
+
+#[test]
+fn a_proposal_from_before_an_epoch_change_is_neither_signed_nor_certified_after_it() {
+    for (changed_node, expected_count) in [(None::<usize>, 1), (Some(0), 0), (Some(1), 0)] {
+        let mut cell = TestCell::with_zone_down();
+        cell.nodes[1].raft.stalled_shards = SHARD_0.into();
+        set_sizes_of_shard_0(&mut cell, [1; 5]);
+        let handle = cell.send_read(SHARD_0);
+        cell.run_for(ROUND_TRIP / 2 + TICK * 2);
+        // With this signer paused, only the first proposal can be certified.
+        cell.nodes[2].is_paused = true;
+        if let Some(index) = changed_node {
+            cell.nodes[index].certification.handle_epoch_change();
+        }
+        cell.nodes[1].raft.stalled_shards = ShardMask::EMPTY;
+        cell.run_for(ROUND_TRIP);
+        assert_eq!(cell.list_certified(handle).len(), expected_count, "{changed_node:?}");
+    }
+}

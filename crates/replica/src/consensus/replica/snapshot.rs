@@ -6,6 +6,7 @@ use rand::seq::IteratorRandom;
 
 use super::{Replica, to_node_id};
 use crate::consensus::context::Context;
+use crate::consensus::frame::PeerMessage;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
 use crate::consensus::tuning::RETRY_TICKS;
 use crate::{Output, RaftPosition, ShardVersion};
@@ -85,10 +86,18 @@ impl Replica {
         if self.fetch.is_outstanding || context.tick < self.fetch.retry_tick {
             return None;
         }
-        let is_peer = |node: &NodeId| *node != context.node;
-        let members = context.cell.members.iter().map(|member| member.id);
-        let leader = self.leader().filter(is_peer);
-        let from = leader.or_else(|| members.filter(is_peer).choose(&mut context.rng))?;
+        let voters = context.cell.list_members_since(self.configuration.oldest_epoch());
+        let peers: Vec<NodeId> =
+            voters.map(|voter| voter.id).filter(|&id| id != context.node).collect();
+        let leader = self.leader().filter(|&leader| leader != context.node);
+        let from = leader.or_else(|| peers.iter().copied().choose(&mut context.rng))?;
+        // If this replica is the only one that could lead, nothing else tells the peers to apply
+        // as far as `index_min`.
+        let (commit_index, term) = self.raft.raft_log.commit_info();
+        for peer in peers {
+            let position = RaftPosition { term, index: commit_index };
+            context.outbox.send(peer, PeerMessage::Commit(self.shard(), position));
+        }
         self.fetch.is_outstanding = true;
         let index_min = index.max(self.dispatched_index);
         Some(Output::FetchSnapshot { shard: self.shard(), from, index_min })

@@ -15,6 +15,15 @@ fn has_sent(cluster: &Cluster, predicate: fn(&RaftBody) -> bool) -> bool {
     frames.any(|frame| frame.messages.iter().filter_map(find_raft_body).any(predicate))
 }
 
+/// Holds the selected messages of the next 100 ms until their release, and drops later ones.
+fn delay_then_drop(cluster: &mut Cluster, is_selected: fn(&PeerMessage) -> bool) {
+    cluster.set_router(
+        move |_, _, message| if is_selected(message) { Route::Delay } else { Route::Deliver },
+    );
+    cluster.run_for_ms(100);
+    cluster.set_filter(move |_, _, message| !is_selected(message));
+}
+
 #[test]
 fn an_incarnation_is_durable_on_its_node_before_it_is_sent_and_on_a_peer_before_it_answers() {
     let mut cluster = Cluster::start();
@@ -78,7 +87,10 @@ fn a_read_index_does_not_count_the_confirmation_of_an_earlier_incarnation() {
     cluster.partition_network(&[1, 2]);
     cluster.kill_nodes(&[2]);
     cluster.start_nodes(&[2]);
-    cluster.run_for_ms(100);
+    cluster.trace.clear();
+    cluster.wait_until(|cluster| {
+        has_sent(cluster, |body| matches!(body, RaftBody::HeartbeatResponse { context: Some(_) }))
+    });
     cluster.restart_wiped(2);
     cluster.run_for_ms(50);
     cluster.trace.clear();
@@ -89,4 +101,33 @@ fn a_read_index_does_not_count_the_confirmation_of_an_earlier_incarnation() {
         RaftBody::HeartbeatResponse { context: Some(_) }
     )));
     assert!(!has_sent(&cluster, |body| matches!(body, RaftBody::ReadIndexResponse { .. })));
+}
+
+#[test]
+fn answers_to_a_discarded_nonce_are_ignored() {
+    let is_answer = |message: &PeerMessage| matches!(message, PeerMessage::RecoveryAnswer(..));
+    let mut cluster = Cluster::start();
+    cluster.restart_wiped(5);
+    delay_then_drop(&mut cluster, is_answer);
+    cluster.restart_wiped(4);
+    cluster.run_for_ms(100);
+    cluster.release_delayed();
+    cluster.run_for_ms(100);
+    assert_eq!(cluster.get_state(5), ReplicaState::Waiting);
+}
+
+#[test]
+fn a_read_index_for_an_earlier_process_of_the_same_incarnation_is_ignored() {
+    let mut cluster = Cluster::start();
+    cluster.kill_nodes(&[2]);
+    cluster.start_nodes(&[2]);
+    delay_then_drop(&mut cluster, |message| {
+        matches!(find_raft_body(message), Some(RaftBody::ReadIndexResponse { .. }))
+    });
+    cluster.kill_nodes(&[2]);
+    cluster.start_nodes(&[2]);
+    cluster.run_for_ms(100);
+    cluster.release_delayed();
+    cluster.run_for_ms(100);
+    assert_eq!(cluster.get_state(2), ReplicaState::CatchingUp);
 }

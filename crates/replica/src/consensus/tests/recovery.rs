@@ -2,7 +2,7 @@
 
 use freshledger_protocol::{NodeId, ReplicaState};
 
-use super::cluster::{Cluster, NODES};
+use super::cluster::{Cluster, NODES, SHARD};
 use super::host::Machine;
 
 #[track_caller]
@@ -146,4 +146,30 @@ fn a_wal_without_its_base_record_voids_a_matching_mark() {
     cluster.start_nodes(&[2]);
     assert_eq!(cluster.get_state(2), ReplicaState::Waiting);
     assert_recovers(&mut cluster, &[2]);
+}
+
+#[test]
+fn a_waiting_replica_ignores_commit_hints() {
+    let mut cluster = start_with_revocation();
+    let position = cluster.host(2).machines[0].position;
+    cluster.partition_network(&[2]);
+    cluster.restart_with_disk(2, cluster.host(2).disk.clone());
+    cluster.driver_mut(2).handle_commit_hint(SHARD, position);
+    cluster.run_for_ms(100);
+    assert!(!cluster.has_applied(2, "revoke"));
+}
+
+#[test]
+fn a_cold_start_finishes_although_the_longest_log_has_an_unreadable_state() {
+    let mut cluster = start_with_revocation();
+    // Only the WAL of node 1 holds this entry, and with it the commit of the revocation.
+    cluster.partition_network(&[1]);
+    cluster.propose_command(1, "uncommitted");
+    cluster.run_for_ms(20);
+    cluster.cut_power(&NODES);
+    cluster.heal_network();
+    cluster.start_nodes(&NODES);
+    cluster.wait_until(|cluster| cluster.has_applied(1, "revoke"));
+    cluster.driver_mut(1).handle_snapshot_required(SHARD);
+    assert_recovers(&mut cluster, &NODES);
 }

@@ -6,16 +6,17 @@ use freshledger_protocol::{DocumentChange, NodeId, ReplicaState, Role};
 use freshledger_simulator::membership_model::{MembershipModel, MembershipRule};
 use freshledger_simulator::workload::{build_check, build_document_write, build_user};
 use freshledger_simulator::{
-    Call, CallResult, Config, CrashKind, DiskFault, FIRST_MEMBERSHIP_SEED, Fault, Violation, World,
-    run_seed,
+    Call, CallResult, Config, CrashKind, DiskFault, FIRST_MEMBERSHIP_SEED, Fault, World, run_seed,
 };
 use freshledger_verifier::Decision;
+
+use crate::script::{ScriptResult, restart_nodes};
 
 /// Never called before the replacements, so it holds the first manifest and no heads.
 const RESTORED_CLIENT: usize = 1;
 const OBSERVATION_DURATION: Duration = Duration::from_secs(5);
 
-fn start_with_grant() -> Result<World, Violation> {
+fn start_five_shards_with_grant() -> ScriptResult<World> {
     let mut world = World::new(Config { shard_count: 5, ..Config::default() }, 1)?;
     world.wait_until_active(&world.list_members())?;
     write_change(&mut world, &[1], DocumentChange::Grant(build_user(0), Role::Viewer))?;
@@ -23,30 +24,25 @@ fn start_with_grant() -> Result<World, Violation> {
     Ok(world)
 }
 
-fn write_change(world: &mut World, nodes: &[u32], change: DocumentChange) -> Result<(), Violation> {
+fn write_change(world: &mut World, nodes: &[u32], change: DocumentChange) -> ScriptResult {
     world.complete_call(0, nodes, Call::Write(vec![build_document_write(0, change)])).map(drop)
 }
 
 /// Replaces `retired` through the node `contacted`, and waits until the successor is active.
-fn replace_member(world: &mut World, retired: u32, contacted: u32) -> Result<(), Violation> {
+fn replace_member(world: &mut World, retired: u32, contacted: u32) -> ScriptResult {
     let successor = world.sign_replacement(retired);
     world.install_manifest(contacted)?;
     world.inject_fault(Fault::Start(successor))?;
     world.wait_until_activated(&[successor])
 }
 
-fn restart_nodes(world: &mut World, nodes: &[u32], kind: CrashKind) -> Result<(), Violation> {
-    nodes.iter().try_for_each(|&node| world.inject_fault(Fault::Crash(node, kind)))?;
-    nodes.iter().try_for_each(|&node| world.inject_fault(Fault::Start(node)))
-}
-
-fn run_restored_check(world: &mut World, nodes: &[u32]) -> Result<CallResult, Violation> {
+fn run_restored_check(world: &mut World, nodes: &[u32]) -> ScriptResult<CallResult> {
     let call = world.start_call(RESTORED_CLIENT, nodes, build_check(0, 0), OBSERVATION_DURATION);
     world.wait_for_result(call)
 }
 
 /// Revokes the grant through `nodes`, and checks that the restored client is then denied.
-fn assert_serves(world: &mut World, nodes: &[u32]) -> Result<(), Violation> {
+fn assert_serves(world: &mut World, nodes: &[u32]) -> ScriptResult {
     world.wait_until_activated(nodes)?;
     write_change(world, nodes, DocumentChange::Revoke(build_user(0)))?;
     assert_eq!(run_restored_check(world, nodes)?, CallResult::Decided(Decision::Denied));
@@ -54,7 +50,7 @@ fn assert_serves(world: &mut World, nodes: &[u32]) -> Result<(), Violation> {
 }
 
 #[test]
-fn the_model_is_fresh_with_every_rule_and_stale_without_any_one() {
+fn the_model_is_fresh_and_its_broken_variants_are_stale() {
     use MembershipRule::{AwaitActivation, CollectStatements, PassGate2, StopSigningOldEpoch};
     let report = MembershipModel { retired_count: 1, broken_rule: None }.check_exhaustively(2);
     assert!(report.counterexample.is_none() && report.is_certificate_reachable, "{report:?}");
@@ -72,9 +68,8 @@ fn random_runs_with_replacements_keep_every_promise() {
 }
 
 #[test]
-fn replacing_a_live_leader_costs_no_election_timeout_and_redirects_clients() -> Result<(), Violation>
-{
-    let mut world = start_with_grant()?;
+fn replacing_a_live_leader_costs_no_election_timeout_and_redirects_clients() -> ScriptResult {
+    let mut world = start_five_shards_with_grant()?;
     let successor = world.sign_replacement(1);
     world.install_manifest(2)?;
     world.run_for(Duration::from_millis(30))?;
@@ -89,9 +84,8 @@ fn replacing_a_live_leader_costs_no_election_timeout_and_redirects_clients() -> 
 }
 
 #[test]
-fn three_retired_nodes_cannot_certify_for_a_client_with_the_first_manifest() -> Result<(), Violation>
-{
-    let mut world = start_with_grant()?;
+fn three_retired_nodes_cannot_certify_for_a_client_with_the_first_manifest() -> ScriptResult {
+    let mut world = start_five_shards_with_grant()?;
     world.inject_fault(Fault::BackUpDisk(3))?;
     // Nodes 1 and 2 hear of no change, and stay active in the first epoch.
     world.partition_network(&[&[1, 2], &[3, 4, 5]])?;
@@ -118,8 +112,8 @@ fn three_retired_nodes_cannot_certify_for_a_client_with_the_first_manifest() -> 
 }
 
 #[test]
-fn a_cold_start_after_a_replacement_does_not_wait_for_the_retired_node() -> Result<(), Violation> {
-    let mut world = start_with_grant()?;
+fn a_cold_start_after_a_replacement_does_not_wait_for_the_retired_node() -> ScriptResult {
+    let mut world = start_five_shards_with_grant()?;
     world.inject_fault(Fault::Crash(5, CrashKind::PowerLoss))?;
     let successor = world.sign_replacement(5);
     world.install_manifest(1)?;
@@ -130,9 +124,9 @@ fn a_cold_start_after_a_replacement_does_not_wait_for_the_retired_node() -> Resu
 }
 
 #[test]
-fn a_replacement_resumes_after_all_nodes_crash_at_any_step() -> Result<(), Violation> {
+fn a_replacement_resumes_after_all_nodes_crash_at_any_step() -> ScriptResult {
     for step in 0..32 {
-        let mut world = start_with_grant()?;
+        let mut world = start_five_shards_with_grant()?;
         let successor = world.sign_replacement(1);
         world.install_manifest(2)?;
         // The first 2 ms let one node make the manifest durable.
@@ -150,8 +144,8 @@ fn a_replacement_resumes_after_all_nodes_crash_at_any_step() -> Result<(), Viola
 }
 
 #[test]
-fn a_member_that_knows_none_of_its_peers_catches_up_from_an_empty_disk() -> Result<(), Violation> {
-    let mut world = start_with_grant()?;
+fn a_member_that_knows_none_of_its_peers_catches_up_from_an_empty_disk() -> ScriptResult {
+    let mut world = start_five_shards_with_grant()?;
     world.inject_fault(Fault::DamageDisk(5, DiskFault::Wipe))?;
     for retired in 1..=4 {
         replace_member(&mut world, retired, retired)?;
@@ -162,8 +156,8 @@ fn a_member_that_knows_none_of_its_peers_catches_up_from_an_empty_disk() -> Resu
 }
 
 #[test]
-fn a_replacement_that_would_leave_no_majority_is_refused() -> Result<(), Violation> {
-    let mut world = start_with_grant()?;
+fn a_replacement_that_would_leave_no_majority_is_refused() -> ScriptResult {
+    let mut world = start_five_shards_with_grant()?;
     world.partition_network(&[&[1, 2, 3]])?;
     world.run_for(Duration::from_secs(1))?;
     world.sign_replacement(3);
@@ -174,8 +168,8 @@ fn a_replacement_that_would_leave_no_majority_is_refused() -> Result<(), Violati
 }
 
 #[test]
-fn gate_1_needs_a_quorum_in_both_halves_of_a_joint_configuration() -> Result<(), Violation> {
-    let mut world = start_with_grant()?;
+fn gate_1_needs_a_quorum_in_both_halves_of_a_joint_configuration() -> ScriptResult {
+    let mut world = start_five_shards_with_grant()?;
     // The epoch entry is in every log, and no replica applies it.
     (1..=5)
         .try_for_each(|node| world.inject_fault(Fault::DelayApplies(node, OBSERVATION_DURATION)))?;
