@@ -15,10 +15,13 @@ use tokio::time::Instant;
 use crate::Error;
 use crate::mailbox::Mailbox;
 
+/// The job of a single check has one read, which this holds without an allocation.
+pub(crate) type JobItems<T> = smallvec::SmallVec<[T; 1]>;
+
 /// What a job asks for. It is within the limits of one shard's request.
 pub(crate) enum Work {
-    /// Without reads it asks for a certified head alone.
-    Reads(Vec<Read>),
+    Head,
+    Reads(JobItems<Read>),
     Writes(Vec<Write>),
     Leaves(LeafRead),
     /// A request whose nonce the caller chose, and whose response it keeps for a saved proof.
@@ -40,7 +43,8 @@ pub(crate) fn count_bytes(value: &impl borsh::BorshSerialize) -> usize {
 
 /// The verified result of the [`Work`] variant of the same name.
 pub(crate) enum Output {
-    Reads(CertifiedHead, Vec<ProvenRead>),
+    Head(CertifiedHead),
+    Reads(JobItems<ProvenRead>),
     Writes(CertifiedHead, Vec<Option<WriteReceipt>>),
     Leaves(CertifiedHead, Vec<ProvenLeaf>),
     Recorded(Box<CertifiedResponse>),
@@ -49,9 +53,15 @@ pub(crate) enum Output {
 
 impl Output {
     /// Unwraps the output of a [`Work::Reads`].
-    pub(crate) fn into_reads(self) -> (CertifiedHead, Vec<ProvenRead>) {
-        let Self::Reads(head, reads) = self else { unreachable!("the output matches the work") };
-        (head, reads)
+    pub(crate) fn into_reads(self) -> JobItems<ProvenRead> {
+        let Self::Reads(reads) = self else { unreachable!("the output matches the work") };
+        reads
+    }
+
+    /// Unwraps the output of a [`Work::Head`].
+    pub(crate) fn into_head(self) -> CertifiedHead {
+        let Self::Head(head) = self else { unreachable!("the output matches the work") };
+        head
     }
 }
 

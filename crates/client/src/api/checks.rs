@@ -9,7 +9,7 @@ use freshledger_verifier::{Check, CheckRecorder, CheckResult, ProvenRead, SavedC
 use super::reads::ReadCall;
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, Scope};
-use crate::job::{Output, Work};
+use crate::job::{JobItems, Output, Work};
 use crate::random::generate_seed;
 use crate::{Client, Error};
 
@@ -60,7 +60,7 @@ impl Scope<'_> {
                     let earlier = results[check_index].take().and_then(Result::err);
                     results[check_index] = Some(Err(error.clone().keep_more_severe(earlier)));
                 }
-                Vec::new()
+                JobItems::new()
             });
             for ((check_index, read_index), read) in tags.into_iter().zip(reads) {
                 let running = &mut checks[check_index];

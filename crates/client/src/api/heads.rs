@@ -7,7 +7,7 @@ use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_at
 use freshledger_verifier::{self as verifier, CertifiedHead, HeadPair, SavedHeads, VerifyError};
 
 use crate::call::{Call, Scope};
-use crate::job::Work;
+use crate::job::{Output, Work};
 use crate::{Client, Error};
 
 /// Atomically writes `heads` to the cursor file at `path`.
@@ -45,9 +45,9 @@ impl Scope<'_> {
     async fn fetch_heads(self) -> Result<SavedHeads, Error> {
         let mut call = Call::new(self);
         for shard in (0..self.shared.shard_count).map(ShardId) {
-            call.submit_job(shard, Work::Reads(Vec::new()), ());
+            call.submit_job(shard, Work::Head, ());
         }
-        let heads = call.collect_outputs().await?.into_iter().map(|output| output.into_reads().0);
+        let heads = call.collect_outputs().await?.into_iter().map(Output::into_head);
         Ok(SavedHeads::new(self.shared.get_manifest(), heads))
     }
 }
@@ -56,8 +56,8 @@ impl Client {
     /// Returns a fresh head of `shard`.
     pub async fn fetch_head(&self, shard: ShardId) -> Result<CertifiedHead, Error> {
         let scope = self.begin_call();
-        let output = scope.run_job(scope.validate_shard(shard)?, Work::Reads(Vec::new())).await?;
-        Ok(output.into_reads().0)
+        let output = scope.run_job(scope.validate_shard(shard)?, Work::Head).await?;
+        Ok(output.into_head())
     }
 
     /// Returns a fresh head of every shard.

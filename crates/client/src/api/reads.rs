@@ -9,7 +9,7 @@ use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
 
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, Scope};
-use crate::job::{Output, Work, count_list_entries};
+use crate::job::{JobItems, Output, Work, count_list_entries};
 use crate::{Client, Error};
 
 /// The result of [`Client::read_leaves`].
@@ -23,7 +23,7 @@ pub struct LeafPage {
 
 /// Reads in progress. Each has a `Tag` that comes back with its result.
 pub(super) struct ReadCall<'a, Tag> {
-    call: Call<'a, Vec<Tag>>,
+    call: Call<'a, JobItems<Tag>>,
     unsent: Vec<(ShardId, Read, Tag)>,
 }
 
@@ -39,13 +39,13 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     /// Returns the tags and results of some reads of one shard, or `None` once all are returned.
     pub(super) async fn receive_reads(
         &mut self,
-    ) -> Option<(Vec<Tag>, Result<Vec<ProvenRead>, Error>)> {
+    ) -> Option<(JobItems<Tag>, Result<JobItems<ProvenRead>, Error>)> {
         // Reads that follow from results which arrived together are submitted together.
         if !self.call.has_result() {
             self.submit_reads();
         }
         let (tags, output) = self.call.receive_result().await?;
-        Some((tags, output.map(|output| output.into_reads().1)))
+        Some((tags, output.map(Output::into_reads)))
     }
 
     fn submit_reads(&mut self) {
@@ -93,7 +93,7 @@ impl Scope<'_> {
             }
         }
         while let Some((indexes, reads)) = call.receive_reads().await {
-            let mut reads = reads.map(Vec::into_iter);
+            let mut reads = reads.map(JobItems::into_iter);
             for index in indexes {
                 let read = reads.as_mut().map(Iterator::next).map_err(|error| error.clone());
                 results[index] = read.transpose();

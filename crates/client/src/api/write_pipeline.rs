@@ -147,7 +147,7 @@ impl Scope<'_> {
                 return Ok(head.size);
             }
         }
-        Ok(self.run_job(shard, Work::Reads(Vec::new())).await?.into_reads().0.size)
+        Ok(self.run_job(shard, Work::Head).await?.into_head().size)
     }
 
     /// Checks a node's unproven claim that `write` was outside its window, and returns the write's
@@ -155,8 +155,8 @@ impl Scope<'_> {
     async fn search_history(self, shard: ShardId, write: &Write) -> Result<Option<Decided>, Error> {
         const PAGE_LEAVES: u32 = 64;
         let read = Read::Header { object: write.body.compute_object_key() };
-        let (head, reads) = self.run_job(shard, Work::Reads(vec![read])).await?.into_reads();
-        let (base_size, size) = (write.base_size, head.size);
+        let reads = self.run_job(shard, Work::Reads([read].into())).await?.into_reads();
+        let (base_size, size) = (write.base_size, reads[0].size());
         if size < base_size.saturating_add(self.shared.window) {
             let reason =
                 format!("a node reported base_size {base_size} as unusable at size {size}");

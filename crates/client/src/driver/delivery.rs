@@ -197,25 +197,24 @@ impl Driver {
         let Recipient { part, mut recorded, .. } = recipient;
         let head = answer.head().clone();
         let mut results = answer.into_results();
-        // From the last job to the first, which keeps the vector itself.
-        for job in part.jobs.iter().rev() {
-            let head = head.clone();
+        let (mut proven_reads, mut receipts) =
+            (results.reads.into_iter(), results.writes.into_iter());
+        for job in &part.jobs {
             let output = match &job.work {
+                Work::Head => Output::Head(head.clone()),
                 Work::Reads(reads) => {
-                    Output::Reads(head, take_last(&mut results.reads, reads.len()))
+                    Output::Reads(proven_reads.by_ref().take(reads.len()).collect())
                 }
                 Work::Writes(writes) => {
-                    Output::Writes(head, take_last(&mut results.writes, writes.len()))
+                    Output::Writes(head.clone(), receipts.by_ref().take(writes.len()).collect())
                 }
-                Work::Leaves(_) => Output::Leaves(head, std::mem::take(&mut results.leaves)),
+                Work::Leaves(_) => {
+                    Output::Leaves(head.clone(), std::mem::take(&mut results.leaves))
+                }
                 Work::Recorded(_) => Output::Recorded(recorded.take().expect("it was recorded")),
                 Work::Link(_) => unreachable!("a link is not part of a certified request"),
             };
             self.finish_job(job, Ok(output));
         }
     }
-}
-
-fn take_last<T>(items: &mut Vec<T>, count: usize) -> Vec<T> {
-    if count == items.len() { std::mem::take(items) } else { items.split_off(items.len() - count) }
 }

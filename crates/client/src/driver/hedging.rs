@@ -124,20 +124,27 @@ impl Driver {
 
     /// Queues the jobs of a late `attempt` for other nodes. Returns whether none is left to hedge.
     fn hedge_attempt(&mut self, attempt: &mut Attempt) -> bool {
-        let Attempt { node, sent_at, hedge_at, .. } = *attempt;
-        let (now, mut is_permitted, mut is_complete) = (self.now, None, true);
-        for part in attempt.parts.iter_mut().filter(|part| !part.is_hedged && part.is_awaited(now))
-        {
-            let mut others = self.pool.coordinators.iter().filter(|other| other.node != node);
-            let has_alternative = others.any(|other| other.is_healthy(part.shard, now));
+        let Attempt { node, class, sent_at, hedge_at, .. } = *attempt;
+        let now = self.now;
+        // An overloaded node keeps answering, and a paused one does not.
+        let coordinator = self.pool.get_coordinator(node);
+        let received_at = coordinator.received_at;
+        let is_silent = coordinator.is_silent || now - received_at >= (hedge_at - sent_at) / 2;
+        let (mut is_permitted, mut is_complete) = (None, true);
+        for part in attempt.parts.iter_mut().filter(|it| !it.is_hedged && it.is_awaited(now)) {
+            // Even a node that recently failed for the shard is better than a silent one.
+            let has_alternative = self.pool.coordinators.iter().any(|other| {
+                other.node != node
+                    && !other.is_silent
+                    && (is_silent || other.is_healthy(part.shard, now))
+            });
             if !has_alternative {
                 self.pool.request_connection(now, &mut self.timer);
             } else if *is_permitted
-                .get_or_insert_with(|| self.permit_hedge(node, now - sent_at, hedge_at - sent_at))
+                .get_or_insert_with(|| self.permit_hedge(node, class, now - sent_at, is_silent))
             {
-                let coordinator = self.pool.get_coordinator(node);
-                if !coordinator.is_silent {
-                    coordinator.avoid_shard(part.shard, now);
+                if !is_silent {
+                    self.pool.get_coordinator(node).avoid_shard(part.shard, now);
                 }
                 part.jobs.iter().for_each(|job| self.queue.push(job.clone()));
                 part.is_hedged = true;
@@ -146,29 +153,27 @@ impl Driver {
         }
         if is_permitted == Some(true) {
             self.shared.statistics.lock().hedge_count += 1;
-        } else if is_complete && self.pool.get_coordinator(node).received_at <= sent_at {
+        } else if is_complete && received_at <= sent_at {
             // The callers' timeouts were shorter than the delay. Later calls must still move away.
             self.pool.demote_coordinator(node);
         }
         is_complete
     }
 
-    /// Decides on a request to `node` that is `age` old and was late after `delay`.
-    ///
-    /// An overloaded node keeps answering, and a paused one does not. All requests leave a silent
-    /// node for the price of one hedge.
-    fn permit_hedge(&mut self, node: NodeId, age: Duration, delay: Duration) -> bool {
-        let coordinator = self.pool.get_coordinator(node);
-        if coordinator.is_silent {
-            return true;
+    /// Decides whether a late request of `class` to `node`, which is `age` old, may be hedged.
+    fn permit_hedge(&mut self, node: NodeId, class: Class, age: Duration, is_silent: bool) -> bool {
+        if !is_silent {
+            // A late write on a responsive node waits for the leader, as it would on any other.
+            return class == Class::Read && self.hedging.spend_budget(BUDGET_RESERVE);
         }
-        let is_silent = self.now - coordinator.received_at >= delay / 2;
-        let reserve = if is_silent { 0 } else { BUDGET_RESERVE };
-        let is_permitted = self.hedging.spend_budget(reserve) || (is_silent && age >= SLOW_DELAY);
-        if is_permitted && is_silent {
+        // All requests leave a silent node for the price of one hedge.
+        if !self.pool.get_coordinator(node).is_silent {
+            if age < SLOW_DELAY && !self.hedging.spend_budget(0) {
+                return false;
+            }
             self.pool.demote_coordinator(node);
         }
-        is_permitted
+        true
     }
 }
 

@@ -114,6 +114,7 @@ impl Batch {
         let has_item_room = |count| self.item_count + count <= BATCH_ITEMS_MAX;
         match work {
             _ if self.is_exclusive => false,
+            Work::Head => true,
             Work::Reads(reads) => {
                 has_item_room(reads.len())
                     && request.reads.len() + reads.len() <= SHARD_READS_MAX
@@ -131,6 +132,7 @@ impl Batch {
     fn add_work(&mut self, request: &mut ShardRequest, work: &Work) {
         self.job_count += 1;
         match work {
+            Work::Head => {}
             Work::Reads(reads) => {
                 self.item_count += reads.len();
                 self.list_entry_count += count_list_entries(reads);
