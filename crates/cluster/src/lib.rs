@@ -30,7 +30,7 @@ pub use directory::ClusterDirectory;
 pub use error::ClusterError;
 pub use init::InitOptions;
 pub use launcher::{Launcher, Watchdog};
-pub use node::{run_node_process, vouch_for_node};
+pub use node::{get_node_pid, run_node_process, vouch_for_node};
 pub use ports::PortReservation;
 pub use status::{CellReport, ClusterStatus, NodeReport, NodeState, ShardReport};
 pub use successor::SuccessorOptions;

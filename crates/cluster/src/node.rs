@@ -42,21 +42,27 @@ pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     Ok(())
 }
 
+/// Returns the pid of the process that runs the node of `config` on this machine.
+pub fn get_node_pid(config: &NodeConfig) -> Result<u32, ClusterError> {
+    NodeProcess::new(config).find_pid()?.ok_or(ClusterError::NotRunning { node: config.id })
+}
+
 /// States that the data directory of the running node of `config_path` holds everything that the
 /// node ever wrote. **If that is false, the cluster's promises are void.**
 pub fn vouch_for_node(config_path: &Path) -> Result<(), ClusterError> {
     let config = NodeConfig::load(config_path)?;
     let node = config.id;
     let process = NodeProcess::new(&config);
-    let pid = process.find_pid()?.ok_or(ClusterError::NotRunning { node })?;
+    let pid = get_node_pid(&config)?;
     let path = process.voucher_path();
     write_file_atomically(&path, build_voucher(pid)?.as_bytes(), FileAccess::Public)?;
     let result = process.send_signal(Signal::TERM).and_then(|_| {
         wait_until_resolved(VOUCHER_TIMEOUT, || {
+            read_process_identity(pid).map_err(|_| ClusterError::VoucherDiscarded { node })?;
             Ok(path.exists().then(|| format!("node {node} has not read the voucher")))
         })
     });
-    if result.is_err() {
+    if path.exists() {
         fs::remove_file(&path).with_path(&path)?;
     }
     result?;

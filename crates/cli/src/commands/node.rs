@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use clap::Args;
-use freshledger_cluster::{run_node_process, vouch_for_node};
+use freshledger_cluster::{get_node_pid, run_node_process, vouch_for_node};
 use freshledger_server::NodeConfig;
 use serde_json::json;
 
@@ -22,7 +22,7 @@ pub(crate) struct NodeArguments {
 pub(crate) struct VouchArguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// Confirm without a prompt: node-ID-disk-is-current
+    /// Confirm without a prompt: node-ID-pid-PID-disk-is-current
     #[arg(long, value_name = "STATEMENT")]
     confirm: Option<String>,
 }
@@ -33,7 +33,9 @@ pub(crate) fn run_node(arguments: &NodeArguments) -> anyhow::Result<Report> {
 }
 
 pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
-    let NodeConfig { id, data_directory, .. } = NodeConfig::load(&arguments.node.config)?;
+    let config = NodeConfig::load(&arguments.node.config)?;
+    let pid = get_node_pid(&config)?;
+    let NodeConfig { id, data_directory, .. } = config;
     print_diagnostic(&format!(
         "WARNING: you are stating that {data_directory:?} holds everything that node {id}\n\
          ever wrote. The node cannot check this. If the disk was restored from a backup or a\n\
@@ -41,7 +43,8 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
          be lost, revoked access can be certified as fresh, and the log can fork.\n\
          The safe alternative is to start the peers that `cluster status` says it waits for."
     ));
-    let expected = format!("node-{id}-disk-is-current");
+    // With the pid, a command that stays in a script or a history cannot vouch for a later start.
+    let expected = format!("node-{id}-pid-{pid}-disk-is-current");
     let mut statement = arguments.confirm.clone().unwrap_or_default();
     if arguments.confirm.is_none() && io::stdin().is_terminal() {
         print_diagnostic(&format!("To continue, type {expected}"));

@@ -6,9 +6,11 @@ use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
 use freshledger_protocol::NodeId;
+use freshledger_transport::{PrivateKey, TextFile, TlsIdentity};
 use serde_json::{Value, json};
 
 use crate::support::{
@@ -147,13 +149,16 @@ fn voucher_needs_confirmation_and_applies_to_one_start() {
         cluster.run_command(&format!("vouch --config nodes/{node}/node.toml{options}"))
     };
     vouch(1, "").expect_error(2, "promises are void");
-    vouch(1, " --confirm node-2-disk-is-current").expect_error(2, "not confirmed");
-    vouch(4, " --confirm node-4-disk-is-current").expect_error(2, "not running");
-    for NodeId(node) in survivors {
-        vouch(node, &format!(" --confirm node-{node}-disk-is-current")).expect_code(0);
-    }
+    vouch(4, "").expect_error(2, "not running");
+    let confirmations = survivors.map(|node| {
+        let pid = cluster.find_pid(node).unwrap().unwrap();
+        let confirmation = format!(" --confirm node-{node}-pid-{pid}-disk-is-current");
+        vouch(node.0, &confirmation).expect_code(0);
+        confirmation
+    });
     assert_eq!(cluster.check_access("plan user:alice"), "editor");
     simulate_reboot();
+    vouch(1, &confirmations[0]).expect_error(2, "not confirmed");
 }
 
 #[tokio::test]
@@ -182,9 +187,16 @@ fn rolling_restart_runs_a_command_and_never_weakens_a_degraded_cell() {
 }
 
 #[test]
-fn renewed_certificates_are_private_and_usable() {
+fn expired_certificate_is_renewed_without_a_restart() {
     let cluster = TestCluster::start();
-    let old_identity = cluster.read_file("nodes/3/tls.pem");
+    let root = PrivateKey::load(&cluster.path().join("root.key")).unwrap();
+    // Repeated, because a slow node ignores a certificate that expires before the reload.
+    wait_until(|| {
+        let short_lived = TlsIdentity::issue(&root, NodeId(3), Duration::from_secs(3));
+        short_lived.save(&cluster.path().join("nodes/3/tls.pem")).unwrap();
+        std::thread::sleep(Duration::from_secs(4));
+        cluster.read_status()["nodes"][2]["detail"].to_string().contains("expired")
+    });
     cluster
         .run_command("cluster renew-certificates --dir . --node 9")
         .expect_error(2, "not a member");
@@ -192,10 +204,7 @@ fn renewed_certificates_are_private_and_usable() {
         .run_command("cluster renew-certificates --dir . --validity 6m")
         .expect_error(2, "validity");
     cluster.run_command("cluster renew-certificates --dir . --validity 90d").expect_code(0);
-    assert_ne!(cluster.read_file("nodes/3/tls.pem"), old_identity);
     assert_eq!(cluster.path().join("nodes/3/tls.pem").metadata().unwrap().mode() & 0o777, 0o600);
-    cluster.kill_node(NodeId(3)).unwrap();
-    cluster.start_stopped_nodes().unwrap();
     cluster.run_successfully("grant plan user:alice editor --node 3");
 }
 

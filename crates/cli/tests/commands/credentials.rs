@@ -35,8 +35,7 @@ fn issued_credentials_have_their_role_until_revoked() {
     let credentials = listing["credentials"].as_array().unwrap();
     let statuses: Vec<_> = credentials.iter().map(|credential| &credential["status"]).collect();
     assert_eq!(statuses, ["active", "active", "active", "active", "revoked"]);
-    let output = cluster.run_json("check plan user:alice --config clients/auditor/client.toml");
-    assert_eq!(output.expect_json(2)["error"], "unauthorized");
+    cluster.wait_until_unauthorized("check plan user:alice --config clients/auditor/client.toml");
 }
 
 #[test]

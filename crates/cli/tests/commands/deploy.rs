@@ -12,7 +12,7 @@ fn alerts_and_dashboard_use_only_exported_metrics() {
     let cluster = TestCluster::start();
     cluster.run_successfully("grant plan user:alice editor --node 1");
     cluster.run_successfully("credential revoke writer --dir .");
-    cluster.run_json("heads --node 1").expect_code(2);
+    cluster.wait_until_unauthorized("heads --node 1");
     let address = cluster.read_status()["nodes"][0]["metrics_address"].as_str().unwrap().to_owned();
     let mut metrics = String::new();
     let mut scrape_metrics = || {

@@ -1,10 +1,11 @@
 //! `import`: the command, and the library with forced races.
 
 use std::fs::File;
+use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use freshledger_client::{Client, Error, LeafPage, Receipt};
+use freshledger_client::{Client, Error, LeafPage, Receipt, load_cursor};
 use freshledger_cluster::InitOptions;
 use freshledger_import::{
     ConflictPolicy, ImportError, ImportOptions, ShardClient, StartStore, Summary, prepare_import,
@@ -12,7 +13,7 @@ use freshledger_import::{
 use freshledger_protocol::{Identifier, Principal, ShardId, Write};
 use serde_json::json;
 
-use crate::support::{TestCluster, build_command, collect_output};
+use crate::support::{TestCluster, build_command, collect_output, wait_until};
 
 const HEADER: &str = "document,principal,role\n";
 
@@ -140,6 +141,21 @@ fn start_is_the_first_run_or_an_earlier_cursor() {
     cluster.run_json("import grants.csv").expect_error(2, "imports");
 }
 
+#[test]
+fn import_begins_before_its_validation_ends() {
+    let cluster = TestCluster::start();
+    let mut command = build_command(cluster.path(), "import - --timeout 2m");
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    let config = cluster.load_client_config();
+    wait_until(|| {
+        load_cursor(&config.head_file, &config.root_key).is_ok_and(|it| it.heads().len() == 4)
+    });
+    cluster.run_successfully("revoke d0 anyone");
+    std::io::Write::write_all(child.stdin.as_mut().unwrap(), build_table(2).as_bytes()).unwrap();
+    assert!(child.wait().unwrap().success());
+    assert_eq!(["d0 anyone", "d1 anyone"].map(|it| cluster.check_access(it)), ["denied", "editor"]);
+}
+
 /// Disturbs the import's second batch, after the import has checked the log for it.
 #[derive(Clone)]
 struct FaultyClient {
@@ -199,6 +215,14 @@ async fn revocation_during_the_import_wins() {
             assert_eq!(cluster.run_successfully(&format!("acl d{index}"))["entries"], expected);
         }
     }
+}
+
+#[tokio::test]
+async fn revocation_of_a_later_row_is_seen_although_no_write_is_rejected() {
+    let cluster = start_with_short_window();
+    cluster.write_file("grants.csv", build_table(40));
+    assert_eq!(import_with_fault(&cluster, 1, None).await.unwrap().superseded_lines, [2]);
+    assert_eq!(count_leaves(&cluster), 39 + 1);
 }
 
 #[tokio::test]

@@ -160,5 +160,5 @@ fn client_restores_after_members_certificates_and_credentials_have_rotated() {
 
     // The old credential overlaps with the new one until the backup horizon has passed.
     cluster.run_successfully("credential revoke writer --dir .");
-    cluster.run_json(&format!("check {check}")).expect_error(2, "credential");
+    cluster.wait_until_unauthorized(&format!("check {check}"));
 }

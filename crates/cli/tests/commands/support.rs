@@ -141,6 +141,15 @@ impl TestCluster {
         output.expect_json(code)[field].as_str().unwrap().to_owned()
     }
 
+    /// A node refuses the reads of a revoked credential once it has applied the revocation.
+    #[track_caller]
+    pub(crate) fn wait_until_unauthorized(&self, arguments: &str) {
+        wait_until(|| {
+            let output = self.run_json(arguments);
+            output.code != Some(0) && output.expect_json(2)["error"] == "unauthorized"
+        });
+    }
+
     pub(crate) fn read_status(&self) -> Value {
         self.run_command("cluster status --dir . --json").expect_json(0)
     }
