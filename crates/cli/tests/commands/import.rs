@@ -109,7 +109,8 @@ fn repeated_import_restores_nothing_however_long_ago_it_changed() {
         build_table(5).replace("d2,anyone,editor", "d2,anyone,commenter"),
     );
     assert_eq!(cluster.run_successfully("import grants.csv")["imported_count"], 2);
-    assert_eq!(cluster.run_successfully("import renamed.jsonl")["superseded_count"], 3);
+    cluster.write_file("grants.csv", build_table(4));
+    assert_eq!(cluster.run_successfully("import grants.csv")["superseded_count"], 3);
     let roles: Vec<_> =
         (0..5).map(|index| cluster.check_access(&format!("d{index} anyone"))).collect();
     assert_eq!(roles, ["denied", "viewer", "commenter", "editor", "editor"]);
