@@ -37,10 +37,11 @@ pub use self::settings::{ArchiveSettings, StorageSettings};
 use self::transfer::SnapshotRequest;
 pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
 
-/// Snapshots that are received at a time. Each occupies a thread.
-const SNAPSHOT_COUNT_MAX: usize = 4;
+/// Snapshots that are received at a time. Each thread often waits for its source or for an fsync;
+/// the rate limit bounds their CPU use.
+const SNAPSHOT_COUNT_MAX: usize = 8;
 /// Transfer connections that are served at a time: twice what four peers open together.
-const SERVED_CONNECTION_COUNT_MAX: usize = 48;
+const SERVED_CONNECTION_COUNT_MAX: usize = 80;
 const RUNTIME_THREAD_COUNT: usize = 2;
 
 /// The inputs of [`Shards::open`].

@@ -18,8 +18,6 @@ use super::checkpoint_store::{CheckpointStore, ShardLocation};
 use super::{ShardError, ShardsConfig};
 
 const SHARDS_DIRECTORY: &str = "shards";
-/// Opening mostly waits for reads and fsyncs, so this does not depend on the core count.
-const OPEN_THREAD_COUNT: usize = 16;
 
 pub(super) enum ApplyError {
     /// The state is unreadable, and only a snapshot can replace it.
@@ -42,23 +40,19 @@ pub(super) struct Shard {
     version: Mutex<Arc<ShardVersion>>,
 }
 
-/// Opens the shards of `config` in parallel, and returns them in ascending order.
+/// Opens the shards of `config`, and returns them in ascending order. Each gets a thread, because
+/// opening mostly waits for fsyncs, which the file system can then commit together.
 pub(super) fn open_shards(
     config: &ShardsConfig,
     archive: &Archive,
     cache: &Arc<PageCache>,
 ) -> Result<Vec<Shard>, ShardError> {
-    let ids: Vec<ShardId> = config.shards.iter().collect();
-    let mut shards = Vec::with_capacity(ids.len());
-    std::thread::scope(|scope| {
-        let open_all = |ids: &[ShardId]| -> Result<Vec<Shard>, ShardError> {
-            ids.iter().map(|&id| Shard::open(id, config, archive, cache)).collect()
-        };
-        let chunks = ids.chunks(ids.len().div_ceil(OPEN_THREAD_COUNT));
-        let threads: Vec<_> = chunks.map(|ids| scope.spawn(move || open_all(ids))).collect();
-        threads.into_iter().try_for_each(|thread| {
-            thread.join().expect("opening a shard panicked").map(|opened| shards.extend(opened))
-        })
+    let shards = std::thread::scope(|scope| {
+        let spawn_thread = |id| scope.spawn(move || Shard::open(id, config, archive, cache));
+        let threads: Vec<_> = config.shards.iter().map(spawn_thread).collect();
+        let results =
+            threads.into_iter().map(|thread| thread.join().expect("opening a shard panicked"));
+        results.collect::<Result<Vec<Shard>, ShardError>>()
     })?;
     sync_parent_directory(&config.data_directory.join(SHARDS_DIRECTORY))?;
     Ok(shards)
