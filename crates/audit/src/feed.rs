@@ -1,0 +1,99 @@
+//! The changes after a cursor.
+//!
+//! They are complete because the feed reads every leaf index from the cursor's size up to the size
+//! of a fresh head, which is proven to extend the cursor.
+
+use freshledger_client::{Client, Error, SavedHeads};
+
+use crate::range_reader::RangeReader;
+use crate::{Change, get_cursor_size};
+
+/// The leaves that a [`ChangeFeed`] returns. It verifies all of them in either case.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ChangeFilter {
+    /// Writes that changed their object. A consumer can apply each one to its own copy.
+    Effective,
+    /// Also unchanged and rejected writes, and the leaves of membership changes.
+    All,
+}
+
+/// Reads the log with bulk priority. Each shard's changes are in order; shards have no mutual order.
+pub struct ChangeFeed {
+    client: Client,
+    filter: ChangeFilter,
+    reader: RangeReader,
+    cursor: SavedHeads,
+    /// The heads at which the current pass ends.
+    target: SavedHeads,
+    is_caught_up: bool,
+}
+
+impl ChangeFeed {
+    /// Starts after `since`, or else at the first leaf. Fails if `since` belongs to another cluster
+    /// or is not a prefix of the ledger.
+    pub async fn open(
+        client: &Client,
+        since: Option<&SavedHeads>,
+        filter: ChangeFilter,
+    ) -> Result<Self, Error> {
+        let client = client.with_bulk_priority();
+        let cursor = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
+        let target = client.fetch_heads_since(&cursor).await?;
+        let reader = RangeReader::new(&client);
+        let mut feed = Self { client, filter, reader, cursor, target, is_caught_up: false };
+        feed.begin_pass();
+        Ok(feed)
+    }
+
+    fn begin_pass(&mut self) {
+        self.is_caught_up = false;
+        for head in self.target.heads() {
+            self.reader.add_range(head.shard, get_cursor_size(&self.cursor, head.shard)..head.size);
+        }
+    }
+
+    /// Returns the next changes of one shard. The list is empty if the filter removed them all.
+    ///
+    /// `None` ends a pass: every write that was acknowledged before the pass began has been
+    /// returned. The next call begins another pass. After an error or a cancellation, the next call
+    /// continues without a gap.
+    pub async fn read_changes(&mut self) -> Result<Option<Vec<Change>>, Error> {
+        if self.is_caught_up {
+            // The client links these heads to the previous target, which it has delivered.
+            self.target = self.client.fetch_heads().await?;
+            self.begin_pass();
+        }
+        let Some((shard, leaves)) = self.reader.read_page().await? else {
+            (self.cursor, self.is_caught_up) = (self.target.clone(), true);
+            return Ok(None);
+        };
+        let decoded = leaves.iter().map(|leaf| Change::decode(shard, leaf));
+        let mut changes = decoded.collect::<Result<Vec<_>, _>>().inspect_err(|_| {
+            // The reader is past this page, so a retry has to start again at the cursor.
+            self.reader = RangeReader::new(&self.client);
+            self.begin_pass();
+        })?;
+        let head = self.target.get_head(shard).expect("the range came from this head");
+        if changes.last().is_some_and(|change| change.index + 1 == head.size) {
+            let heads = self.cursor.heads().iter().chain([head]).cloned();
+            self.cursor = SavedHeads::new(self.target.manifest().clone(), heads);
+        }
+        if self.filter == ChangeFilter::Effective {
+            changes.retain(|change| change.get_effective_write().is_some());
+        }
+        Ok(Some(changes))
+    }
+
+    /// Returns a cursor that covers only changes which were returned. Save it after handling them.
+    ///
+    /// It holds certified heads, so it advances when a pass finishes a shard. A feed that resumes
+    /// from the middle of a pass repeats the changes of the unfinished shard.
+    pub fn cursor(&self) -> &SavedHeads {
+        &self.cursor
+    }
+
+    /// Returns the fresh heads at which the current pass ends.
+    pub fn target(&self) -> &SavedHeads {
+        &self.target
+    }
+}

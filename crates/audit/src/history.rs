@@ -1,0 +1,52 @@
+//! All writes to one object.
+//!
+//! They are complete because the object's proven header names its newest leaf, and each proven leaf
+//! names the one before it.
+
+use freshledger_client::{Client, Error};
+use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
+use freshledger_protocol::{LeafRead, ObjectKey, ObjectStatus, Read, ShardId, Version};
+use serde::Serialize;
+
+use crate::Change;
+
+/// The result of [`read_history`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct History {
+    /// Every write to the object, whatever its outcome, oldest first.
+    pub entries: Vec<Change>,
+    /// The object's status after them.
+    pub status: ObjectStatus,
+    /// The object's version after them.
+    pub version: Version,
+    /// The object's shard.
+    pub shard: ShardId,
+    /// The size of the fresh head up to which `entries` is complete.
+    pub size: u64,
+}
+
+/// Reads the history of a document, group or account, and no leaf of another object.
+pub async fn read_history(client: &Client, object: ObjectKey) -> Result<History, Error> {
+    let read = client.read(Read::Header { object }).await?;
+    let (client, shard, mut entries) = (client.with_bulk_priority(), read.shard(), Vec::new());
+    let mut next_index = read.header().map(|header| header.last_leaf_index);
+    while let Some(start) = next_index {
+        entries.extend(read_history_page(&client, shard, start, LEAF_READ_COUNT_MAX).await?);
+        next_index = entries.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
+    }
+    entries.reverse();
+    let (status, version, size) = (read.status(), read.version(), read.size());
+    Ok(History { entries, status, version, shard, size })
+}
+
+/// Returns the leaf at `start` and up to `count - 1` of its predecessors, newest first.
+pub(crate) async fn read_history_page(
+    client: &Client,
+    shard: ShardId,
+    start: u64,
+    count: u32,
+) -> Result<Vec<Change>, Error> {
+    let page = client.read_leaves(shard, LeafRead::History { start, count }).await?;
+    page.leaves.iter().map(|leaf| Change::decode(shard, leaf)).collect()
+}
