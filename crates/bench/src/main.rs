@@ -39,6 +39,10 @@ use crate::report::Report;
 const EXIT_ERROR: u8 = 2;
 const EXIT_WRONG_ANSWER: u8 = 4;
 
+/// Versions are allocated on one thread and freed on another, which is slow in glibc.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     run_command(Command::parse()).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

@@ -24,6 +24,10 @@ struct Arguments {
     json: bool,
 }
 
+/// Versions are allocated on one thread and freed on another, which is slow in glibc.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> ExitCode {
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
