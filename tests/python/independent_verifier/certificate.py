@@ -1,0 +1,77 @@
+"""Manifests and quorum certificates, as docs/formats.md defines them."""
+
+import functools
+from itertools import pairwise
+
+from . import log_tree
+from .borsh import decode_value, encode_value
+from .messages import Certificate, Head
+from .primitives import hash_parts, require, verify_signature
+from .records import Cell, Manifest, RoundStatement, SignedManifest
+
+CELL_SIZE = 5
+QUORUM_SIZE = 3
+
+
+@functools.lru_cache(maxsize=8)
+def verify_manifest(encoded: bytes, root_key: bytes) -> Manifest:
+    """Decode the `Signed<Manifest>` in `encoded` and verify it against `root_key`."""
+    signed = decode_value(SignedManifest, encoded)
+    manifest = signed.value
+    message = b"freshledger/v1/manifest\0" + encode_value(manifest)
+    verify_signature(root_key, signed.signature, message)
+    require(manifest.cluster_id == hash_parts(root_key), "cluster_id is not the root key's hash")
+    require(1 <= manifest.shard_count <= 64, f"shard_count {manifest.shard_count} is not 1 to 64")
+    shards = [shard for shard in range(64) for cell in manifest.cells if cell.shards >> shard & 1]
+    require(shards == list(range(manifest.shard_count)), "a shard is not in exactly one cell")
+    for cell in manifest.cells:
+        require(len(cell.members) == CELL_SIZE, f"a cell has {len(cell.members)} members")
+    members = [member for cell in manifest.cells for member in cell.members]
+    require(len({member.id for member in members}) == len(members), "duplicate member id")
+    require(len({member.public_key for member in members}) == len(members), "duplicate member key")
+    return manifest
+
+
+def get_cell(manifest: Manifest, shard: int) -> Cell:
+    return next(cell for cell in manifest.cells if cell.shards >> shard & 1)
+
+
+def verify_heads(
+    manifest: Manifest, certificate: Certificate, heads: list[Head], heads_proof: list[bytes]
+) -> int:
+    """Verify that a quorum signed each of `heads`, and return the count of ignored signatures."""
+    require(bool(heads), "the response has no head")
+    leaves = [(head.shard, encode_value(head)) for head in heads]
+    log_tree.verify_leaves(leaves, manifest.shard_count, certificate.heads_root, heads_proof)
+    cell = get_cell(manifest, heads[0].shard)
+    for head in heads:
+        require(get_cell(manifest, head.shard) is cell, f"shard {head.shard} is in another cell")
+        require(head.epoch == cell.epoch, f"head has epoch {head.epoch}, expected {cell.epoch}")
+    for left, right in pairwise(certificate.signatures):
+        require(left.node < right.node, "signatures do not ascend strictly by node")
+
+    public_keys = {member.id: member.public_key for member in cell.members}
+    signer_counts = {head.shard: 0 for head in heads}
+    ignored_count = 0
+    for signature in certificate.signatures:
+        covered_shards = [
+            shard
+            for shard, count in signer_counts.items()
+            if count < QUORUM_SIZE and signature.shard_mask >> shard & 1
+        ]
+        if signature.node not in public_keys or not covered_shards:
+            ignored_count += 1
+            continue
+        statement = RoundStatement(
+            manifest.cluster_id,
+            certificate.nonce_root,
+            certificate.heads_root,
+            signature.shard_mask,
+        )
+        message = b"freshledger/v1/round\0" + encode_value(statement)
+        verify_signature(public_keys[signature.node], signature.signature, message)
+        for shard in covered_shards:
+            signer_counts[shard] += 1
+    for shard, count in signer_counts.items():
+        require(count == QUORUM_SIZE, f"shard {shard} has {count} signers, expected {QUORUM_SIZE}")
+    return ignored_count

@@ -1,0 +1,202 @@
+"""The client messages of docs/formats.md, except the operator's requests."""
+
+from dataclasses import dataclass, field
+
+from .borsh import U8, U32, U64
+from .records import Hash, Object, Position, Signature, SignedManifest, Write
+
+
+@dataclass
+class HeaderRead:
+    object: Object
+
+
+@dataclass
+class EntryRead:
+    object: Object
+    position: Position
+
+
+@dataclass
+class AccessRead:
+    object: Object
+    position: Position
+
+
+@dataclass
+class ListRead:
+    object: Object
+    start: Position
+    limit: U32
+
+
+Read = HeaderRead | EntryRead | AccessRead | ListRead
+
+
+@dataclass
+class RangeRead:
+    start: U64
+    count: U32
+
+
+@dataclass
+class HistoryRead:
+    start: U64
+    count: U32
+
+
+@dataclass
+class LeafRead:
+    kind: RangeRead | HistoryRead
+
+
+@dataclass
+class ShardRequest:
+    shard: U8
+    known_size: U64 = 0
+    reads: list[Read] = field(default_factory=list)
+    writes: list[Write] = field(default_factory=list)
+    leaf_read: LeafRead | None = None
+
+
+@dataclass
+class CertifiedRequest:
+    nonce: Hash
+    manifest_version: U64
+    is_bulk: bool
+    shards: list[ShardRequest]
+
+
+@dataclass
+class ConsistencyRequest:
+    shard: U8
+    from_size: U64
+    to_size: U64
+
+
+@dataclass
+class ManifestRequest:
+    pass
+
+
+Request = CertifiedRequest | ConsistencyRequest | ManifestRequest
+
+
+@dataclass
+class RequestFrame:
+    id: U64
+    request: Request
+
+
+@dataclass
+class Head:
+    shard: U8
+    epoch: U64
+    size: U64
+    log_root: Hash
+    state_root: Hash
+
+
+@dataclass
+class NodeSignature:
+    node: U32
+    shard_mask: U64
+    signature: Signature
+
+
+@dataclass
+class Certificate:
+    nonce_root: Hash
+    heads_root: Hash
+    signatures: list[NodeSignature]
+
+
+@dataclass
+class IndexedLeaf:
+    index: U64
+    data: bytes
+
+
+@dataclass
+class ShardAnswer:
+    head: Head
+    linked_size: U64
+    consistency_proof: list[Hash]
+    state_proof: bytes
+    write_leaf_indexes: list[U64 | None]
+    leaves: list[IndexedLeaf]
+    leaves_proof: list[Hash]
+
+
+@dataclass
+class CertifiedResponse:
+    certificate: Certificate
+    nonce_index: U32
+    nonce_count: U32
+    nonce_proof: list[Hash]
+    heads_proof: list[Hash]
+    answers: list[ShardAnswer]
+
+
+@dataclass
+class Overloaded:
+    retry_after_ms: U32
+
+
+@dataclass
+class NotActive:
+    pass
+
+
+@dataclass
+class Lagging:
+    pass
+
+
+@dataclass
+class NoQuorum:
+    pass
+
+
+@dataclass
+class StorageFailure:
+    message: str
+
+
+@dataclass
+class Unauthorized:
+    message: str
+
+
+@dataclass
+class Invalid:
+    message: str
+
+
+@dataclass
+class Refused:
+    shard_mask: U64
+    refusal: (
+        Overloaded
+        | NotActive
+        | Lagging
+        | NoQuorum
+        | StorageFailure
+        | SignedManifest
+        | Unauthorized
+        | Invalid
+    )
+
+
+@dataclass
+class ConsistencyResponse:
+    proof: list[Hash]
+
+
+Response = CertifiedResponse | Refused | ConsistencyResponse | SignedManifest
+
+
+@dataclass
+class ResponseFrame:
+    id: U64
+    response: Response

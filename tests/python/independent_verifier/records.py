@@ -1,0 +1,241 @@
+"""The signed structures, state records and log leaves of docs/formats.md."""
+
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import Annotated
+
+from .borsh import U8, U32, U64, Id
+
+Hash = Annotated[bytes, 32]
+PublicKey = Annotated[bytes, 32]
+Signature = Annotated[bytes, 64]
+
+
+@dataclass
+class Member:
+    id: U32
+    public_key: PublicKey
+    zone: str
+    address: str
+    peer_address: str
+
+
+@dataclass
+class Replacement:
+    retired: Member
+    successor: U32
+
+
+@dataclass
+class Cell:
+    epoch: U64
+    shards: U64
+    members: list[Member]
+    replacements: list[Replacement]
+
+
+@dataclass
+class Manifest:
+    cluster_id: Hash
+    version: U64
+    shard_count: U8
+    window: U64
+    cells: list[Cell]
+
+
+@dataclass
+class SignedManifest:
+    value: Manifest
+    signature: Signature
+
+
+@dataclass
+class RoundStatement:
+    cluster_id: Hash
+    nonce_root: Hash
+    heads_root: Hash
+    shard_mask: U64
+
+
+@dataclass
+class Anyone:
+    pass
+
+
+@dataclass
+class User:
+    id: Id
+
+
+@dataclass
+class Service:
+    id: Id
+
+
+@dataclass
+class Link:
+    token_hash: Hash
+
+
+@dataclass
+class Group:
+    id: Id
+
+
+Principal = Anyone | User | Service | Link | Group
+
+
+class Role(IntEnum):
+    VIEWER = 0
+    COMMENTER = 1
+    EDITOR = 2
+    OWNER = 3
+
+
+class Status(IntEnum):
+    ACTIVE = 0
+    TRASHED = 1
+    DELETED = 2
+
+
+@dataclass
+class Object:
+    kind: U8
+    digest: Hash
+
+
+@dataclass
+class Position:
+    section: U8
+    digest: Hash
+
+
+@dataclass
+class Header:
+    status: Status
+    last_leaf_index: U64
+    version: U64 | None
+
+
+@dataclass
+class Entry:
+    principal: Principal
+    role: Role | None
+    added_index: U64 | None
+
+
+@dataclass
+class Grant:
+    principal: Principal
+    role: Role
+
+
+@dataclass
+class Revoke:
+    principal: Principal
+
+
+@dataclass
+class Trash:
+    pass
+
+
+@dataclass
+class Untrash:
+    pass
+
+
+@dataclass
+class Delete:
+    pass
+
+
+@dataclass
+class AddMember:
+    principal: Principal
+
+
+@dataclass
+class RemoveMember:
+    principal: Principal
+
+
+@dataclass
+class DocumentBody:
+    id: Id
+    changes: list[Grant | Revoke | Trash | Untrash | Delete]
+
+
+@dataclass
+class GroupBody:
+    id: Id
+    changes: list[AddMember | RemoveMember]
+
+
+@dataclass
+class DeleteAccount:
+    principal: Principal
+
+
+@dataclass
+class RevokeCredential:
+    shard: U8
+    credential: U32
+
+
+@dataclass
+class ExpectedVersion:
+    version: U64 | None
+
+
+@dataclass
+class Write:
+    request_id: Annotated[bytes, 16]
+    base_size: U64
+    if_version: ExpectedVersion | None
+    body: DocumentBody | GroupBody | DeleteAccount | RevokeCredential
+
+
+@dataclass
+class Changed:
+    pass
+
+
+@dataclass
+class Unchanged:
+    pass
+
+
+class Rejection(IntEnum):
+    CREDENTIAL_REVOKED = 0
+    DOCUMENT_DELETED = 1
+    VERSION_MISMATCH = 2
+    STALE_BASE = 3
+    TOO_MANY_GROUPS = 4
+
+
+@dataclass
+class WriteContent:
+    credential: U32
+    write: Write
+    outcome: Changed | Unchanged | Rejection
+    previous_leaf_index: U64 | None
+
+
+@dataclass
+class EpochSignature:
+    node: U32
+    signature: Signature
+
+
+@dataclass
+class Activation:
+    epoch: U64
+    signatures: list[EpochSignature]
+
+
+@dataclass
+class Leaf:
+    format_version: U8
+    timestamp_ms: U64
+    content: WriteContent | SignedManifest | Activation

@@ -1,0 +1,176 @@
+"""The steps of "Verifying a response" in docs/formats.md."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from . import log_tree
+from .borsh import decode_value
+from .certificate import verify_heads
+from .keys import HEADER_POSITION, encode_key
+from .messages import (
+    AccessRead,
+    CertifiedResponse,
+    EntryRead,
+    Head,
+    HeaderRead,
+    HistoryRead,
+    ListRead,
+    RangeRead,
+    Read,
+    ShardAnswer,
+    ShardRequest,
+)
+from .primitives import VerificationError, require
+from .records import Entry, Header, Leaf, Manifest, Position, Status, WriteContent
+from .state_tree import Query, verify_queries
+
+ACCESS_RECORD_LIMIT = 259
+
+
+@dataclass
+class ObjectState:
+    """The proven records of one read. `entries` are in key order."""
+
+    header: Header | None
+    entries: list[Entry]
+
+    @property
+    def status(self) -> Status:
+        return self.header.status if self.header else Status.ACTIVE
+
+    @property
+    def version(self) -> int | None:
+        return self.header.version if self.header else None
+
+
+@dataclass
+class VerifiedAnswer:
+    """One shard's result. `writes` holds `None` where the outcome is unknown."""
+
+    head: Head
+    reads: list[ObjectState]
+    writes: list[WriteContent | None]
+    leaves: dict[int, Leaf]
+
+
+def verify_response(
+    manifest: Manifest,
+    nonce: bytes,
+    requests: list[ShardRequest],
+    response: CertifiedResponse,
+    trusted_heads: Mapping[int, Head],
+    *,
+    is_saved: bool = False,
+) -> list[VerifiedAnswer]:
+    """Verify `response` to `requests`. Each answer must be linked to its shard's trusted head."""
+    certificate = response.certificate
+    log_tree.verify_inclusion(
+        nonce,
+        response.nonce_index,
+        response.nonce_count,
+        certificate.nonce_root,
+        response.nonce_proof,
+    )
+    heads = [answer.head for answer in response.answers]
+    ignored_count = verify_heads(manifest, certificate, heads, response.heads_proof)
+    require(not is_saved or ignored_count == 0, "a saved response has an ignored signature")
+    requests_by_shard = {request.shard: request for request in requests}
+    verified = []
+    for answer in response.answers:
+        shard = answer.head.shard
+        require(shard in requests_by_shard, f"shard {shard} was not requested")
+        request = requests_by_shard[shard]
+        _verify_link(answer, trusted_heads.get(shard))
+        reads = _verify_reads(request.reads, answer)
+        verified.append(VerifiedAnswer(answer.head, reads, *_verify_leaves(request, answer)))
+    return verified
+
+
+def _verify_link(answer: ShardAnswer, trusted: Head | None) -> None:
+    head = answer.head
+    size, root = (trusted.size, trusted.log_root) if trusted else (0, log_tree.EMPTY_ROOT)
+    require(answer.linked_size == size, f"linked_size is {answer.linked_size}, expected {size}")
+    log_tree.verify_consistency(size, root, head.size, head.log_root, answer.consistency_proof)
+    if trusted and size == head.size:
+        require(trusted == head, f"two different heads at size {size}")
+
+
+def _build_queries(read: Read) -> list[Query]:
+    header = encode_key(read.object, HEADER_POSITION)
+    match read:
+        case HeaderRead():
+            return [Query(header, header, 1)]
+        case EntryRead(target, position):
+            key = encode_key(target, position)
+            return [Query(header, header, 1), Query(key, key, 1)]
+        case AccessRead(target, position):
+            key = encode_key(target, position)
+            last = encode_key(target, Position(1, b"\xff" * 32))
+            return [Query(header, last, ACCESS_RECORD_LIMIT), Query(key, key, 1)]
+        case ListRead(target, start, limit):
+            first = max(encode_key(target, start), encode_key(target, Position(1, bytes(32))))
+            last = encode_key(target, Position(2, b"\xff" * 32))
+            return [Query(header, header, 1), Query(first, last, limit)]
+
+
+def _verify_reads(reads: list[Read], answer: ShardAnswer) -> list[ObjectState]:
+    all_queries = [query for read in reads for query in _build_queries(read)]
+    results = verify_queries(answer.head.state_root, all_queries, answer.state_proof)
+    states = []
+    for read in reads:
+        queries = _build_queries(read)
+        require(len(results[queries[0]]) < ACCESS_RECORD_LIMIT, "group grants are incomplete")
+        records = dict(record for query in queries for record in results[query])
+        header = records.pop(encode_key(read.object, HEADER_POSITION), None)
+        entries = [decode_value(Entry, records[key]) for key in sorted(records)]
+        states.append(
+            ObjectState(None if header is None else decode_value(Header, header), entries)
+        )
+    return states
+
+
+def _verify_leaves(
+    request: ShardRequest, answer: ShardAnswer
+) -> tuple[list[WriteContent | None], dict[int, Leaf]]:
+    encoded = [(leaf.index, leaf.data) for leaf in answer.leaves]
+    log_tree.verify_leaves(encoded, answer.head.size, answer.head.log_root, answer.leaves_proof)
+    leaves = {index: decode_value(Leaf, data) for index, data in encoded}
+    for leaf in leaves.values():
+        require(leaf.format_version == 1, f"unknown leaf format_version {leaf.format_version}")
+
+    indexes = answer.write_leaf_indexes
+    require(len(indexes) == len(request.writes), "write_leaf_indexes and writes differ in length")
+    writes = [None if index is None else _get_write_content(leaves, index) for index in indexes]
+    for expected, content in zip(request.writes, writes, strict=True):
+        require(content is None or content.write == expected, "a leaf holds a different write")
+
+    read_leaves = {}
+    if request.leaf_read:
+        read_leaves = _follow_leaf_read(request.leaf_read.kind, answer.head.size, leaves)
+    require(leaves.keys() <= {*indexes, *read_leaves}, "a leaf was not requested")
+    return writes, read_leaves
+
+
+def _get_write_content(leaves: dict[int, Leaf], index: int) -> WriteContent:
+    require(index in leaves, f"leaf {index} is missing")
+    content = leaves[index].content
+    if not isinstance(content, WriteContent):
+        raise VerificationError(f"leaf {index} is not a write")
+    return content
+
+
+def _follow_leaf_read(
+    read: RangeRead | HistoryRead, size: int, leaves: dict[int, Leaf]
+) -> dict[int, Leaf]:
+    require(read.start >= size or read.start in leaves, f"leaf {read.start} is missing")
+    result: dict[int, Leaf] = {}
+    index: int | None = read.start
+    while index is not None and index in leaves and len(result) < read.count:
+        result[index] = leaves[index]
+        if isinstance(read, RangeRead):
+            index += 1
+        else:
+            previous = _get_write_content(leaves, index).previous_leaf_index
+            require(previous is None or previous < index, f"leaf {index} points to {previous}")
+            index = previous
+    return result

@@ -1,0 +1,210 @@
+"""The independent verifier as a client of real nodes."""
+
+import contextlib
+import dataclasses
+import os
+import time
+
+import pytest
+
+from independent_verifier import keys, log_tree, messages, records
+from independent_verifier.borsh import decode_value, encode_value
+from independent_verifier.certificate import get_cell, verify_manifest
+from independent_verifier.connection import Connection, read_hex_file
+from independent_verifier.messages import CertifiedResponse, LeafRead, ShardRequest
+from independent_verifier.primitives import VerificationError
+from independent_verifier.records import Grant, Position, Role, User
+from independent_verifier.response import verify_response
+from mutations import mutate_response
+
+TRANSIENT_REFUSALS = (messages.Overloaded, messages.NotActive, messages.Lagging, messages.NoQuorum)
+GRANTS = [Grant(User(f"u{index}"), Role(index % 4)) for index in range(20)] + [
+    Grant(keys.parse_principal(text), Role.VIEWER)
+    for text in ("anyone", "group:g", "link:token", "service:s")
+]
+
+
+class DocumentClient:
+    """Reads and writes one document, and keeps the last exchange so that tests can alter it."""
+
+    def __init__(self, cluster, manifest, document):
+        self.manifest, self.document = manifest, document
+        self.object = keys.get_document_object(document)
+        self.shard = keys.get_shard(self.object, manifest.shard_count)
+        self.member = get_cell(manifest, self.shard).members[0]
+        self.credential = read_hex_file(
+            cluster.directory / cluster.config["credential_file"], "credential"
+        )
+        self.connection = Connection(self.member, cluster.root_key, self.credential)
+        self.head = None
+        self.fetch_answer()
+
+    def fetch_answer(self, **fields):
+        self.trusted_heads = {self.shard: self.head} if self.head else {}
+        self.request = ShardRequest(self.shard, self.head.size if self.head else 0, **fields)
+        deadline = time.monotonic() + 60
+        while True:
+            self.nonce = os.urandom(32)
+            self.connection.send_request(
+                messages.CertifiedRequest(self.nonce, self.manifest.version, False, [self.request])
+            )
+            self.response = self.connection.receive_response()
+            if isinstance(self.response, CertifiedResponse):
+                break
+            assert isinstance(self.response.refusal, TRANSIENT_REFUSALS), self.response
+            assert time.monotonic() < deadline, self.response
+            time.sleep(0.1)
+        answer = self.verify_response(self.response)
+        self.head = answer.head
+        return answer
+
+    def verify_response(self, response):
+        (answer,) = verify_response(
+            self.manifest, self.nonce, [self.request], response, self.trusted_heads
+        )
+        return answer
+
+    def build_write(self, changes, if_version=None):
+        body = records.DocumentBody(self.document, changes)
+        return records.Write(os.urandom(16), self.head.size, if_version, body)
+
+    def write_changes(self, changes, if_version=None):
+        return self.fetch_answer(writes=[self.build_write(changes, if_version)]).writes[0]
+
+    def assert_every_altered_byte_is_rejected(self):
+        # A live response may carry signatures that are ignored, and those may hold any bytes.
+        certificate = self.response.certificate
+        covering = [item for item in certificate.signatures if item.shard_mask >> self.shard & 1]
+        certificate.signatures = covering[:3]
+        self.verify_response(self.response)
+        for tampered in mutate_response(encode_value(self.response)):
+            with contextlib.suppress(VerificationError):
+                response = decode_value(CertifiedResponse, tampered)
+                self.verify_response(response)
+                pytest.fail(f"accepted {response} in place of {self.response}")
+
+
+@pytest.fixture
+def client(cluster, manifest, request):
+    client = DocumentClient(cluster, manifest, request.node.name)
+    yield client
+    client.connection.close()
+
+
+def test_write_is_proven_by_its_leaf(cluster, client):
+    content = client.write_changes([Grant(User("ann"), Role.EDITOR)])
+    assert (content.outcome, content.previous_leaf_index) == (records.Changed(), None)
+    assert cluster.run_client("check", client.document, "user:ann")["role"] == "editor"
+    client.assert_every_altered_byte_is_rejected()
+    client.request.writes[0].body.changes[0].role = Role.OWNER
+    with pytest.raises(VerificationError, match="different write"):
+        client.verify_response(client.response)
+
+
+def test_outcomes_follow_the_documented_rules(client):
+    grant, revoke = Grant(User("ann"), Role.EDITOR), records.Revoke(User("ann"))
+    late_write = client.build_write([grant])
+    first = client.write_changes([grant], records.ExpectedVersion(None))
+    assert first.outcome == records.Changed()
+    assert client.fetch_answer(writes=[first.write]).writes == [first]
+    assert client.write_changes([grant]).outcome == records.Unchanged()
+    mismatch = client.write_changes([revoke], records.ExpectedVersion(None))
+    assert mismatch.outcome == records.Rejection.VERSION_MISMATCH
+    assert client.write_changes([revoke]).outcome == records.Changed()
+    assert (
+        client.fetch_answer(writes=[late_write]).writes[0].outcome == records.Rejection.STALE_BASE
+    )
+    client.write_changes([records.Delete()])
+    assert client.write_changes([grant]).outcome == records.Rejection.DOCUMENT_DELETED
+
+
+def test_paged_listing_is_complete(client):
+    client.write_changes(GRANTS)
+    entries, start, limit = [], keys.HEADER_POSITION, 7
+    while True:
+        (page,) = client.fetch_answer(reads=[messages.ListRead(client.object, start, limit)]).reads
+        client.assert_every_altered_byte_is_rejected()
+        entries += page.entries
+        if len(page.entries) < limit:
+            break
+        last = encode_value(keys.get_position(entries[-1].principal))
+        start = decode_value(Position, (int.from_bytes(last) + 1).to_bytes(len(last)))
+    expected = sorted(GRANTS, key=lambda grant: encode_value(keys.get_position(grant.principal)))
+    assert [Grant(entry.principal, entry.role) for entry in entries] == expected
+
+
+def test_one_proof_answers_many_overlapping_reads(client):
+    client.write_changes(GRANTS[::2])
+    reads = [
+        messages.EntryRead(client.object, keys.get_position(grant.principal)) for grant in GRANTS
+    ]
+    listing = messages.ListRead(client.object, keys.HEADER_POSITION, 5)
+    *states, page = client.fetch_answer(reads=[*reads, listing]).reads
+    assert [len(state.entries) for state in states] == [1, 0] * (len(GRANTS) // 2)
+    assert len(page.entries) == 5
+
+
+def test_consistency_proofs_link_every_older_head(client):
+    heads = []
+    for grant in GRANTS[:9]:
+        client.write_changes([grant])
+        heads.append(client.head)
+    assert client.response.answers[0].consistency_proof
+    client.assert_every_altered_byte_is_rejected()
+    new = client.head
+    for old in heads:
+        client.connection.send_request(messages.ConsistencyRequest(new.shard, old.size, new.size))
+        proof = client.connection.receive_response().proof
+        trees = (old.size, old.log_root, new.size, new.log_root)
+        log_tree.verify_consistency(*trees, proof)
+        for index in range(len(proof) + 1):
+            with pytest.raises(VerificationError):
+                log_tree.verify_consistency(
+                    *trees, [*proof[:index], bytes(32), *proof[index + 1 :]]
+                )
+
+
+def test_head_must_extend_the_trusted_head(client):
+    client.write_changes(GRANTS[:1])
+    client.write_changes(GRANTS[1:2])
+    client.trusted_heads[client.shard].log_root = bytes(32)
+    with pytest.raises(VerificationError):
+        client.verify_response(client.response)
+    client.fetch_answer()
+    client.trusted_heads = {client.shard: dataclasses.replace(client.head, state_root=b"\1" * 32)}
+    with pytest.raises(VerificationError):
+        client.verify_response(client.response)
+
+
+def test_replayed_response_is_rejected(client):
+    client.fetch_answer()
+    replayed = client.response
+    client.fetch_answer()
+    with pytest.raises(VerificationError):
+        client.verify_response(replayed)
+
+
+@pytest.mark.parametrize("is_history", [False, True])
+def test_leaf_read_has_no_gap(client, is_history):
+    start = client.head.size
+    written = [client.write_changes([grant]) for grant in GRANTS[:4]]
+    read = messages.HistoryRead(start + 3, 10) if is_history else messages.RangeRead(start, 10)
+    leaves = client.fetch_answer(leaf_read=LeafRead(read)).leaves
+    assert [leaf.content for leaf in leaves.values()] == (written[::-1] if is_history else written)
+    client.assert_every_altered_byte_is_rejected()
+    read.start = start + 1
+    with pytest.raises(VerificationError, match="not requested"):
+        client.verify_response(client.response)
+
+
+def test_node_serves_the_manifest(cluster, client):
+    client.connection.send_request(messages.ManifestRequest())
+    encoded = encode_value(client.connection.receive_response())
+    assert verify_manifest(encoded, cluster.root_key) == client.manifest
+
+
+def test_node_certificate_must_match_the_root_key_and_node(cluster, client):
+    with pytest.raises(VerificationError, match="invalid signature"):
+        Connection(client.member, client.member.public_key, client.credential)
+    with pytest.raises(VerificationError, match="the certificate is for"):
+        Connection(dataclasses.replace(client.member, id=99), cluster.root_key, client.credential)
