@@ -1,0 +1,253 @@
+//! Replays a shard's final log by the rules of `docs/records.md`.
+
+use std::collections::HashMap;
+
+use anyhow::Context;
+use freshledger_protocol::{
+    EntryPosition, Leaf, LeafContent, ObjectStatus, Outcome, Rejection, ShardId, Version, Write,
+    decode, encode,
+};
+
+use super::hashing::{StateRecord, compute_state_root};
+use super::{Property, ShardLog, Violations, compute_shard};
+use crate::history::{Call, History, Operation, WriteCall};
+use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT};
+use crate::namespace::Namespace;
+
+const STALE_BASE: Outcome = Outcome::Rejected(Rejection::StaleBase);
+
+/// One version of an object.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Revision {
+    pub(super) version: Version,
+    pub(super) state: ObjectState,
+    /// The index of the leaf that replaced it.
+    pub(super) next_version: Version,
+}
+
+#[derive(Default)]
+struct ObjectLog {
+    /// Each leaf that changed the object, with the state after it.
+    changes: Vec<(u64, ObjectState)>,
+    last_leaf_index: Option<u64>,
+    /// For each slot, and last for the status, the log size after the newest write that named it.
+    written_sizes: [u64; SLOT_COUNT as usize + 1],
+}
+
+fn get_key_index(change: Change) -> usize {
+    match change {
+        Change::Grant(slot, _) | Change::Revoke(slot) => slot.into(),
+        Change::SetStatus(_) => SLOT_COUNT.into(),
+    }
+}
+
+impl ObjectLog {
+    /// Applies `call` as the leaf at `index`, and returns the outcome that the rules demand.
+    fn apply_write(&mut self, index: u64, call: &WriteCall, base_size: u64) -> Outcome {
+        let (version, state) = self.changes.last().copied().unzip();
+        let state = state.unwrap_or_default();
+        self.last_leaf_index = Some(index);
+        if call.object.kind == Kind::Document && state.status == ObjectStatus::Deleted {
+            return Outcome::Rejected(Rejection::DocumentDeleted);
+        }
+        if call.if_version.is_some_and(|expected| expected != version) {
+            return Outcome::Rejected(Rejection::VersionMismatch);
+        }
+        let is_late = |change| self.written_sizes[get_key_index(change)] > base_size;
+        if call.iter_changes().any(|change| state.is_widened_by(change) && is_late(change)) {
+            return STALE_BASE;
+        }
+        call.iter_changes().for_each(|it| self.written_sizes[get_key_index(it)] = index + 1);
+        let new_state = call.iter_changes().fold(state, ObjectState::apply_change);
+        if new_state == state {
+            return Outcome::Unchanged;
+        }
+        self.changes.push((index, new_state));
+        Outcome::Changed
+    }
+
+    fn encode_records(&self, namespace: Namespace, object: ObjectId) -> Vec<StateRecord> {
+        let key = namespace.compute_key(object);
+        let (version, state) = self.changes.last().copied().unzip();
+        let state = state.unwrap_or_default();
+        let header = (state.status, self.last_leaf_index.expect("it has a leaf"), version);
+        let mut records = vec![(encode(&(key, EntryPosition::HEADER)), encode(&header))];
+        for slot in (0..SLOT_COUNT).filter(|slot| state.get_role(*slot).is_some()) {
+            let principal = namespace.build_principal(object, slot);
+            let (role, added_index) = if object.kind == Kind::Group {
+                let changes = self.changes.iter().rev();
+                let oldest = changes.take_while(|(_, state)| state.get_role(slot).is_some()).last();
+                (None, oldest.map(|(index, _)| *index))
+            } else {
+                (state.get_role(slot), None)
+            };
+            let position = EntryPosition::for_principal(&principal);
+            records.push((encode(&(key, position)), encode(&(principal, role, added_index))));
+        }
+        records
+    }
+}
+
+/// The leaves of one operation. All but the last were rejected as late, and then reissued.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct LoggedWrite {
+    pub(super) first_index: u64,
+    pub(super) last_index: u64,
+    pub(super) outcome: Outcome,
+}
+
+/// Every version of every object of one shard.
+#[derive(Default)]
+pub(super) struct Replay {
+    objects: HashMap<ObjectId, ObjectLog>,
+    /// By operation id.
+    pub(super) writes: HashMap<u64, LoggedWrite>,
+    /// For each leaf, the latest start of an operation that wrote it or an earlier leaf.
+    earliest_times_ns: Vec<u64>,
+    pub(super) is_state_root_checked: bool,
+}
+
+/// A leaf that holds a write.
+#[derive(Debug)]
+struct WriteLeaf {
+    shard: ShardId,
+    index: u64,
+    write: Write,
+    outcome: Outcome,
+    previous_leaf_index: Option<u64>,
+}
+
+impl Replay {
+    pub(super) fn new(
+        history: &History,
+        shard: ShardId,
+        log: &ShardLog,
+        violations: &Violations,
+    ) -> anyhow::Result<Self> {
+        let namespace = history.header.namespace;
+        let mut replay = Self::default();
+        let mut has_foreign_write = false;
+        for (bytes, index) in log.leaves.iter().zip(0..) {
+            let leaf: Leaf =
+                decode(bytes).with_context(|| format!("leaf {index} of shard {shard}"))?;
+            replay.earliest_times_ns.push(replay.get_earliest_time_ns(index));
+            let LeafContent::Write { write, outcome, previous_leaf_index, .. } = leaf.content
+            else {
+                continue;
+            };
+            let Some(operation_id) = namespace.find_operation_id(&write) else {
+                has_foreign_write = true;
+                continue;
+            };
+            let leaf = WriteLeaf { shard, index, write, outcome, previous_leaf_index };
+            match find_sender(history, operation_id, &leaf) {
+                Some((operation, call)) => {
+                    replay.check_identity(history, operation, &leaf, violations);
+                    replay.apply_leaf(call, &leaf, violations);
+                }
+                None => violations
+                    .add(Property::Linearizability, format_args!("no operation sent {leaf:?}")),
+            }
+        }
+        if let Some(head) = log.head.filter(|_| !has_foreign_write) {
+            replay.is_state_root_checked = true;
+            if replay.compute_state_root(namespace) != head.state_root {
+                let reason = "the state root differs from that of a replay";
+                violations.add(Property::Linearizability, format_args!("{reason}: {head:?}"));
+            }
+        }
+        Ok(replay)
+    }
+
+    /// Checks the rules for retries: at most once, inside the window, and no late reissue.
+    fn check_identity(
+        &mut self,
+        history: &History,
+        operation: &Operation,
+        leaf: &WriteLeaf,
+        violations: &Violations,
+    ) {
+        let WriteLeaf { index, outcome, write: Write { base_size, .. }, .. } = *leaf;
+        let report_violation = |reason| {
+            let property = Property::Linearizability;
+            violations.add(property, format_args!("{reason}: {leaf:?} of {operation:?}"));
+        };
+        if index.checked_sub(base_size).is_none_or(|age| age >= history.header.window) {
+            report_violation("applied outside the duplicate window");
+        } else if self.get_earliest_time_ns(base_size) > operation.end_ns {
+            report_violation("reissued after the call returned");
+        }
+        let previous = self.writes.get(&operation.id);
+        if previous.is_some_and(|it| it.outcome != STALE_BASE || it.last_index >= base_size) {
+            report_violation("applied twice");
+        }
+        let first_index = previous.map_or(index, |previous| previous.first_index);
+        self.writes.insert(operation.id, LoggedWrite { first_index, last_index: index, outcome });
+        let earliest_time_ns = &mut self.earliest_times_ns[index as usize];
+        *earliest_time_ns = operation.start_ns.max(*earliest_time_ns);
+    }
+
+    fn apply_leaf(&mut self, call: &WriteCall, leaf: &WriteLeaf, violations: &Violations) {
+        let object = self.objects.entry(call.object).or_default();
+        let previous_leaf_index = object.last_leaf_index;
+        let outcome = object.apply_write(leaf.index, call, leaf.write.base_size);
+        let expected = (outcome, previous_leaf_index);
+        if (leaf.outcome, leaf.previous_leaf_index) != expected {
+            let restores_access = leaf.outcome == Outcome::Changed
+                && matches!(outcome, STALE_BASE | Outcome::Rejected(Rejection::DocumentDeleted));
+            let property = if restores_access { Property::P4 } else { Property::Linearizability };
+            violations.add(property, format_args!("expected {expected:?} in {leaf:?}"));
+        }
+    }
+
+    fn compute_state_root(&self, namespace: Namespace) -> [u8; 32] {
+        let objects = self.objects.iter();
+        let mut records: Vec<_> =
+            objects.flat_map(|(object, log)| log.encode_records(namespace, *object)).collect();
+        records.sort_unstable();
+        compute_state_root(&records)
+    }
+
+    pub(super) fn get_size(&self) -> u64 {
+        self.earliest_times_ns.len() as u64
+    }
+
+    /// Returns a time before which the log cannot have had `size` leaves.
+    pub(super) fn get_earliest_time_ns(&self, size: u64) -> u64 {
+        size.checked_sub(1).map_or(0, |index| self.earliest_times_ns[index as usize])
+    }
+
+    /// Iterates over the revision of `object` at log size `size`, and all later ones.
+    pub(super) fn iter_revisions(
+        &self,
+        object: ObjectId,
+        size: u64,
+    ) -> impl Iterator<Item = Revision> {
+        let changes = self.objects.get(&object).map_or(&[][..], |log| &log.changes);
+        let applied_count = changes.partition_point(|(index, _)| *index < size);
+        (applied_count..=changes.len()).map(|count| {
+            let (version, state) = changes[..count].last().copied().unzip();
+            let next_version = changes.get(count).map(|(index, _)| *index);
+            Revision { version, state: state.unwrap_or_default(), next_version }
+        })
+    }
+
+    pub(super) fn get_revision(&self, object: ObjectId, size: u64) -> Revision {
+        self.iter_revisions(object, size).next().expect("every size has a revision")
+    }
+}
+
+/// Returns the operation `operation_id`, if it sent exactly the write in `leaf` to that shard.
+fn find_sender<'a>(
+    history: &'a History,
+    operation_id: u64,
+    leaf: &WriteLeaf,
+) -> Option<(&'a Operation, &'a WriteCall)> {
+    let operation = history.operations.get(operation_id as usize)?;
+    let Call::Write(call) = &operation.call else { return None };
+    let is_sender = history.header.namespace.build_body(operation_id, call) == leaf.write.body
+        && call.if_version == leaf.write.if_version
+        && call.base_size.is_none_or(|base_size| base_size == leaf.write.base_size)
+        && compute_shard(history, call.object) == leaf.shard;
+    is_sender.then_some((operation, call))
+}

@@ -1,0 +1,125 @@
+//! The checker's result.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+const EXAMPLE_COUNT_MAX: usize = 5;
+
+/// A property that a history must have.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Property {
+    /// An acknowledged write is in the final log and in every later head.
+    P1,
+    /// A read reflects every write that was acknowledged before it began.
+    P2,
+    /// Every head is a prefix of the final log.
+    P3,
+    /// Revoked access and deleted objects never return.
+    P4,
+    /// Nothing is answered without a majority, and no node sends an invalid proof.
+    P5,
+    /// Every result equals that of one sequential execution that respects real time.
+    Linearizability,
+}
+
+/// The violations of one property.
+#[derive(Debug, Clone, Default)]
+pub struct ViolationSummary {
+    /// Their number.
+    pub violation_count: usize,
+    /// Descriptions of the first few.
+    pub examples: Vec<String>,
+}
+
+/// Collects violations from several threads.
+#[derive(Default)]
+pub(super) struct Violations(Mutex<BTreeMap<Property, ViolationSummary>>);
+
+impl Violations {
+    pub(super) fn add(&self, property: Property, description: fmt::Arguments<'_>) {
+        let mut summaries = self.0.lock();
+        let summary = summaries.entry(property).or_default();
+        summary.violation_count += 1;
+        if summary.examples.len() < EXAMPLE_COUNT_MAX {
+            summary.examples.push(description.to_string());
+        }
+    }
+
+    pub(super) fn into_summaries(self) -> BTreeMap<Property, ViolationSummary> {
+        self.0.into_inner()
+    }
+}
+
+/// The faults of one kind. A gap is the time between two consecutive answers of one shard.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct FaultSummary {
+    /// How often the fault was injected.
+    pub fault_count: usize,
+    /// The longest gap in reads that overlaps one of those faults.
+    pub read_gap_max: Duration,
+    /// The same for writes.
+    pub write_gap_max: Duration,
+}
+
+/// What a history holds, and which properties it violates.
+#[derive(Debug, Clone)]
+pub struct Report {
+    /// All operations.
+    pub operation_count: usize,
+    /// Answered reads.
+    pub read_count: usize,
+    /// Acknowledged writes.
+    pub acknowledged_count: usize,
+    /// Writes with a proven rejection.
+    pub rejected_count: usize,
+    /// Writes with an unknown outcome.
+    pub unknown_count: usize,
+    /// Operations that failed without an effect.
+    pub failed_count: usize,
+    /// Heads whose log root was recomputed.
+    pub head_count: usize,
+    /// Operations that began while their client could reach no majority.
+    pub no_majority_count: usize,
+    /// Leaves in the final logs.
+    pub leaf_count: u64,
+    /// Shards whose final state root was recomputed: those that only this recording wrote to.
+    pub state_root_count: usize,
+    /// The faults, by name.
+    pub faults: BTreeMap<String, FaultSummary>,
+    /// The violations. The history passes if there is none.
+    pub violations: BTreeMap<Property, ViolationSummary>,
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, count) in [
+            ("operations", self.operation_count),
+            ("  answered reads", self.read_count),
+            ("  acknowledged writes", self.acknowledged_count),
+            ("  rejected writes", self.rejected_count),
+            ("  unknown outcomes", self.unknown_count),
+            ("  failed without effect", self.failed_count),
+            ("begun without a majority", self.no_majority_count),
+            ("replayed leaves", self.leaf_count as usize),
+            ("recomputed log roots", self.head_count),
+            ("recomputed state roots", self.state_root_count),
+            ("faults", self.faults.values().map(|summary| summary.fault_count).sum()),
+        ] {
+            writeln!(formatter, "{label:<30}{count:>10}")?;
+        }
+        writeln!(formatter, "\n{:<30}     count  read gap ms  write gap ms", "fault")?;
+        for (name, FaultSummary { fault_count, read_gap_max, write_gap_max }) in &self.faults {
+            let (read_ms, write_ms) = (read_gap_max.as_millis(), write_gap_max.as_millis());
+            writeln!(formatter, "{name:<30}{fault_count:>10}{read_ms:>13}{write_ms:>14}")?;
+        }
+        for (property, ViolationSummary { violation_count, examples }) in &self.violations {
+            writeln!(formatter, "\n{violation_count} violations of {property:?}:")?;
+            examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
+        }
+        let verdict = if self.violations.is_empty() { "no violation" } else { "FAILED" };
+        write!(formatter, "\nP1 to P5 and linearizability: {verdict}")
+    }
+}

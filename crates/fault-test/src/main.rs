@@ -1,0 +1,101 @@
+//! The `freshledger-fault-test` command.
+
+use std::fs;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::{Args, Parser};
+use freshledger_fault_test::checker::Report;
+use freshledger_fault_test::final_log::check_against_cluster;
+use freshledger_fault_test::history::History;
+use freshledger_fault_test::workload::{Rates, Recorder, Workload, load_client_parts};
+use tokio::runtime::Runtime;
+
+/// Records what clients see while nodes fail, and checks it against the ledger's promises.
+///
+/// Exits with 0 if every promise held, 1 on a violation, and 2 on any other error.
+#[derive(Debug, Parser)]
+#[command(version)]
+enum Command {
+    /// Record a workload on a running cluster, without injecting faults
+    Record(RecordArguments),
+    /// Check a recording against the final log of the healed cluster
+    Check(CheckArguments),
+}
+
+#[derive(Debug, Args)]
+struct RecordArguments {
+    /// A writer's client.toml
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// How long to offer load, such as 5m
+    #[arg(long, value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The history file to create
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    /// The seed of the workload
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    #[command(flatten)]
+    rates: Rates,
+}
+
+#[derive(Debug, Args)]
+struct CheckArguments {
+    /// A client.toml of the recorded cluster
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// The file that `record` wrote
+    #[arg(long, value_name = "FILE")]
+    history: PathBuf,
+    /// Lines of `NAME START END [no-majority]`, with times in Unix seconds
+    #[arg(long, value_name = "FILE")]
+    faults: Option<PathBuf>,
+}
+
+fn record_history(arguments: &RecordArguments) -> anyhow::Result<ExitCode> {
+    let runtime = Runtime::new()?;
+    let parts = load_client_parts(&arguments.config)?;
+    let recorder = Arc::new(Recorder::create(&arguments.output, parts.heads.manifest())?);
+    let workload =
+        Workload::start(&runtime, Arc::clone(&recorder), parts, arguments.rates, arguments.seed);
+    std::thread::sleep(arguments.duration);
+    workload.stop(&runtime)?;
+    recorder.close_file()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn check_recording(arguments: &CheckArguments) -> anyhow::Result<ExitCode> {
+    let parts = load_client_parts(&arguments.config)?;
+    let mut history = History::load(&arguments.history)?;
+    if let Some(path) = &arguments.faults {
+        let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
+        history.add_external_faults(&text).with_context(|| format!("invalid {path:?}"))?;
+    }
+    print_report(&check_against_cluster(&Runtime::new()?, parts, &history)?)
+}
+
+fn print_report(report: &Report) -> anyhow::Result<ExitCode> {
+    println!("{report}");
+    if !report.violations.is_empty() {
+        return Ok(ExitCode::FAILURE);
+    }
+    let has_answers = report.read_count > 0 && report.acknowledged_count > 0;
+    anyhow::ensure!(has_answers, "the history has no answered read or no acknowledged write");
+    Ok(ExitCode::SUCCESS)
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Record(arguments) => record_history(&arguments),
+        Command::Check(arguments) => check_recording(&arguments),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::from(2)
+    })
+}

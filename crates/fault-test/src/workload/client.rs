@@ -1,0 +1,174 @@
+//! A client that records each call and its reply.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use freshledger_client::{
+    CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Decision, Error, Listing,
+    Receipt, SavedHeads, TrustedManifest, WriteRequest,
+};
+use freshledger_protocol::{NodeId, ObjectStatus, Read, SignedCredential, SignedManifest, Write};
+use freshledger_transport::TextFile;
+
+use super::Recorder;
+use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply, WriteCall};
+use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, SLOT_COUNT};
+use crate::namespace::Namespace;
+
+/// Reads the credential and manifest that the `client.toml` at `path` names, but not its heads.
+pub fn load_client_parts(path: &Path) -> anyhow::Result<ClientParts> {
+    let config = ClientConfig::load(path)?;
+    let manifest = SignedManifest::load(&config.manifest_file)?;
+    Ok(ClientParts {
+        credential: SignedCredential::load(&config.credential_file)?,
+        heads: SavedHeads::new(TrustedManifest::open(&config.root_key, manifest)?, []),
+        seeds: config.seeds,
+    })
+}
+
+/// Its futures must run to completion, or the history lacks an operation.
+#[derive(Debug, Clone)]
+pub(crate) struct RecordingClient {
+    pub(crate) id: u32,
+    pub(crate) inner: Client,
+    coordinator: Option<NodeId>,
+    recorder: Arc<Recorder>,
+}
+
+impl RecordingClient {
+    /// Creates a client. `options.coordinator` must be a member in the manifest of `parts`.
+    pub(crate) fn new(
+        recorder: &Arc<Recorder>,
+        parts: ClientParts,
+        options: ClientOptions,
+    ) -> Self {
+        Self {
+            id: recorder.allocate_client_id(),
+            inner: Client::from_parts(parts, options).expect("the coordinator is a member"),
+            coordinator: options.coordinator,
+            recorder: Arc::clone(recorder),
+        }
+    }
+
+    pub(crate) async fn execute_call(&self, call: Call) -> Reply {
+        let id = self.recorder.allocate_operation_id();
+        let start_ns = self.recorder.read_clock_ns();
+        let reply = self.send_call(id, call).await.unwrap_or_else(convert_error);
+        self.record_operation(id, start_ns, call, reply.clone());
+        reply
+    }
+
+    /// Fetches all heads and checks each document for its slot. Returns whether all were answered.
+    pub(crate) async fn restore_working_set(&self, checks: &[(ObjectId, u8)]) -> bool {
+        let namespace = self.recorder.header.namespace;
+        let build_check = |&(document, slot): &(ObjectId, u8)| {
+            (namespace.build_identifier(document), namespace.build_principal(document, slot))
+        };
+        let working_set: Vec<_> = checks.iter().map(build_check).collect();
+        let start_ns = self.recorder.read_clock_ns();
+        let restored = self.inner.restore(&working_set).await;
+        let calls = checks.iter().map(|&(document, slot)| Call::Check(document, slot));
+        let results = restored.checks.into_iter().map(|result| result.map(convert_check));
+        let heads = (Call::FetchHeads, restored.heads.map(convert_heads));
+        let mut is_complete = true;
+        for (call, result) in calls.zip(results).chain([heads]) {
+            is_complete &= result.is_ok();
+            let id = self.recorder.allocate_operation_id();
+            self.record_operation(id, start_ns, call, result.unwrap_or_else(convert_error));
+        }
+        is_complete
+    }
+
+    fn record_operation(&self, id: u64, start_ns: u64, call: Call, reply: Reply) {
+        let Self { id: client_id, coordinator, .. } = *self;
+        let end_ns = self.recorder.read_clock_ns();
+        let operation = Operation { id, client_id, coordinator, start_ns, end_ns, call, reply };
+        self.recorder.record_event(Event::Operation(operation));
+    }
+
+    async fn send_call(&self, id: u64, call: Call) -> Result<Reply, Error> {
+        let (client, namespace) = (&self.inner, self.recorder.header.namespace);
+        Ok(match call {
+            Call::Write(call) => {
+                let Receipt { leaf_index, size, is_changed, .. } =
+                    client.write(build_write_request(namespace, id, &call)).await?;
+                Reply::Written { leaf_index, size, is_changed }
+            }
+            Call::Check(object, slot) => {
+                let principal = namespace.build_principal(object, slot);
+                convert_check(client.check(&namespace.build_identifier(object), &principal).await?)
+            }
+            Call::List(object) => {
+                let identifier = namespace.build_identifier(object);
+                let listing = match object.kind {
+                    Kind::Group => client.list_members(&identifier).await?,
+                    _ => client.list_acl(&identifier).await?,
+                };
+                convert_listing(namespace, object, &listing)
+            }
+            Call::ReadHeader(object) => {
+                let read = client.read(Read::Header { object: namespace.compute_key(object) });
+                let read = read.await?;
+                let value = ReadValue::Status(read.status());
+                Reply::Read { size: read.size(), version: read.version(), value }
+            }
+            Call::FetchHeads => convert_heads(client.fetch_heads().await?),
+        })
+    }
+}
+
+fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> WriteRequest {
+    let body = namespace.build_body(id, call);
+    match (call.base_size, call.if_version) {
+        (Some(base_size), if_version) => {
+            Write { request_id: namespace.build_request_id(id), base_size, if_version, body }.into()
+        }
+        (None, Some(version)) => WriteRequest::from(body).if_version(version),
+        (None, None) => body.into(),
+    }
+}
+
+fn convert_heads(heads: SavedHeads) -> Reply {
+    Reply::Heads(heads.heads().iter().map(|head| *head.head()).collect())
+}
+
+fn convert_check(result: CheckResult) -> Reply {
+    let status = match result.decision {
+        Decision::Allowed(_) | Decision::Denied => ObjectStatus::Active,
+        Decision::Trashed => ObjectStatus::Trashed,
+        Decision::Deleted => ObjectStatus::Deleted,
+    };
+    let value = ReadValue::Decision(status, result.decision.role());
+    Reply::Read { size: result.size, version: result.version, value }
+}
+
+fn convert_listing(namespace: Namespace, object: ObjectId, listing: &Listing) -> Reply {
+    let mut state = ObjectState { status: listing.status, ..ObjectState::default() };
+    let mut deleted_slots = 0;
+    for entry in &listing.entries {
+        let slot = (0..SLOT_COUNT)
+            .find(|slot| namespace.build_principal(object, *slot) == entry.principal)
+            .filter(|slot| state.get_role(*slot).is_none())
+            .filter(|_| entry.role.is_none() == (object.kind == Kind::Group));
+        let Some(slot) = slot else {
+            return Reply::Failed(Failure::UnexpectedEntry(format!("{entry:?}").into()));
+        };
+        state.roles[usize::from(slot)] = entry.role.or(Some(MEMBER_ROLE));
+        deleted_slots |= u8::from(entry.is_deleted) << slot;
+    }
+    let value = ReadValue::Listing(state, deleted_slots);
+    Reply::Read { size: listing.size, version: listing.version, value }
+}
+
+fn convert_error(error: Error) -> Reply {
+    let convert_cause = |cause: Error| match cause {
+        Error::Unavailable(_) => Failure::Unavailable,
+        Error::Fork(_) => Failure::Fork(cause.to_string().into()),
+        _ => Failure::InvalidResponse(cause.to_string().into()),
+    };
+    match error {
+        Error::Rejected(rejection) => Reply::Rejected(rejection),
+        Error::OutcomeUnknown(cause) => Reply::OutcomeUnknown(convert_cause(*cause)),
+        cause => Reply::Failed(convert_cause(cause)),
+    }
+}

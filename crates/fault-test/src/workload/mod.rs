@@ -1,0 +1,113 @@
+//! Open-loop load whose every call is recorded.
+
+mod client;
+mod generator;
+mod pool;
+mod recorder;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_client::ClientParts;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+pub(crate) use self::client::RecordingClient;
+pub use self::client::load_client_parts;
+pub(crate) use self::pool::ClientPool;
+pub use self::recorder::Recorder;
+
+const TICK_INTERVAL: Duration = Duration::from_millis(2);
+/// After a stall of this process, at most this much of the missed load is offered at once.
+const BURST_DURATION_MAX: Duration = Duration::from_millis(100);
+const BACKUP_INTERVAL: Duration = Duration::from_millis(250);
+const RESTORE_CHECK_COUNT: usize = 16;
+
+/// The offered load.
+#[derive(Debug, Clone, Copy, clap::Args)]
+pub struct Rates {
+    /// Writes each second. A quarter of them are read back at once
+    #[arg(long, default_value_t = 10_000)]
+    pub write_rate: u32,
+    /// Other reads each second
+    #[arg(long, default_value_t = 10_000)]
+    pub read_rate: u32,
+    /// New clients each second that restore from old heads
+    #[arg(long, default_value_t = 20)]
+    pub restore_rate: u32,
+}
+
+/// A running workload.
+#[derive(Debug)]
+pub struct Workload {
+    stop_sender: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+impl Workload {
+    /// Starts the load on the cluster that `parts` describes.
+    pub fn start(
+        runtime: &Runtime,
+        recorder: Arc<Recorder>,
+        parts: ClientParts,
+        rates: Rates,
+        seed: u64,
+    ) -> Self {
+        let pool = Arc::new(ClientPool::new(recorder, parts));
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let task = runtime.spawn(offer_load(Arc::clone(&pool), rates, seed, stop_receiver));
+        Self { stop_sender, task }
+    }
+
+    /// Stops the load, and waits until every call has returned.
+    pub fn stop(self, runtime: &Runtime) -> anyhow::Result<()> {
+        drop(self.stop_sender);
+        Ok(runtime.block_on(self.task)?)
+    }
+}
+
+async fn offer_load(
+    pool: Arc<ClientPool>,
+    rates: Rates,
+    seed: u64,
+    mut stop_receiver: oneshot::Receiver<()>,
+) {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let mut tasks = JoinSet::new();
+    let [mut ticks, mut backup_ticks] = [TICK_INTERVAL, BACKUP_INTERVAL].map(interval);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+    let start = Instant::now();
+    let mut offered_until = Duration::ZERO;
+    loop {
+        tokio::select! {
+            _ = &mut stop_receiver => break,
+            _ = backup_ticks.tick() => pool.save_backup(rng),
+            _ = ticks.tick() => {}
+        }
+        let now = start.elapsed();
+        let since = offered_until.max(now.saturating_sub(BURST_DURATION_MAX));
+        let list_due_calls = |rate: u32| (since * rate).as_secs()..(now * rate).as_secs();
+        offered_until = now;
+        for _ in list_due_calls(rates.write_rate) {
+            tasks.spawn(Arc::clone(&pool).run_random_write(SmallRng::from_rng(rng)));
+        }
+        for _ in list_due_calls(rates.read_rate) {
+            tasks.spawn(Arc::clone(&pool).run_random_read(SmallRng::from_rng(rng)));
+        }
+        for _ in list_due_calls(rates.restore_rate) {
+            let (client, checks) =
+                pool.prepare_restore(SmallRng::from_rng(rng), RESTORE_CHECK_COUNT, rng.random());
+            tasks.spawn(async move {
+                client.restore_working_set(&checks).await;
+            });
+        }
+        while let Some(result) = tasks.try_join_next() {
+            result.expect("a client panicked");
+        }
+    }
+    tasks.join_all().await;
+}

@@ -1,0 +1,138 @@
+//! The clients of a workload: long-lived, pinned to one node, and restored from old heads.
+
+use std::sync::Arc;
+
+use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
+use freshledger_protocol::NodeId;
+use parking_lot::RwLock;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use tokio::sync::Semaphore;
+
+use super::generator::{Generator, build_read_back};
+use super::{Recorder, RecordingClient};
+use crate::history::{Call, Reply};
+use crate::model::{Kind, ObjectId};
+
+const UNPINNED_CLIENT_COUNT: usize = 6;
+/// A client that is at this limit skips calls, so a stalled node does not stop the others' load.
+const CLIENT_CALLS_MAX: usize = 2_048;
+const BACKUP_COUNT_MAX: usize = 256;
+
+#[derive(Debug)]
+struct PooledClient {
+    client: RecordingClient,
+    permits: Semaphore,
+}
+
+#[derive(Debug)]
+pub(crate) struct ClientPool {
+    recorder: Arc<Recorder>,
+    parts: ClientParts,
+    /// The unpinned clients, then one for each member.
+    clients: RwLock<Vec<Arc<PooledClient>>>,
+    /// Earlier manifests and heads, oldest first. The first has no heads.
+    backups: RwLock<Vec<SavedHeads>>,
+}
+
+impl ClientPool {
+    pub(super) fn new(recorder: Arc<Recorder>, parts: ClientParts) -> Self {
+        let backups = RwLock::new(vec![parts.heads.clone()]);
+        let pool = Self { recorder, parts, clients: RwLock::default(), backups };
+        let heads = &pool.parts.heads;
+        let unpinned = (0..UNPINNED_CLIENT_COUNT).map(|_| pool.create_pooled_client(heads, None));
+        pool.clients.write().extend(unpinned);
+        pool.replace_pinned_clients(heads);
+        pool
+    }
+
+    fn create_client(&self, heads: &SavedHeads, coordinator: Option<NodeId>) -> RecordingClient {
+        let parts = ClientParts { heads: heads.clone(), ..self.parts.clone() };
+        let options = ClientOptions { coordinator, ..ClientOptions::default() };
+        RecordingClient::new(&self.recorder, parts, options)
+    }
+
+    fn create_pooled_client(&self, heads: &SavedHeads, node: Option<NodeId>) -> Arc<PooledClient> {
+        let permits = Semaphore::new(CLIENT_CALLS_MAX);
+        Arc::new(PooledClient { client: self.create_client(heads, node), permits })
+    }
+
+    fn replace_pinned_clients(&self, heads: &SavedHeads) {
+        let mut clients = self.clients.write();
+        clients.truncate(UNPINNED_CLIENT_COUNT);
+        let members = heads.manifest().members();
+        clients.extend(members.map(|member| self.create_pooled_client(heads, Some(member.id))));
+    }
+
+    /// Saves a long-lived client's heads for later restores, and follows membership changes.
+    pub(super) fn save_backup(&self, rng: &mut SmallRng) {
+        let heads = self.clients.read()[0].client.inner.trusted_heads();
+        let mut backups = self.backups.write();
+        if backups.last().is_some_and(|it| it.manifest().version < heads.manifest().version) {
+            self.replace_pinned_clients(&heads);
+        }
+        if backups.len() == BACKUP_COUNT_MAX {
+            backups.remove(rng.random_range(1..BACKUP_COUNT_MAX));
+        }
+        backups.push(heads);
+    }
+
+    async fn execute_on_any_client(&self, call: Call, rng: &mut SmallRng) -> Option<Reply> {
+        let pooled = Arc::clone(self.clients.read().choose(rng)?);
+        let _permit = pooled.permits.try_acquire().ok()?;
+        Some(Box::pin(pooled.client.execute_call(call)).await)
+    }
+
+    fn create_generator(&self, rng: SmallRng) -> Generator {
+        Generator::new(rng, self.recorder.read_clock_ns())
+    }
+
+    /// Returns the size of the shard of `object` in the newest backup.
+    fn get_backup_size(&self, object: ObjectId) -> u64 {
+        let header = self.recorder.header;
+        let shard = header.namespace.compute_key(object).compute_shard(header.shard_count);
+        self.backups.read().last().and_then(|it| it.get_head(shard)).map_or(0, |head| head.size)
+    }
+
+    pub(super) async fn run_random_read(self: Arc<Self>, rng: SmallRng) {
+        let mut generator = self.create_generator(rng);
+        self.execute_on_any_client(generator.draw_read(), &mut generator.rng).await;
+    }
+
+    pub(super) async fn run_random_write(self: Arc<Self>, rng: SmallRng) {
+        let mut generator = self.create_generator(rng);
+        let mut write = generator.draw_write();
+        let rng = &mut generator.rng;
+        if rng.random_bool(0.05)
+            && let Some(Reply::Read { version, .. }) =
+                self.execute_on_any_client(Call::ReadHeader(write.object), rng).await
+        {
+            write.if_version = Some(version);
+        }
+        // An account's deletion cannot hold a tag, so its `request_id` must identify it.
+        if write.object.kind == Kind::Account || rng.random_bool(0.1) {
+            write.base_size = Some(self.get_backup_size(write.object));
+        }
+        let reply = self.execute_on_any_client(Call::Write(write), rng).await;
+        // A stale read is most likely right after the acknowledgement, through another node.
+        if reply.is_some() && rng.random_bool(0.25) {
+            self.execute_on_any_client(build_read_back(&write), rng).await;
+        }
+    }
+
+    /// Creates a client from a random backup, and draws a working set of `check_count` checks.
+    pub(crate) fn prepare_restore(
+        &self,
+        mut rng: SmallRng,
+        check_count: usize,
+        is_pinned: bool,
+    ) -> (RecordingClient, Vec<(ObjectId, u8)>) {
+        let heads = self.backups.read().choose(&mut rng).expect("one backup exists").clone();
+        let members: Vec<_> = heads.manifest().members().map(|member| member.id).collect();
+        let coordinator = members.choose(&mut rng).copied().filter(|_| is_pinned);
+        let mut generator = self.create_generator(rng);
+        let checks = (0..check_count).map(|_| generator.draw_check()).collect();
+        (self.create_client(&heads, coordinator), checks)
+    }
+}
