@@ -39,7 +39,7 @@ impl Scope<'_> {
 
 /// Jobs in progress, each with a `Tag` that comes back with its result. Dropping it cancels them.
 pub(crate) struct Call<'a, Tag> {
-    scope: Scope<'a>,
+    pub(crate) scope: Scope<'a>,
     jobs: Vec<Option<(Arc<Job>, Tag)>>,
     pending_count: usize,
     completions: Arc<Mailbox<Completion>>,
@@ -68,18 +68,24 @@ impl<'a, Tag> Call<'a, Tag> {
     }
 
     /// Returns whether [`Self::receive_result`] has a result that needs no waiting.
-    pub(crate) fn has_result(&self) -> bool {
+    fn has_result(&self) -> bool {
         !self.received.is_empty()
+    }
+
+    /// Waits until a job has a result. Returns `false` if none is left, or at `deadline`.
+    pub(crate) async fn wait_for_result(&mut self, deadline: Instant) -> bool {
+        if self.received.is_empty() && self.pending_count > 0 {
+            let completions = &self.completions;
+            _ = timeout_at(deadline, poll_fn(|context| completions.poll_ready(context))).await;
+            self.completions.swap_items(&mut self.received);
+        }
+        self.has_result()
     }
 
     /// Returns the result of any job, or `None` if none is left. At the deadline all jobs fail.
     pub(crate) async fn receive_result(&mut self) -> Option<(Tag, Result<Output, Error>)> {
-        if self.received.is_empty() && self.pending_count > 0 {
-            let completions = &self.completions;
-            let completion = poll_fn(|context| completions.poll_ready(context));
-            if timeout_at(self.scope.deadline, completion).await.is_err() {
-                self.expire_jobs();
-            }
+        if !self.wait_for_result(self.scope.deadline).await && self.pending_count > 0 {
+            self.expire_jobs();
             self.completions.swap_items(&mut self.received);
         }
         let (index, result) = self.received.pop()?;

@@ -47,7 +47,7 @@ impl RunningCheck {
 }
 
 impl Scope<'_> {
-    /// Advances each check as soon as its own reads arrive, whatever other shards are doing.
+    /// Runs the steps of all `checks` together. A stalled shard fails only the checks that need it.
     async fn run_checks(self, checks: &mut [RunningCheck]) -> Vec<Result<CheckResult, Error>> {
         let mut results = vec![None; checks.len()];
         let mut call = ReadCall::new(self, 2 * checks.len());

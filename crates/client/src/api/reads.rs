@@ -6,11 +6,15 @@ use freshledger_protocol::{
     Principal, Read, ShardId,
 };
 use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
+use tokio::time::Instant;
 
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, Scope};
 use crate::job::{JobItems, Output, Work, count_list_entries};
 use crate::{Client, Error};
+
+/// Reads wait for a call's earlier reads for at most its remaining time divided by this.
+const HOLD_TIME_DIVISOR: u32 = 4;
 
 /// The result of [`Client::read_leaves`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,11 +29,13 @@ pub struct LeafPage {
 pub(super) struct ReadCall<'a, Tag> {
     call: Call<'a, JobItems<Tag>>,
     unsent: Vec<(ShardId, Read, Tag)>,
+    /// The latest time at which `unsent` is submitted.
+    submit_at: Option<Instant>,
 }
 
 impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     pub(super) fn new(scope: Scope<'a>, read_count: usize) -> Self {
-        Self { call: Call::new(scope), unsent: Vec::with_capacity(read_count) }
+        Self { call: Call::new(scope), unsent: Vec::with_capacity(read_count), submit_at: None }
     }
 
     pub(super) fn add_read(&mut self, shard: ShardId, read: Read, tag: Tag) {
@@ -40,15 +46,27 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     pub(super) async fn receive_reads(
         &mut self,
     ) -> Option<(JobItems<Tag>, Result<JobItems<ProvenRead>, Error>)> {
-        // Reads that follow from results which arrived together are submitted together.
-        if !self.call.has_result() {
+        if !self.unsent.is_empty() && !self.wait_for_earlier_read().await {
             self.submit_reads();
         }
         let (tags, output) = self.call.receive_result().await?;
         Some((tags, output.map(Output::into_reads)))
     }
 
+    /// Holds back the unsent reads while earlier ones are in progress, so that they share one request
+    /// for each cell, and are sent when the heads of all cells are known. The call waits for its
+    /// slowest read anyway. A stalled shard holds them for only a part of the remaining time.
+    async fn wait_for_earlier_read(&mut self) -> bool {
+        let deadline = self.call.scope.deadline;
+        let submit_at = self.submit_at.get_or_insert_with(|| {
+            let now = Instant::now();
+            now + (deadline - now) / HOLD_TIME_DIVISOR
+        });
+        self.call.wait_for_result(*submit_at).await
+    }
+
     fn submit_reads(&mut self) {
+        self.submit_at = None;
         self.unsent.sort_unstable_by_key(|(shard, ..)| *shard);
         let mut remaining = &self.unsent[..];
         while let Some(&(shard, ..)) = remaining.first() {
