@@ -3,6 +3,7 @@
 //! The crate performs no I/O. Provers read stored data through traits that the caller implements.
 
 pub mod log;
+mod sha256;
 pub mod state;
 
 /// A SHA-256 digest.

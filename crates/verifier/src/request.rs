@@ -1,5 +1,6 @@
 //! A request in flight, and the verification of its responses.
 
+use std::iter::zip;
 use std::sync::Arc;
 
 use freshledger_merkle::log;
@@ -10,7 +11,7 @@ use freshledger_protocol::{Nonce, ShardId};
 use crate::answer::Link;
 use crate::certified_head::Certification;
 use crate::leaves::verify_leaves;
-use crate::reads::verify_reads;
+use crate::reads::{ShardReads, verify_reads};
 use crate::{
     CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults, SignatureCache,
     TrustedManifest, VerifiedAnswer, VerifyError,
@@ -57,11 +58,7 @@ impl PendingRequest {
         let heads = answers.iter().map(|answer| answer.head).collect();
         let certification = Certification { certificate, heads, heads_proof };
         let heads = certification.verify_heads(&self.manifest, cache)?;
-        let mut verified_answers = Vec::with_capacity(answers.len());
-        for (head, answer) in heads.into_iter().zip(answers) {
-            verified_answers.push(self.verify_answer(&nonce_included, head, answer)?);
-        }
-        Ok(verified_answers)
+        self.verify_answers(&nonce_included, heads, answers)
     }
 
     fn verify_nonce(&self, response: &CertifiedResponse) -> Result<NonceIncluded, InvalidProof> {
@@ -81,22 +78,40 @@ impl PendingRequest {
         index.map_err(|_| InvalidProof::UnexpectedShard(shard))
     }
 
-    fn verify_answer(
+    fn verify_answers(
         &self,
         _: &NonceIncluded,
-        head: CertifiedHead,
-        mut answer: ShardAnswer,
-    ) -> Result<VerifiedAnswer, VerifyError> {
-        let index = self.find_shard_index(head.shard)?;
-        let (request, known_head) = (&self.request.shards[index], self.known_heads[index].as_ref());
-        let heads = known_head.map(|known| HeadPair::from_sequence(known.clone(), head.clone()));
-        let consistency_proof = std::mem::take(&mut answer.consistency_proof);
-        let link =
-            Link::verify_proof(heads.transpose()?, &head, answer.linked_size, consistency_proof)?;
-        let reads = verify_reads(&request.reads, &head, &answer.state_proof, &self.start)?;
-        let (writes, leaves) = verify_leaves(request, &head, answer)?;
-        let results = ProvenResults { reads, writes, leaves };
-        let unlinked = CertifiedAnswer { head, nonce: self.request.nonce, results };
-        Ok(VerifiedAnswer { unlinked, link })
+        heads: Vec<CertifiedHead>,
+        mut answers: Vec<ShardAnswer>,
+    ) -> Result<Vec<VerifiedAnswer>, VerifyError> {
+        let mut links = Vec::with_capacity(answers.len());
+        let mut shard_reads = Vec::with_capacity(answers.len());
+        for (head, answer) in heads.iter().zip(&mut answers) {
+            let index = self.find_shard_index(head.shard)?;
+            let (request, known_head) =
+                (&self.request.shards[index], self.known_heads[index].clone());
+            let pair = known_head.map(|known| HeadPair::from_sequence(known, head.clone()));
+            let proof = std::mem::take(&mut answer.consistency_proof);
+            links.push((
+                request,
+                Link::verify_proof(pair.transpose()?, head, answer.linked_size, proof)?,
+            ));
+            shard_reads.push(ShardReads {
+                reads: &request.reads,
+                head,
+                proof: &answer.state_proof,
+            });
+        }
+        let reads = verify_reads(&shard_reads, &self.start)?;
+        let mut verified_answers = Vec::with_capacity(answers.len());
+        for ((head, answer), ((request, link), reads)) in
+            zip(zip(heads, answers), zip(links, reads))
+        {
+            let (writes, leaves) = verify_leaves(request, &head, answer)?;
+            let results = ProvenResults { reads, writes, leaves };
+            let unlinked = CertifiedAnswer { head, nonce: self.request.nonce, results };
+            verified_answers.push(VerifiedAnswer { unlinked, link });
+        }
+        Ok(verified_answers)
     }
 }

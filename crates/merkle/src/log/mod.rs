@@ -17,10 +17,10 @@ pub use inclusion::{prove_inclusion, verify_inclusion};
 pub use leaves::{prove_leaves, verify_leaves};
 pub use memory::{MemoryLog, MemoryTree};
 pub use reader::{HashReader, LeafReader, ReadError, read_frontier};
-use sha2::{Digest, Sha256};
 pub use subtree::Subtree;
 
 use crate::Hash;
+use crate::sha256::hash_concatenation;
 
 /// The root of a tree without leaves: the SHA-256 of the empty string.
 pub const EMPTY_ROOT: Hash = [
@@ -33,15 +33,12 @@ const CHILDREN_PREFIX: u8 = 1;
 
 /// Returns `SHA-256(0x00 || leaf)`.
 pub fn hash_leaf(leaf: &[u8]) -> Hash {
-    Sha256::new().chain_update([LEAF_PREFIX]).chain_update(leaf).finalize().into()
+    hash_concatenation([&[LEAF_PREFIX], leaf])
 }
 
 /// Returns `SHA-256(0x01 || left || right)`.
 pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    let mut input = [CHILDREN_PREFIX; 65];
-    input[1..33].copy_from_slice(left);
-    input[33..].copy_from_slice(right);
-    Sha256::digest(input).into()
+    hash_concatenation([&[CHILDREN_PREFIX], left, right])
 }
 
 /// The reason why a proof is invalid.

@@ -5,6 +5,7 @@
 //! never on the page boundaries. `docs/state-tree.md` defines the hashes and the proof bytes.
 
 mod editor;
+mod hash_queue;
 mod hashing;
 mod node;
 mod page;
@@ -27,7 +28,7 @@ pub use prefix::Prefix;
 pub use proof_codec::ProofError;
 pub use query::Query;
 pub use tree::StateTree;
-pub use verify::{ProvenRecords, Record, verify_proof};
+pub use verify::{ProofInput, ProvenRecords, Record, verify_proof, verify_proofs};
 
 /// The length of every key.
 pub const KEY_BYTES: usize = 66;
