@@ -16,7 +16,7 @@ proofs from the same cached blocks, and the herd looks cheaper than it is.
 | **derive roots from consistency proofs** | any except powers of two | yes | one proof for each head, whatever the log's size |
 
 Only the third was built; the others were rejected by the reasoning in the table. A proof from size
-`m` contains every node of the old root unless `m` is a power of two, and verifying it against a
+`m` contains every node of the old root, and verifying it against a
 certified head authenticates that root.
 
 Its weakness is that the preparation reads the hashes that the herd will need. `--cold-cache`

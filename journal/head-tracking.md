@@ -15,12 +15,11 @@ These were compared by reasoning, not measured.
 
 ## Decision
 The last. An RFC 6962 consistency proof determines the old root unless the old size is a power of
-two. In that rare case the tracker verifies the proof itself.
+two. In that case the node puts the old root in front; see [audit.md](audit.md).
 
 The derivation also gives evidence. A proof that fails shows nothing, since anyone can corrupt one.
 A proof that is valid for the larger head but yields another old root shows that two signed heads of
-different sizes have different histories. From a power of two, such a fork is still refused, but is
-reported as an invalid proof.
+different sizes have different histories.
 
 A rollback cannot be proven to a third party: any two honest heads look the same as one. Offline
 verification therefore reports it separately from a fork.

@@ -28,6 +28,8 @@ pub(crate) enum Work {
     Recorded(Arc<PendingRequest>),
     /// The consistency proof between two heads.
     Link(HeadPair),
+    /// The root that the log of this head had at this size.
+    LogRoot(CertifiedHead, u64),
 }
 
 /// Returns the sum of the limits of the listings among `reads`.
@@ -49,6 +51,7 @@ pub(crate) enum Output {
     Leaves(CertifiedHead, Vec<ProvenLeaf>),
     Recorded(Box<CertifiedResponse>),
     Link(Vec<Hash>),
+    LogRoot(Hash),
 }
 
 impl Output {

@@ -89,6 +89,25 @@ fn inclusion_rejects_every_altered_input() {
 }
 
 #[test]
+fn prefix_proof_yields_the_old_root_and_the_consistency_proof() {
+    let log = build_log();
+    for new_size in 0..=SIZE_MAX {
+        for old_size in 0..=new_size {
+            let new_root = read_root(&log, new_size);
+            let proof = prove_prefix(&log, old_size, new_size).unwrap();
+            let expected = prove_consistency(&log, old_size, new_size).unwrap();
+            assert_eq!(
+                verify_prefix(old_size, new_size, &new_root, &proof),
+                Ok((read_root(&log, old_size), &expected[..]))
+            );
+            assert_only_exact_proof_passes(&proof, |proof| {
+                verify_prefix(old_size, new_size, &new_root, proof).map(drop)
+            });
+        }
+    }
+}
+
+#[test]
 fn consistency_rejects_every_altered_input() {
     let log = build_log();
     for new_size in 0..=SIZE_MAX {

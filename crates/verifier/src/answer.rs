@@ -80,8 +80,6 @@ pub(crate) enum Link {
     KnownHead,
     /// The head extends the log with this size and root.
     Proven { size: u64, log_root: Hash },
-    /// The proof starts at a power of two and so omits the old root, which only the tracker has.
-    Deferred { size: u64, proof: Vec<Hash> },
 }
 
 impl Link {
@@ -105,13 +103,7 @@ impl Link {
                 Self::Proven { size, log_root }
             });
         }
-        let log_root = match size {
-            0 => log::EMPTY_ROOT,
-            _ if size >= head.size => head.log_root,
-            _ if size.is_power_of_two() => return Ok(Self::Deferred { size, proof }),
-            _ => log::derive_old_root(size, head.size, &proof).unwrap_or_default(),
-        };
-        log::verify_consistency(size, &log_root, head.size, &head.log_root, &proof)
+        let (log_root, _) = log::verify_prefix(size, head.size, &head.log_root, &proof)
             .map_err(|error| InvalidProof::Consistency(head.shard, error))?;
         Ok(Self::Proven { size, log_root })
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::{Hash, log};
+use freshledger_protocol::wire::Request;
 use freshledger_protocol::{Certificate, Head};
 
 use crate::quorum::verify_quorum;
@@ -75,6 +76,21 @@ impl CertifiedHead {
     /// Returns the manifest that lists the signers.
     pub fn manifest(&self) -> &TrustedManifest {
         &self.source.0
+    }
+
+    /// Returns the request for the proof that [`Self::verify_prefix`] needs.
+    pub fn to_prefix_request(&self, size: u64) -> Request {
+        Request::GetConsistencyProof { shard: self.shard, from: size, to: self.size }
+    }
+
+    /// Returns the root that this head's log had at `size`, and the RFC 6962 part of `proof`.
+    pub fn verify_prefix<'a>(
+        &self,
+        size: u64,
+        proof: &'a [Hash],
+    ) -> Result<(Hash, &'a [Hash]), InvalidProof> {
+        log::verify_prefix(size, self.size, &self.log_root, proof)
+            .map_err(|error| InvalidProof::Consistency(self.shard, error))
     }
 
     pub(crate) fn certification(&self) -> &Certification {

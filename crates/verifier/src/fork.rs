@@ -109,8 +109,7 @@ impl HeadPair {
 
     /// Returns the request for the proof that [`Self::verify_link`] needs.
     pub fn to_request(&self) -> Request {
-        let (shard, from, to) = (self.smaller.shard, self.smaller.size, self.larger.size);
-        Request::GetConsistencyProof { shard, from, to }
+        self.larger.to_prefix_request(self.smaller.size)
     }
 
     /// Checks that the larger head extends the smaller one.
@@ -118,15 +117,21 @@ impl HeadPair {
     /// A proof that merely fails is invalid, since anyone can make one. It is evidence of a fork
     /// only if it links the larger head to another root at the smaller size.
     pub fn verify_link(&self, proof: &[Hash]) -> Result<(), VerifyError> {
-        self.verify_prefix(&self.smaller.log_root, proof).or_else(|error| {
-            let prefix_root = log::derive_old_root(self.smaller.size, self.larger.size, proof);
-            self.verify_prefix(&prefix_root.ok_or(error)?, proof)
-        })
+        let (prefix_root, proof) = self.larger.verify_prefix(self.smaller.size, proof)?;
+        if prefix_root == self.smaller.log_root {
+            Ok(())
+        } else {
+            self.verify_prefix_root(&prefix_root, proof)
+        }
     }
 
     /// Checks `proof` that the larger log had `prefix_root` at the smaller size, and reports a fork
     /// if that is not the smaller head's root.
-    pub fn verify_prefix(&self, prefix_root: &Hash, proof: &[Hash]) -> Result<(), VerifyError> {
+    pub(crate) fn verify_prefix_root(
+        &self,
+        prefix_root: &Hash,
+        proof: &[Hash],
+    ) -> Result<(), VerifyError> {
         let Self { smaller, larger } = self;
         log::verify_consistency(smaller.size, prefix_root, larger.size, &larger.log_root, proof)
             .map_err(|error| InvalidProof::Consistency(smaller.shard, error))?;

@@ -148,9 +148,6 @@ impl HeadTracker {
                 _ if newest.size == head.size || newest.size == 0 => {}
                 Link::Proven { size, log_root }
                     if *size == newest.size && *log_root == newest.log_root => {}
-                Link::Deferred { size, proof } if *size == newest.size => {
-                    pair_heads().verify_link(proof)?;
-                }
                 _ => {
                     return Ok(Acceptance::NeedsLink(UnlinkedAnswer {
                         heads: pair_heads(),

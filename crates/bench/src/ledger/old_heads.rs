@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use freshledger_client::SavedHeads;
-use freshledger_merkle::log::{ProofError, derive_old_root, verify_consistency};
+use freshledger_merkle::log::{ProofError, verify_prefix};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
@@ -68,10 +68,8 @@ pub(super) async fn fetch_old_heads(
     Ok(heads_by_client)
 }
 
-/// Avoids powers of two, whose root a consistency proof omits.
 fn choose_old_size(current_size: u64, random: u64) -> u64 {
-    let candidate = 1 + random % current_size.max(1);
-    (candidate..current_size).find(|size| !size.is_power_of_two()).unwrap_or(current_size)
+    random.checked_rem(current_size).map_or(0, |remainder| remainder + 1)
 }
 
 /// Sets the `log_root` of all `old_heads`, and changes to another node after an error.
@@ -146,9 +144,7 @@ async fn fill_roots(
         }
         responses.sort_by_key(|(id, _)| *id);
         for (OldHead { head, current, .. }, (_, proof)) in batch.iter_mut().zip(responses) {
-            head.log_root =
-                derive_old_root(head.size, current.size, &proof).unwrap_or(current.log_root);
-            verify_consistency(head.size, &head.log_root, current.size, &current.log_root, &proof)?;
+            head.log_root = verify_prefix(head.size, current.size, &current.log_root, &proof)?.0;
         }
         *filled_count += batch.len();
     }
@@ -160,10 +156,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn old_sizes_cover_the_log_except_powers_of_two() {
-        let mut sizes = Vec::from_iter((0..10).map(|random| choose_old_size(10, random)));
-        sizes.dedup();
-        assert_eq!(sizes, [3, 5, 6, 7, 9, 10]);
-        assert_eq!([0, 1, 2].map(|size| choose_old_size(size, 0)), [0, 1, 2]);
+    fn old_sizes_cover_the_log() {
+        assert!((0..10).map(|random| choose_old_size(10, random)).eq(1..=10));
+        assert_eq!(choose_old_size(0, 7), 0);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use freshledger_merkle::Hash;
 use freshledger_protocol::{InputError, PublicKey, ShardId};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
 use freshledger_verifier::{self as verifier, CertifiedHead, HeadPair, SavedHeads, VerifyError};
@@ -58,6 +59,19 @@ impl Client {
         let scope = self.begin_call();
         let output = scope.run_job(scope.validate_shard(shard)?, Work::Head).await?;
         Ok(output.into_head())
+    }
+
+    /// Returns the root that the log of `head` is proven to have had at `size`.
+    pub async fn fetch_log_root(&self, head: &CertifiedHead, size: u64) -> Result<Hash, Error> {
+        if size > head.size {
+            let reason = format!("{size} exceeds the head's size of {}", head.size);
+            return Err(InputError::new("size", reason).into());
+        }
+        let (scope, work) = (self.begin_call(), Work::LogRoot(head.clone(), size));
+        match scope.run_job(scope.validate_shard(head.shard)?, work).await? {
+            Output::LogRoot(root) => Ok(root),
+            _ => unreachable!("the output matches the work"),
+        }
     }
 
     /// Returns a fresh head of every shard.

@@ -212,7 +212,9 @@ impl Driver {
                     Output::Leaves(head.clone(), std::mem::take(&mut results.leaves))
                 }
                 Work::Recorded(_) => Output::Recorded(recorded.take().expect("it was recorded")),
-                Work::Link(_) => unreachable!("a link is not part of a certified request"),
+                Work::Link(_) | Work::LogRoot(..) => {
+                    unreachable!("a consistency proof is not part of a certified request")
+                }
             };
             self.finish_job(job, Ok(output));
         }

@@ -78,6 +78,7 @@ impl Driver {
         let first_work = parts[0].jobs.first().map(|job| &job.work);
         let payload = match first_work {
             Some(Work::Link(heads)) => Payload::Link(heads.clone()),
+            Some(Work::LogRoot(head, size)) => Payload::LogRoot(head.clone(), *size),
             Some(Work::Recorded(request)) => Payload::Certified(Arc::clone(request)),
             _ => {
                 // The batch is closed, so the nonce is created after all of its calls began.
@@ -95,6 +96,9 @@ impl Driver {
                 self.shared.statistics.lock().request_count += 1;
             }
             Payload::Link(heads) => coordinator.connection.queue_request(id, heads.to_request()),
+            Payload::LogRoot(head, size) => {
+                coordinator.connection.queue_request(id, head.to_prefix_request(*size))
+            }
         }
         coordinator.attempt_counts[class as usize] += 1;
         let (sent_at, is_probe) = (self.now, first_work.is_none());

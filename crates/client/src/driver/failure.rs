@@ -42,8 +42,8 @@ impl Driver {
                 !manifest.is_ok_and(|it| it.version > pending.request().manifest_version)
             }
             // A node proves consistency only up to a head that it has certified itself.
-            (Refusal::Lagging, Payload::Link(heads)) => {
-                self.send_probe(node, heads.larger().shard);
+            (Refusal::Lagging, Payload::Link(_) | Payload::LogRoot(..)) => {
+                self.send_probe(node, parts[0].shard);
                 parts[0].jobs[0].get_failure_count() >= SAME_NODE_RETRIES_MAX
             }
             _ => true,

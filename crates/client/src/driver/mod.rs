@@ -18,7 +18,7 @@ use std::task::{Context, Poll, Waker};
 
 use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
-use freshledger_verifier::{HeadPair, InvalidProof, PendingRequest};
+use freshledger_verifier::{CertifiedHead, HeadPair, InvalidProof, PendingRequest};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use self::delivery::Deliveries;
@@ -47,6 +47,7 @@ struct Attempt {
 enum Payload {
     Certified(Arc<PendingRequest>),
     Link(HeadPair),
+    LogRoot(CertifiedHead, u64),
 }
 
 /// The jobs of one shard in one request, in the order of their reads or writes.
@@ -200,6 +201,14 @@ impl Driver {
                 match heads.verify_link(&proof) {
                     Ok(()) => self.finish_job(&attempt.parts[0].jobs[0], Ok(Output::Link(proof))),
                     Err(error) => self.handle_verify_error(node, attempt.parts, error),
+                }
+            }
+            (Response::ConsistencyProof(proof), Payload::LogRoot(head, size)) => {
+                match head.verify_prefix(size, &proof) {
+                    Ok((root, _)) => {
+                        self.finish_job(&attempt.parts[0].jobs[0], Ok(Output::LogRoot(root)))
+                    }
+                    Err(error) => self.handle_verify_error(node, attempt.parts, error.into()),
                 }
             }
             _ => {

@@ -125,7 +125,9 @@ impl Batch {
                     && request.writes.len() + writes.len() <= SHARD_WRITES_MAX
                     && self.write_bytes + count_bytes(writes) <= BATCH_WRITE_BYTES_MAX
             }
-            Work::Leaves(_) | Work::Recorded(_) | Work::Link(_) => self.job_count == 0,
+            Work::Leaves(_) | Work::Recorded(_) | Work::Link(_) | Work::LogRoot(..) => {
+                self.job_count == 0
+            }
         }
     }
 
@@ -145,7 +147,7 @@ impl Batch {
             }
             // The leaves of several shards together could exceed the limit on a response.
             Work::Leaves(read) => (request.leaf_read, self.is_exclusive) = (Some(*read), true),
-            Work::Recorded(_) | Work::Link(_) => self.is_exclusive = true,
+            Work::Recorded(_) | Work::Link(_) | Work::LogRoot(..) => self.is_exclusive = true,
         }
     }
 }

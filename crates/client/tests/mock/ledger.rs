@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_client::TrustedManifest;
-use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_consistency};
+use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardAnswer};
 use freshledger_protocol::{
@@ -74,7 +74,7 @@ impl Ledger {
         match *request {
             Request::Certified(ref request) => self.answer_certified(request, sent_sizes),
             Request::GetConsistencyProof { shard, from, to } => Response::ConsistencyProof(
-                prove_consistency(&self.shards[shard.index()].log, from, to).unwrap(),
+                prove_prefix(&self.shards[shard.index()].log, from, to).unwrap(),
             ),
             Request::GetManifest => Response::Manifest(self.manifest.signed().clone()),
             _ => Response::Refused(ShardMask::EMPTY, Refusal::NotActive),

@@ -63,16 +63,46 @@ pub fn verify_consistency(
     check_root(&new_hash, new_root)
 }
 
-/// Returns the only `old_root` for which [`verify_consistency`] can accept `proof`. It verifies
-/// nothing. Returns `None` if `old_size` is a power of two, because the proof then omits that root.
-pub fn derive_old_root(old_size: u64, new_size: u64, proof: &[Hash]) -> Option<Hash> {
-    if old_size.count_ones() < 2 || old_size >= new_size {
-        return None;
+/// Proves the root that the tree of `new_size` leaves had at `old_size`.
+///
+/// This is the consistency proof, preceded by that root where RFC 6962 omits it. A verifier that
+/// holds another root thereby gets evidence of a fork, and not merely a proof that fails.
+pub fn prove_prefix(
+    reader: &(impl HashReader + ?Sized),
+    old_size: u64,
+    new_size: u64,
+) -> Result<Vec<Hash>, ReadError> {
+    let mut proof = prove_consistency(reader, old_size, new_size)?;
+    if is_old_root_omitted(old_size, new_size) {
+        proof.splice(..0, reader.read_hashes(&[find_last_subtree(old_size)])?);
     }
-    let (first, path) = proof.split_first()?;
-    let siblings = find_last_subtree(old_size).list_siblings(new_size).zip(path);
-    let left_siblings = siblings.filter(|(range, _)| range.start < old_size);
-    Some(left_siblings.fold(*first, |hash, (_, sibling)| hash_children(sibling, &hash)))
+    Ok(proof)
+}
+
+/// Verifies a proof from [`prove_prefix`]. Returns the root that the tree with `new_size` and
+/// `new_root` had at `old_size`, and the part of `proof` that is the RFC 6962 consistency proof.
+pub fn verify_prefix<'a>(
+    old_size: u64,
+    new_size: u64,
+    new_root: &Hash,
+    proof: &'a [Hash],
+) -> Result<(Hash, &'a [Hash]), ProofError> {
+    let (old_root, proof) = match proof.split_first() {
+        _ if old_size == 0 => (EMPTY_ROOT, proof),
+        Some((first, path)) if is_old_root_omitted(old_size, new_size) => (*first, path),
+        Some((first, path)) if old_size < new_size => {
+            let siblings = find_last_subtree(old_size).list_siblings(new_size).zip(path);
+            let left_siblings = siblings.filter(|(range, _)| range.start < old_size);
+            (left_siblings.fold(*first, |hash, (_, sibling)| hash_children(sibling, &hash)), proof)
+        }
+        _ => (*new_root, proof),
+    };
+    verify_consistency(old_size, &old_root, new_size, new_root, proof)?;
+    Ok((old_root, proof))
+}
+
+fn is_old_root_omitted(old_size: u64, new_size: u64) -> bool {
+    old_size.is_power_of_two() && old_size < new_size
 }
 
 /// Returns the largest complete subtree that ends at the nonzero `size`.

@@ -11,7 +11,7 @@ mod memory;
 mod reader;
 mod subtree;
 
-pub use consistency::{derive_old_root, prove_consistency, verify_consistency};
+pub use consistency::{prove_consistency, prove_prefix, verify_consistency, verify_prefix};
 pub use frontier::Frontier;
 pub use inclusion::{prove_inclusion, verify_inclusion};
 pub use leaves::{prove_leaves, verify_leaves};

@@ -46,7 +46,7 @@ pub fn prove_shard(
 ) -> Result<ShardAnswer, ProveError> {
     let head = version.head;
     let linked_size = linked_size.min(head.size);
-    let consistency_proof = log::prove_consistency(reader, linked_size, head.size)?;
+    let consistency_proof = log::prove_prefix(reader, linked_size, head.size)?;
 
     let mut queries = Vec::with_capacity(2 * request.reads.len());
     request.reads.iter().for_each(|read| read.append_queries(&mut queries));

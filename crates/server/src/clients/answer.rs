@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshledger_merkle::log::prove_consistency;
+use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
 use freshledger_protocol::{Credential, ShardId, ShardMask};
@@ -61,7 +61,7 @@ pub(super) fn build_consistency_response(
     from: u64,
     to: u64,
 ) -> Response {
-    match prove_consistency(&service.context.shards.get_log(shard).blocking_reader(), from, to) {
+    match prove_prefix(&service.context.shards.get_log(shard).blocking_reader(), from, to) {
         Ok(proof) => Response::ConsistencyProof(proof),
         Err(error) => Response::Refused(ShardMask::EMPTY, report_failure(shard, &error)),
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_merkle::log::prove_consistency;
+use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::{
@@ -87,7 +87,7 @@ impl Sessions {
                 self.submit_request(environment, node, origin, pending.collect());
             }
             Request::GetConsistencyProof { shard, from, to } => {
-                let response = match prove_consistency(&shards[shard.index()].log, from, to) {
+                let response = match prove_prefix(&shards[shard.index()].log, from, to) {
                     Ok(proof) => Response::ConsistencyProof(proof),
                     Err(_) => Response::Refused(ShardMask::EMPTY, Refusal::Lagging),
                 };

@@ -53,7 +53,7 @@ pub(super) fn verify_evidence(
     let [first, second] = heads.try_into().map_err(|_| InvalidProof::FieldMismatch("heads"))?;
     let comparison = HeadPair::new(first, second).and_then(|heads| match file.conflict {
         Conflict::DivergentPrefix { prefix_root, proof } => {
-            heads.verify_prefix(&prefix_root.0, &proof.0)
+            heads.verify_prefix_root(&prefix_root.0, &proof.0)
         }
         Conflict::Rollback if heads.smaller().size < heads.larger().size => {
             Err(heads.into_error(ForkKind::Rollback))

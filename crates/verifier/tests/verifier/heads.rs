@@ -95,7 +95,6 @@ fn two_extensions_of_one_head_are_not_thereby_linked() {
                     ForkKind::DivergentPrefix { .. }
                 ));
             }
-            Err(VerifyError::InvalidProof(InvalidProof::Consistency(..))) if newest_size == 4 => {}
             other => panic!("linked_size {linked_size}: {other:?}"),
         }
         assert_eq!(tracker.get_head(SHARD).unwrap().size, newest_size as u64);
@@ -168,6 +167,19 @@ fn older_versions_and_epochs_are_never_accepted() {
         ))));
     }
     assert!(matches!(tracker.accept_answer(in_flight), Ok(Acceptance::Superseded(None))));
+}
+
+#[test]
+fn fork_yields_offline_evidence_from_every_size() {
+    for known_size in 1..9 {
+        let mut branch = TestLedger::new(1, &"trash fork;".repeat(9));
+        let result = branch.refresh_heads(&mut build_tracker(known_size));
+        let Err(VerifyError::Fork(evidence)) = result else {
+            panic!("known_size {known_size}: {result:?}")
+        };
+        let verified = verify_file(&evidence.to_json(), &get_root_key(), None);
+        assert_eq!(verified, Ok(VerifiedFile::Fork(evidence)));
+    }
 }
 
 #[test]

@@ -189,7 +189,7 @@ impl TestLedger {
         let Request::GetConsistencyProof { shard, from, to } = request else {
             panic!("expected GetConsistencyProof, found {request:?}");
         };
-        log::prove_consistency(&self.shards[shard.index()].1, from, to).unwrap()
+        log::prove_prefix(&self.shards[shard.index()].1, from, to).unwrap()
     }
 
     pub(crate) fn run_request(

@@ -55,11 +55,8 @@ fn every_flipped_bit_of_every_kind_of_response_is_rejected() {
             let mut corrupt = bytes.clone();
             corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
             let Ok(response) = decode::<CertifiedResponse>(&corrupt) else { continue };
-            // A proof from another power of two cannot be checked, so the client must ask for its own.
-            let is_unlinked = response.answers[0].linked_size.is_power_of_two();
             match accept_response(response) {
                 Err(VerifyError::InvalidProof(_) | VerifyError::EpochMismatch { .. }) => {}
-                Ok(freshledger_verifier::Acceptance::NeedsLink(_)) if is_unlinked => {}
                 other => {
                     panic!("bit {bit_index} of the answer to {:?}: {other:?}", pending.request())
                 }
