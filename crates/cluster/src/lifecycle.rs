@@ -81,9 +81,7 @@ impl ClusterDirectory {
     }
 
     fn check_startable(&self, node: NodeId) -> Result<(), ClusterError> {
-        if let Some(pid) = self.find_pid(node)? {
-            return Err(ClusterError::AlreadyRunning { node, pid });
-        }
+        self.get_process(node).wait_until_unlocked()?;
         let config = self.load_node_config(node)?;
         for address in
             [config.listen_address, config.peer_listen_address, config.metrics_listen_address]

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
-use freshledger_server::NodeConfig;
+use freshledger_server::{LOCK_TIMEOUT, NodeConfig};
 use freshledger_transport::{FileError, read_text_file};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
@@ -52,10 +52,20 @@ impl NodeProcess {
                 Err(Errno::AGAIN | Errno::ACCESS) => {}
                 result => return result.map(|()| file).with_path(path),
             }
-            if let Some(pid) = self.find_pid()? {
+            self.wait_until_unlocked()?;
+        }
+    }
+
+    /// Fails if the node is running, but waits for a process that was just killed.
+    pub(crate) fn wait_until_unlocked(&self) -> Result<(), ClusterError> {
+        let deadline = Instant::now() + LOCK_TIMEOUT;
+        while let Some(pid) = self.find_pid()? {
+            if Instant::now() >= deadline {
                 return Err(ClusterError::AlreadyRunning { node: self.node, pid });
             }
+            std::thread::sleep(EXIT_POLL_INTERVAL);
         }
+        Ok(())
     }
 
     pub(crate) fn voucher_path(&self) -> PathBuf {

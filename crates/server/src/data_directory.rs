@@ -4,6 +4,7 @@ use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::ShardMask;
 use freshledger_replica::Mark;
@@ -14,6 +15,9 @@ use freshledger_storage::mark::MarkFile;
 use freshledger_storage::wal::{self, Wal};
 
 use crate::{NodeConfig, NodeError};
+
+/// How long a start waits for a lock. A killed process holds its locks until its memory is freed.
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A WAL with what was recovered from it and from the runtime mark.
 pub(crate) struct RecoveredWal {
@@ -46,7 +50,13 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
     };
     let directory = open().map_err(|error| build_directory_error(config, error))?;
     sync_parent_directory(path)?;
-    match directory.try_lock() {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    let mut result = directory.try_lock();
+    while matches!(result, Err(TryLockError::WouldBlock)) && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+        result = directory.try_lock();
+    }
+    match result {
         Ok(()) => Ok(directory),
         Err(TryLockError::WouldBlock) => {
             Err(build_directory_error(config, "another process uses it"))

@@ -19,7 +19,7 @@ mod shards;
 mod wal_writer;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig};
-pub use data_directory::format_node;
+pub use data_directory::{LOCK_TIMEOUT, format_node};
 pub use error::NodeError;
 pub use process::run_node;
 pub use shards::{ArchiveSettings, ShardError, StorageSettings};

@@ -111,6 +111,19 @@ fn foreground_node_is_found_and_its_zombie_is_not() {
 }
 
 #[test]
+fn node_waits_for_the_lock_of_its_previous_process() {
+    let cluster = TestCluster::create(InitOptions { shard_count: 1, ..InitOptions::default() });
+    cluster.start_node(NodeId(1)).unwrap();
+    let mut command = build_command(cluster.path(), "node --config nodes/1/node.toml");
+    let mut child = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_millis(200));
+    cluster.kill_node(NodeId(1)).unwrap();
+    wait_until(|| cluster.read_status()["nodes"][0]["state"] == "waiting");
+    assert_eq!(cluster.find_pid(NodeId(1)).unwrap(), Some(child.id()));
+    child.kill().and_then(|()| child.wait()).unwrap();
+}
+
+#[test]
 fn up_names_a_used_port_and_a_node_that_exits() {
     let cluster = TestCluster::create(InitOptions { shard_count: 1, ..InitOptions::default() });
     let address = cluster.load_node_config(NodeId(5)).unwrap().peer_listen_address;
