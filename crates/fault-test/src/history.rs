@@ -9,7 +9,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Head, NodeId, ObjectStatus, Rejection, Role, Version};
+use freshledger_protocol::{Head, NodeId, ObjectStatus, Rejection, Role, ShardId, Version};
 
 use crate::model::{Change, ObjectId, ObjectState};
 use crate::namespace::Namespace;
@@ -156,8 +156,8 @@ pub enum Effect {
     NoMajority,
     /// These nodes reach no majority during the whole interval, so they answer nothing.
     Isolation(Vec<NodeId>),
-    /// The clients with these ids receive altered responses.
-    Tampering(Vec<u32>),
+    /// The client with this id receives altered responses.
+    Tampering(u32),
 }
 
 /// An injected fault.
@@ -193,6 +193,12 @@ pub struct HistoryHeader {
     pub shard_count: u8,
     /// The cluster's duplicate window, in leaves.
     pub window: u64,
+}
+
+impl HistoryHeader {
+    pub(crate) fn compute_shard(&self, object: ObjectId) -> ShardId {
+        self.namespace.compute_key(object).compute_shard(self.shard_count)
+    }
 }
 
 /// One record of a history file.

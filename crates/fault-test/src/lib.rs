@@ -6,6 +6,8 @@
 pub mod checker;
 pub mod final_log;
 pub mod history;
+mod injection;
 pub mod model;
 pub mod namespace;
+pub mod scenarios;
 pub mod workload;

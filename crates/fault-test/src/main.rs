@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Parser};
+use freshledger_cluster::run_node_process;
 use freshledger_fault_test::checker::Report;
 use freshledger_fault_test::final_log::check_against_cluster;
 use freshledger_fault_test::history::History;
-use freshledger_fault_test::workload::{Rates, Recorder, Workload, load_client_parts};
+use freshledger_fault_test::scenarios::{RunOptions, RunResult, run_scenarios};
+use freshledger_fault_test::workload::{ClientPool, Rates, Recorder, Workload, load_client_parts};
 use tokio::runtime::Runtime;
 
 /// Records what clients see while nodes fail, and checks it against the ledger's promises.
@@ -20,10 +22,18 @@ use tokio::runtime::Runtime;
 #[derive(Debug, Parser)]
 #[command(version)]
 enum Command {
+    /// Inject faults into a temporary local cluster under load, and check the history
+    Run(RunOptions),
     /// Record a workload on a running cluster, without injecting faults
     Record(RecordArguments),
     /// Check a recording against the final log of the healed cluster
     Check(CheckArguments),
+    /// Run one node of the temporary cluster
+    #[command(hide = true)]
+    Node {
+        #[arg(long)]
+        config: PathBuf,
+    },
 }
 
 #[derive(Debug, Args)]
@@ -57,12 +67,20 @@ struct CheckArguments {
     faults: Option<PathBuf>,
 }
 
+fn run_local_test(options: RunOptions) -> anyhow::Result<ExitCode> {
+    let RunResult { report, scenario_result } = run_scenarios(&std::env::current_exe()?, options)?;
+    let exit_code = print_report(&report);
+    let Err(error) = scenario_result else { return exit_code };
+    println!("FAILED: {error:#}");
+    Ok(ExitCode::FAILURE)
+}
+
 fn record_history(arguments: &RecordArguments) -> anyhow::Result<ExitCode> {
     let runtime = Runtime::new()?;
     let parts = load_client_parts(&arguments.config)?;
     let recorder = Arc::new(Recorder::create(&arguments.output, parts.heads.manifest())?);
-    let workload =
-        Workload::start(&runtime, Arc::clone(&recorder), parts, arguments.rates, arguments.seed);
+    let pool = ClientPool::new(Arc::clone(&recorder), parts);
+    let workload = Workload::start(&runtime, pool, arguments.rates, arguments.seed);
     std::thread::sleep(arguments.duration);
     workload.stop(&runtime)?;
     recorder.close_file()?;
@@ -91,6 +109,10 @@ fn print_report(report: &Report) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
+        Command::Run(options) => run_local_test(options),
+        Command::Node { config } => {
+            run_node_process(&config).map(|()| ExitCode::SUCCESS).map_err(Into::into)
+        }
         Command::Record(arguments) => record_history(&arguments),
         Command::Check(arguments) => check_recording(&arguments),
     };

@@ -43,7 +43,8 @@ impl Namespace {
         }
     }
 
-    pub(crate) fn build_request_id(self, operation_id: u64) -> RequestId {
+    /// Returns the `request_id` of the operation `operation_id`, if its `base_size` is fixed.
+    pub fn build_request_id(self, operation_id: u64) -> RequestId {
         RequestId((u128::from(self.0) << 64 | u128::from(operation_id)).to_le_bytes())
     }
 

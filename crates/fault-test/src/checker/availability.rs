@@ -11,9 +11,7 @@ use crate::history::{Call, Condition, Effect, Failure, Fault, History, Operation
 /// Checks that every failure is a timeout, except where a proxy altered the responses.
 pub(super) fn check_failures(history: &History, violations: &Violations) {
     let is_tampered = |operation: &Operation| {
-        history.conditions.iter().any(|condition| {
-            matches!(&condition.effect, Effect::Tampering(ids) if ids.contains(&operation.client_id))
-        })
+        history.conditions.iter().any(|it| it.effect == Effect::Tampering(operation.client_id))
     };
     for operation in &history.operations {
         let (Reply::Failed(failure) | Reply::OutcomeUnknown(failure)) = &operation.reply else {
@@ -72,14 +70,15 @@ pub(super) fn measure_gaps(
     summaries
 }
 
-/// Lists the times of the shard's answers in order, between 0 and the start of its last call.
+/// Lists 0, the times of the shard's answers, and the start of its last call if that is later.
 fn list_answer_times(shard: &Shard<'_>, is_write: bool) -> Vec<u64> {
     let operations =
         shard.operations.iter().filter(|it| matches!(it.call, Call::Write(_)) == is_write);
     let last_start_ns = operations.clone().map(|operation| operation.start_ns).max();
     let answers = operations.filter(|operation| operation.reply.is_answer());
-    let mut times: Vec<_> = answers.map(|it| it.end_ns).chain([0]).chain(last_start_ns).collect();
+    let mut times: Vec<_> = answers.map(|it| it.end_ns).chain([0]).collect();
     times.sort_unstable();
+    times.extend(last_start_ns.filter(|start_ns| Some(start_ns) > times.last()));
     times
 }
 

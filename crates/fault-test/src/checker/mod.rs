@@ -21,7 +21,6 @@ use self::report::Violations;
 pub use self::report::{FaultSummary, Property, Report, ViolationSummary};
 use self::timeline::Timeline;
 use crate::history::{History, Operation, Reply};
-use crate::model::ObjectId;
 
 /// The log of one shard, read after the recording ended.
 #[derive(Debug, Clone, Default)]
@@ -76,21 +75,18 @@ pub fn check_history(
         head_count: count_replies(|it| if let Reply::Heads(heads) = it { heads.len() } else { 0 }),
         no_majority_count,
         leaf_count: shards.iter().map(|shard| shard.replay.get_size()).sum(),
+        stale_base_count: shards.iter().map(|shard| shard.replay.stale_base_count).sum(),
         state_root_count: shards.iter().filter(|it| it.replay.is_state_root_checked).count(),
         faults: availability::measure_gaps(history, &shards),
         violations: violations.into_summaries(),
     })
 }
 
-fn compute_shard(history: &History, object: ObjectId) -> ShardId {
-    history.header.namespace.compute_key(object).compute_shard(history.header.shard_count)
-}
-
 fn group_by_shard(history: &History) -> Vec<Vec<&Operation>> {
     let mut groups = vec![Vec::new(); history.header.shard_count.into()];
     for operation in &history.operations {
         match operation.call.get_object() {
-            Some(object) => groups[compute_shard(history, object).index()].push(operation),
+            Some(object) => groups[history.header.compute_shard(object).index()].push(operation),
             None => groups.iter_mut().for_each(|group| group.push(operation)),
         }
     }

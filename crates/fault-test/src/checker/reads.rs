@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use freshledger_protocol::{ObjectStatus, Role};
 
-use super::{Property, Shard, Violations, compute_shard};
+use super::{Property, Shard, Violations};
 use crate::history::{Call, History, Operation, ReadValue, Reply};
 use crate::model::{
     ACCOUNT_COUNT, ANYONE_SLOT, FIRST_GROUP_SLOT, GROUP_COUNT, Kind, ObjectId, ObjectState,
@@ -141,7 +141,7 @@ impl ReadContext<'_> {
     ) -> bool {
         let start_ns = self.operation.start_ns.max(*times.start());
         let end_ns = self.operation.end_ns.min(*times.end());
-        let shard = &self.shards[compute_shard(self.history, object).index()];
+        let shard = &self.shards[self.history.header.compute_shard(object).index()];
         let revisions =
             shard.replay.iter_revisions(object, shard.timeline.find_floor(start_ns).size);
         revisions

@@ -9,7 +9,7 @@ use freshledger_protocol::{
 };
 
 use super::hashing::{StateRecord, compute_state_root};
-use super::{Property, ShardLog, Violations, compute_shard};
+use super::{Property, ShardLog, Violations};
 use crate::history::{Call, History, Operation, WriteCall};
 use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT};
 use crate::namespace::Namespace;
@@ -104,6 +104,7 @@ pub(super) struct Replay {
     pub(super) writes: HashMap<u64, LoggedWrite>,
     /// For each leaf, the latest start of an operation that wrote it or an earlier leaf.
     earliest_times_ns: Vec<u64>,
+    pub(super) stale_base_count: usize,
     pub(super) is_state_root_checked: bool,
 }
 
@@ -191,6 +192,7 @@ impl Replay {
         let object = self.objects.entry(call.object).or_default();
         let previous_leaf_index = object.last_leaf_index;
         let outcome = object.apply_write(leaf.index, call, leaf.write.base_size);
+        self.stale_base_count += usize::from(outcome == STALE_BASE);
         let expected = (outcome, previous_leaf_index);
         if (leaf.outcome, leaf.previous_leaf_index) != expected {
             let restores_access = leaf.outcome == Outcome::Changed
@@ -248,6 +250,6 @@ fn find_sender<'a>(
     let is_sender = history.header.namespace.build_body(operation_id, call) == leaf.write.body
         && call.if_version == leaf.write.if_version
         && call.base_size.is_none_or(|base_size| base_size == leaf.write.base_size)
-        && compute_shard(history, call.object) == leaf.shard;
+        && history.header.compute_shard(call.object) == leaf.shard;
     is_sender.then_some((operation, call))
 }

@@ -85,6 +85,8 @@ pub struct Report {
     pub no_majority_count: usize,
     /// Leaves in the final logs.
     pub leaf_count: u64,
+    /// Those of them that hold a write which was rejected as late.
+    pub stale_base_count: usize,
     /// Shards whose final state root was recomputed: those that only this recording wrote to.
     pub state_root_count: usize,
     /// The faults, by name.
@@ -104,6 +106,7 @@ impl fmt::Display for Report {
             ("  failed without effect", self.failed_count),
             ("begun without a majority", self.no_majority_count),
             ("replayed leaves", self.leaf_count as usize),
+            ("  rejected as late", self.stale_base_count),
             ("recomputed log roots", self.head_count),
             ("recomputed state roots", self.state_root_count),
             ("faults", self.faults.values().map(|summary| summary.fault_count).sum()),

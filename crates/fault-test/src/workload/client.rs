@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshledger_client::{
     CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Decision, Error, Listing,
@@ -31,7 +32,7 @@ pub fn load_client_parts(path: &Path) -> anyhow::Result<ClientParts> {
 pub(crate) struct RecordingClient {
     pub(crate) id: u32,
     pub(crate) inner: Client,
-    coordinator: Option<NodeId>,
+    pub(crate) coordinator: Option<NodeId>,
     recorder: Arc<Recorder>,
 }
 
@@ -48,6 +49,11 @@ impl RecordingClient {
             coordinator: options.coordinator,
             recorder: Arc::clone(recorder),
         }
+    }
+
+    /// Returns a clone whose calls have this `timeout`.
+    pub(crate) fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { inner: self.inner.with_timeout(timeout), ..self.clone() }
     }
 
     pub(crate) async fn execute_call(&self, call: Call) -> Reply {

@@ -8,7 +8,6 @@ mod recorder;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_client::ClientParts;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::runtime::Runtime;
@@ -18,7 +17,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 pub(crate) use self::client::RecordingClient;
 pub use self::client::load_client_parts;
-pub(crate) use self::pool::ClientPool;
+pub(crate) use self::generator::FIRST_RESERVED_TENANT;
+pub use self::pool::ClientPool;
 pub use self::recorder::Recorder;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(2);
@@ -49,17 +49,10 @@ pub struct Workload {
 }
 
 impl Workload {
-    /// Starts the load on the cluster that `parts` describes.
-    pub fn start(
-        runtime: &Runtime,
-        recorder: Arc<Recorder>,
-        parts: ClientParts,
-        rates: Rates,
-        seed: u64,
-    ) -> Self {
-        let pool = Arc::new(ClientPool::new(recorder, parts));
+    /// Starts the load on the clients of `pool`.
+    pub fn start(runtime: &Runtime, pool: Arc<ClientPool>, rates: Rates, seed: u64) -> Self {
         let (stop_sender, stop_receiver) = oneshot::channel();
-        let task = runtime.spawn(offer_load(Arc::clone(&pool), rates, seed, stop_receiver));
+        let task = runtime.spawn(offer_load(pool, rates, seed, stop_receiver));
         Self { stop_sender, task }
     }
 

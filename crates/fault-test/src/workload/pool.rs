@@ -26,8 +26,9 @@ struct PooledClient {
     permits: Semaphore,
 }
 
+/// The clients of one recording.
 #[derive(Debug)]
-pub(crate) struct ClientPool {
+pub struct ClientPool {
     recorder: Arc<Recorder>,
     parts: ClientParts,
     /// The unpinned clients, then one for each member.
@@ -37,14 +38,15 @@ pub(crate) struct ClientPool {
 }
 
 impl ClientPool {
-    pub(super) fn new(recorder: Arc<Recorder>, parts: ClientParts) -> Self {
+    /// Creates clients of the cluster that `parts` describes.
+    pub fn new(recorder: Arc<Recorder>, parts: ClientParts) -> Arc<Self> {
         let backups = RwLock::new(vec![parts.heads.clone()]);
         let pool = Self { recorder, parts, clients: RwLock::default(), backups };
         let heads = &pool.parts.heads;
         let unpinned = (0..UNPINNED_CLIENT_COUNT).map(|_| pool.create_pooled_client(heads, None));
         pool.clients.write().extend(unpinned);
         pool.replace_pinned_clients(heads);
-        pool
+        Arc::new(pool)
     }
 
     fn create_client(&self, heads: &SavedHeads, coordinator: Option<NodeId>) -> RecordingClient {
@@ -90,8 +92,7 @@ impl ClientPool {
 
     /// Returns the size of the shard of `object` in the newest backup.
     fn get_backup_size(&self, object: ObjectId) -> u64 {
-        let header = self.recorder.header;
-        let shard = header.namespace.compute_key(object).compute_shard(header.shard_count);
+        let shard = self.recorder.header.compute_shard(object);
         self.backups.read().last().and_then(|it| it.get_head(shard)).map_or(0, |head| head.size)
     }
 

@@ -1,0 +1,170 @@
+//! Loopback proxies that carry all peer traffic, and block or delay each direction of each link.
+//!
+//! A proxy listens on a node's peer address in the manifest, and the node moves to another port.
+//! The proxy terminates TLS, because only the handshake tells which peer is connecting.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use freshledger_cluster::{ClusterDirectory, PortReservation};
+use freshledger_protocol::NodeId;
+use freshledger_transport::{NodeTls, TlsStream};
+use parking_lot::RwLock;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf, split};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::time::{Instant, sleep_until};
+
+use super::load_node_tls;
+
+/// Exceeds every node id of a run, replacements included.
+const PORT_COUNT: usize = 32;
+const THREAD_COUNT: usize = 3;
+const CHUNK_BYTES_MAX: usize = 16 << 10;
+const QUEUED_CHUNKS_MAX: usize = 1 << 16;
+
+/// A fault of one direction of a link. As in TCP, bytes are late but never lost from a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Link {
+    Blocked,
+    Delayed(Duration),
+}
+
+/// A sender and a receiver.
+type Direction = (NodeId, NodeId);
+
+#[derive(Default)]
+struct Shared {
+    identities: RwLock<BTreeMap<NodeId, NodeTls>>,
+    faulty_links: watch::Sender<BTreeMap<Direction, Link>>,
+    reset: Notify,
+}
+
+pub(crate) struct Network {
+    /// Separate from the clients' runtime, so that a herd does not delay peer traffic here.
+    runtime: Runtime,
+    shared: Arc<Shared>,
+    ports: PortReservation,
+}
+
+impl Network {
+    pub(crate) fn new() -> anyhow::Result<Self> {
+        let runtime =
+            Builder::new_multi_thread().worker_threads(THREAD_COUNT).enable_all().build()?;
+        Ok(Self { runtime, shared: Arc::default(), ports: PortReservation::new(PORT_COUNT)? })
+    }
+
+    /// Puts a proxy in front of `node`, which has not been started yet.
+    pub(crate) fn add_node(&self, cluster: &ClusterDirectory, node: NodeId) -> anyhow::Result<()> {
+        let proxy_address = cluster.load_node_config(node)?.peer_listen_address;
+        let node_address = format!("127.0.0.1:{}", u32::from(self.ports.base_port()) + node.0);
+        let config_path = cluster.node_config_path(node);
+        let mut config: toml::Table = fs::read_to_string(&config_path)?.parse()?;
+        config.insert("peer_listen_address".into(), node_address.clone().into());
+        fs::write(config_path, config.to_string())?;
+        self.shared.identities.write().insert(node, load_node_tls(cluster, node)?);
+        let listener = self.runtime.block_on(TcpListener::bind(proxy_address))?;
+        let shared = Arc::clone(&self.shared);
+        self.runtime.spawn(async move {
+            loop {
+                if let Ok((stream, _)) = listener.accept().await {
+                    let shared = Arc::clone(&shared);
+                    tokio::spawn(shared.relay_connection(stream, node, node_address.clone()));
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Applies `link` to everything that `senders` send to `receivers`.
+    pub(crate) fn set_links(&self, senders: &[NodeId], receivers: &[NodeId], link: Link) {
+        self.shared.faulty_links.send_modify(|links| {
+            for sender in senders {
+                links.extend(receivers.iter().map(|receiver| ((*sender, *receiver), link)));
+            }
+        });
+    }
+
+    pub(crate) fn partition_nodes(&self, first_side: &[NodeId], second_side: &[NodeId]) {
+        self.set_links(first_side, second_side, Link::Blocked);
+        self.set_links(second_side, first_side, Link::Blocked);
+    }
+
+    /// Closes every connection, which loses the bytes that were blocked or delayed.
+    pub(crate) fn reset_connections(&self) {
+        self.shared.reset.notify_waiters();
+    }
+
+    /// Ends all faults, which delivers the bytes that were blocked or delayed.
+    pub(crate) fn heal_links(&self) {
+        self.shared.faulty_links.send_modify(BTreeMap::clear);
+    }
+}
+
+impl Shared {
+    async fn relay_connection(
+        self: Arc<Self>,
+        stream: TcpStream,
+        target: NodeId,
+        target_address: String,
+    ) -> io::Result<()> {
+        let get_identity = |node| self.identities.read()[&node].clone();
+        let (source, inbound) = get_identity(target).accept_peer(stream).await?;
+        let outbound = get_identity(source).connect_peer(&target_address, target).await?;
+        let (source_reader, source_writer) = split(inbound);
+        let (target_reader, target_writer) = split(outbound);
+        tokio::select! {
+            biased;
+            () = self.reset.notified() => Ok(()),
+            result = self.relay_bytes((source, target), source_reader, target_writer) => result,
+            result = self.relay_bytes((target, source), target_reader, source_writer) => result,
+        }
+    }
+
+    async fn relay_bytes(
+        &self,
+        direction: Direction,
+        mut reader: ReadHalf<TlsStream>,
+        mut writer: WriteHalf<TlsStream>,
+    ) -> io::Result<()> {
+        let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNKS_MAX);
+        let read_chunks = async move {
+            let mut buffer = vec![0; CHUNK_BYTES_MAX];
+            loop {
+                // An empty chunk is the end of the stream, which is delayed like any other.
+                let length = reader.read(&mut buffer).await.unwrap_or(0);
+                let result = sender.send((Instant::now(), buffer[..length].to_vec())).await;
+                if length == 0 || result.is_err() {
+                    return Ok(());
+                }
+            }
+        };
+        let write_chunks = async move {
+            while let Some((send_time, chunk)) = receiver.recv().await {
+                self.wait_until_deliverable(direction, send_time).await;
+                writer.write_all(&chunk).await?;
+                writer.flush().await?;
+            }
+            Ok(())
+        };
+        tokio::try_join!(read_chunks, write_chunks).map(drop)
+    }
+
+    async fn wait_until_deliverable(&self, direction: Direction, send_time: Instant) {
+        let mut links = self.faulty_links.subscribe();
+        loop {
+            let link = links.borrow_and_update().get(&direction).copied();
+            match link {
+                None => return,
+                Some(Link::Blocked) => drop(links.changed().await),
+                Some(Link::Delayed(delay)) => tokio::select! {
+                    () = sleep_until(send_time + delay) => return,
+                    _ = links.changed() => {}
+                },
+            }
+        }
+    }
+}

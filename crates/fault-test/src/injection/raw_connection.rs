@@ -1,0 +1,36 @@
+//! A client connection without the client's batching, retries and verification.
+
+use anyhow::Context;
+use freshledger_client::ClientParts;
+use freshledger_protocol::NodeId;
+use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
+use freshledger_protocol::wire::{Hello, WIRE_VERSION};
+use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
+use tokio::io::{ReadHalf, WriteHalf, split};
+use tokio::net::TcpStream;
+
+pub(crate) struct RawConnection {
+    pub(crate) reader: FrameReader<ReadHalf<TlsStream>>,
+    pub(crate) writer: FrameWriter<WriteHalf<TlsStream>>,
+}
+
+impl RawConnection {
+    pub(super) fn new(stream: TlsStream) -> Self {
+        let (reader, writer) = split(stream);
+        let reader = FrameReader::new(reader, RESPONSE_BYTES_MAX);
+        Self { reader, writer: FrameWriter::new(writer) }
+    }
+
+    /// Connects to `node`, and presents the credential in `parts`.
+    pub(crate) async fn connect(parts: &ClientParts, node: NodeId) -> anyhow::Result<Self> {
+        let manifest = parts.heads.manifest();
+        let member = manifest.members().find(|member| member.id == node);
+        let address = &member.with_context(|| format!("node {node} is not a member"))?.address;
+        let stream = TcpStream::connect(address).await?;
+        let stream = ClientTls::new(manifest.root_key()).connect(stream, Some(node)).await?;
+        let mut connection = Self::new(stream);
+        let hello = Hello { wire_version: WIRE_VERSION, credential: parts.credential.clone() };
+        connection.writer.send_message(&hello).await?;
+        Ok(connection)
+    }
+}

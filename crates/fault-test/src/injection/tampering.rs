@@ -1,0 +1,212 @@
+//! A proxy between clients and one node. It has the node's TLS identity, but not its signing key.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use freshledger_client::{ClientParts, SavedHeads, TrustedManifest};
+use freshledger_cluster::ClusterDirectory;
+use freshledger_protocol::wire::{
+    CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
+};
+use freshledger_protocol::{Manifest, NodeId, Read, ShardId, Signed};
+use freshledger_transport::{NodeTls, PrivateKey, TextFile};
+use parking_lot::Mutex;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::task::{JoinHandle, JoinSet};
+
+use super::{RawConnection, load_node_tls};
+
+/// What the proxy does. An *old* response is the first one that it saw for the same reads.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tampering {
+    /// Returns the old response.
+    ReplayResponse,
+    /// Puts the old heads and proofs under the fresh certificate.
+    SpliceAnswers,
+    /// Gives the old response the fresh nonce root and nonce proof.
+    SpliceNonce,
+    /// Puts the old state proofs and leaves under the fresh heads.
+    SpliceProofs,
+    /// Repeats one signature three times.
+    RepeatSignature,
+    /// Claims that an applied write was outside the duplicate window.
+    HideWrite,
+    /// Claims that the request of an applied write was invalid.
+    RefuseWrite,
+    /// Sends every request to the node twice.
+    DuplicateRequest,
+    /// Keeps requests that hold writes, and does not send them to the node.
+    HoldWrites,
+}
+
+/// For each answered shard, its reads and its number of writes.
+type ResponseKey = Vec<(ShardId, Vec<Read>, usize)>;
+
+#[derive(Default)]
+struct State {
+    tampering: Option<Tampering>,
+    old_responses: HashMap<ResponseKey, CertifiedResponse>,
+    held_requests: Vec<RequestFrame>,
+    tampered_count: usize,
+}
+
+pub(crate) struct TamperingProxy {
+    /// The inputs of a client that reaches the node through this proxy.
+    pub(crate) client_parts: ClientParts,
+    state: Arc<Mutex<State>>,
+    task: JoinHandle<()>,
+}
+
+impl TamperingProxy {
+    /// Starts a proxy to `node` that does not tamper yet.
+    pub(crate) async fn start(
+        cluster: &ClusterDirectory,
+        parts: ClientParts,
+        node: NodeId,
+    ) -> anyhow::Result<Self> {
+        let listener = TcpListener::bind("127.0.0.1:0").await?;
+        // Addresses are signed, so the clients get a manifest that differs in this one.
+        let mut manifest = Manifest::clone(parts.heads.manifest());
+        for member in manifest.cells[0].members.iter_mut().filter(|member| member.id == node) {
+            member.address = listener.local_addr()?.to_string();
+        }
+        let root_key = PrivateKey::load(&cluster.path().join("root.key"))?.to_signing_key();
+        let manifest =
+            TrustedManifest::open(&cluster.root_key(), Signed::new(manifest, &root_key))?;
+        let client_parts = ClientParts { heads: SavedHeads::new(manifest, []), ..parts.clone() };
+        let state = Arc::<Mutex<State>>::default();
+        let tls = load_node_tls(cluster, node)?;
+        let relay = Arc::new(Relay { state: Arc::clone(&state), tls, parts, node });
+        let task = tokio::spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((stream, _)) = listener.accept().await {
+                connections.spawn(Arc::clone(&relay).relay_connection(stream));
+            }
+        });
+        Ok(Self { client_parts, state, task })
+    }
+
+    pub(crate) fn set_tampering(&self, tampering: Option<Tampering>) {
+        self.state.lock().tampering = tampering;
+    }
+
+    /// Returns the number of messages that the proxy altered, duplicated or held.
+    pub(crate) fn get_tampered_count(&self) -> usize {
+        self.state.lock().tampered_count
+    }
+
+    pub(crate) fn take_held_request(&self) -> Option<RequestFrame> {
+        self.state.lock().held_requests.pop()
+    }
+}
+
+impl Drop for TamperingProxy {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+struct Relay {
+    state: Arc<Mutex<State>>,
+    tls: NodeTls,
+    parts: ClientParts,
+    node: NodeId,
+}
+
+impl Relay {
+    async fn relay_connection(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
+        let mut client = RawConnection::new(self.tls.accept_client(stream).await?);
+        client.reader.read_message::<Hello>().await?;
+        let mut node = RawConnection::connect(&self.parts, self.node).await?;
+        let mut request_keys = HashMap::new();
+        loop {
+            tokio::select! {
+                frame = client.reader.read_message::<RequestFrame>() => {
+                    let Some(frame) = frame? else { return Ok(()) };
+                    let key = build_key(&frame.request);
+                    let frames = self.state.lock().alter_request(&key, &frame);
+                    request_keys.insert(frame.id, key);
+                    for frame in frames {
+                        node.writer.send_message(&frame).await?;
+                    }
+                }
+                frame = node.reader.read_message::<ResponseFrame>() => {
+                    let Some(ResponseFrame { id, response }) = frame? else { return Ok(()) };
+                    // The client does not know the id of a duplicate.
+                    let Some(key) = request_keys.get(&id) else { continue };
+                    let response = match response {
+                        Response::Certified(it) => self.state.lock().alter_response(key.clone(), it),
+                        response => response,
+                    };
+                    client.writer.send_message(&ResponseFrame { id, response }).await?;
+                }
+            }
+        }
+    }
+}
+
+fn build_key(request: &Request) -> ResponseKey {
+    let Request::Certified(request) = request else { return Vec::new() };
+    request.shards.iter().map(|it| (it.shard, it.reads.clone(), it.writes.len())).collect()
+}
+
+fn has_writes(key: &ResponseKey) -> bool {
+    key.iter().any(|(_, _, write_count)| *write_count > 0)
+}
+
+impl State {
+    fn alter_request(&mut self, key: &ResponseKey, frame: &RequestFrame) -> Vec<RequestFrame> {
+        let frames = match self.tampering {
+            Some(Tampering::DuplicateRequest) => {
+                vec![RequestFrame { id: !frame.id, ..frame.clone() }, frame.clone()]
+            }
+            Some(Tampering::HoldWrites) if has_writes(key) => {
+                self.held_requests.push(frame.clone());
+                Vec::new()
+            }
+            _ => return vec![frame.clone()],
+        };
+        self.tampered_count += 1;
+        frames
+    }
+
+    fn alter_response(&mut self, mut key: ResponseKey, fresh: CertifiedResponse) -> Response {
+        key.retain(|(shard, ..)| fresh.answers.iter().any(|answer| answer.head.shard == *shard));
+        let old = self.old_responses.entry(key.clone()).or_insert_with(|| fresh.clone()).clone();
+        let mut altered = fresh.clone();
+        match self.tampering {
+            Some(Tampering::ReplayResponse) => altered = old,
+            Some(Tampering::SpliceAnswers) => {
+                (altered.answers, altered.heads_proof) = (old.answers, old.heads_proof);
+            }
+            Some(Tampering::SpliceNonce) => {
+                (altered.answers, altered.heads_proof) = (old.answers, old.heads_proof);
+                altered.certificate = old.certificate;
+                altered.certificate.nonce_root = fresh.certificate.nonce_root;
+            }
+            Some(Tampering::SpliceProofs) => {
+                for (answer, old) in altered.answers.iter_mut().zip(old.answers) {
+                    (answer.state_proof, answer.leaves) = (old.state_proof, old.leaves);
+                    answer.write_leaf_indexes = old.write_leaf_indexes;
+                }
+            }
+            Some(Tampering::RepeatSignature) => {
+                altered.certificate.signatures = vec![fresh.certificate.signatures[0]; 3];
+            }
+            Some(Tampering::HideWrite) => {
+                for answer in &mut altered.answers {
+                    answer.write_leaf_indexes.fill(None);
+                    (answer.leaves, answer.leaves_proof) = (Vec::new(), Vec::new());
+                }
+            }
+            Some(Tampering::RefuseWrite) if has_writes(&key) => {
+                self.tampered_count += 1;
+                let shards = key.iter().map(|(shard, ..)| *shard).collect();
+                return Response::Refused(shards, Refusal::Invalid("injected refusal".into()));
+            }
+            _ => {}
+        }
+        self.tampered_count += usize::from(altered != fresh);
+        Response::Certified(altered)
+    }
+}

@@ -1,0 +1,120 @@
+//! The names of the scenarios.
+
+use super::harness::Harness;
+use super::membership::{Interruption, replace_member};
+use super::{disk, load, mixed, network, process, proxy};
+use crate::injection::{Damage, DiskMode};
+
+/// A fault with its expectations. Each begins on a healthy cluster under load.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Scenario {
+    /// Kill two nodes
+    KillTwo,
+    /// Kill all five nodes, and restart any three
+    KillAll,
+    /// Kill a leader right after it acknowledged a revocation
+    KillLeader,
+    /// Pause a leader for 2 s across a revocation
+    PauseLeader,
+    /// Pause three nodes
+    PauseMajority,
+    /// Two nodes lose their runtime marks and unsynced writes
+    PowerLossTwo,
+    /// All five do
+    PowerLossAll,
+    /// All five do at an acknowledgement, and the two fastest disks are lost
+    PowerLossAtWrite,
+    /// Three nodes do, at each step of a checkpoint
+    PowerLossInCheckpoint,
+    /// A third node reboots while two are down, and an operator vouches for it
+    Vouch,
+    /// Restore two disks from backups
+    OldDisks,
+    /// Restore disks that reach only two lagging peers
+    OldMajority,
+    /// Wipe two disks
+    EmptyDisks,
+    /// Truncate files on two disks
+    TruncatedDisks,
+    /// Flip bits on two disks
+    BitFlippedDisks,
+    /// Fail every write on one to five nodes
+    FullDisks,
+    /// Fail every fsync on one to five nodes
+    FailingFsync,
+    /// Block fsync on three nodes, then cut the power of all
+    StalledFsync,
+    /// Cut off a leader and one follower
+    IsolatedLeader,
+    /// Partition the nodes 2+2+1
+    ThreeWayPartition,
+    /// Block what a minority sends, and then what it receives
+    OneWayPartition,
+    /// Delay what one node receives by 5 s
+    LaggingReplica,
+    /// Deliver a grant after its revocation and a restart
+    DelayedGrant,
+    /// Replay, splice and forge responses
+    TamperingProxy,
+    /// Restore many clients at once
+    Herd,
+    /// Kill two nodes under a connected herd
+    HerdInElection,
+    /// A herd, a lagging replica and a paused leader together
+    HerdLagPause,
+    /// Send one node requests without waiting for its responses
+    Overload,
+    /// Replace a dead member while another loses power
+    ReplaceWithPowerLoss,
+    /// Replace a member while it and another are cut off
+    ReplaceWithPartition,
+    /// Replace a member while all five are killed
+    ReplaceWithCrash,
+    /// Twenty random, overlapping faults and repairs
+    Mixed,
+}
+
+impl Scenario {
+    pub(super) fn get_name(self) -> String {
+        let value = clap::ValueEnum::to_possible_value(&self).expect("no variant is skipped");
+        value.get_name().to_owned()
+    }
+
+    /// Runs the scenario. The caller heals what it leaves behind.
+    pub(super) fn inject_fault(self, harness: &mut Harness) -> anyhow::Result<()> {
+        match self {
+            Self::KillTwo => process::kill_two(harness),
+            Self::KillAll => process::kill_all(harness),
+            Self::KillLeader => process::kill_leader_after_acknowledgement(harness),
+            Self::PauseLeader => process::pause_leader(harness),
+            Self::PauseMajority => process::pause_majority(harness),
+            Self::PowerLossTwo => process::cut_power_of_two(harness),
+            Self::PowerLossAll => process::cut_power_of_all(harness),
+            Self::PowerLossAtWrite => disk::cut_power_at_acknowledgement(harness),
+            Self::PowerLossInCheckpoint => disk::crash_in_checkpoints(harness),
+            Self::Vouch => process::vouch_after_reboot(harness),
+            Self::OldDisks => disk::damage_two_disks(harness, Damage::Old),
+            Self::OldMajority => disk::restore_beside_lagging_peers(harness),
+            Self::EmptyDisks => disk::damage_two_disks(harness, Damage::Empty),
+            Self::TruncatedDisks => disk::damage_two_disks(harness, Damage::Truncated),
+            Self::BitFlippedDisks => disk::damage_two_disks(harness, Damage::BitFlipped),
+            Self::FullDisks => disk::fail_disks(harness, DiskMode::Full),
+            Self::FailingFsync => disk::fail_disks(harness, DiskMode::FailingSync),
+            Self::StalledFsync => disk::stall_syncs(harness),
+            Self::IsolatedLeader => network::isolate_leader(harness),
+            Self::ThreeWayPartition => network::partition_three_ways(harness),
+            Self::OneWayPartition => network::partition_one_way(harness),
+            Self::LaggingReplica => network::delay_replica(harness),
+            Self::DelayedGrant => proxy::delay_grant(harness),
+            Self::TamperingProxy => proxy::tamper_with_responses(harness),
+            Self::Herd => load::start_herd(harness),
+            Self::HerdInElection => load::disconnect_herd(harness),
+            Self::HerdLagPause => load::combine_herd_lag_and_pause(harness),
+            Self::Overload => load::overload_node(harness),
+            Self::ReplaceWithPowerLoss => replace_member(harness, Interruption::PowerLoss),
+            Self::ReplaceWithPartition => replace_member(harness, Interruption::Partition),
+            Self::ReplaceWithCrash => replace_member(harness, Interruption::Crash),
+            Self::Mixed => mixed::mix_faults(harness),
+        }
+    }
+}

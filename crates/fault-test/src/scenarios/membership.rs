@@ -1,0 +1,63 @@
+//! Replacement of a member under faults.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use anyhow::Result;
+use freshledger_cluster::{ClusterError, SuccessorOptions};
+use rand::RngExt;
+
+use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
+use super::probes::{DENIED, REVOCATION};
+
+/// The fault that interrupts the change of epoch.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum Interruption {
+    /// The retired node is dead, and a second node loses power.
+    PowerLoss,
+    /// The retired node and a second one are cut off, and keep running in the old epoch.
+    Partition,
+    /// All five processes are killed.
+    Crash,
+}
+
+/// Performs the steps of `cluster replace`, with `interruption` right after the first.
+pub(super) fn replace_member(harness: &mut Harness, interruption: Interruption) -> Result<()> {
+    let document = harness.create_granted_document()?;
+    let mut nodes = harness.shuffle_members();
+    // Restored clients have no seeds, so they need a current member in even the first manifest.
+    nodes.sort_by_key(|node| node.0 <= 3);
+    let outdated_client = harness.create_client(None);
+    match interruption {
+        Interruption::PowerLoss => harness.kill_nodes(&nodes[..1])?,
+        Interruption::Partition => harness.network.partition_nodes(&nodes[..2], &nodes[2..]),
+        Interruption::Crash => {}
+    }
+    harness.log_action(&format!("replace {:?}", nodes[0]))?;
+    let successor = wait_until("the cell accepts the replacement", || {
+        let options = SuccessorOptions::default();
+        match harness.cluster.begin_replacement(nodes[0], &options, PROGRESS_TIMEOUT) {
+            Err(ClusterError::Unavailable { .. }) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    })?;
+    sleep(Duration::from_millis(harness.rng.random_range(0..10)));
+    match interruption {
+        Interruption::PowerLoss => harness.cut_power(&nodes[1..2])?,
+        Interruption::Partition => {}
+        Interruption::Crash => harness.kill_nodes(&nodes)?,
+    }
+    harness.adopt_members()?;
+    harness.start_nodes(&harness.list_members())?;
+    harness.write_change(Some(nodes[2]), document, REVOCATION)?;
+    // The retired node still has its key, and clients with old manifests still reach it.
+    if matches!(interruption, Interruption::PowerLoss) {
+        harness.start_nodes(&nodes[..1])?;
+    }
+    harness.expect_answer(&outdated_client, document, DENIED)?;
+    harness.heal_cluster()?;
+    harness.cluster.activate_successor(&successor, harness.cluster.launcher(), PROGRESS_TIMEOUT)?;
+    harness.cluster.decommission_retired_nodes(successor.id)?;
+    harness.discard_disk(nodes[0])?;
+    harness.expect_denial(&harness.list_members(), document)
+}

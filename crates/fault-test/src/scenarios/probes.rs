@@ -1,0 +1,113 @@
+//! Scripted calls on a document that the random workload never touches. They are recorded too.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use freshledger_client::ClientOptions;
+use freshledger_protocol::{NodeId, NodeStatus, ObjectStatus, Role, ShardId};
+
+use super::harness::{Harness, wait_until};
+use crate::history::{Call, ReadValue, Reply, WriteCall};
+use crate::model::{Change, Kind, ObjectId};
+use crate::workload::RecordingClient;
+
+/// The slot of the user whose access a scenario grants and revokes.
+pub(super) const USER_SLOT: u8 = 0;
+pub(super) const GRANT: Change = Change::Grant(USER_SLOT, Role::Editor);
+pub(super) const REVOCATION: Change = Change::Revoke(USER_SLOT);
+pub(super) const ALLOWED: ReadValue = ReadValue::Decision(ObjectStatus::Active, Some(Role::Editor));
+pub(super) const DENIED: ReadValue = ReadValue::Decision(ObjectStatus::Active, None);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Harness {
+    /// Creates a client without heads, so that nothing but the certificate rejects a stale answer.
+    pub(super) fn create_client(&self, coordinator: Option<NodeId>) -> RecordingClient {
+        let options = ClientOptions { coordinator, ..ClientOptions::default() };
+        RecordingClient::new(&self.recorder, self.parts.clone(), options)
+    }
+
+    pub(super) fn execute_until_answered(
+        &self,
+        client: &RecordingClient,
+        call: Call,
+    ) -> Result<Reply> {
+        wait_until(&format!("{call:?} is answered through {:?}", client.coordinator), || {
+            Ok(Some(self.runtime.block_on(client.execute_call(call))).filter(Reply::is_answer))
+        })
+    }
+
+    pub(super) fn allocate_document(&mut self) -> ObjectId {
+        self.next_tenant += 1;
+        ObjectId { tenant: self.next_tenant, kind: Kind::Document, index: 0 }
+    }
+
+    /// Returns a new document to which the user has access.
+    pub(super) fn create_granted_document(&mut self) -> Result<ObjectId> {
+        let document = self.allocate_document();
+        self.write_change(None, document, GRANT)?;
+        Ok(document)
+    }
+
+    /// Returns as soon as `change` is acknowledged through `coordinator`.
+    pub(super) fn write_change(
+        &self,
+        coordinator: Option<NodeId>,
+        document: ObjectId,
+        change: Change,
+    ) -> Result<()> {
+        let call = Call::Write(WriteCall::new(document, change));
+        let reply = self.execute_until_answered(&self.create_client(coordinator), call)?;
+        // A deletion that is repeated after an unknown outcome is rejected if the first one applied.
+        let is_deletion = change == Change::SetStatus(ObjectStatus::Deleted);
+        ensure!(is_deletion || matches!(reply, Reply::Written { .. }), "{call:?} gave {reply:?}");
+        Ok(())
+    }
+
+    /// Waits until `client` answers the user's check, and fails unless the answer is `expected`.
+    pub(super) fn expect_answer(
+        &self,
+        client: &RecordingClient,
+        document: ObjectId,
+        expected: ReadValue,
+    ) -> Result<()> {
+        let reply = self.execute_until_answered(client, Call::Check(document, USER_SLOT))?;
+        let is_expected = matches!(reply, Reply::Read { value, .. } if value == expected);
+        ensure!(is_expected, "expected {expected:?} through {:?}: {reply:?}", client.coordinator);
+        Ok(())
+    }
+
+    /// Expects that each of `nodes`, as the coordinator, denies the user.
+    pub(super) fn expect_denial(&self, nodes: &[NodeId], document: ObjectId) -> Result<()> {
+        let mut clients = nodes.iter().map(|node| self.create_client(Some(*node)));
+        clients.try_for_each(|client| self.expect_answer(&client, document, DENIED))
+    }
+
+    /// Expects that `nodes` acknowledge a grant and its revocation, and then each deny the user.
+    pub(super) fn expect_service(&mut self, nodes: &[NodeId]) -> Result<()> {
+        let document = self.allocate_document();
+        self.write_change(nodes.first().copied(), document, GRANT)?;
+        self.write_change(nodes.last().copied(), document, REVOCATION)?;
+        self.expect_denial(nodes, document)
+    }
+
+    /// Returns the status of `node`, unless it does not answer.
+    pub(super) fn fetch_status(&self, node: NodeId) -> Option<NodeStatus> {
+        let client = self.create_client(None).with_timeout(STATUS_TIMEOUT);
+        self.runtime.block_on(client.inner.get_node_status(node)).ok()
+    }
+
+    pub(super) fn compute_shard(&self, document: ObjectId) -> ShardId {
+        self.recorder.header.compute_shard(document)
+    }
+
+    /// Returns the members in random order, except that the leader of `document` is the first.
+    pub(super) fn list_members_from_leader(&mut self, document: ObjectId) -> Result<Vec<NodeId>> {
+        let shard = self.compute_shard(document);
+        let leader = wait_until(&format!("shard {shard} has a leader"), || {
+            Ok(self.cluster.get_status()?.shards[shard.index()].leader)
+        })?;
+        let mut nodes = self.shuffle_members();
+        nodes.sort_by_key(|node| *node != leader);
+        Ok(nodes)
+    }
+}

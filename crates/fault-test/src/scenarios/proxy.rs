@@ -1,0 +1,118 @@
+//! Requests and responses that are delayed, replayed or altered between a client and its node.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use freshledger_client::ClientOptions;
+use freshledger_protocol::wire::{RequestFrame, Response, ResponseFrame};
+use freshledger_protocol::{Leaf, LeafContent, NodeId, Outcome, Rejection, decode};
+
+use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
+use super::probes::{ALLOWED, DENIED, GRANT, REVOCATION, USER_SLOT};
+use crate::history::{Call, Effect, Reply, WriteCall};
+use crate::injection::{RawConnection, Tampering, TamperingProxy};
+use crate::workload::RecordingClient;
+
+/// The first timeout of a call that is expected to fail. It doubles until the proxy sees the call.
+const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// A proxy, and a client that is pinned to it.
+struct ProxiedClient {
+    proxy: TamperingProxy,
+    client: RecordingClient,
+}
+
+impl ProxiedClient {
+    fn start(harness: &Harness, node: NodeId) -> Result<Self> {
+        let proxy = TamperingProxy::start(&harness.cluster, harness.parts.clone(), node);
+        let proxy = harness.runtime.block_on(proxy)?;
+        let options = ClientOptions { coordinator: Some(node), ..ClientOptions::default() };
+        let client = RecordingClient::new(&harness.recorder, proxy.client_parts.clone(), options);
+        Ok(Self { proxy, client })
+    }
+
+    /// Repeats `call` until the proxy has tampered with it, and returns that attempt's reply.
+    fn execute_tampered_call(&self, harness: &Harness, call: Call) -> Result<Reply> {
+        let mut timeout = FIRST_TIMEOUT;
+        wait_until(&format!("the proxy tampers with {call:?}"), || {
+            let tampered_count = self.proxy.get_tampered_count();
+            let client = self.client.with_timeout(timeout);
+            let reply = harness.runtime.block_on(client.execute_call(call));
+            timeout = (timeout * 2).min(PROGRESS_TIMEOUT);
+            Ok((self.proxy.get_tampered_count() > tampered_count).then_some(reply))
+        })
+    }
+}
+
+/// For each way of tampering: the proxy sees a grant and an allow, and tampers after a revocation.
+pub(super) fn tamper_with_responses(harness: &mut Harness) -> Result<()> {
+    for (tampering, alters_reads) in [
+        (Tampering::ReplayResponse, true),
+        (Tampering::SpliceAnswers, true),
+        (Tampering::SpliceNonce, true),
+        (Tampering::SpliceProofs, true),
+        (Tampering::RepeatSignature, true),
+        (Tampering::HideWrite, false),
+        (Tampering::RefuseWrite, false),
+        (Tampering::DuplicateRequest, false),
+    ] {
+        let (document, node) = (harness.allocate_document(), harness.shuffle_members()[0]);
+        let proxied = ProxiedClient::start(harness, node)?;
+        let build_write = |change| Call::Write(WriteCall::new(document, change));
+        let run_calls = || {
+            harness.execute_until_answered(&proxied.client, build_write(GRANT))?;
+            harness.expect_answer(&proxied.client, document, ALLOWED)?;
+            harness.write_change(None, document, REVOCATION)?;
+            proxied.proxy.set_tampering(Some(tampering));
+            let check = alters_reads.then_some(Call::Check(document, USER_SLOT));
+            for call in check.into_iter().chain([build_write(REVOCATION)]) {
+                let reply = proxied.execute_tampered_call(harness, call)?;
+                let is_valid = tampering == Tampering::DuplicateRequest || !reply.is_answer();
+                ensure!(is_valid, "the client accepted an altered response to {call:?}: {reply:?}");
+            }
+            // The rejected responses must not have entered the client's trusted heads.
+            proxied.proxy.set_tampering(None);
+            harness.expect_answer(&proxied.client, document, DENIED)
+        };
+        let result = harness.record_condition(Effect::Tampering(proxied.client.id), run_calls);
+        result.with_context(|| format!("{tampering:?}"))?;
+    }
+    Ok(())
+}
+
+/// A grant times out in the network, and reaches the node after a revocation was acknowledged.
+pub(super) fn delay_grant(harness: &mut Harness) -> Result<()> {
+    let (document, nodes) = (harness.allocate_document(), harness.shuffle_members());
+    let proxied = ProxiedClient::start(harness, nodes[0])?;
+    proxied.proxy.set_tampering(Some(Tampering::HoldWrites));
+    proxied.execute_tampered_call(harness, Call::Write(WriteCall::new(document, GRANT)))?;
+    let request = proxied.proxy.take_held_request().context("the proxy holds no request")?;
+    harness.write_change(None, document, REVOCATION)?;
+    // The nodes must rebuild their record of the revocation, which changed no state.
+    harness.kill_nodes(&nodes)?;
+    harness.heal_cluster()?;
+    let leaf = wait_until("the delayed grant reaches the log", || {
+        harness.runtime.block_on(deliver_write(harness, nodes[0], &request))
+    })?;
+    let expected = Outcome::Rejected(Rejection::StaleBase);
+    let is_rejected =
+        matches!(leaf.content, LeafContent::Write { outcome, .. } if outcome == expected);
+    ensure!(is_rejected, "expected {expected:?} for the delayed grant: {leaf:?}");
+    harness.expect_denial(&nodes, document)
+}
+
+/// Sends `request` to `node`, and returns the leaf of its write unless the node refuses.
+async fn deliver_write(
+    harness: &Harness,
+    node: NodeId,
+    request: &RequestFrame,
+) -> Result<Option<Leaf>> {
+    let mut connection = RawConnection::connect(&harness.parts, node).await?;
+    connection.writer.send_message(request).await?;
+    let frame = tokio::time::timeout(PROGRESS_TIMEOUT, connection.reader.read_message()).await??;
+    let Some(ResponseFrame { response: Response::Certified(response), .. }) = frame else {
+        return Ok(None);
+    };
+    let leaf = response.answers.iter().flat_map(|answer| &answer.leaves).next();
+    Ok(Some(decode(&leaf.context("the response holds no leaf")?.1)?))
+}

@@ -1,0 +1,78 @@
+//! Every scenario at small scale, each on its own cluster of real processes.
+
+use std::path::Path;
+use std::time::Duration;
+
+use freshledger_fault_test::scenarios::{RunOptions, RunResult, Scenario, run_scenarios};
+use freshledger_fault_test::workload::Rates;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
+const SHARD_COUNT: u8 = 4;
+
+/// Runs `scenario`, and panics if it fails or its history violates a promise.
+fn check_scenario(scenario: Scenario) {
+    let mut output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    output_directory.disable_cleanup(true);
+    println!("after a failure, the history and the logs are in {:?}", output_directory.path());
+    let options = RunOptions {
+        output_directory: output_directory.path().to_owned(),
+        scenarios: vec![scenario],
+        duration: (scenario == Scenario::Mixed).then_some(Duration::from_secs(6)),
+        seed: 1,
+        rates: Rates { write_rate: 200, read_rate: 200, restore_rate: 4 },
+        shards: SHARD_COUNT,
+        herd_size: 100,
+        checkpoint_interval_seconds: 1,
+        check_timing: false,
+    };
+    let RunResult { report, scenario_result } = run_scenarios(Path::new(PROGRAM), options).unwrap();
+    println!("{report}");
+    scenario_result.unwrap();
+    assert!(report.violations.is_empty());
+    assert_eq!(report.state_root_count, usize::from(SHARD_COUNT));
+    output_directory.disable_cleanup(false);
+}
+
+macro_rules! define_scenario_tests {
+    ($($name:ident: $scenario:ident,)*) => {$(
+        #[test]
+        fn $name() {
+            check_scenario(Scenario::$scenario);
+        }
+    )*};
+}
+
+define_scenario_tests! {
+    three_nodes_serve_after_two_are_killed: KillTwo,
+    any_three_nodes_serve_after_all_five_are_killed: KillAll,
+    every_node_shows_the_last_acknowledgement_of_a_killed_leader: KillLeader,
+    resumed_leader_never_shows_a_revoked_grant: PauseLeader,
+    nothing_is_answered_while_three_nodes_are_paused: PauseMajority,
+    two_rebooted_nodes_recover_from_three_peers: PowerLossTwo,
+    cold_start_waits_for_all_five_nodes: PowerLossAll,
+    acknowledged_write_is_synced_on_a_majority: PowerLossAtWrite,
+    roots_equal_a_replay_after_a_crash_at_each_checkpoint_step: PowerLossInCheckpoint,
+    rebooted_third_node_waits_for_a_voucher: Vouch,
+    two_old_disks_heal_from_peers: OldDisks,
+    old_disks_and_lagging_peers_certify_nothing: OldMajority,
+    two_empty_disks_heal_from_peers: EmptyDisks,
+    two_truncated_disks_heal_from_peers: TruncatedDisks,
+    two_bit_flipped_disks_heal_from_peers: BitFlippedDisks,
+    full_disk_stops_its_node_and_loses_nothing: FullDisks,
+    failed_fsync_stops_its_node_and_loses_nothing: FailingFsync,
+    no_write_is_acknowledged_while_three_disks_cannot_sync: StalledFsync,
+    isolated_leader_and_follower_answer_nothing: IsolatedLeader,
+    nothing_is_answered_in_a_three_way_partition: ThreeWayPartition,
+    only_the_majority_serves_in_a_one_way_partition: OneWayPartition,
+    replica_five_seconds_behind_gives_no_stale_answer: LaggingReplica,
+    delayed_grant_is_rejected_after_its_revocation: DelayedGrant,
+    client_rejects_replayed_spliced_and_forged_responses: TamperingProxy,
+    every_client_of_a_herd_restores: Herd,
+    every_client_of_a_herd_reconnects_during_an_election: HerdInElection,
+    herd_restores_beside_a_lagging_replica_and_a_paused_leader: HerdLagPause,
+    overloaded_node_answers_or_refuses_every_request: Overload,
+    replacement_survives_a_power_loss: ReplaceWithPowerLoss,
+    replacement_survives_a_partition: ReplaceWithPartition,
+    replacement_survives_a_crash_of_all_nodes: ReplaceWithCrash,
+    overlapping_random_faults_break_no_promise: Mixed,
+}
