@@ -35,6 +35,8 @@ define_variants! {
     NoFloorCheck,
     /// A replica that is not active records a floor.
     FloorWhileInactive,
+    /// A floor omits the signatures of closed rounds even for a coordinator outside their quorum.
+    ExemptEveryClosedRound,
     /// A replica is active as soon as it has passed gate 1.
     NoGate2,
     /// A replica passes gate 1 without reaching its recovery target.

@@ -110,6 +110,16 @@ impl Environment {
         self.events.retain(|_, event| !matches!(**event, Event::Fault(_)));
     }
 
+    /// Delivers every peer frame that is in flight now.
+    pub(crate) fn end_frame_delays(&mut self) {
+        let frames = self
+            .events
+            .extract_if(.., |_, event| matches!(**event, Event::Host(_, HostEvent::Frame { .. })));
+        for (_, event) in frames.collect::<Vec<_>>() {
+            self.schedule_event(Duration::ZERO, *event);
+        }
+    }
+
     pub(crate) fn increment_counter(&mut self, counter: Counter) {
         self.observer.statistics.add_count(counter, 1);
     }

@@ -186,6 +186,7 @@ impl World {
     pub fn heal_faults(&mut self) -> Result<(), Violation> {
         self.environment.cancel_scheduled_faults();
         self.environment.config.disable_faults();
+        self.environment.end_frame_delays();
         self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Open))?;
         for node in self.list_nodes() {
             let host = &mut self.hosts[node];

@@ -3,9 +3,13 @@
 //!
 //! The model follows one nonce, and permits more than the implementation does:
 //!
-//! - Before the nonce exists, an active replica may sign any applied head for other nonces.
-//! - Afterwards, any head may be proposed to any replica at any time. This covers every choice of
-//!   a coordinator, and every loss, delay, replay or reordering of its messages.
+//! - Before the nonce exists, an active replica may sign any applied head for other nonces. A client
+//!   accepts a head that three signed. It also accepts any head that the nonce's coordinator signed:
+//!   that stands for a closed round, whose other two signatures raise no floor.
+//! - Afterwards, any head from the coordinator's floor up may be proposed to any replica at any time.
+//!   This covers every choice of a coordinator, and every loss, delay or replay of its messages.
+//! - Floors stop rising once the nonce is sent, as if every replica saw the round at that instant.
+//!   Seeing it later, or forgetting it, could only raise them.
 //! - A signature never expires, even if its signer restarts.
 //!
 //! Raft is reduced to its guarantees: the commit index never falls, replicas apply a prefix of the
@@ -46,7 +50,9 @@ pub struct State {
     /// The largest size that a client accepted before the nonce was created.
     accepted_size: u8,
     is_nonce_sent: bool,
-    /// Sorted, because replicas are interchangeable.
+    /// The lowest floor with which the coordinator has started a round for the nonce.
+    proposal_size_min: Option<u8>,
+    /// The coordinator's replica, then the others. Those are sorted, being interchangeable.
     replicas: [Replica; CELL_SIZE],
 }
 
@@ -54,7 +60,8 @@ pub struct State {
 struct Replica {
     phase: Phase,
     applied_size: u8,
-    floor: Option<u8>,
+    /// The highest size signed, or applied on becoming active. A restart forgets it.
+    floor: u8,
     /// The largest size signed for earlier nonces. It is cleared once the nonce is sent.
     earlier_signed_size: u8,
     /// The smallest size signed for the nonce.
@@ -80,6 +87,8 @@ pub enum Action {
     Accept(u8),
     /// A client creates and sends the nonce.
     SendNonce,
+    /// The coordinator starts a round for the nonce.
+    StartRound,
     /// The replica with this index acts.
     Replica(usize, ReplicaAction),
 }
@@ -93,10 +102,6 @@ pub enum ReplicaAction {
     Restart(u8),
     /// Obtains the ReadIndex of gate 2.
     GetReadIndex,
-    /// Sees the nonce's round for the first time.
-    RecordFloor,
-    /// Evicts the round.
-    ForgetRound,
     /// Signs the head of this size for an earlier nonce, or for the nonce once it is sent.
     Sign(u8),
 }
@@ -139,7 +144,9 @@ impl CertificationModel {
 
     fn can_accept(&self, state: &State, size: u8) -> bool {
         let signers = state.replicas.iter().filter(|replica| replica.earlier_signed_size >= size);
-        signers.count() >= QUORUM || self.is_broken(BrokenVariant::AcknowledgeAtRaftCommit)
+        signers.count() >= QUORUM
+            || state.replicas[0].earlier_signed_size >= size
+            || self.is_broken(BrokenVariant::AcknowledgeAtRaftCommit)
     }
 
     /// Returns the replica after `action`, or `None` if the protocol forbids the action.
@@ -157,24 +164,19 @@ impl CertificationModel {
             ReplicaAction::Restart(size) if size <= replica.applied_size => {
                 let skips_gate = self.is_broken(BrokenVariant::NoGate2);
                 replica.phase = if skips_gate { Phase::Active } else { Phase::Restarted };
-                (replica.applied_size, replica.floor) = (size, None);
+                (replica.applied_size, replica.floor) = (size, if skips_gate { size } else { 0 });
             }
             ReplicaAction::GetReadIndex if replica.phase == Phase::Restarted => {
                 replica.phase = Phase::CatchingUp { read_index: state.committed_size };
             }
-            ReplicaAction::RecordFloor
-                if state.is_nonce_sent
-                    && (is_active || self.is_broken(BrokenVariant::FloorWhileInactive)) =>
-            {
-                replica.floor.get_or_insert(replica.applied_size);
-            }
-            ReplicaAction::ForgetRound => replica.floor = None,
             ReplicaAction::Sign(size) if !is_active || size > replica.applied_size => return None,
             ReplicaAction::Sign(size) if !state.is_nonce_sent => {
                 replica.earlier_signed_size = replica.earlier_signed_size.max(size);
+                replica.floor = replica.floor.max(size);
             }
+            ReplicaAction::Sign(size) if size < state.proposal_size_min? => return None,
             ReplicaAction::Sign(size)
-                if replica.floor? <= size || self.is_broken(BrokenVariant::NoFloorCheck) =>
+                if replica.floor <= size || self.is_broken(BrokenVariant::NoFloorCheck) =>
             {
                 replica.signed_size = Some(replica.signed_size.unwrap_or(size).min(size));
             }
@@ -184,6 +186,9 @@ impl CertificationModel {
             && read_index <= replica.applied_size
         {
             replica.phase = Phase::Active;
+            if !self.is_broken(BrokenVariant::FloorWhileInactive) {
+                replica.floor = replica.applied_size;
+            }
         }
         Some(replica)
     }
@@ -204,16 +209,15 @@ impl Model for CertificationModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        use ReplicaAction::{Apply, ForgetRound, GetReadIndex, RecordFloor, Restart, Sign};
+        use ReplicaAction::{Apply, GetReadIndex, Restart, Sign};
         let sizes = 0..=state.committed_size;
-        actions.push(Action::Commit);
+        actions.extend([Action::Commit, Action::StartRound]);
         if !state.is_nonce_sent {
             actions.extend(sizes.clone().map(Action::Accept).chain([Action::SendNonce]));
         }
         for index in 0..CELL_SIZE {
             let sized_actions = sizes.clone().flat_map(|size| [Restart(size), Sign(size)]);
-            let replica_actions =
-                sized_actions.chain([Apply, GetReadIndex, RecordFloor, ForgetRound]);
+            let replica_actions = sized_actions.chain([Apply, GetReadIndex]);
             actions.extend(replica_actions.map(|action| Action::Replica(index, action)));
         }
     }
@@ -229,12 +233,18 @@ impl Model for CertificationModel {
                 next.is_nonce_sent = true;
                 next.replicas.iter_mut().for_each(|replica| replica.earlier_signed_size = 0);
             }
+            Action::StartRound
+                if state.is_nonce_sent && state.replicas[0].phase == Phase::Active =>
+            {
+                let floor = state.replicas[0].floor;
+                next.proposal_size_min = Some(state.proposal_size_min.unwrap_or(floor).min(floor));
+            }
             Action::Replica(index, action) => {
                 next.replicas[index] = self.step_replica(state, state.replicas[index], action)?;
             }
             _ => return None,
         }
-        next.replicas.sort_unstable();
+        next.replicas[1..].sort_unstable();
         (next != *state).then_some(next)
     }
 

@@ -79,7 +79,7 @@ impl Attempt {
         self.applied_shards != previous_shards
     }
 
-    /// Sends the proposal to each peer that has not signed all of `pending_shards`.
+    /// Sends the proposal to each peer of the round that has not signed all of `pending_shards`.
     pub(super) fn send_proposal(
         &self,
         context: &Context,
@@ -91,7 +91,8 @@ impl Attempt {
             let has_signed = self.signatures.iter().any(|signature| {
                 signature.node == peer && (pending_shards - signature.shard_mask).is_empty()
             });
-            if peer != context.identity.node && !has_signed {
+            let is_asked = self.proposal.closed_quorum.is_none_or(|quorum| quorum.contains(&peer));
+            if peer != context.identity.node && is_asked && !has_signed {
                 raft.send(peer, CertificationMessage::Proposal(self.proposal.clone()));
             }
         }
@@ -133,7 +134,7 @@ impl Attempt {
         self.own_signature.take_if(|own| !(shards - own.shard_mask).is_empty());
         let own_signature = *self.own_signature.get_or_insert_with(|| {
             let shard_mask = self.applied_shards - raft.find_inactive_shards(self.applied_shards);
-            let signature = context.sign_statement(nonce_root, heads_root, shard_mask);
+            let signature = context.sign_proposal(&self.proposal, heads_root, shard_mask);
             NodeSignature { node: context.identity.node, shard_mask, signature }
         });
         let certified_shards = own_signature.shard_mask & self.peer_signed_shards;

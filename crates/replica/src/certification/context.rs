@@ -9,7 +9,8 @@ use freshledger_protocol::{
 };
 
 use super::history::History;
-use super::message::CommittedHead;
+use super::message::{CommittedHead, Proposal};
+use super::signed_heads::SignedHeads;
 use super::{CertificationMessage, CertificationTuning};
 use crate::{Output, RaftPosition, RequestHandle, ShardVersion};
 
@@ -19,6 +20,8 @@ pub(crate) trait RaftAccess {
     /// Returns whether the replica may record floors, sign and answer.
     fn is_active(&self, shard: ShardId) -> bool;
     fn leader(&self, shard: ShardId) -> Option<NodeId>;
+    /// Returns whether `peer` has responded recently. No safety rule depends on it.
+    fn is_peer_up(&self, peer: NodeId) -> bool;
     /// Hands `command` to the shard's leader. It may be lost.
     fn propose(&mut self, shard: ShardId, command: Vec<u8>);
     fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
@@ -47,7 +50,7 @@ pub struct CertificationMetrics {
     pub nonce_count: u64,
     /// Proposals in those rounds after the first.
     pub reproposal_count: u64,
-    /// Times that one of those rounds reached its `proposal_timeout`.
+    /// Times that one of those rounds reached its proposal timeout.
     pub proposal_timeout_count: u64,
     /// Signatures made, as a coordinator or for one.
     pub signature_count: u64,
@@ -72,6 +75,10 @@ pub(super) struct Context {
     pub(super) outputs: Vec<Output>,
     /// Indexed by shard; `None` for the shards of other cells.
     histories: Vec<Option<History>>,
+    /// Indexed by shard; `None` until the active replica first records a floor or signs.
+    signed_heads: Vec<Option<SignedHeads>>,
+    /// A moving average of the time from the start of a round until a quorum has replied.
+    reply_delay: Duration,
 }
 
 impl Context {
@@ -86,6 +93,8 @@ impl Context {
             histories[version.head.shard.index()] = Some(History::new(Arc::clone(version)));
         }
         Self {
+            signed_heads: histories.iter().map(|_| None).collect(),
+            reply_delay: Duration::ZERO,
             identity,
             tuning,
             now,
@@ -120,12 +129,39 @@ impl Context {
         }
     }
 
-    pub(super) fn sign_statement(
+    /// Returns what the replica of `shard`, which must be active, may have signed.
+    pub(super) fn get_signed_heads(&mut self, shard: ShardId) -> &mut SignedHeads {
+        let newest = *self.history(shard).newest();
+        self.signed_heads[shard.index()].get_or_insert_with(|| SignedHeads::new(newest))
+    }
+
+    /// Makes each replica's next floor its commit position.
+    pub(super) fn forget_signed_heads(&mut self) {
+        self.signed_heads.fill_with(|| None);
+    }
+
+    pub(super) fn record_reply_delay(&mut self, delay: Duration) {
+        self.reply_delay = (self.reply_delay * 7 + delay) / 8;
+    }
+
+    /// Returns how long a round of this `age` waits before it proposes again. Frames are lost only
+    /// with their connection, so a late reply usually means a slow peer, which more proposals harm.
+    pub(super) fn compute_proposal_timeout(&self, age: Duration) -> Duration {
+        let CertificationTuning { proposal_timeout_min, proposal_timeout_max, .. } = self.tuning;
+        (self.reply_delay * 4).max(age).clamp(proposal_timeout_min, proposal_timeout_max)
+    }
+
+    /// Signs the proposed heads of `shard_mask`, whose replicas must be active.
+    pub(super) fn sign_proposal(
         &mut self,
-        nonce_root: Hash,
+        proposal: &Proposal,
         heads_root: Hash,
         shard_mask: ShardMask,
     ) -> Signature {
+        let Proposal { nonce_root, closed_quorum, ref heads } = *proposal;
+        for signed in heads.iter().filter(|proposed| shard_mask.contains(proposed.head.shard)) {
+            self.get_signed_heads(signed.head.shard).record_signature(closed_quorum, signed);
+        }
         self.metrics.signature_count += 1;
         let cluster_id = self.identity.cluster_id;
         let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };

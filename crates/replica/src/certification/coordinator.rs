@@ -12,6 +12,9 @@ use super::message::{CommittedHead, Reply};
 use super::requests::{QueuedRequest, Requests};
 use super::round::Round;
 
+/// The resolution of the runtime's timers. A shorter spacing is omitted, not rounded up.
+const ROUND_SPACING_MIN: Duration = Duration::from_millis(1);
+
 pub(super) struct Coordinator {
     /// The secret from which the salts derive.
     seed: [u8; 32],
@@ -47,7 +50,7 @@ impl Coordinator {
 
     pub(super) fn handle_reply(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         raft: &mut impl RaftAccess,
         from: NodeId,
         reply: Reply,
@@ -78,7 +81,10 @@ impl Coordinator {
             }
             round.advance(context, raft, requests, earlier_rounds);
         }
-        for round in self.rounds.extract_if(.., |round| round.is_finished(context)) {
+        let is_over = |round: &mut Round| {
+            round.is_finished(context) || round.needs_other_peers(context, raft)
+        };
+        for round in self.rounds.extract_if(.., is_over) {
             round.requeue_waiters(requests);
         }
         if self.find_start_time(context, requests).is_some_and(|time| time <= context.now) {
@@ -87,7 +93,9 @@ impl Coordinator {
     }
 
     pub(super) fn next_deadline(&self, context: &Context, requests: &Requests) -> Option<Duration> {
-        let start_time = self.find_start_time(context, requests);
+        // An outstanding reply causes a flush anyway, so the next round needs no timer then.
+        let is_idle = !self.rounds.iter().any(Round::is_awaiting_replies);
+        let start_time = self.find_start_time(context, requests).filter(|_| is_idle);
         self.rounds.iter().map(Round::next_deadline).chain(start_time).min()
     }
 
@@ -139,10 +147,10 @@ impl Coordinator {
 
 /// Returns the least time from the round of `batch` to the next. One client never waits for it.
 fn compute_spacing(context: &Context, batch: &[QueuedRequest]) -> Duration {
-    if batch.len() == 1 {
-        return Duration::ZERO;
-    }
     let answer_count: usize = batch.iter().map(|request| request.shards.len()).sum();
     let spacing = context.tuning.round_spacing_unit * answer_count.isqrt() as u32;
+    if batch.len() == 1 || spacing < ROUND_SPACING_MIN {
+        return Duration::ZERO;
+    }
     spacing.min(context.tuning.round_spacing_max)
 }

@@ -10,8 +10,9 @@ use crate::ShardVersion;
 
 /// A second proposal arrives one round trip after the first: far fewer entries than this.
 const HEAD_COUNT_MAX: usize = 512;
-/// Each version pins about 10 KB for every write that follows it.
 const VERSION_COUNT_MAX: usize = 128;
+/// Leaves by which a retained version may trail the newest. Each pins about 10 KB of old state.
+const VERSION_LAG_MAX: u64 = 2_048;
 
 /// Both queues are in strictly ascending order of size, and end with the commit position.
 pub(super) struct History {
@@ -39,7 +40,7 @@ impl History {
             }
             self.heads.push_back(CommittedHead::from(&*version));
         }
-        let size_min = size_min.unwrap_or(size);
+        let size_min = size_min.unwrap_or(size).max(size.saturating_sub(VERSION_LAG_MAX));
         while self.versions.len() >= VERSION_COUNT_MAX
             || self.versions.front().is_some_and(|oldest| oldest.head.size < size_min)
         {
@@ -53,9 +54,11 @@ impl History {
         self.heads.back().expect("a history is never empty")
     }
 
-    /// Returns whether the head at `size`, if there was one, is no longer retained.
+    /// Returns whether the commit position is past `size`, and no head of that size is retained.
+    /// It was evicted, or a snapshot skipped it.
     pub(super) fn is_forgotten(&self, size: u64) -> bool {
-        size < self.heads[0].head.size
+        size < self.newest().head.size
+            && self.find_head(size).is_some_and(|own| own.head.size > size)
     }
 
     /// Returns the first retained head whose size is at least `size`.

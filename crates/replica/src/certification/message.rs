@@ -1,7 +1,8 @@
 //! Messages between a round's coordinator and its peers.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Hash, Head, ShardId, ShardMask, Signature};
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{Hash, Head, NodeId, ShardId, ShardMask, Signature};
 
 use crate::{RaftPosition, ShardVersion};
 
@@ -39,10 +40,15 @@ impl From<&ShardVersion> for CommittedHead {
     }
 }
 
+/// The only nodes that are ever asked to sign a round, its coordinator included, in the cell's order.
+pub(super) type ClosedQuorum = [NodeId; QUORUM];
+
 /// Asks a peer to sign `heads` for the nonces under `nonce_root`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub(super) nonce_root: Hash,
+    /// `None` if any member may be asked. It is the same in all proposals of a round.
+    pub(super) closed_quorum: Option<ClosedQuorum>,
     /// In strictly ascending order of shard.
     pub(super) heads: Vec<CommittedHead>,
 }

@@ -1,10 +1,11 @@
 //! Certification: the one mechanism that answers reads and acknowledges writes.
 //!
 //! A coordinator batches nonces into a round and proposes a head for each requested shard. A
-//! replica signs a head only if it has applied it, and the head is not below the commit position
-//! that the replica had when it first saw the round: its floor. Any head that a client accepted
-//! before a nonce existed was applied by three replicas, one of which is among the nonce's three
-//! signers, so the head certified for the nonce extends it. `docs/protocol.md` has the full rules.
+//! replica signs a head only if it has applied it, and the head is not below its floor: the highest
+//! head that it had signed when it first saw the round. Any head that a client accepted before a
+//! nonce existed has three signers, one of which is among the nonce's three signers, so the head
+//! certified for the nonce extends it. `signed_heads.rs` has the one exception, and
+//! `docs/protocol.md` the full rules.
 
 mod attempt;
 mod context;
@@ -14,6 +15,7 @@ mod history;
 mod message;
 mod requests;
 mod round;
+mod signed_heads;
 mod signer;
 #[cfg(test)]
 mod tests;
@@ -95,7 +97,7 @@ impl Certification {
                 self.signer.handle_proposal(&mut self.context, raft, from, proposal);
             }
             CertificationMessage::Reply(reply) => {
-                self.coordinator.handle_reply(&self.context, raft, from, reply);
+                self.coordinator.handle_reply(&mut self.context, raft, from, reply);
             }
         }
     }
@@ -104,6 +106,7 @@ impl Certification {
     /// floors are recorded only after the new epoch's activation leaf.
     pub(crate) fn handle_epoch_change(&mut self) {
         self.signer = Signer::default();
+        self.context.forget_signed_heads();
         self.coordinator.abandon_rounds(&mut self.requests);
     }
 

@@ -15,6 +15,9 @@ use crate::{ClientRequest, RequestHandle, WriteResult};
 
 /// About the time that a full queue needs to drain once peers answer.
 const RETRY_AFTER_MS: u32 = 50;
+/// A timer fires in the first flush after its deadline, and asks for a wake-up of its own only this
+/// much later. A busy node therefore never needs one.
+const TIMER_SLACK: Duration = Duration::from_millis(10);
 
 /// The shards of one request that wait for a certificate.
 pub(super) struct QueuedRequest {
@@ -88,7 +91,7 @@ impl Requests {
     }
 
     pub(super) fn next_deadline(&self) -> Option<Duration> {
-        self.timers.first().map(|(deadline, _)| *deadline)
+        self.timers.first().map(|(deadline, _)| *deadline + TIMER_SLACK)
     }
 
     /// Refuses `request`, or proposes its writes and queues its other shards.
@@ -184,7 +187,7 @@ impl Requests {
             if *count == 0 {
                 live.undecided_counts.remove(&shard);
                 live.decided_shards.insert(shard);
-                let deadline = context.now + context.tuning.apply_timeout;
+                let deadline = context.now + context.tuning.write_batch_timeout;
                 live.decided_deadline = live.decided_deadline.min(deadline);
                 self.release_decided_shards(context, handle);
             }

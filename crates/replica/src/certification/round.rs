@@ -10,7 +10,7 @@ use freshledger_protocol::{Hash, NodeId, NodeSignature, ShardId, ShardMask};
 use super::attempt::Attempt;
 use super::context::{Context, RaftAccess};
 use super::floors::PeerFloors;
-use super::message::{CommittedHead, Proposal, ProposalSignature, Reply};
+use super::message::{ClosedQuorum, CommittedHead, Proposal, ProposalSignature, Reply};
 use super::requests::{QueuedRequest, Requests};
 use crate::{CertifiedShards, Output};
 
@@ -20,6 +20,8 @@ const ATTEMPT_COUNT_MAX: usize = 8;
 pub(super) struct Round {
     pub(super) nonce_root: Hash,
     nonce_tree: Arc<MemoryTree>,
+    /// Never changes, because signers rely on it. Asking other peers takes a new `nonce_root`.
+    closed_quorum: Option<ClosedQuorum>,
     /// The unanswered part of each request with its nonce index, ordered by connection.
     waiters: Vec<(QueuedRequest, u32)>,
     /// The union of the waiters' shards.
@@ -53,10 +55,11 @@ impl Round {
         batch.sort_by_key(|request| request.connection_id);
         let leaf_hashes = batch.iter().map(|request| request.nonce.hash_leaf()).chain([salt]);
         let nonce_tree = MemoryTree::from_leaf_hashes(leaf_hashes.collect());
-        let proposal_deadline = context.now + context.tuning.proposal_timeout;
+        let proposal_deadline = context.now + context.compute_proposal_timeout(Duration::ZERO);
         let mut round = Self {
             nonce_root: nonce_tree.root(),
             nonce_tree: Arc::new(nonce_tree),
+            closed_quorum: list_live_members(context, raft).try_into().ok(),
             waiters: batch.into_iter().zip(0..).collect(),
             pending_shards: ShardMask::EMPTY,
             attempts: Vec::new(),
@@ -89,6 +92,15 @@ impl Round {
             || self.started_at + context.tuning.round_timeout <= context.now
     }
 
+    /// Returns whether the round has timed out, and a peer that it cannot ask is up.
+    pub(super) fn needs_other_peers(&self, context: &Context, raft: &impl RaftAccess) -> bool {
+        self.started_at + context.tuning.proposal_timeout_min <= context.now
+            && self.closed_quorum.is_some_and(|quorum| {
+                let mut members = raft.cell().members.iter();
+                members.any(|member| !quorum.contains(&member.id) && raft.is_peer_up(member.id))
+            })
+    }
+
     pub(super) fn next_deadline(&self) -> Duration {
         self.hold_deadline.map_or(self.proposal_deadline, |hold| hold.min(self.proposal_deadline))
     }
@@ -100,14 +112,16 @@ impl Round {
         }
     }
 
-    pub(super) fn handle_reply(&mut self, context: &Context, from: NodeId, reply: Reply) {
+    pub(super) fn handle_reply(&mut self, context: &mut Context, from: NodeId, reply: Reply) {
         self.peer_floors.record_reply(from, reply.floors, reply.stalled_shards);
         (self.has_new_floors, self.has_progress) = (true, true);
         if self.replied_at.is_none() && self.peer_floors.has_quorum() {
             self.replied_at = Some(context.now);
+            let delay = context.now - self.started_at;
+            context.record_reply_delay(delay);
             // Long enough for a second trip that is twice as slow as the first.
-            let hold = (context.now - self.started_at + context.tuning.apply_timeout) * 2;
-            self.hold_deadline = Some(context.now + hold.min(context.tuning.proposal_timeout));
+            let hold = delay * 2 + context.tuning.apply_timeout;
+            self.hold_deadline = Some(context.now + hold.min(context.tuning.proposal_timeout_min));
         }
         if let Some(ProposalSignature { heads_root, shard_mask, signature }) = reply.signature {
             for attempt in self.attempts.iter_mut().filter(|a| a.heads_root == heads_root) {
@@ -158,7 +172,8 @@ impl Round {
         raft: &mut impl RaftAccess,
         heads: Vec<CommittedHead>,
     ) {
-        let proposal = Proposal { nonce_root: self.nonce_root, heads };
+        let proposal =
+            Proposal { nonce_root: self.nonce_root, closed_quorum: self.closed_quorum, heads };
         let attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
         attempt.send_proposal(context, raft, self.pending_shards);
         self.attempts.push(attempt);
@@ -195,7 +210,8 @@ impl Round {
         }
         if is_timed_out {
             context.metrics.proposal_timeout_count += 1;
-            self.proposal_deadline = context.now + context.tuning.proposal_timeout;
+            self.proposal_deadline =
+                context.now + context.compute_proposal_timeout(context.now - self.started_at);
         }
     }
 
@@ -312,4 +328,11 @@ impl Round {
         self.pending_shards =
             self.waiters.iter().fold(ShardMask::EMPTY, |mask, (waiter, _)| mask | waiter.shards);
     }
+}
+
+/// Returns this node and the peers that are up. If they are exactly a quorum, the round is closed
+/// to them: it gives up no signer, and their floors then never exceed its first proposal.
+fn list_live_members(context: &Context, raft: &impl RaftAccess) -> Vec<NodeId> {
+    let members = raft.cell().members.iter().map(|member| member.id);
+    members.filter(|node| *node == context.identity.node || raft.is_peer_up(*node)).collect()
 }

@@ -29,6 +29,8 @@ struct PendingProposal {
     coordinator: NodeId,
     proposal: Proposal,
     received_at: Duration,
+    /// `None` once a reply has carried them.
+    floors: Option<Vec<CommittedHead>>,
     /// The proposed head is at or above the floor, and not yet applied.
     waiting_shards: ShardMask,
     /// The proposed head is at or above the floor, and equals this replica's head at that size.
@@ -49,7 +51,7 @@ impl Signer {
         coordinator: NodeId,
         proposal: Proposal,
     ) {
-        let floors = self.record_floors(context, raft, &proposal);
+        let floors = self.record_floors(context, raft, coordinator, &proposal);
         context.forward_commit_hints(raft, &proposal.heads);
         let is_fresh = |proposed: &&CommittedHead| {
             find_head(&floors, proposed.head.shard).is_some_and(|floor| {
@@ -57,11 +59,14 @@ impl Signer {
             })
         };
         let fresh_heads = proposal.heads.iter().filter(is_fresh);
+        let fresh_shards: ShardMask = fresh_heads.map(|proposed| proposed.head.shard).collect();
+        let has_refused = fresh_shards.len() < proposal.heads.len();
         self.pending.retain(|pending| pending.proposal != proposal);
         let mut pending = PendingProposal {
             coordinator,
             received_at: context.now,
-            waiting_shards: fresh_heads.map(|proposed| proposed.head.shard).collect(),
+            floors: Some(floors),
+            waiting_shards: fresh_shards,
             matching_shards: ShardMask::EMPTY,
             diverged_shards: ShardMask::EMPTY,
             signed_shards: ShardMask::EMPTY,
@@ -69,10 +74,13 @@ impl Signer {
             proposal,
         };
         pending.compare_heads(context, pending.waiting_shards, &mut self.lagging_shards);
-        // The floors never wait for the signature, so that a second proposal overlaps the apply.
-        let is_due = pending.is_reply_due(context, self.lagging_shards);
-        let signature = if is_due { pending.sign_matching_shards(context, raft) } else { None };
-        pending.send_reply(raft, Some(floors), self.lagging_shards, signature);
+        if pending.is_reply_due(context, self.lagging_shards) {
+            let signature = pending.sign_matching_shards(context, raft);
+            pending.send_reply(raft, self.lagging_shards, signature);
+        } else if has_refused {
+            // The floors do not wait for the signature, so the second proposal overlaps the apply.
+            pending.send_reply(raft, self.lagging_shards, None);
+        }
         if !pending.waiting_shards.is_empty() {
             if self.pending.len() == PENDING_COUNT_MAX {
                 // Evicting the oldest would starve a replica whose lag is constant.
@@ -85,8 +93,9 @@ impl Signer {
     /// Returns the round's floor for each proposed shard whose replica is active.
     fn record_floors(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         raft: &impl RaftAccess,
+        coordinator: NodeId,
         proposal: &Proposal,
     ) -> Vec<CommittedHead> {
         let round_index = self.rounds.iter().rposition(|(root, _)| *root == proposal.nonce_root);
@@ -94,12 +103,17 @@ impl Signer {
             round_index.and_then(|index| self.rounds.remove(index)).unwrap_or_default();
         let mut floors = Vec::with_capacity(proposal.heads.len());
         for CommittedHead { head, .. } in &proposal.heads {
-            if raft.is_active(head.shard) || BrokenVariant::FloorWhileInactive.is_enabled() {
-                let history = context.history(head.shard);
-                // A forgotten head cannot be compared. A new floor prompts a newer proposal.
-                let floor =
-                    find_head(&recorded, head.shard).filter(|_| !history.is_forgotten(head.size));
-                floors.push(*floor.unwrap_or(history.newest()));
+            let history = context.history(head.shard);
+            let newest = *history.newest();
+            if !raft.is_active(head.shard) {
+                floors.extend(BrokenVariant::FloorWhileInactive.is_enabled().then_some(newest));
+            } else if history.is_forgotten(head.size) {
+                // A forgotten head cannot be compared. A higher floor prompts a newer proposal.
+                floors.push(newest);
+            } else if let Some(floor) = find_head(&recorded, head.shard) {
+                floors.push(*floor);
+            } else {
+                floors.push(context.get_signed_heads(head.shard).find_floor(coordinator));
             }
         }
         if self.rounds.len() == ROUND_COUNT_MAX {
@@ -121,7 +135,7 @@ impl Signer {
             }
             if is_late || pending.is_reply_due(context, *lagging_shards) {
                 let signature = pending.sign_matching_shards(context, raft);
-                pending.send_reply(raft, None, *lagging_shards, signature);
+                pending.send_reply(raft, *lagging_shards, signature);
             }
             !pending.waiting_shards.is_empty()
                 && context.now < pending.received_at + context.tuning.round_timeout
@@ -185,20 +199,19 @@ impl PendingProposal {
         self.signed_shards = shard_mask;
         let heads = self.proposal.heads.iter().map(|proposed| &proposed.head);
         let heads_root = build_heads_tree(context.identity.shard_count, heads).root();
-        let signature = context.sign_statement(self.proposal.nonce_root, heads_root, shard_mask);
+        let signature = context.sign_proposal(&self.proposal, heads_root, shard_mask);
         Some(ProposalSignature { heads_root, shard_mask, signature })
     }
 
     fn send_reply(
-        &self,
+        &mut self,
         raft: &mut impl RaftAccess,
-        floors: Option<Vec<CommittedHead>>,
         lagging_shards: ShardMask,
         signature: Option<ProposalSignature>,
     ) {
         let stalled_shards = (self.waiting_shards & lagging_shards) | self.diverged_shards;
         let nonce_root = self.proposal.nonce_root;
-        let reply = Reply { nonce_root, floors, stalled_shards, signature };
+        let reply = Reply { nonce_root, floors: self.floors.take(), stalled_shards, signature };
         raft.send(self.coordinator, CertificationMessage::Reply(reply));
     }
 }

@@ -15,11 +15,16 @@ pub struct CertificationTuning {
     /// Rounds that may wait for their first replies at one time. Later nonces accumulate and then
     /// share one round.
     pub pipeline_depth: usize,
-    /// How long a shard that is ready waits for others to be applied, so that they share a
-    /// signature or a round.
+    /// How long a request's applied writes wait for its other writes, to share their round.
+    pub write_batch_timeout: Duration,
+    /// How long a signer waits to apply a proposed head before it signs the other shards and
+    /// counts that one as lagging. It exceeds the scheduling delays of a busy host.
     pub apply_timeout: Duration,
-    /// Interval at which an unfinished round proposes again.
-    pub proposal_timeout: Duration,
+    /// Bounds the interval at which an unfinished round proposes again, which grows with the
+    /// round's age and with the delay of recent replies.
+    pub proposal_timeout_min: Duration,
+    /// See `proposal_timeout_min`.
+    pub proposal_timeout_max: Duration,
     /// How long a coordinator that is behind its peers' floors waits before it refuses.
     pub lag_timeout: Duration,
     /// Lifetime of a round. Its unanswered nonces then join a new one.
@@ -45,8 +50,10 @@ impl Default for CertificationTuning {
             round_spacing_max: Duration::from_millis(3),
             pipeline_spacing: Duration::from_micros(750),
             pipeline_depth: 4,
-            apply_timeout: Duration::from_millis(2),
-            proposal_timeout: Duration::from_millis(50),
+            write_batch_timeout: Duration::from_millis(2),
+            apply_timeout: Duration::from_millis(20),
+            proposal_timeout_min: Duration::from_millis(50),
+            proposal_timeout_max: Duration::from_millis(300),
             lag_timeout: Duration::from_millis(150),
             round_timeout: Duration::from_secs(1),
             write_retry_timeout: Duration::from_millis(500),

@@ -37,6 +37,19 @@ pub(crate) fn one_floor_outweighs_two_lagging_replicas() -> ScriptResult {
 }
 
 #[test]
+pub(crate) fn a_closed_round_raises_the_floors_for_a_coordinator_outside_its_quorum() -> ScriptResult
+{
+    let mut world = start_with_grant(Config::default())?;
+    world.partition_network(&[&[1, 2, 3]])?;
+    // Node 1 notices that two peers are down, and closes its rounds to the others.
+    world.run_for(Duration::from_millis(500))?;
+    complete_change(&mut world, &[1], build_revocation())?;
+    world.partition_network(&[&[3, 4, 5]])?;
+    assert_eq!(run_check(&mut world, &[4])?, DENIED);
+    Ok(())
+}
+
+#[test]
 pub(crate) fn a_restarted_signer_does_not_sign_below_its_earlier_signature() -> ScriptResult {
     let mut world = start_with_revocation_on_majority()?;
     // The WAL of node 3 holds the revocation, but not the fact that it is committed.

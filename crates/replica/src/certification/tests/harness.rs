@@ -31,6 +31,8 @@ pub(super) struct FakeRaft {
     /// Shards that apply nothing.
     pub(super) stalled_shards: ShardMask,
     pub(super) leader: Option<NodeId>,
+    /// Peers that the failure detector reports as down.
+    pub(super) down_peers: Vec<NodeId>,
     pub(super) proposed_commands: Vec<Vec<u8>>,
     /// Each Raft entry adds one leaf, so these are both indexes and sizes.
     pub(super) commit_indexes: Vec<u64>,
@@ -49,6 +51,10 @@ impl RaftAccess for FakeRaft {
 
     fn leader(&self, _: ShardId) -> Option<NodeId> {
         self.leader
+    }
+
+    fn is_peer_up(&self, peer: NodeId) -> bool {
+        !self.down_peers.contains(&peer)
     }
 
     fn propose(&mut self, _: ShardId, command: Vec<u8>) {
@@ -90,10 +96,19 @@ pub(super) fn build_version(shard: u8, size: u64) -> Arc<ShardVersion> {
 }
 
 impl TestCell {
-    /// Creates a cell in which nodes 3 and 4 never answer.
+    /// Creates a cell in which nodes 3 and 4 never answer, and no node has noticed yet.
     pub(super) fn with_zone_down() -> Self {
         let mut cell = Self::new(CertificationTuning::default());
         cell.nodes[3..].iter_mut().for_each(|node| node.is_paused = true);
+        cell
+    }
+
+    /// Creates that cell after all have noticed, and after one round.
+    pub(super) fn with_zone_known_down() -> Self {
+        let mut cell = Self::with_zone_down();
+        cell.nodes.iter_mut().for_each(|node| node.raft.down_peers = vec![NodeId(3), NodeId(4)]);
+        cell.send_read(ALL_SHARDS);
+        cell.run_for(ROUND_TRIP * 2);
         cell
     }
 
@@ -124,6 +139,7 @@ impl TestCell {
                 inactive_shards: ShardMask::EMPTY,
                 stalled_shards: ShardMask::EMPTY,
                 leader: Some(NodeId(1)),
+                down_peers: Vec::new(),
                 proposed_commands: Vec::new(),
                 commit_indexes: vec![0; SHARD_COUNT.into()],
                 applied_indexes: vec![0; SHARD_COUNT.into()],

@@ -23,6 +23,15 @@ fn set_sizes_of_shard_0(cell: &mut TestCell, sizes: [u64; 5]) {
     cell.run_for(TICK);
 }
 
+fn deliver_proposal_to_node_1(cell: &mut TestCell, heads: Vec<CommittedHead>) {
+    let message = CertificationMessage::Proposal(Proposal {
+        nonce_root: [0; 32],
+        closed_quorum: None,
+        heads,
+    });
+    cell.nodes[1].inbox.push_back((Duration::ZERO, NodeId(4), message));
+}
+
 #[test]
 fn an_idle_cell_certifies_many_nonces_and_shards_in_one_trip_with_one_signature_each() {
     let mut cell = TestCell::new(CertificationTuning::default());
@@ -83,8 +92,8 @@ fn a_stalled_shard_delays_no_other_shard_and_no_later_round() {
     cell.nodes[2].raft.stalled_shards = SHARD_0.into();
     set_sizes_of_shard_0(&mut cell, [5, 5, 5, 0, 0]);
     let first = cell.send_read(SHARDS_0_AND_1);
-    cell.run_for(ROUND_TRIP * 3);
-    assert_eq!(cell.list_sizes(first), [(2, vec![0])], "one trip and one apply_timeout");
+    cell.run_for(ROUND_TRIP * 12);
+    assert_eq!(cell.list_sizes(first), [(11, vec![0])], "one trip and one apply_timeout");
     let mut handles = vec![first];
     for _ in 0..300 {
         handles.push(cell.send_read(SHARDS_0_AND_1));
@@ -102,9 +111,12 @@ fn the_low_floor_of_a_lagging_peer_causes_no_timeout() {
     let mut cell = TestCell::new(CertificationTuning::default());
     cell.nodes[1].raft.stalled_shards = ALL_SHARDS;
     set_sizes_of_shard_0(&mut cell, [10, 0, 11, 12, 13]);
+    // Another coordinator's proposal shows node 1 that it lags, so it reports its next floor at once.
+    deliver_proposal_to_node_1(&mut cell, vec![CommittedHead::from(&*build_version(0, 10))]);
+    cell.run_for(Duration::from_millis(25));
     let handle = cell.send_read(SHARD_0);
     cell.run_for(ROUND_TRIP * 4);
-    assert_eq!(cell.list_sizes(handle), [(3, vec![12])]);
+    assert_eq!(cell.list_sizes(handle), [(2, vec![12])]);
 }
 
 #[test]
@@ -151,6 +163,44 @@ fn the_backlog_of_a_paused_peer_drains_when_it_resumes() {
     cell.run_for(ROUND_TRIP * 2);
     assert!(handles.iter().all(|handle| cell.list_certified(*handle).len() == 1));
     assert!(cell.nodes[0].certification.metrics().round_count <= 12);
+}
+
+#[test]
+fn a_floor_omits_what_is_applied_but_not_signed() {
+    let mut cell = TestCell::with_zone_known_down();
+    set_sizes_of_shard_0(&mut cell, [1, 3, 2, 0, 0]);
+    let handle = cell.send_read(SHARD_0);
+    cell.run_for(ROUND_TRIP * 3);
+    assert_eq!(cell.list_sizes(handle), [(1, vec![1])]);
+}
+
+#[test]
+fn a_closed_round_is_replaced_instead_of_being_sent_to_another_peer() {
+    let mut cell = TestCell::with_zone_known_down();
+    (cell.nodes[2].is_paused, cell.nodes[3].is_paused) = (true, false);
+    let handle = cell.send_read(SHARD_0);
+    cell.run_for(ROUND_TRIP);
+    cell.nodes[0].raft.down_peers.clear();
+    cell.run_for(Duration::from_millis(60));
+    assert_eq!(cell.list_sizes(handle), [(26, vec![0])]);
+    assert_eq!(cell.nodes[0].certification.metrics().round_count, 3);
+    assert_eq!(cell.nodes[3].certification.metrics().signature_count, 1);
+}
+
+#[test]
+fn a_peer_that_is_always_slow_stops_causing_timeouts() {
+    let mut cell = TestCell::with_zone_known_down();
+    let mut timeout_counts = Vec::new();
+    for _ in 0..30 {
+        let handle = cell.send_read(ALL_SHARDS);
+        cell.nodes[2].is_paused = true;
+        cell.run_for(Duration::from_millis(120));
+        cell.nodes[2].is_paused = false;
+        cell.run_for(ROUND_TRIP);
+        assert_eq!(cell.list_certified(handle).len(), 1);
+        timeout_counts.push(cell.nodes[0].certification.metrics().proposal_timeout_count);
+    }
+    assert_eq!(timeout_counts[3], timeout_counts[29]);
 }
 
 #[test]
@@ -305,8 +355,7 @@ fn a_proposal_with_repeated_or_foreign_shards_is_dropped() {
     for shards in [[0, 0], [1, 0], [0, SHARD_COUNT], [0, 200]] {
         let mut cell = TestCell::with_zone_down();
         let heads = shards.map(|shard| CommittedHead::from(&*build_version(shard, 0))).to_vec();
-        let message = CertificationMessage::Proposal(Proposal { nonce_root: [0; 32], heads });
-        cell.nodes[1].inbox.push_back((Duration::ZERO, NodeId(0), message));
+        deliver_proposal_to_node_1(&mut cell, heads);
         cell.run_for(ROUND_TRIP);
         assert_eq!(cell.count_signatures(), 0);
     }
