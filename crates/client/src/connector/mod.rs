@@ -5,13 +5,14 @@
 //! connects race, one for each zone; only the winner gets a TLS handshake, which costs server CPU.
 
 use std::io;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use freshledger_protocol::{Member, NodeId};
 use freshledger_transport::{ClientTls, TlsStream};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::random::compute_backoff;
@@ -30,6 +31,9 @@ const FURTHER_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(300);
+/// Linux's default starts with a receive window of 64 KiB, so a restore's first response would wait
+/// one round trip for it to grow. The size must be set before the connect.
+const RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
 
 /// The two steps of a connection. Tests implement it on virtual time.
 pub(crate) trait Network {
@@ -44,12 +48,25 @@ impl Network for ClientTls {
     type Stream = TlsStream;
 
     async fn connect_socket(&self, member: &Member) -> io::Result<TcpStream> {
-        TcpStream::connect(&member.address).await
+        let mut result = Err(io::Error::other("the name resolves to no address"));
+        for address in lookup_host(&member.address).await? {
+            result = connect_address(address).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
     }
 
     async fn run_handshake(&self, socket: TcpStream, node: NodeId) -> io::Result<TlsStream> {
         self.connect(socket, Some(node)).await
     }
+}
+
+async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
+    socket.connect(address).await
 }
 
 struct Candidate<'a> {
