@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
-use freshledger_merkle::state::Query;
+use freshledger_merkle::state::{Key, Query};
 
 use crate::limits::DOCUMENT_GROUPS_MAX;
 use crate::{ObjectKey, Principal};
@@ -77,6 +77,18 @@ impl Read {
         | Self::Access { object, .. }
         | Self::List { object, .. }) = self;
         object
+    }
+
+    /// Lists the keys at which this read starts: the header's, and any entry's.
+    #[inline]
+    pub fn list_keys(&self) -> impl Iterator<Item = Key> {
+        let position = match self {
+            Self::Header { .. } => None,
+            Self::Entry { position, .. } | Self::Access { position, .. } => Some(position),
+            Self::List { start, .. } => Some(start),
+        };
+        let positions = std::iter::once(&EntryPosition::HEADER).chain(position);
+        positions.map(|position| self.object().to_entry_key(position))
     }
 
     /// Appends the state tree queries that answer this read.

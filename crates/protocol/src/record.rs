@@ -82,6 +82,7 @@ impl ObjectKey {
     }
 
     /// Returns the state key of the record at `position` inside the object.
+    #[inline]
     pub fn to_entry_key(&self, position: &EntryPosition) -> Key {
         let mut key = [0; KEY_BYTES];
         key[0] = self.kind as u8;

@@ -24,6 +24,7 @@ pub use hashing::EMPTY_ROOT;
 pub use page::PAGE_BYTES;
 pub use page_handle::{DirtyBytes, PageAccess, PageError, PageHandle, PageSource, PageSummary};
 pub use persistence::PageDiff;
+pub use prefetch::prefetch_paths;
 pub use prefix::Prefix;
 pub use proof_codec::ProofError;
 pub use query::Query;

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use super::hashing::{hash_branch, hash_leaf};
+use super::prefetch::prefetch_slice;
 use super::prefix::{KEY_BITS, compare_keys, count_common_bits};
 use super::{KEY_BYTES, KEY_MIN, Key, Prefix, VALUE_BYTES_MAX};
 use crate::Hash;
@@ -170,12 +171,9 @@ impl Page {
         self.get_offset(index) + usize::from(!subtree.is_leaf()) * BRANCH_HASH_OFFSET
     }
 
-    /// Reads each cache line of the entries.
     #[inline]
     pub(super) fn prefetch_entries(&self) {
-        for entry in self.entries.iter().step_by(64 / size_of::<Entry>()) {
-            std::hint::black_box(entry.offset);
-        }
+        prefetch_slice(&self.entries);
     }
 
     pub(super) fn copy_for_edit(&self) -> Self {

@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 
 use super::page::Page;
+use super::prefetch::prefetch_line;
 use super::{Key, PAGE_BYTES, Prefix};
 use crate::Hash;
 
@@ -151,6 +152,13 @@ impl PageHandle {
     /// Returns whether the page is stored in `source`.
     pub fn is_stored_in(&self, source: &dyn PageSource) -> bool {
         self.location.get().is_some_and(|location| std::ptr::addr_eq(&*location.source, source))
+    }
+
+    /// Prefetches the fields that [`Self::read_page`] reads.
+    #[inline]
+    pub(super) fn prefetch_fields(&self) {
+        prefetch_line(&self.resident);
+        prefetch_line(&self.location);
     }
 
     /// Calls `reader` with the page's contents.

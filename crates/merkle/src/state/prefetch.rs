@@ -1,74 +1,89 @@
-//! Loads the paths of many keys into the CPU cache together.
+//! Loads the paths of many keys, in any number of trees, into the CPU cache together.
 //!
 //! One descent is a chain of dependent cache misses. Advancing several descents in turn lets the CPU
 //! overlap their misses. This only reads memory, so it changes no result.
 
-use std::hint::black_box;
-
 use super::node::Node;
+use super::page::Page;
 use super::prefix::get_bit;
-use super::{Key, Query};
+use super::{Key, StateTree};
 
-/// About as many cache misses as a core keeps in flight.
-const LANE_COUNT: usize = 16;
+/// Enough descents that a node has arrived when its turn comes again.
+const LANE_COUNT: usize = 48;
+const CACHE_LINE_BYTES: usize = 64;
 
-pub(super) fn prefetch_paths(root: &Node, queries: &[Query]) {
-    let root_prefix = root.get_prefix();
-    // Consecutive keys of one object have the same path. Their first bytes are enough to tell.
-    let mut previous_start = None;
-    let mut keys = queries.iter().map(|query| &query.first).filter(|key| {
-        let start = key.first_chunk::<8>();
-        std::mem::replace(&mut previous_start, start) != start
-            && root_prefix.locate_key(key).is_eq()
+type Lane<'a> = (&'a Node, Key);
+
+/// Prefetches the resident nodes that a proof of each key in its tree reads. It never blocks.
+pub fn prefetch_paths<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>) {
+    let mut lanes = Vec::with_capacity(LANE_COUNT);
+    // Unlike a `for` loop, `for_each` compiles nested iterators to nested loops.
+    paths.into_iter().for_each(|(tree, key)| {
+        if let Some(root) = &tree.root_node {
+            lanes.push((root, key));
+        }
+        if lanes.len() == LANE_COUNT {
+            drain_lanes(&mut lanes);
+        }
     });
-    while let Some(first_key) = keys.next() {
-        let mut lanes = [(root, first_key); LANE_COUNT];
-        let mut lane_count = 1;
-        for key in keys.by_ref().take(LANE_COUNT - 1) {
-            lanes[lane_count].1 = key;
-            lane_count += 1;
-        }
-        // A single descent has nothing to overlap with.
-        if lane_count > 1 {
-            descend_to_pages(&mut lanes[..lane_count]);
-            prefetch_pages(&lanes[..lane_count]);
-        }
-    }
+    drain_lanes(&mut lanes);
 }
 
-fn descend_to_pages(lanes: &mut [(&Node, &Key)]) {
+fn drain_lanes(lanes: &mut Vec<Lane<'_>>) {
+    descend_to_pages(lanes);
+    // Taking a lock waits for all earlier loads, so every lock is taken before any page is read.
+    let mut guards = [const { None }; LANE_COUNT];
+    for (guard, (node, _)) in guards.iter_mut().zip(&*lanes) {
+        if let Node::Page(handle) = node {
+            *guard = handle.resident.try_read();
+        }
+    }
+    let pages = guards.iter().zip(&*lanes);
+    let pages = pages.filter_map(|(guard, (_, key))| Some((guard.as_deref()?.as_ref()?, key)));
+    pages.clone().for_each(|(page, _)| page.prefetch_entries());
+    pages.for_each(|(page, key)| prefetch_records(page, key));
+    lanes.clear();
+}
+
+fn descend_to_pages(lanes: &mut [Lane<'_>]) {
     let mut is_descending = true;
     while std::mem::take(&mut is_descending) {
         for (node, key) in &mut *lanes {
-            if let Node::Branch(branch) = node {
-                black_box([branch.child_hashes[0][0], branch.child_hashes[1][16]]);
-                *node = &branch.children[get_bit(key, branch.prefix.bit_count())];
-                is_descending = true;
+            let Node::Branch(branch) = node else { continue };
+            *node = &branch.children[get_bit(key, branch.prefix.bit_count())];
+            is_descending = true;
+            if let Node::Branch(child) = node {
+                prefetch_line(&child.child_hashes);
+                prefetch_line(&child.children);
+                prefetch_line(&child.prefix);
             } else if let Node::Page(handle) = node {
-                black_box(handle.resident.is_locked());
+                handle.prefetch_fields();
             }
         }
     }
 }
 
-fn prefetch_pages(lanes: &[(&Node, &Key)]) {
-    // Taking a lock waits for all earlier loads, so every lock is taken before any page is read.
-    let mut guards = [const { None }; LANE_COUNT];
-    for (guard, (node, _)) in guards.iter_mut().zip(lanes) {
-        if let Node::Page(handle) = node {
-            *guard = handle.resident.try_read();
-        }
+fn prefetch_records(page: &Page, key: &Key) {
+    let mut subtree = page.get_root();
+    while !subtree.is_leaf() {
+        let side = get_bit(key, page.get_bit_count(subtree));
+        prefetch_slice(page.get_hash(page.get_child(subtree, 1 - side)));
+        subtree = page.get_child(subtree, side);
+        prefetch_line(page.get_key(subtree.start));
     }
-    let pages = guards.iter().zip(lanes);
-    let pages = pages.filter_map(|(guard, (_, key))| Some((guard.as_deref()?.as_ref()?, key)));
-    pages.clone().for_each(|(page, _)| page.prefetch_entries());
-    for (page, key) in pages {
-        let mut subtree = page.get_root();
-        while !subtree.is_leaf() {
-            let side = get_bit(key, page.get_bit_count(subtree));
-            black_box(page.get_hash(page.get_child(subtree, 1 - side))[16]);
-            subtree = page.get_child(subtree, side);
-            black_box(page.get_key(subtree.start)[16]);
-        }
-    }
+    prefetch_slice(page.get_key(subtree.start));
+    prefetch_slice(page.get_value(subtree.start));
+}
+
+/// Prefetches every cache line of `items`, whose elements are smaller than a line.
+#[inline]
+pub(super) fn prefetch_slice<T>(items: &[T]) {
+    items.iter().step_by(CACHE_LINE_BYTES / size_of::<T>()).for_each(prefetch_line);
+    items.last().into_iter().for_each(prefetch_line);
+}
+
+/// Starts loading the first cache line of `value`. Unlike a load, it retires without waiting.
+#[inline(always)]
+pub(super) fn prefetch_line<T>(value: &T) {
+    prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
 }

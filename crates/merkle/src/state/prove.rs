@@ -2,7 +2,6 @@
 
 use super::node::Node;
 use super::page::{Page, Subtree};
-use super::prefetch::prefetch_paths;
 use super::prefix::get_bit;
 use super::proof_codec::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
@@ -14,14 +13,14 @@ const CAPACITY_BYTES_PER_QUERY: usize = 400;
 
 impl StateTree {
     /// Returns the proof of all `queries`, for [`verify_proof`](super::verify_proof). Their order,
-    /// duplicates and overlaps do not enlarge it.
+    /// duplicates and overlaps do not enlarge it. For several objects, call
+    /// [`prefetch_paths`](super::prefetch_paths) first.
     pub fn prove(&self, queries: &[Query], access: PageAccess) -> Result<Vec<u8>, PageError> {
         let Some(root) = &self.root_node else { return Ok(Vec::new()) };
         let (tracker, active) = QueryTracker::new(queries);
         if active.is_empty() {
             return Ok(self.root_hash.to_vec());
         }
-        prefetch_paths(root, queries);
         let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
         let mut prover = Prover { tracker, writer, access };
         prover.expand_node(root, 0, active)?;

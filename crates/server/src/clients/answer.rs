@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use freshledger_merkle::log::prove_prefix;
-use freshledger_merkle::state::PageAccess;
+use freshledger_merkle::state::{Key, PageAccess, prefetch_paths};
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
-use freshledger_protocol::{Credential, ShardId, ShardMask};
+use freshledger_protocol::{Credential, Read, ShardId, ShardMask};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::{ProveError, prove_shard};
 
@@ -14,6 +14,7 @@ use super::ClientService;
 /// Everything needed to prove one shard's answer at a certified head.
 pub(super) struct AnswerJob {
     pub(super) credential: Credential,
+    pub(super) credential_key: Key,
     pub(super) request: ShardRequest,
     pub(super) version: Arc<ShardVersion>,
     pub(super) write_leaf_indexes: Vec<Option<u64>>,
@@ -39,10 +40,14 @@ impl AnswerJob {
     }
 
     fn prove(&self, service: &ClientService, access: PageAccess) -> Result<Answer, ProveError> {
-        let Self { credential, request, version, write_leaf_indexes, linked_size } = self;
-        if let Err(refusal) =
-            service.credentials.authorize_in_state(*credential, &version.state, access)?
-        {
+        let Self { credential, credential_key, request, version, write_leaf_indexes, linked_size } =
+            self;
+        if let Err(refusal) = service.credentials.authorize_in_state(
+            *credential,
+            credential_key,
+            &version.state,
+            access,
+        )? {
             return Ok(Err(refusal));
         }
         let log = service.context.shards.get_log(request.shard);
@@ -52,6 +57,17 @@ impl AnswerJob {
         };
         prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
     }
+}
+
+/// Overlaps the cache misses of all `shards` of a request, each of which has only a few reads.
+pub(super) fn prefetch_reads<'a>(
+    shards: impl Iterator<Item = (&'a ShardRequest, &'a Arc<ShardVersion>)>,
+    credential_key: &Key,
+) {
+    prefetch_paths(shards.flat_map(|(request, version)| {
+        let keys = request.reads.iter().flat_map(Read::list_keys).chain([*credential_key]);
+        keys.map(|key| (&version.state, key))
+    }));
 }
 
 /// Answers a request for a consistency proof between two certified sizes. It may block.

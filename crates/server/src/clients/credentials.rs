@@ -2,11 +2,11 @@
 
 use std::collections::{HashMap, HashSet};
 
-use freshledger_merkle::state::{PageAccess, PageError, StateTree};
+use freshledger_merkle::state::{Key, PageAccess, PageError, StateTree};
 use freshledger_protocol::wire::{Hello, Refusal, WIRE_VERSION};
 use freshledger_protocol::{
-    Credential, CredentialId, CredentialRole, Header, ObjectKey, ObjectStatus, PublicKey,
-    SignedCredential, decode,
+    Credential, CredentialId, CredentialRole, Header, ObjectStatus, PublicKey, SignedCredential,
+    decode,
 };
 use parking_lot::RwLock;
 
@@ -59,15 +59,15 @@ impl Credentials {
         Ok(())
     }
 
-    /// Refuses `credential` if the certified `state` holds its revocation.
+    /// Refuses `credential` if the certified `state` holds a revocation at its header's `key`.
     pub(super) fn authorize_in_state(
         &self,
         credential: Credential,
+        key: &Key,
         state: &StateTree,
         access: PageAccess,
     ) -> Result<Result<(), Refusal>, PageError> {
-        let key = ObjectKey::for_credential(credential.id).to_header_key();
-        let Some(value) = state.get_with_access(&key, access)? else { return Ok(Ok(())) };
+        let Some(value) = state.get_with_access(key, access)? else { return Ok(Ok(())) };
         let header: Header = decode(&value).expect("the state machine stores valid headers");
         if header.status == ObjectStatus::Deleted {
             self.revoked.write().insert(credential.id);

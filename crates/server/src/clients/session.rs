@@ -4,11 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use freshledger_merkle::state::Key;
 use freshledger_protocol::wire::{
     CertifiedRequest, Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
 use freshledger_protocol::{
-    Command, Credential, CredentialRole, Nonce, ShardId, ShardMask, SignedManifest, encode,
+    Command, Credential, CredentialRole, Nonce, ObjectKey, ShardId, ShardMask, SignedManifest,
+    encode,
 };
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::build_response;
@@ -19,7 +21,7 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::admission::{Class, Permit, REQUEST_COST, estimate_cost};
-use super::answer::{Answer, AnswerJob, build_consistency_response};
+use super::answer::{Answer, AnswerJob, build_consistency_response, prefetch_reads};
 use super::{ClientService, Completion, CompletionSender};
 use crate::core_loop::Event;
 
@@ -51,6 +53,8 @@ struct ShardStream {
 pub(super) struct Session {
     service: Arc<ClientService>,
     credential: Credential,
+    /// The state key of the credential's header.
+    credential_key: Key,
     connection_id: u64,
     completions: CompletionSender,
     /// The admitted cost of each [`Class`].
@@ -68,6 +72,7 @@ impl Session {
     ) -> Self {
         Self {
             credential,
+            credential_key: ObjectKey::for_credential(credential.id).to_header_key(),
             connection_id: service.next_id.fetch_add(1, Ordering::Relaxed),
             completions,
             costs: Default::default(),
@@ -277,13 +282,14 @@ impl Session {
             certified;
         let shards = versions.iter().map(|version| version.head.shard).collect();
         let mut pending = self.take_shards(handle, shards);
+        let requests = pending.shards.iter().map(|shard| &shard.request);
+        prefetch_reads(requests.zip(&versions), &self.credential_key);
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
         let mut answers = Vec::with_capacity(versions.len());
         for (mut shard, version) in std::mem::take(&mut pending.shards).into_iter().zip(versions) {
             let undecided_count = shard.request.writes.len() - shard.write_leaf_indexes.len();
             shard.write_leaf_indexes.extend(write_leaf_indexes.by_ref().take(undecided_count));
             let (index, size) = (version.head.shard.index(), version.head.size);
-            self.service.certified_sizes[index].fetch_max(size, Ordering::Relaxed);
             let stream = &mut self.streams[index];
             if size < stream.size {
                 // A later round finished first. Another round keeps the connection's heads in order.
@@ -291,10 +297,13 @@ impl Session {
                 continue;
             }
             let linked_size = shard.request.known_size.clamp(stream.size, size);
-            stream.size = size;
+            if size > std::mem::replace(&mut stream.size, size) {
+                self.service.certified_sizes[index].fetch_max(size, Ordering::Relaxed);
+            }
             let PendingShard { request, write_leaf_indexes } = shard;
             let job = AnswerJob {
                 credential: self.credential,
+                credential_key: self.credential_key,
                 request,
                 version,
                 write_leaf_indexes,

@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use freshledger_merkle::state::{
-    KEY_MAX, KEY_MIN, PageAccess, Query, StateTree, increment_key, verify_proof,
+    KEY_MAX, KEY_MIN, PageAccess, ProofInput, Query, StateTree, increment_key, prefetch_paths,
+    verify_proof, verify_proofs,
 };
 
 use crate::workload::{Dataset, SKEWS, Traffic, insert_documents};
@@ -64,6 +65,7 @@ fn measure_checks(
 ) -> Result<()> {
     let [mut proving, mut verifying] = <[Samples; 2]>::default();
     let (check_count, mut proof_bytes) = (batch_size * trees.len(), 0);
+    let roots = Vec::from_iter(trees.iter().map(StateTree::root));
     let sample_count = SAMPLE_COUNT / batch_size.isqrt();
     for _ in 0..sample_count {
         let requests = Vec::from_iter(
@@ -73,15 +75,24 @@ fn measure_checks(
                 .map(|(tree, shard)| (tree, traffic.draw_checks(shard, batch_size))),
         );
         let proofs = proving.measure(check_count, || {
+            prefetch_paths(requests.iter().flat_map(|(tree, checks)| {
+                checks.queries.iter().map(move |query| (*tree, query.first))
+            }));
             requests
                 .iter()
                 .map(|(tree, checks)| tree.prove(&checks.queries, PageAccess::CachedOnly))
                 .collect::<Result<Vec<_>, _>>()
         })?;
         verifying.measure(check_count, || {
-            requests.iter().zip(&proofs).try_for_each(|((tree, checks), proof)| {
-                checks.compare_results(&verify_proof(&tree.root(), &checks.queries, proof)?)
-            })
+            let inputs =
+                requests.iter().zip(&proofs).zip(&roots).map(|(((_, checks), proof), root)| {
+                    ProofInput { root, queries: &checks.queries, proof }
+                });
+            let results = verify_proofs(&Vec::from_iter(inputs)).map_err(|(_, error)| error)?;
+            requests
+                .iter()
+                .zip(&results)
+                .try_for_each(|((_, checks), records)| checks.compare_results(records))
         })?;
         proof_bytes += proofs.iter().map(Vec::len).sum::<usize>();
     }
