@@ -66,6 +66,13 @@ pub(super) struct Deliveries {
     blocked: BTreeMap<(NodeId, ShardId), Vec<(Recipient, VerifiedAnswer)>>,
 }
 
+impl Deliveries {
+    fn take_unverified(&mut self) -> Vec<Reply> {
+        self.unverified_bytes = 0;
+        std::mem::take(&mut self.unverified)
+    }
+}
+
 impl Reply {
     fn verify(self, cache: &SignatureCache) -> VerifiedReply {
         let Self { attempt, request, response } = self;
@@ -103,8 +110,7 @@ impl Driver {
     }
 
     fn start_verification(&mut self) {
-        let replies = std::mem::take(&mut self.deliveries.unverified);
-        self.deliveries.unverified_bytes = 0;
+        let replies = self.deliveries.take_unverified();
         let (shared, cell_index) = (Arc::clone(&self.shared), self.cell_index);
         self.deliveries.verifications.push_back(tokio::spawn(async move {
             let cache = &shared.cells[cell_index].signatures;
@@ -113,7 +119,12 @@ impl Driver {
     }
 
     pub(super) fn poll_deliveries(&mut self, context: &mut Context<'_>) {
-        if !self.deliveries.unverified.is_empty() {
+        if self.deliveries.verifications.is_empty() {
+            // Below `TASK_BYTES`, handing the replies to another core costs more than it saves.
+            for reply in self.deliveries.take_unverified() {
+                self.handle_verified(reply.verify(&self.shared.cells[self.cell_index].signatures));
+            }
+        } else if !self.deliveries.unverified.is_empty() {
             self.start_verification();
         }
         while let Some(task) = self.deliveries.verifications.front_mut()

@@ -17,6 +17,13 @@ use crate::random::generate_seed;
 const QUEUED_JOBS_MAX: usize = 262_144;
 /// How often jobs that cannot be sent are checked for cancellation.
 const QUEUE_SCAN_INTERVAL: Duration = Duration::from_millis(500);
+/// A request costs as much CPU as about 30 checks or writes. While this many are unanswered, a
+/// further one waits for an answer, or until a spacing has passed since the last.
+const UNSPACED_ATTEMPTS_MAX: usize = 2;
+/// The spacing is the latency divided by this, within the two bounds.
+const SPACING_LATENCY_DIVISOR: u32 = 8;
+const SPACING_MIN: Duration = Duration::from_millis(1);
+const SPACING_MAX: Duration = Duration::from_millis(4);
 
 impl Driver {
     pub(super) fn admit_job(&mut self, job: Arc<Job>) {
@@ -40,8 +47,10 @@ impl Driver {
                 }
             }
             for (index, shards) in routed_shards.into_iter().enumerate() {
-                while !shards.is_empty()
-                    && self.pool.coordinators[index].has_capacity(class, self.now, &mut self.timer)
+                if shards.is_empty() || self.defer_request(index, class) {
+                    continue;
+                }
+                while self.pool.coordinators[index].has_capacity(class, self.now, &mut self.timer)
                     && let Some(batch) = self.queue.take_batch(class, shards, self.now)
                 {
                     self.send_batch(self.pool.coordinators[index].node, class, batch);
@@ -54,6 +63,20 @@ impl Driver {
         if self.last_request_id != previous_request_id {
             self.send_due_probes();
         }
+    }
+
+    /// Returns whether the jobs of `class` for the coordinator at `index` wait for more to join them.
+    fn defer_request(&mut self, index: usize, class: Class) -> bool {
+        let coordinator = &self.pool.coordinators[index];
+        let spacing = self.hedging.get_mean_latency(class) / SPACING_LATENCY_DIVISOR;
+        let send_at = coordinator.sent_at[class as usize] + spacing.clamp(SPACING_MIN, SPACING_MAX);
+        let is_deferred = !class.is_bulk()
+            && coordinator.attempt_counts[class as usize] >= UNSPACED_ATTEMPTS_MAX
+            && self.now < send_at;
+        if is_deferred {
+            self.timer.schedule(send_at);
+        }
+        is_deferred
     }
 
     fn send_due_probes(&mut self) {
@@ -101,6 +124,7 @@ impl Driver {
             }
         }
         coordinator.attempt_counts[class as usize] += 1;
+        coordinator.sent_at[class as usize] = self.now;
         let (sent_at, is_probe) = (self.now, first_work.is_none());
         let delay = self.hedging.compute_delay(class, item_count, coordinator.connect_time);
         let hedge_at = sent_at + delay;

@@ -13,7 +13,8 @@ use crate::job::{Class, PerClass};
 use crate::random::add_jitter;
 
 const READ_DELAY_MIN: Duration = Duration::from_millis(8);
-const WRITE_DELAY_MIN: Duration = Duration::from_millis(50);
+/// A slow fsync silences every node of the cell, and hedged writes then double its load.
+const WRITE_DELAY_MIN: Duration = Duration::from_millis(200);
 /// The delay that needs neither a measurement nor budget. Bulk requests always wait this long.
 const SLOW_DELAY: Duration = Duration::from_secs(1);
 /// The extra delay for each read or write, so that a large request is not late by its size alone.
@@ -72,6 +73,11 @@ impl HedgePolicy {
             }
             None => add_jitter(SLOW_DELAY + connect_time.min(SLOW_DELAY)),
         }
+    }
+
+    /// Returns the smoothed latency of `class`, or zero without a measurement.
+    pub(super) fn get_mean_latency(&self, class: Class) -> Duration {
+        self.estimates[class as usize].map_or(Duration::ZERO, |estimate| estimate.mean)
     }
 
     fn record_answer(&mut self, class: Class, latency: Duration) {

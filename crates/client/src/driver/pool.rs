@@ -50,6 +50,8 @@ pub(super) struct Coordinator {
     /// Whether the node has sent nothing since a request to it became late.
     pub(super) is_silent: bool,
     pub(super) attempt_counts: PerClass<usize>,
+    /// When the last request of each class was sent.
+    pub(super) sent_at: PerClass<Instant>,
     /// The end of the node's `retry_after`.
     pub(super) blocked_until: PerClass<Option<Instant>>,
     avoidances: Vec<Avoidance>,
@@ -264,6 +266,7 @@ impl Pool {
             received_at: Instant::now(),
             is_silent: false,
             attempt_counts: PerClass::default(),
+            sent_at: [connector.started_at; _],
             blocked_until: PerClass::default(),
             avoidances: Vec::new(),
             probe_latency: None,
