@@ -5,6 +5,7 @@ mod error;
 pub mod file;
 pub mod log;
 pub mod mark;
+mod nonblocking;
 pub mod state;
 pub mod wal;
 

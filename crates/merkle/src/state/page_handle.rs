@@ -14,7 +14,7 @@ use crate::Hash;
 /// Whether an operation may block on a disk read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PageAccess {
-    /// Fail with [`PageError::NotCached`] instead of reading.
+    /// Fail with [`PageError::NotCached`] instead of waiting for a device.
     CachedOnly,
     /// Read every page that is not resident.
     Load,
@@ -46,6 +46,11 @@ pub enum PageError {
 pub trait PageSource: Send + Sync {
     /// Reads the page in `slot`. The caller verifies it.
     fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> std::io::Result<()>;
+
+    /// Reads the page in `slot` if that needs no wait for a device, and returns whether it did.
+    fn try_read_page(&self, _slot: u32, _buffer: &mut [u8; PAGE_BYTES]) -> bool {
+        false
+    }
 
     /// Reports that `page` holds `resident_bytes` of memory until [`PageHandle::evict`].
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize);
@@ -175,12 +180,12 @@ impl PageHandle {
             }
             return Ok(reader(page));
         }
-        if access == PageAccess::CachedOnly {
-            return Err(PageError::NotCached);
-        }
         // No lock is held during the read, so a cached-only reader never waits for the disk.
         let location = self.location.get().expect("a dirty page is always resident");
-        let page = self.load_page(location)?;
+        let page = match access {
+            PageAccess::CachedOnly => self.try_load_page(location).ok_or(PageError::NotCached)?,
+            PageAccess::Load => self.load_page(location)?,
+        };
         let result = reader(&page);
         let resident_bytes = page.resident_bytes();
         let mut resident = self.resident.write();
@@ -190,6 +195,13 @@ impl PageHandle {
             location.source.admit_page(self, resident_bytes);
         }
         Ok(result)
+    }
+
+    /// A damaged page also yields `None`; the blocking retry reports it.
+    fn try_load_page(&self, location: &Location) -> Option<Page> {
+        let mut buffer = [0; PAGE_BYTES];
+        let is_read = location.source.try_read_page(location.slot, &mut buffer);
+        self.verify_page(is_read.then(|| Page::decode(&buffer))??)
     }
 
     fn load_page(self: &Arc<Self>, location: &Location) -> Result<Page, PageError> {

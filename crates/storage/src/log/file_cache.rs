@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::nonblocking;
 use parking_lot::RwLock;
 
 use super::format::FileKind;
@@ -27,7 +28,7 @@ impl ReadMode {
     pub(super) fn read_at(self, file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         match self {
             Self::Blocking => file.read_exact_at(buffer, offset),
-            Self::CachedOnly => cached::read_at(file, buffer, offset),
+            Self::CachedOnly => nonblocking::read_at(file, buffer, offset),
         }
     }
 }
@@ -53,7 +54,7 @@ impl FileCache {
         let path = kind.get_path(directory, segment);
         let file = Arc::new(match mode {
             ReadMode::Blocking => File::open(path)?,
-            ReadMode::CachedOnly => cached::open_file(&path)?,
+            ReadMode::CachedOnly => nonblocking::open_file(&path)?,
         });
         // The binding closes the previous file after the lock is released.
         let _previous = slot.write().replace((segment, file.clone()));
@@ -73,45 +74,5 @@ impl FileCache {
             FileKind::Hashes => &self.hashes[segment as usize % HASHES_SLOT_COUNT],
             FileKind::Leaves => &self.leaves[segment as usize % LEAVES_SLOT_COUNT],
         }
-    }
-}
-
-/// System calls that fail unless the kernel's caches can serve them.
-#[cfg(target_os = "linux")]
-mod cached {
-    use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
-    use rustix::io::{ReadWriteFlags, preadv2};
-
-    use super::{File, Path, io};
-
-    pub(super) fn open_file(path: &Path) -> io::Result<File> {
-        Ok(openat2(
-            CWD,
-            path,
-            OFlags::RDONLY | OFlags::CLOEXEC,
-            Mode::empty(),
-            ResolveFlags::CACHED,
-        )?
-        .into())
-    }
-
-    pub(super) fn read_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        let length =
-            preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT)?;
-        if length == buffer.len() { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
-    }
-}
-
-/// Other systems have no such calls, so a blocking reader performs every file read.
-#[cfg(not(target_os = "linux"))]
-mod cached {
-    use super::{File, Path, io};
-
-    pub(super) fn open_file(_path: &Path) -> io::Result<File> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-
-    pub(super) fn read_at(_file: &File, _buffer: &mut [u8], _offset: u64) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
     }
 }

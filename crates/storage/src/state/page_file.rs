@@ -145,6 +145,11 @@ impl PageSource for PageFile {
         self.file.read_exact_at(buffer, get_slot_offset(slot))
     }
 
+    fn try_read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> bool {
+        let result = crate::nonblocking::read_at(&self.file, buffer, get_slot_offset(slot));
+        result.inspect(|()| self.cache.record_miss()).is_ok()
+    }
+
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize) {
         self.cache.admit_page(page, resident_bytes);
     }
