@@ -52,17 +52,23 @@ impl ChangeFeed {
         }
     }
 
+    /// Begins another pass if the last one has ended. [`Self::read_changes`] does this by itself.
+    pub async fn refresh_target(&mut self) -> Result<(), Error> {
+        if self.is_caught_up {
+            // The client links these heads to the previous target, which it has delivered.
+            self.target = self.client.fetch_heads().await?;
+            self.begin_pass();
+        }
+        Ok(())
+    }
+
     /// Returns the next changes of one shard. The list is empty if the filter removed them all.
     ///
     /// `None` ends a pass: every write that was acknowledged before the pass began has been
     /// returned. The next call begins another pass. After an error or a cancellation, the next call
     /// continues without a gap.
     pub async fn read_changes(&mut self) -> Result<Option<Vec<Change>>, Error> {
-        if self.is_caught_up {
-            // The client links these heads to the previous target, which it has delivered.
-            self.target = self.client.fetch_heads().await?;
-            self.begin_pass();
-        }
+        self.refresh_target().await?;
         let Some((shard, leaves)) = self.reader.read_page().await? else {
             (self.cursor, self.is_caught_up) = (self.target.clone(), true);
             return Ok(None);

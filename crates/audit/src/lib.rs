@@ -4,15 +4,22 @@
 //! it. This crate decides what to read so that a result is complete. `docs/audit.md` is its manual.
 
 mod change;
+mod consistency;
 mod feed;
 mod history;
 mod range_reader;
 mod reconcile;
+mod replay;
 
 pub use change::Change;
+pub use consistency::verify_saved_heads;
 pub use feed::{ChangeFeed, ChangeFilter};
 pub use history::{History, read_history};
 pub use reconcile::{DocumentChanges, PrincipalChanges, Reconciliation};
+pub use replay::{
+    AuditError, AuditOptions, AuditProgress, AuditReport, Finding, FindingKind, VerifiedShard,
+    audit_ledger,
+};
 
 use freshledger_client::SavedHeads;
 use freshledger_protocol::ShardId;

@@ -28,6 +28,8 @@ pub struct DocumentChanges {
     pub trashed: Vec<Identifier>,
     /// Active documents that changed in any way after the cursor, and trashed ones whose ACL did.
     pub changed: Vec<Identifier>,
+    /// The number of documents that the ledger has never seen. They count as active.
+    pub unknown_count: u64,
 }
 
 /// Groups and accounts that changed after the cursor. Each appears once in a reconciliation.
@@ -81,6 +83,7 @@ impl Reconciliation {
             let mut comparisons = Vec::new();
             for (document, read) in batch.iter().zip(self.client.read_many(&reads).await) {
                 let read = read?;
+                changes.unknown_count += u64::from(read.header().is_none());
                 let cursor_size =
                     self.since.as_ref().map(|since| get_cursor_size(since, read.shard()));
                 let changed_after = cursor_size.filter(|size| read.version() >= Some(*size));

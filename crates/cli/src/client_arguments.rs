@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use freshledger_client::{Client, ClientConfig, ClientOptions, Error, ForkEvidence};
+use freshledger_client::{
+    Client, ClientConfig, ClientOptions, Error, ForkEvidence, SavedHeads, load_cursor,
+};
 use freshledger_protocol::NodeId;
 use freshledger_transport::{FileAccess, write_file_atomically};
 use tokio::runtime::Builder;
@@ -36,6 +38,20 @@ impl ClientArguments {
             "the client configuration is missing; pass --config or set FRESHLEDGER_CONFIG",
         )?;
         ClientConfig::load(path).context("invalid client configuration")
+    }
+
+    /// Reads and verifies the cursor at `path`, if there is one.
+    pub(crate) fn load_cursor(&self, path: Option<&Path>) -> anyhow::Result<Option<SavedHeads>> {
+        let Some(path) = path else { return Ok(None) };
+        let ClientConfig { root_key, head_file, .. } = self.load_config()?;
+        let paths = path.canonicalize().ok().zip(head_file.canonicalize().ok());
+        ensure!(
+            paths.is_none_or(|(cursor, head_file)| cursor != head_file),
+            "{path:?} is the client's head file, which advances on every check; \
+             create a cursor with `heads --save`"
+        );
+        let cursor = load_cursor(path, &root_key);
+        cursor.map(Some).with_context(|| format!("{path:?} is not a cursor of this cluster"))
     }
 
     /// Fails if writing to `output_path` would replace one of the client's own files.

@@ -22,6 +22,7 @@ use freshledger_protocol::ShardId;
 use tokio::task::{JoinSet, spawn_blocking};
 
 pub use crate::error::ImportError;
+pub use crate::input::{LineReader, decode_text};
 pub use crate::progress::{Progress, Summary};
 pub use crate::shard::ShardClient;
 use crate::shard::ShardImport;

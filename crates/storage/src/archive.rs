@@ -68,6 +68,16 @@ impl Archive {
         }
     }
 
+    /// Returns the archive of one shard. Clusters that share a bucket have separate prefixes.
+    pub fn join_shard(&self, cluster_id: &[u8; 32], shard: u8) -> Self {
+        self.join(&hex::encode(cluster_id)).join(&format!("{shard:02}"))
+    }
+
+    /// Returns the archive's directory or URL.
+    pub fn location(&self) -> &Path {
+        &self.location
+    }
+
     pub(crate) fn get_location(&self, name: &str) -> PathBuf {
         self.location.join(name)
     }

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use clap::Args;
-use freshledger_client::load_cursor;
 use freshledger_import::{
     ConflictPolicy, ImportError, ImportOptions, Progress, StartStore, Summary, forget_import,
     prepare_import,
@@ -46,11 +45,7 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
     let options = ImportOptions {
         path: if file.as_os_str() == "-" { "/dev/stdin".into() } else { file.clone() },
         conflict_policy: arguments.on_conflict,
-        since: arguments
-            .since
-            .as_ref()
-            .map(|path| load_cursor(path, &config.root_key))
-            .transpose()?,
+        since: arguments.client.load_cursor(arguments.since.as_deref())?,
     };
     let progress = Arc::new(Progress::default());
     let import_file = async |client: &_| {

@@ -1,5 +1,7 @@
 //! The commands. Each returns a [`Report`], which `main` prints.
 
+mod audit;
+mod changes;
 mod check;
 mod cluster;
 mod cluster_replace;
@@ -10,6 +12,8 @@ mod group;
 mod import;
 mod node;
 mod read;
+mod reconcile;
+mod reconcile_input;
 mod write;
 
 use clap::Subcommand;
@@ -59,6 +63,14 @@ pub(crate) enum Command {
     Verify(check::VerifyArguments),
     /// Load grants from CSV or JSON Lines; repeat the command to resume
     Import(import::ImportArguments),
+    /// List which documents of a restored backup are now deleted, trashed or changed
+    Reconcile(reconcile::ReconcileArguments),
+    /// Print every change after a cursor, one on each line
+    Changes(changes::ChangesArguments),
+    /// List every write to a document: who changed what, and when
+    History(changes::HistoryArguments),
+    /// Replay every shard's log, and compare both roots with a certified head
+    Audit(audit::AuditArguments),
 }
 
 pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Report> {
@@ -82,5 +94,9 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Heads(arguments) => read::run_heads(&arguments),
         Command::Verify(arguments) => check::run_verify(&arguments),
         Command::Import(arguments) => import::run_import(&arguments),
+        Command::Reconcile(arguments) => reconcile::run_reconcile(&arguments, is_json),
+        Command::Changes(arguments) => changes::run_changes(&arguments, is_json),
+        Command::History(arguments) => changes::run_history(&arguments, is_json),
+        Command::Audit(arguments) => audit::run_audit(&arguments),
     }
 }

@@ -8,18 +8,19 @@ use crate::ImportError;
 pub(super) const ROW_BYTES_MAX: usize = 1 << 20;
 
 /// Reads UTF-8. A line ends with LF, CR LF or CR.
-pub(super) struct LineReader<R> {
+pub struct LineReader<R> {
     reader: R,
     is_unread: bool,
     is_after_carriage_return: bool,
     /// The current line, which always ends with one LF.
-    pub(super) line: String,
+    pub line: String,
     /// The number of the current line, from 1.
-    pub(super) line_number: u64,
+    pub line_number: u64,
 }
 
 impl<R: BufRead> LineReader<R> {
-    pub(super) fn new(reader: R, first_line_number: u64) -> Self {
+    /// Creates a reader whose first line has `first_line_number`.
+    pub fn new(reader: R, first_line_number: u64) -> Self {
         let (line, line_number) = (String::new(), first_line_number - 1);
         Self { reader, is_after_carriage_return: false, is_unread: false, line, line_number }
     }
@@ -30,7 +31,7 @@ impl<R: BufRead> LineReader<R> {
     }
 
     /// Moves to the next line that is not blank, and returns `false` at the end of the input.
-    pub(super) fn read_nonblank_line(&mut self) -> Result<bool, ImportError> {
+    pub fn read_nonblank_line(&mut self) -> Result<bool, ImportError> {
         while self.read_line()? {
             if !self.line.trim().is_empty() {
                 return Ok(true);

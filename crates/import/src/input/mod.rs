@@ -13,7 +13,7 @@ use freshledger_protocol::{Identifier, InputError, Principal, Role};
 use serde::Deserialize;
 
 use self::csv::CsvTable;
-use self::lines::LineReader;
+pub use self::lines::LineReader;
 use crate::ImportError;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -96,7 +96,7 @@ impl<R: BufRead> RowReader<R> {
 }
 
 /// Decodes UTF-8, or UTF-16 with a byte order mark.
-pub(crate) fn decode_text(input: impl Read) -> impl BufRead {
+pub fn decode_text(input: impl Read) -> impl BufRead {
     let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
     BufReader::with_capacity(READ_BUFFER_BYTES, decoder)
 }

@@ -85,6 +85,11 @@ impl StateMachine {
         &self.version
     }
 
+    /// Returns the right edge of the newest version's log tree.
+    pub fn frontier(&self) -> &Frontier {
+        &self.frontier
+    }
+
     /// Applies the next committed entry, and passes each new leaf's encoding and hash to
     /// `append_leaf`. A malformed or invalid command adds no leaf and has no result.
     ///

@@ -69,8 +69,7 @@ impl Shard {
         let location = ShardLocation {
             cluster_id: manifest.cluster_id,
             directory: &node.data_directory.join(SHARDS_DIRECTORY).join(&name),
-            // Clusters that share a bucket must not replace each other's segments.
-            archive: archive.join(&hex::encode(manifest.cluster_id.0)).join(&name),
+            archive: archive.join_shard(&manifest.cluster_id.0, id.0),
             cache,
         };
         let config = StateMachineConfig {

@@ -5,6 +5,7 @@
 //! copy. Only committed leaves are appended, so stored leaves are never replaced by different ones.
 //! `docs/storage.md` defines the formats.
 
+mod archived;
 mod file_cache;
 mod format;
 mod memory;
@@ -23,6 +24,7 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use parking_lot::{Mutex, RwLock};
 
+pub use self::archived::{list_archived_segments, scan_archived_segment};
 use self::file_cache::{FileCache, ReadMode};
 use self::format::{FileKind, TileEncoder, scan_leaves};
 use self::memory::{Memory, SealedSegments};

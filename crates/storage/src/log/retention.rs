@@ -1,14 +1,13 @@
 //! Decides which segment files belong on the local disk, and moves the others to the archive.
 
-use std::collections::BTreeSet;
 use std::fs;
 
 use super::format::{FileKind, get_sealed_hashes_bytes};
 use super::repair::open_for_scan;
-use super::{Log, SEGMENT_LEAF_COUNT};
+use super::{Log, SEGMENT_LEAF_COUNT, list_archived_segments};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{list_numbered_files, parse_file_number, remove_file_if_present};
+use crate::file::{list_numbered_files, remove_file_if_present};
 
 /// What one log keeps on the local disk.
 #[derive(Clone, Copy, Debug)]
@@ -57,7 +56,7 @@ impl Log {
         let sealed_count = self.size() / SEGMENT_LEAF_COUNT;
         let local = self.list_local_segments(FileKind::Leaves)?;
         let archived = std::cell::LazyCell::new(|| {
-            self.list_archived_segments()
+            list_archived_segments(&self.shared.archive)
                 .inspect_err(|error| tracing::warn!(%error, "cannot list the archive"))
         });
         let is_missing = |segment: &u64| {
@@ -109,13 +108,5 @@ impl Log {
 
     fn list_local_segments(&self, kind: FileKind) -> Result<Vec<u64>, StorageError> {
         list_numbered_files(&self.shared.directory, kind.extension())
-    }
-
-    fn list_archived_segments(&self) -> Result<BTreeSet<u64>, StorageError> {
-        let names = self.shared.archive.list_object_names()?;
-        Ok(names
-            .iter()
-            .filter_map(|name| parse_file_number(name, FileKind::Leaves.extension()))
-            .collect())
     }
 }

@@ -1,0 +1,166 @@
+//! Replays and verifies archived segments.
+//!
+//! An archive is compared with roots that nodes prove for prefixes of the certified log, never with
+//! their leaves: nodes that share the archive have no other copy of those.
+
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::Frontier;
+use freshledger_protocol::{Leaf, decode};
+use freshledger_storage::StorageError;
+use freshledger_storage::archive::Archive;
+use freshledger_storage::log::{SEGMENT_LEAF_COUNT, list_archived_segments, scan_archived_segment};
+
+use super::report::ShardError;
+use super::shard::ShardReplay;
+use super::{AuditError, Finding, FindingKind};
+
+const BATCH_BYTES: usize = 2 << 20;
+
+/// The unverified contents of one archived segment.
+#[derive(Default)]
+struct ScannedSegment {
+    leaf_hashes: Vec<Hash>,
+    /// Why the file cannot be read to its last leaf.
+    corruption: Option<StorageError>,
+    /// Why the replay stopped. It is a finding of its own only if the leaves are the certified ones.
+    replay_error: Option<ShardError>,
+}
+
+impl ShardReplay<'_> {
+    /// Continues at the first unverified segment, and returns the number of leaves that it read.
+    pub(super) fn replay_archive(&mut self) -> Result<u64, ShardError> {
+        let Some(root) = &self.context.options.archive else { return Ok(0) };
+        let archive = root.join_shard(&self.target.manifest().cluster_id.0, self.target.shard.0);
+        let location = archive.location().to_string_lossy().into_owned();
+        if self.archive_position.location != location {
+            self.archive_position.location = location;
+            self.archive_position.frontier = Frontier::default();
+        }
+        // Nodes archive in ascending order, so a segment below the newest one must exist.
+        let segments = list_archived_segments(&archive).map_err(AuditError::Archive)?;
+        let sealed_count = self.target.size / SEGMENT_LEAF_COUNT;
+        let end = segments.last().map_or(0, |newest| newest.saturating_add(1)).min(sealed_count);
+        let start_size = self.archive_position.frontier.size();
+        for segment in start_size / SEGMENT_LEAF_COUNT..end {
+            let scanned = self.replay_segment(&archive, segment)?;
+            let frontier = self.extend_frontier(&scanned.leaf_hashes);
+            if scanned.corruption.is_some() || !self.is_certified(&frontier)? {
+                return Err(ShardError::Finding(self.locate_defect(&archive, segment, scanned)?));
+            }
+            scanned.replay_error.map_or(Ok(()), Err)?;
+            self.archive_position.frontier = frontier;
+            self.save_checkpoint_if_due()?;
+        }
+        Ok(self.archive_position.frontier.size() - start_size)
+    }
+
+    /// Replays leaves as they arrive, because a segment of large leaves may not fit in memory.
+    fn replay_segment(
+        &mut self,
+        archive: &Archive,
+        segment: u64,
+    ) -> Result<ScannedSegment, AuditError> {
+        let skipped_count = self.get_size() - segment * SEGMENT_LEAF_COUNT;
+        let (mut scanned, mut batch, mut batch_bytes) = (ScannedSegment::default(), Vec::new(), 0);
+        let result = scan_archived_segment(archive, segment, |leaf, hash| {
+            scanned.leaf_hashes.push(hash);
+            let leaf_count = scanned.leaf_hashes.len() as u64;
+            if leaf_count <= skipped_count || scanned.replay_error.is_some() {
+                return;
+            }
+            batch.push(leaf.to_vec());
+            batch_bytes += leaf.len();
+            if batch_bytes >= BATCH_BYTES || leaf_count == SEGMENT_LEAF_COUNT {
+                scanned.replay_error = self.replay_leaves(&batch).err();
+                batch.clear();
+                batch_bytes = 0;
+            }
+        });
+        match result {
+            Err(error @ StorageError::Corrupt { .. }) => scanned.corruption = Some(error),
+            result => result.map_err(AuditError::Archive)?,
+        }
+        Ok(scanned)
+    }
+
+    fn extend_frontier(&self, leaf_hashes: &[Hash]) -> Frontier {
+        append_hashes(&self.archive_position.frontier, leaf_hashes)
+    }
+
+    fn fetch_root(&self, size: u64) -> Result<Hash, AuditError> {
+        Ok(self.context.runtime.block_on(self.context.client.fetch_log_root(self.target, size))?)
+    }
+
+    fn is_certified(&self, frontier: &Frontier) -> Result<bool, AuditError> {
+        Ok(frontier.root() == self.fetch_root(frontier.size())?)
+    }
+
+    /// Describes the first wrong leaf of `segment`, which is known to have one.
+    fn locate_defect(
+        &self,
+        archive: &Archive,
+        segment: u64,
+        scanned: ScannedSegment,
+    ) -> Result<Finding, AuditError> {
+        let build_finding = |offset: usize, kind, description: &str| {
+            let mut message = format!("archived segment {segment} {description}");
+            message.extend(scanned.corruption.iter().map(|error| format!("; {error}")));
+            let index = segment * SEGMENT_LEAF_COUNT + offset as u64;
+            Ok(Finding { shard: self.target.shard, index, kind, message })
+        };
+        let (offset, later_offset) = match self.find_first_difference(&scanned.leaf_hashes) {
+            Err(error) if !error.is_verification_failure() => {
+                let description = format!("differs from the log at or after this index ({error})");
+                return build_finding(0, FindingKind::Altered, &description);
+            }
+            result => result?,
+        };
+        if let Some(later_offset) = later_offset {
+            let later_index = segment * SEGMENT_LEAF_COUNT + later_offset as u64;
+            let description = format!("holds this leaf at index {later_index}");
+            return build_finding(offset, FindingKind::Reordered, &description);
+        }
+        // An altered length prefix also makes the file end early, but leaves a malformed leaf.
+        if scanned.corruption.is_some() && !is_malformed_leaf(archive, segment, offset) {
+            return build_finding(offset, FindingKind::Dropped, "lacks this leaf");
+        }
+        build_finding(offset, FindingKind::Altered, "holds other bytes than the certified leaf")
+    }
+
+    /// Returns the length of the certified prefix of `leaf_hashes`, by bisection, and the offset at
+    /// which they hold the certified leaf that should follow it.
+    fn find_first_difference(
+        &self,
+        leaf_hashes: &[Hash],
+    ) -> Result<(usize, Option<usize>), AuditError> {
+        let (mut valid_count, mut invalid_count) = (0, leaf_hashes.len() + 1);
+        while valid_count + 1 < invalid_count {
+            let count = usize::midpoint(valid_count, invalid_count);
+            if self.is_certified(&self.extend_frontier(&leaf_hashes[..count]))? {
+                valid_count = count;
+            } else {
+                invalid_count = count;
+            }
+        }
+        let prefix = self.extend_frontier(&leaf_hashes[..valid_count]);
+        let expected_root = self.fetch_root(prefix.size() + 1)?;
+        let later_offset = (valid_count..leaf_hashes.len())
+            .find(|offset| append_hashes(&prefix, &[leaf_hashes[*offset]]).root() == expected_root);
+        Ok((valid_count, later_offset))
+    }
+}
+
+fn append_hashes(frontier: &Frontier, leaf_hashes: &[Hash]) -> Frontier {
+    let mut extended = frontier.clone();
+    leaf_hashes.iter().for_each(|hash| extended.append(*hash));
+    extended
+}
+
+fn is_malformed_leaf(archive: &Archive, segment: u64, offset: usize) -> bool {
+    let (mut offsets, mut is_malformed) = (0.., false);
+    // The caller already reports that the scan fails.
+    let _ = scan_archived_segment(archive, segment, |leaf, _| {
+        is_malformed |= offsets.next() == Some(offset) && decode::<Leaf>(leaf).is_err();
+    });
+    is_malformed
+}
