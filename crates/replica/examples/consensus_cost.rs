@@ -1,8 +1,9 @@
-//! Measures the CPU time of the Raft driver alone: five nodes and 64 shards on one thread, with a
-//! network, a WAL and a state machine that cost nothing.
+//! Measures the Raft driver alone: one cell of 64 shards on one thread, in virtual time, with a fixed
+//! network latency and sync duration. Counts and latencies are exact; the CPU time is real.
 //!
 //! `cargo run --release -p freshledger-replica --example consensus_cost`
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,13 @@ use rand::{RngExt, SeedableRng};
 
 const SHARDS: ShardMask = ShardMask(u64::MAX);
 const COMMAND_BYTES: usize = 120;
-const RUN_SECONDS: u64 = 5;
+const RUN_SECONDS: u32 = 3;
+const STEP: Duration = Duration::from_micros(50);
+const ONE_WAY_LATENCY: Duration = Duration::from_millis(1);
+const SYNC_DURATION: Duration = Duration::from_micros(500);
+/// An entry starts with its timestamp and command count, and each command with its length.
+const ENTRY_HEADER_BYTES: usize = 12;
+const LENGTH_BYTES: usize = 4;
 
 fn derive_key(node: u8) -> SigningKey {
     SigningKey::from_seed(&[node; 32])
@@ -65,61 +72,175 @@ fn start_node(node: u8) -> Consensus {
     Consensus::new(startup).expect("the startup is valid")
 }
 
-/// Advances the clock by 1 ms and flushes each node once. Returns the bytes sent.
-fn step_nodes(nodes: &mut [Consensus], now: &mut Time) -> usize {
-    now.monotonic += Duration::from_millis(1);
-    let (mut outputs, mut sent_bytes) = (Vec::new(), 0);
-    for index in 0..nodes.len() {
-        nodes[index].handle_time(*now);
-        nodes[index].flush(&mut outputs);
-        for output in outputs.drain(..) {
+struct Host {
+    driver: Consensus,
+    /// Frames with their arrival times.
+    frames: VecDeque<(Duration, NodeId, Vec<u8>)>,
+    /// The end of the running sync, and the last record that it covers.
+    sync: Option<(Duration, u64)>,
+    unsynced_sequence: Option<u64>,
+    has_input: bool,
+}
+
+#[derive(Default)]
+struct Totals {
+    frame_count: u64,
+    frame_bytes: u64,
+    record_count: u64,
+    sync_count: u64,
+    /// Flushes that handed entries to the state machines.
+    apply_round_count: u64,
+    /// From each command's proposal until its coordinator applied it, in microseconds.
+    latencies: Vec<u32>,
+}
+
+struct Simulation {
+    hosts: Vec<Host>,
+    now: Duration,
+    totals: Totals,
+}
+
+impl Simulation {
+    fn advance_step(&mut self) {
+        self.now += STEP;
+        let now = self.now;
+        for index in 0..self.hosts.len() {
+            let host = &mut self.hosts[index];
+            host.has_input |= host.driver.next_deadline() <= now;
+            host.driver.handle_time(Time { monotonic: now, unix_ms: 0 });
+            while let Some((_, from, frame)) = host.frames.pop_front_if(|frame| frame.0 <= now) {
+                host.driver.handle_peer_frame(from, &frame).expect("the frame is valid");
+                host.has_input = true;
+            }
+            if let Some((_, sequence)) = host.sync.take_if(|sync| sync.0 <= now) {
+                host.driver.handle_wal_synced(sequence);
+                host.has_input = true;
+            }
+            if std::mem::take(&mut host.has_input) {
+                self.flush_host(index);
+            }
+        }
+    }
+
+    fn flush_host(&mut self, index: usize) {
+        let (Self { hosts, now, totals }, mut outputs) = (self, Vec::new());
+        hosts[index].driver.flush(&mut outputs);
+        totals.apply_round_count +=
+            u64::from(outputs.iter().any(|output| matches!(output, Output::Apply { .. })));
+        for output in outputs {
             match output {
                 Output::Send { to, frame } => {
-                    sent_bytes += frame.len();
-                    let from = NodeId(index as u32 + 1);
-                    nodes[to.0 as usize - 1]
-                        .handle_peer_frame(from, &frame)
-                        .expect("the frame is valid");
+                    totals.frame_count += 1;
+                    totals.frame_bytes += frame.len() as u64;
+                    if let Some(peer) = hosts.get_mut(to.0 as usize - 1) {
+                        peer.frames.push_back((
+                            *now + ONE_WAY_LATENCY,
+                            NodeId(index as u32 + 1),
+                            frame,
+                        ));
+                    }
                 }
-                Output::Persist { sequence, .. } => nodes[index].handle_wal_synced(sequence),
+                Output::Persist { sequence, .. } => {
+                    totals.record_count += 1;
+                    hosts[index].unsynced_sequence = Some(sequence);
+                }
                 Output::Apply { shard, entries } => {
                     for entry in entries {
-                        nodes[index].handle_applied(&build_version(shard, entry.position));
+                        hosts[index].driver.handle_applied(&build_version(shard, entry.position));
+                        totals.latencies.extend(
+                            list_start_times(&entry.data, index)
+                                .map(|start| now.as_micros() as u32 - start),
+                        );
                     }
+                    hosts[index].has_input = true;
                 }
                 _ => {}
             }
         }
+        let host = &mut hosts[index];
+        if let Some(sequence) = host.unsynced_sequence.take_if(|_| host.sync.is_none()) {
+            totals.sync_count += 1;
+            host.sync = Some((*now + SYNC_DURATION, sequence));
+        }
     }
-    sent_bytes
+
+    fn propose_command(&mut self, coordinator: usize, shard: ShardId) {
+        let mut command = vec![coordinator as u8; COMMAND_BYTES];
+        command[..4].copy_from_slice(&(self.now.as_micros() as u32).to_le_bytes());
+        self.hosts[coordinator].driver.propose(shard, command);
+        self.hosts[coordinator].has_input = true;
+    }
+}
+
+/// Returns the proposal times of the commands of `coordinator`, without the cost of decoding.
+fn list_start_times(entry_data: &[u8], coordinator: usize) -> impl Iterator<Item = u32> {
+    let commands = entry_data
+        .get(ENTRY_HEADER_BYTES..)
+        .unwrap_or_default()
+        .chunks(LENGTH_BYTES + COMMAND_BYTES);
+    commands
+        .filter(move |command| command.last() == Some(&(coordinator as u8)))
+        .filter_map(|command| Some(u32::from_le_bytes(*command[LENGTH_BYTES..].first_chunk()?)))
+}
+
+fn measure_load(live_node_count: usize, writes_per_second: u32) {
+    let hosts = (1..=5).map(|node| Host {
+        driver: start_node(node),
+        frames: VecDeque::new(),
+        sync: None,
+        unsynced_sequence: None,
+        has_input: true,
+    });
+    let mut simulation =
+        Simulation { hosts: hosts.collect(), now: Duration::ZERO, totals: Totals::default() };
+    for (host_count, end_seconds) in [(5, 1), (live_node_count, 4)] {
+        simulation.hosts.truncate(host_count);
+        while simulation.now < Duration::from_secs(end_seconds) {
+            simulation.advance_step();
+        }
+    }
+    simulation.totals = Totals::default();
+    let (mut rng, start) = (StdRng::seed_from_u64(1), Instant::now());
+    let (mut arrival, end) =
+        (simulation.now, simulation.now + Duration::from_secs(RUN_SECONDS.into()));
+    while simulation.now < end {
+        while arrival <= simulation.now {
+            simulation.propose_command(
+                rng.random_range(0..live_node_count),
+                ShardId(rng.random_range(0..64)),
+            );
+            arrival +=
+                Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln()) / writes_per_second;
+        }
+        simulation.advance_step();
+    }
+    let (elapsed, mut totals) = (start.elapsed(), simulation.totals);
+    let node_seconds = live_node_count as u64 * u64::from(RUN_SECONDS);
+    let entry_count: u64 =
+        simulation.hosts.iter().map(|host| host.driver.counters().proposed_entry_count).sum();
+    print!("{live_node_count:5} {writes_per_second:8}");
+    for count in [
+        entry_count,
+        totals.frame_count,
+        totals.frame_bytes / 1_000,
+        totals.record_count,
+        totals.sync_count,
+        totals.apply_round_count,
+    ] {
+        print!(" {:8}", count / node_seconds);
+    }
+    totals.latencies.sort_unstable();
+    let [p50, p99] =
+        [50, 99].map(|percent| totals.latencies[totals.latencies.len() * percent / 100]);
+    println!(" {:8.1} {p50:8} {p99:8}", 100.0 * elapsed.as_secs_f64() / node_seconds as f64);
 }
 
 fn main() {
-    let mut rng = StdRng::seed_from_u64(1);
-    println!("writes/s  entries/s  core % a node  MB/s sent a node  dropped");
-    for writes_per_ms in [0, 30, 200] {
-        let mut nodes: Vec<_> = (1..=5).map(start_node).collect();
-        let mut now = Time::default();
-        while !nodes.iter().all(|node| SHARDS.iter().all(|shard| node.is_active(shard))) {
-            step_nodes(&mut nodes, &mut now);
-        }
-        let (start, mut sent_bytes) = (Instant::now(), 0);
-        for _ in 0..RUN_SECONDS * 1_000 {
-            for _ in 0..writes_per_ms {
-                let shard = ShardId(rng.random_range(0..64));
-                nodes[rng.random_range(0..5)].propose(shard, vec![0; COMMAND_BYTES]);
-            }
-            sent_bytes += step_nodes(&mut nodes, &mut now);
-        }
-        let node_seconds = 5.0 * RUN_SECONDS as f64;
-        let counters = nodes.iter().map(Consensus::counters);
-        println!(
-            "{:8}  {:9}  {:13.2}  {:16.2}  {:7}",
-            writes_per_ms * 1_000,
-            counters.clone().map(|node| node.proposed_entry_count).sum::<u64>() / RUN_SECONDS,
-            100.0 * start.elapsed().as_secs_f64() / node_seconds,
-            sent_bytes as f64 / 1e6 / node_seconds,
-            counters.map(|node| node.dropped_command_count).sum::<u64>(),
-        );
+    println!("Writes are for the cell; the other rates are for one node and one second.");
+    println!(
+        "nodes writes/s  entries   frames  sent kB  records    syncs  applies   core %   p50 us   p99 us"
+    );
+    for (live_node_count, writes_per_second) in [(5, 100), (3, 10_000), (5, 10_000), (5, 200_000)] {
+        measure_load(live_node_count, writes_per_second);
     }
 }

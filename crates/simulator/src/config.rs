@@ -68,6 +68,7 @@ impl Config {
             retained_bytes_max: random.choose_from(&[0, 0, 1 << 10, 1 << 20]),
             unsynced_bytes_max: random.choose_from(&[1 << 10, 1 << 20]),
             unapplied_bytes_max: random.choose_from(&[1 << 8, 1 << 20]),
+            batch_spacing_unit: Duration::from_micros(random.choose_from(&[25, 2_000])),
             ..Tuning::default()
         };
         let certification = CertificationTuning {

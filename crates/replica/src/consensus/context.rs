@@ -5,6 +5,7 @@ use rand::rngs::StdRng;
 
 use super::Tuning;
 use super::outbox::Outbox;
+use super::pacing::Pacer;
 use super::placement::FailureDetector;
 use super::wal_tracker::WalTracker;
 use crate::Time;
@@ -40,6 +41,7 @@ pub(super) struct Context {
     pub(super) tick: u64,
     pub(super) wal: WalTracker,
     pub(super) outbox: Outbox,
+    pub(super) pacer: Pacer,
     pub(super) detector: FailureDetector,
     pub(super) counters: ConsensusCounters,
     /// Bytes of the commands in all replicas' queues.

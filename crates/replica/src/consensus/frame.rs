@@ -58,6 +58,13 @@ pub(super) enum PeerMessage {
     EpochStatement(ShardId, Signature),
 }
 
+impl PeerMessage {
+    /// Returns whether the message may wait briefly for a frame that is sent anyway.
+    pub(super) fn is_deferrable(&self) -> bool {
+        matches!(self, Self::Forward(..) | Self::Commit(..))
+    }
+}
+
 /// Identifies the sender's manifest. The digest tells apart two manifests of one version.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ManifestStamp {

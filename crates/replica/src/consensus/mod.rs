@@ -11,6 +11,7 @@ mod incarnation;
 mod log;
 mod membership;
 mod outbox;
+mod pacing;
 mod placement;
 mod raft_message;
 mod recovery;
@@ -78,6 +79,7 @@ impl Consensus {
         // Missed ticks are skipped: the node's own stall says nothing about its peers.
         self.next_tick_time = now.monotonic + self.context.tuning.tick_interval();
         self.context.tick += 1;
+        self.context.pacer.handle_tick(&self.context.tuning);
         let tick = self.context.tick;
         for shard in self.context.cell.shards.iter() {
             self.replicas.get_mut(shard).handle_tick(&mut self.context);
@@ -95,9 +97,10 @@ impl Consensus {
         }
     }
 
-    /// Returns the monotonic time at which [`Self::handle_time`] is due.
+    /// Returns the monotonic time at which [`Self::handle_time`] and a flush are due.
     pub fn next_deadline(&self) -> Duration {
-        self.next_tick_time
+        let deadlines = [self.context.pacer.next_deadline(), self.context.outbox.next_deadline()];
+        deadlines.into_iter().flatten().fold(self.next_tick_time, Duration::min)
     }
 
     /// Handles a frame from the authenticated peer `from`. Returns its certification messages,
@@ -236,6 +239,8 @@ impl Consensus {
         if std::mem::take(&mut self.is_manifest_dirty) {
             outputs.push(Output::StoreManifest(Box::new(self.context.manifest.clone())));
         }
+        let now = self.context.now.monotonic;
+        self.replicas.mark_dirty(self.context.pacer.take_due_shards(now));
         let mut passed_shards = self.passed_shards;
         for replica in self.replicas.take_dirty(is_base) {
             record.updates.extend(replica.flush(&mut self.context, is_base, outputs));
@@ -260,6 +265,7 @@ impl Consensus {
             outputs.push(Output::TruncateWal { sequence });
         }
         self.context.outbox.finish_flush(self.context.wal.next_sequence() - 1);
+        self.context.outbox.schedule_frames(now, self.context.pacer.spacing());
         if is_incarnation_durable {
             self.context.outbox.emit_frames(
                 self.manifest_stamp,

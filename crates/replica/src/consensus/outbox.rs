@@ -4,6 +4,7 @@
 //! because a newer incarnation of the sender or the receiver purges the queued messages.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshledger_protocol::{NodeId, encode};
 
@@ -21,12 +22,16 @@ struct PeerQueue {
     sendable: Vec<PeerMessage>,
     withheld: Vec<(u64, PeerMessage)>,
     awaiting_flush: Option<PeerMessage>,
-    is_vector_due: bool,
+    /// Whether the next flush sends a frame, even one without messages.
+    is_frame_due: bool,
+    /// When the last frame was sent.
+    sent_at: Duration,
 }
 
 impl PeerQueue {
     fn push(&mut self, required_sequence: u64, synced_sequence: u64, message: PeerMessage) {
         if required_sequence <= synced_sequence {
+            self.is_frame_due |= !message.is_deferrable();
             self.sendable.push(message);
         } else if self.withheld.len() < WITHHELD_COUNT_MAX {
             self.withheld.push((required_sequence, message));
@@ -38,6 +43,8 @@ impl PeerQueue {
 pub(super) struct Outbox {
     queues: BTreeMap<NodeId, PeerQueue>,
     synced_sequence: u64,
+    /// When the first deferred message must be sent.
+    deadline: Option<Duration>,
 }
 
 impl Outbox {
@@ -67,14 +74,17 @@ impl Outbox {
 
     /// Makes the next flush send a frame to `to`, even one without messages.
     pub(super) fn send_vector(&mut self, to: NodeId) {
-        self.queues.entry(to).or_default().is_vector_due = true;
+        self.queues.entry(to).or_default().is_frame_due = true;
     }
 
     pub(super) fn release_synced(&mut self, sequence: u64) {
         self.synced_sequence = sequence;
         for queue in self.queues.values_mut() {
-            let released = queue.withheld.extract_if(.., |(required, _)| *required <= sequence);
-            queue.sendable.extend(released.map(|(_, message)| message));
+            for (_, message) in queue.withheld.extract_if(.., |(required, _)| *required <= sequence)
+            {
+                queue.is_frame_due |= !message.is_deferrable();
+                queue.sendable.push(message);
+            }
         }
     }
 
@@ -86,16 +96,36 @@ impl Outbox {
         self.queues.clear();
     }
 
-    /// Emits the sendable messages in the encoding of [`Frame`](super::frame::Frame).
+    /// Decides which peers get a frame now. Deferrable messages alone cause one only if the peer has
+    /// had none for `spacing`.
+    pub(super) fn schedule_frames(&mut self, now: Duration, spacing: Duration) {
+        let deadlines =
+            self.queues.values_mut().filter(|queue| !queue.sendable.is_empty()).filter_map(
+                |queue| {
+                    queue.is_frame_due |= now >= queue.sent_at + spacing;
+                    if queue.is_frame_due {
+                        queue.sent_at = now;
+                    }
+                    (!queue.is_frame_due).then(|| queue.sent_at + spacing)
+                },
+            );
+        self.deadline = deadlines.min();
+    }
+
+    pub(super) fn next_deadline(&self) -> Option<Duration> {
+        self.deadline
+    }
+
+    /// Emits the frames that are due, in the encoding of [`Frame`](super::frame::Frame).
     pub(super) fn emit_frames(
         &mut self,
         manifest: ManifestStamp,
         vector: &IncarnationVector,
         outputs: &mut Vec<Output>,
     ) {
-        for (&to, queue) in &mut self.queues {
+        for (&to, queue) in self.queues.iter_mut().filter(|(_, queue)| queue.is_frame_due) {
             let mut remaining = &queue.sendable[..];
-            while std::mem::take(&mut queue.is_vector_due) || !remaining.is_empty() {
+            while std::mem::take(&mut queue.is_frame_due) || !remaining.is_empty() {
                 let mut byte_count = 0;
                 let fits = |message: &&PeerMessage| {
                     let has_room = byte_count < FRAME_BYTES_TARGET;

@@ -32,6 +32,10 @@ impl ReplicaSet {
         self.slots[shard.index()].as_mut().expect("the shard is in this cell")
     }
 
+    pub(super) fn mark_dirty(&mut self, shards: ShardMask) {
+        self.dirty_shards = self.dirty_shards | shards;
+    }
+
     pub(super) fn iter(&self) -> impl Iterator<Item = &Replica> {
         self.slots.iter().filter_map(Option::as_deref)
     }

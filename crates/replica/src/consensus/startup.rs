@@ -109,6 +109,7 @@ impl Startup {
             tick: 0,
             wal: WalTracker::new(self.next_wal_sequence),
             outbox: Default::default(),
+            pacer: Default::default(),
             detector: Default::default(),
             counters: Default::default(),
             queued_bytes: 0,

@@ -22,6 +22,11 @@ pub struct Tuning {
     pub unsynced_bytes_max: u64,
     /// Committed but unapplied bytes of one shard above which its replica accepts no entries.
     pub unapplied_bytes_max: u64,
+    /// The spacing of a node's appends grows by this for each command that it handled in the previous
+    /// tick. The default reaches `batch_spacing_max` at 3,200 commands/s.
+    pub batch_spacing_unit: Duration,
+    /// Upper bound of that spacing. Zero turns pacing off.
+    pub batch_spacing_max: Duration,
 }
 
 impl Default for Tuning {
@@ -31,6 +36,8 @@ impl Default for Tuning {
             retained_bytes_max: 256 << 20,
             unsynced_bytes_max: 32 << 20,
             unapplied_bytes_max: 4 << 20,
+            batch_spacing_unit: Duration::from_micros(25),
+            batch_spacing_max: Duration::from_millis(2),
         }
     }
 }

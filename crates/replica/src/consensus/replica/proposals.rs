@@ -23,12 +23,13 @@ impl Replica {
             return;
         }
         context.queued_bytes += command.len() as u64;
+        context.pacer.count_command();
         self.commands.push_back(command);
     }
 
     pub(super) fn flush_commands(&mut self, context: &mut Context) {
         while !self.commands.is_empty() {
-            if self.is_leader() && !self.can_append(context) {
+            if self.is_leader() && !self.admit_append(context) {
                 return;
             }
             let commands = self.take_batch(context);
@@ -42,10 +43,11 @@ impl Replica {
         }
     }
 
-    fn can_append(&self, context: &Context) -> bool {
+    fn admit_append(&self, context: &mut Context) -> bool {
         self.raft.lead_transferee.is_none()
             && self.raft.raft_log.last_index() - self.commit_index() < UNCOMMITTED_ENTRIES_MAX
             && !self.is_backlogged(context)
+            && context.pacer.admit_append(self.shard(), context.now.monotonic)
     }
 
     fn take_batch(&mut self, context: &mut Context) -> Vec<Vec<u8>> {

@@ -1,5 +1,7 @@
 //! Durability, message counts, compaction, snapshots and back-pressure.
 
+use std::time::Duration;
+
 use freshledger_protocol::{ShardId, decode};
 
 use super::cluster::{Cluster, NODES, SHARD};
@@ -156,4 +158,33 @@ fn equal_seeds_give_equal_frames() {
         cluster.trace
     };
     assert!(record_trace() == record_trace());
+}
+
+#[test]
+fn only_a_loaded_node_spaces_its_appends_and_it_wakes_for_them() {
+    let (batch_spacing_unit, batch_spacing_max) =
+        (Duration::from_millis(10), Duration::from_millis(20));
+    let mut cluster = Cluster::start_with(
+        1,
+        Tuning { batch_spacing_unit, batch_spacing_max, ..Tuning::default() },
+    );
+    let count_entries = |cluster: &Cluster| cluster.driver(1).counters().proposed_entry_count;
+    let mut appended_at = Duration::ZERO;
+    for number in 0..200 {
+        let previous_count = count_entries(&cluster);
+        cluster.propose_command(1, &number.to_string());
+        cluster.run_for_ms(5);
+        if count_entries(&cluster) > previous_count {
+            appended_at = Duration::from_millis(cluster.now_ms);
+        } else {
+            assert!(cluster.driver(1).next_deadline() <= appended_at + batch_spacing_max);
+        }
+    }
+    cluster.wait_until(|cluster| cluster.host(2).machines[0].commands.len() == 200);
+    assert!((50..=55).contains(&count_entries(&cluster)));
+
+    // Idle again: a forward, an append, an acknowledgement and a commit hint, without any delay.
+    cluster.run_for_ms(100);
+    cluster.propose_command(2, "idle");
+    assert_eq!(cluster.wait_until(|cluster| cluster.has_applied(2, "idle")), 25);
 }
