@@ -14,7 +14,7 @@ const NODE: NodeId = NodeId(1);
 /// Fills the first log segment, and moves the duplicate window past it.
 const SEALING_ROW_COUNT: usize = 70_000;
 
-fn start_cluster(storage_settings: &str) -> TestCluster {
+pub(crate) fn start_cluster(storage_settings: &str) -> TestCluster {
     let settings =
         format!("[storage]\ncheckpoint_interval_seconds = 1\n{storage_settings}").parse().unwrap();
     TestCluster::start_with_options(InitOptions {
@@ -25,18 +25,18 @@ fn start_cluster(storage_settings: &str) -> TestCluster {
     })
 }
 
-fn import_documents(cluster: &TestCluster, document_count: usize) {
+pub(crate) fn import_documents(cluster: &TestCluster, document_count: usize) {
     let rows: String =
         (0..document_count).map(|index| format!("d{index},user:a,editor\n")).collect();
     cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
     cluster.run_successfully("import table.csv");
 }
 
-fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
+pub(crate) fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf {
     cluster.load_node_config(node).unwrap().data_directory
 }
 
-fn get_archived_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
+pub(crate) fn get_archived_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
     let cluster_id = hex::encode(cluster.load_client_config().root_key.to_cluster_id().0);
     get_data_directory(cluster, node).join(format!("archive/{cluster_id}/00/000000000000.leaves"))
 }

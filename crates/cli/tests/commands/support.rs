@@ -104,6 +104,18 @@ impl TestCluster {
         Self::start_with_options(InitOptions { shard_count: 4, ..InitOptions::default() })
     }
 
+    pub(crate) fn start_one_shard() -> Self {
+        Self::start_with_options(InitOptions { shard_count: 1, ..InitOptions::default() })
+    }
+
+    /// Runs commands that are separated by `; `. Each must succeed.
+    #[track_caller]
+    pub(crate) fn run_script(&self, script: &str) {
+        for arguments in script.split("; ") {
+            self.run_successfully(arguments);
+        }
+    }
+
     /// Runs the command in the cluster's directory.
     pub(crate) fn run_command(&self, arguments: &str) -> Output {
         run_command(self.path(), arguments)

@@ -1,0 +1,133 @@
+//! `changes` and `history`.
+
+use std::fs::File;
+use std::process::Child;
+
+use freshledger_protocol::{LeafRead, NodeId};
+use serde_json::{Value, json};
+
+use crate::proxy::{Proxy, expect_invalid_proof};
+use crate::support::{TestCluster, build_command, collect_output, list_field, wait_until};
+
+fn parse_lines(text: &str) -> Value {
+    let complete_lines = text.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    complete_lines.map(|line| serde_json::from_str::<Value>(line).unwrap()).collect()
+}
+
+#[track_caller]
+fn read_changes(cluster: &TestCluster, arguments: &str) -> Value {
+    parse_lines(&cluster.run_json(&format!("changes {arguments}")).expect_code(0).stdout)
+}
+
+struct ChildGuard(Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn changes_continue_at_a_saved_cursor() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a viewer; heads --save cursor; revoke a user:a");
+    cluster.run_script("revoke a user:a; group add group:g user:b; delete a");
+    cluster.run_json("grant a user:a owner").expect_code(1);
+
+    let all = read_changes(&cluster, "--since cursor --all");
+    assert_eq!(list_field(&all, "index"), [1, 2, 3, 4, 5]);
+    assert_eq!([&all[1]["outcome"], &all[4]["rejection"]], ["unchanged", "document_deleted"]);
+
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = build_command(cluster.path(), "changes --save cursor --timeout 2m");
+    collect_output(command.stdout(writer)).expect_error(2, "no cursor is saved");
+
+    let changes = read_changes(&cluster, "--since cursor --save cursor");
+    assert_eq!(list_field(&changes, "index"), [1, 3, 4]);
+    assert_eq!(changes[0]["changes"], json!([{"action": "revoke", "principal": "user:a"}]));
+    assert_eq!([&changes[0]["document"], &changes[1]["group"]], ["a", "group:g"]);
+    assert_eq!(read_changes(&cluster, "--since cursor --save cursor"), json!([]));
+    cluster.run_successfully("delete-account user:b");
+    assert_eq!(list_field(&read_changes(&cluster, "--since cursor"), "account"), ["user:b"]);
+}
+
+#[test]
+fn follower_survives_an_outage_and_each_printed_cursor_resumes_without_a_gap() {
+    let cluster = TestCluster::start();
+    let arguments = "changes --follow --print-cursors --json --timeout 3s";
+    let [stdout, stderr] = ["out", "err"].map(|it| File::create(cluster.path().join(it)).unwrap());
+    let child = build_command(cluster.path(), arguments).stdout(stdout).stderr(stderr).spawn();
+    let _child = ChildGuard(child.unwrap());
+    cluster.run_script("delete a; delete b; delete c");
+    cluster.kill_nodes(&[1, 2, 3].map(NodeId)).unwrap();
+    wait_until(|| cluster.read_file("err").contains("retrying"));
+    cluster.start_stopped_nodes().unwrap();
+    cluster.run_script("delete d; delete e; delete f");
+
+    let list_documents = |lines: &[Value]| {
+        let mut ids = Vec::from_iter(lines.iter().filter_map(|line| line["document"].as_str()));
+        ids.sort_unstable();
+        ids.concat()
+    };
+    let read_lines = || parse_lines(&cluster.read_file("out")).as_array().unwrap().clone();
+    wait_until(|| list_documents(&read_lines()) == "abcdef");
+    wait_until(|| read_lines().last().unwrap()["cursor"].is_object());
+    let lines = read_lines();
+    for (index, line) in lines.iter().enumerate().filter(|(_, line)| line["cursor"].is_object()) {
+        cluster.write_file("cursor", line["cursor"].to_string());
+        let resumed = read_changes(&cluster, "--since cursor");
+        assert_eq!(list_documents(resumed.as_array().unwrap()), list_documents(&lines[index..]));
+    }
+}
+
+#[test]
+fn history_lists_every_write_to_the_document_and_no_other() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a editor; trash b; revoke a user:b; delete b; delete a");
+    cluster.run_json("untrash a").expect_code(1);
+
+    let history = cluster.run_successfully("history a");
+    let entries = &history["entries"];
+    assert_eq!(list_field(entries, "index"), [0, 2, 4, 5]);
+    assert_eq!(list_field(entries, "outcome"), ["changed", "unchanged", "changed", "rejected"]);
+    let expected = json!([{"action": "grant", "principal": "user:a", "role": "editor"}]);
+    assert_eq!(entries[0]["changes"], expected);
+    assert!(entries[0]["credential"].is_u64() && entries[0]["timestamp_ms"].as_u64() > Some(0));
+    assert_eq!(json!([history["status"], history["version"]]), json!(["deleted", 4]));
+    assert_eq!(cluster.run_successfully("history unknown")["entries"], json!([]));
+    let text = cluster.run_command("history a --timeout 2m").expect_code(0).stdout;
+    assert!(text.contains("grant user:a editor") && text.contains("rejected: document_deleted"));
+}
+
+#[test]
+fn node_cannot_omit_a_leaf() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a editor; revoke a user:a; trash a");
+    let proxy = Proxy::start(&cluster);
+
+    // A short page is valid, so the client must ask for the rest.
+    let shorten_pages = |replace_start: fn(u64) -> u64| {
+        proxy.edit_requests(move |request| {
+            if let Some(LeafRead::Range { start, count } | LeafRead::History { start, count }) =
+                &mut request.leaf_read
+            {
+                (*start, *count) = (replace_start(*start), 1);
+            }
+        });
+    };
+    shorten_pages(|start| start);
+    assert_eq!(list_field(&read_changes(&cluster, "--node 1"), "index"), [0, 1, 2]);
+    let history = cluster.run_successfully("history a --node 1");
+    assert_eq!(list_field(&history["entries"], "index"), [0, 1, 2]);
+
+    // The node replaces the revocation with another proven leaf, or with none.
+    let replacements: [fn(u64) -> u64; 2] =
+        [|start| if start == 1 { 2 } else { start }, |start| if start == 1 { 9 } else { start }];
+    for replace_start in replacements {
+        shorten_pages(replace_start);
+        assert!(!expect_invalid_proof(&cluster, "changes --save cursor").stdout.contains("trash"));
+        assert!(!cluster.path().join("cursor").exists());
+        assert_eq!(expect_invalid_proof(&cluster, "history a").stdout, "");
+    }
+}
