@@ -21,7 +21,7 @@ pub(super) struct AnswerJob {
     pub(super) linked_size: u64,
 }
 
-pub(super) type Answer = Result<ShardAnswer, Refusal>;
+pub(crate) type Answer = Result<ShardAnswer, Refusal>;
 
 impl AnswerJob {
     /// Returns `None` if the answer needs a disk read.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod answer;
+mod answer_queue;
 mod connection;
 mod credentials;
 mod session;
@@ -16,6 +17,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 
 use self::admission::{Admission, Permit};
+use self::answer::Answer;
+use self::answer_queue::BatchId;
 use self::credentials::Credentials;
 use crate::context::NodeContext;
 use crate::listener::accept_connection;
@@ -24,8 +27,12 @@ use crate::listener::accept_connection;
 pub(crate) enum Completion {
     Certified(CertifiedShards),
     Refused(RequestHandle, ShardMask, Refusal),
-    /// A response that was built in the background, and the shard whose head it may carry.
-    Built(ResponseFrame, Option<ShardId>, Arc<Permit>),
+    /// A response that was built in the background and carries no head.
+    Built(ResponseFrame, Arc<Permit>),
+    /// One shard's answer, which needed the disk.
+    Proven(BatchId, ShardId, Answer),
+    /// The answers of this batch have waited for each other long enough.
+    BatchTimeout(BatchId),
 }
 
 /// Admission bounds this queue: every completion belongs to an admitted request.

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use freshledger_merkle::state::Key;
 use freshledger_protocol::wire::{
@@ -18,12 +19,16 @@ use freshledger_replica::{
     CertifiedRound, CertifiedShards, ClientRequest, EncodedWrite, RequestHandle,
 };
 use tokio::sync::oneshot;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::task::spawn_blocking;
 
 use super::admission::{Class, Permit, REQUEST_COST, estimate_cost};
 use super::answer::{Answer, AnswerJob, build_consistency_response, prefetch_reads};
+use super::answer_queue::AnswerQueue;
 use super::{ClientService, Completion, CompletionSender};
 use crate::core_loop::Event;
+
+/// How long an answer waits for the disk reads of the other shards under its certificate.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// A certified request that the core has not finished.
 struct PendingRequest {
@@ -40,14 +45,12 @@ struct PendingShard {
     write_leaf_indexes: Vec<Option<u64>>,
 }
 
-/// The heads of one shard on this connection.
-#[derive(Default)]
-struct ShardStream {
-    /// The size of the newest head that was sent or is being built.
-    size: u64,
-    /// Responses that are being built in the background. Later ones must not overtake them.
-    deferred_count: usize,
-    last_deferred: Option<JoinHandle<()>>,
+/// What the responses of one request under one certificate have in common.
+struct ResponseContext {
+    id: u64,
+    round: Arc<CertifiedRound>,
+    nonce_index: u32,
+    permit: Arc<Permit>,
 }
 
 pub(super) struct Session {
@@ -60,7 +63,9 @@ pub(super) struct Session {
     /// The admitted cost of each [`Class`].
     costs: [Arc<AtomicUsize>; 3],
     pending: HashMap<RequestHandle, PendingRequest>,
-    streams: Vec<ShardStream>,
+    /// For each shard, the size of the newest head that was sent or is in `answers`.
+    sent_sizes: Vec<u64>,
+    answers: AnswerQueue<ResponseContext, Answer>,
     responses: Vec<ResponseFrame>,
 }
 
@@ -77,7 +82,8 @@ impl Session {
             completions,
             costs: Default::default(),
             pending: HashMap::new(),
-            streams: (0..service.context.shard_count).map(|_| ShardStream::default()).collect(),
+            sent_sizes: vec![0; service.context.shard_count.into()],
+            answers: AnswerQueue::new(),
             responses: Vec::new(),
             service,
         }
@@ -198,7 +204,7 @@ impl Session {
         }
         let service = Arc::clone(&self.service);
         let proof = spawn_blocking(move || build_consistency_response(&service, shard, from, to));
-        self.defer_response(id, None, permit, async { proof.await.ok() });
+        self.defer_response(id, permit, async { proof.await.ok() });
         Ok(())
     }
 
@@ -206,7 +212,7 @@ impl Session {
         // Operators need the status most while reads exhaust their budget.
         let permit = self.admit(CredentialRole::Reader, Class::Write, REQUEST_COST)?;
         let core = self.service.context.core.clone();
-        self.defer_response(id, None, permit, async move {
+        self.defer_response(id, permit, async move {
             Some(Response::Status(core.get_status().await?.status))
         });
         Ok(())
@@ -216,7 +222,7 @@ impl Session {
         let permit = self.admit(CredentialRole::Admin, Class::Write, REQUEST_COST)?;
         let (reply, result) = oneshot::channel();
         self.service.context.core.send(Event::InstallManifest(Box::new(manifest), reply));
-        self.defer_response(id, None, permit, async move {
+        self.defer_response(id, permit, async move {
             let refusal = match result.await.ok()? {
                 Ok(newest) => return Some(Response::Manifest(newest)),
                 Err(MembershipError::TooFewActiveMembers(_)) => Refusal::NoQuorum,
@@ -231,20 +237,15 @@ impl Session {
     fn defer_response(
         &self,
         id: u64,
-        shard: Option<ShardId>,
         permit: Arc<Permit>,
         response: impl Future<Output = Option<Response>> + Send + 'static,
-    ) -> JoinHandle<()> {
+    ) {
         let completions = self.completions.clone();
         tokio::spawn(async move {
             if let Some(response) = response.await {
-                drop(completions.send(Completion::Built(
-                    ResponseFrame { id, response },
-                    shard,
-                    permit,
-                )));
+                drop(completions.send(Completion::Built(ResponseFrame { id, response }, permit)));
             }
-        })
+        });
     }
 
     pub(super) fn handle_completion(&mut self, completion: Completion) {
@@ -255,11 +256,14 @@ impl Session {
                 self.responses
                     .push(ResponseFrame { id, response: Response::Refused(shards, refusal) });
             }
-            Completion::Built(frame, shard, _permit) => {
-                if let Some(shard) = shard {
-                    self.streams[shard.index()].deferred_count -= 1;
-                }
-                self.responses.push(frame);
+            Completion::Built(frame, _permit) => self.responses.push(frame),
+            Completion::Proven(batch_id, shard, answer) => {
+                self.answers.add_answer(batch_id, shard, answer);
+                self.release_answers();
+            }
+            Completion::BatchTimeout(batch_id) => {
+                self.answers.mark_late(batch_id);
+                self.release_answers();
             }
         }
     }
@@ -285,19 +289,19 @@ impl Session {
         let requests = pending.shards.iter().map(|shard| &shard.request);
         prefetch_reads(requests.zip(&versions), &self.credential_key);
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
-        let mut answers = Vec::with_capacity(versions.len());
+        let (mut answers, mut disk_jobs) = (Vec::with_capacity(versions.len()), Vec::new());
         for (mut shard, version) in std::mem::take(&mut pending.shards).into_iter().zip(versions) {
             let undecided_count = shard.request.writes.len() - shard.write_leaf_indexes.len();
             shard.write_leaf_indexes.extend(write_leaf_indexes.by_ref().take(undecided_count));
             let (index, size) = (version.head.shard.index(), version.head.size);
-            let stream = &mut self.streams[index];
-            if size < stream.size {
+            let sent_size = &mut self.sent_sizes[index];
+            if size < *sent_size {
                 // A later round finished first. Another round keeps the connection's heads in order.
                 pending.shards.push(shard);
                 continue;
             }
-            let linked_size = shard.request.known_size.clamp(stream.size, size);
-            if size > std::mem::replace(&mut stream.size, size) {
+            let linked_size = shard.request.known_size.clamp(*sent_size, size);
+            if size > std::mem::replace(sent_size, size) {
                 self.service.certified_sizes[index].fetch_max(size, Ordering::Relaxed);
             }
             let PendingShard { request, write_leaf_indexes } = shard;
@@ -310,51 +314,68 @@ impl Session {
                 linked_size,
             };
             match job.prove_cached(&self.service) {
-                Some(Ok(answer)) if stream.deferred_count == 0 => answers.push(answer),
-                answer => self.defer_answer(&pending, Arc::clone(&round), nonce_index, job, answer),
+                Some(answer) => answers.push((job.request.shard, answer)),
+                None => disk_jobs.push(job),
             }
         }
-        if !answers.is_empty() {
-            let response = Response::Certified(build_response(&round, nonce_index, answers));
-            self.responses.push(ResponseFrame { id: pending.id, response });
-        }
+        let (id, permit) = (pending.id, Arc::clone(&pending.permit));
+        self.start_batch(ResponseContext { id, round, nonce_index, permit }, answers, disk_jobs);
         if !pending.shards.is_empty() {
             self.submit_request(pending, Vec::new());
         }
     }
 
-    /// Sends one shard's answer after that shard's earlier ones, reading the disk if `answer` is
-    /// `None`. Other shards and other connections do not wait for it.
-    fn defer_answer(
+    /// Sends `answers` together with those of `disk_jobs`, which run in parallel.
+    fn start_batch(
         &mut self,
-        pending: &PendingRequest,
-        round: Arc<CertifiedRound>,
-        nonce_index: u32,
-        job: AnswerJob,
-        answer: Option<Answer>,
+        context: ResponseContext,
+        answers: Vec<(ShardId, Answer)>,
+        disk_jobs: Vec<AnswerJob>,
     ) {
-        let shard = job.request.shard;
-        let service = Arc::clone(&self.service);
-        let previous = self.streams[shard.index()].last_deferred.take();
-        let task =
-            self.defer_response(pending.id, Some(shard), Arc::clone(&pending.permit), async move {
-                let answer = match answer {
-                    Some(answer) => answer,
-                    None => spawn_blocking(move || job.prove_blocking(&service)).await.ok()?,
-                };
-                if let Some(previous) = previous {
-                    previous.await.ok()?;
-                }
-                Some(match answer {
-                    Ok(answer) => {
-                        Response::Certified(build_response(&round, nonce_index, vec![answer]))
-                    }
-                    Err(refusal) => Response::Refused(shard.into(), refusal),
-                })
+        let permit = Arc::clone(&context.permit);
+        let unbuilt_shards = disk_jobs.iter().map(|job| job.request.shard).collect();
+        let batch_id = self.answers.push_batch(context, answers, unbuilt_shards);
+        for job in disk_jobs {
+            let (service, completions) = (Arc::clone(&self.service), self.completions.clone());
+            // The job stays admitted even if the connection closes.
+            let permit = Arc::clone(&permit);
+            spawn_blocking(move || {
+                let answer = job.prove_blocking(&service);
+                drop((
+                    completions.send(Completion::Proven(batch_id, job.request.shard, answer)),
+                    permit,
+                ));
             });
-        let stream = &mut self.streams[shard.index()];
-        stream.deferred_count += 1;
-        stream.last_deferred = Some(task);
+        }
+        self.release_answers();
+        if self.answers.contains_batch(batch_id) {
+            let completions = self.completions.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(BATCH_TIMEOUT).await;
+                drop(completions.send(Completion::BatchTimeout(batch_id)));
+            });
+        }
+    }
+
+    fn release_answers(&mut self) {
+        self.answers.release_answers(|context, results| {
+            let mut send =
+                |response| self.responses.push(ResponseFrame { id: context.id, response });
+            let mut answers = Vec::with_capacity(results.len());
+            for (shard, result) in results {
+                match result {
+                    Ok(answer) => answers.push(answer),
+                    Err(refusal) => send(Response::Refused(shard.into(), refusal)),
+                }
+            }
+            if !answers.is_empty() {
+                send(Response::Certified(build_response(
+                    &context.round,
+                    context.nonce_index,
+                    answers,
+                )));
+            }
+        });
     }
 }
 
