@@ -99,8 +99,10 @@ impl HedgePolicy {
 impl Driver {
     pub(super) fn record_latency(&mut self, answered: &Attempt) {
         let latency = self.now - answered.sent_at;
+        let coordinator = self.pool.get_coordinator(answered.node);
+        coordinator.answered_sent_at = coordinator.answered_sent_at.max(answered.sent_at);
         if answered.is_probe {
-            self.pool.get_coordinator(answered.node).probe_latency = Some(latency);
+            coordinator.probe_latency = Some(latency);
         } else if answered.parts[0].jobs[0].is_awaited(self.now) {
             // The loser of a hedge says nothing about the node that is now in use.
             self.hedging.record_answer(answered.class, latency);
@@ -135,7 +137,13 @@ impl Driver {
         // An overloaded node keeps answering, and a paused one does not.
         let coordinator = self.pool.get_coordinator(node);
         let received_at = coordinator.received_at;
-        let is_silent = coordinator.is_silent || now - received_at >= (hedge_at - sent_at) / 2;
+        let half_delay = (hedge_at - sent_at) / 2;
+        let is_silent = coordinator.is_silent || now - received_at >= half_delay;
+        // A node that answers in order only has a queue. Hedges would scatter the shards over the
+        // nodes, and so multiply the requests. A stalled shard's request is overtaken instead.
+        if !is_silent && coordinator.answered_sent_at < sent_at + half_delay {
+            return false;
+        }
         let (mut is_permitted, mut is_complete) = (None, true);
         for part in attempt.parts.iter_mut().filter(|it| !it.is_hedged && it.is_awaited(now)) {
             // Even a node that recently failed for the shard is better than a silent one.

@@ -52,6 +52,8 @@ pub(super) struct Coordinator {
     pub(super) attempt_counts: PerClass<usize>,
     /// When the last request of each class was sent.
     pub(super) sent_at: PerClass<Instant>,
+    /// When the newest of the answered requests was sent.
+    pub(super) answered_sent_at: Instant,
     /// The end of the node's `retry_after`.
     pub(super) blocked_until: PerClass<Option<Instant>>,
     avoidances: Vec<Avoidance>,
@@ -267,6 +269,7 @@ impl Pool {
             is_silent: false,
             attempt_counts: PerClass::default(),
             sent_at: [connector.started_at; _],
+            answered_sent_at: connector.started_at,
             blocked_until: PerClass::default(),
             avoidances: Vec::new(),
             probe_latency: None,

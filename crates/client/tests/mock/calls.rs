@@ -1,14 +1,17 @@
 //! The calls, batching and splitting against correct nodes.
 
-use freshledger_client::{Decision, Error, WriteRequest};
+use std::time::{Duration, Instant};
+
+use freshledger_client::{Client, ClientOptions, Decision, Error, WriteRequest};
+use freshledger_protocol::wire::Request;
 use freshledger_protocol::{
-    CredentialId, DocumentChange, Identifier, LeafRead, ObjectStatus, Principal, Read, Rejection,
-    Role, ShardId, WriteBody,
+    CredentialId, CredentialRole, DocumentChange, Identifier, LeafRead, NodeId, ObjectStatus,
+    Principal, Read, Rejection, Role, ShardId, WriteBody,
 };
 use freshledger_verifier::{VerifiedFile, verify_file};
 use futures_util::future::join_all;
 
-use crate::cluster::{Cluster, build_grant, build_id, build_user, check_access};
+use crate::cluster::{Cluster, OPTIONS, build_grant, build_id, build_user, check_access};
 
 #[tokio::test]
 async fn every_write_shows_in_the_next_check() -> Result<(), Error> {
@@ -149,4 +152,51 @@ async fn invalid_input_fails_before_any_request() {
         assert!(matches!(error, Some(Error::InvalidInput(error)) if error.field == expected));
     }
     assert_eq!(client.statistics().request_count, 0);
+}
+
+#[tokio::test]
+async fn group_reads_share_one_request_although_the_documents_arrive_separately() {
+    let cluster = Cluster::start(8).await;
+    let working_set: Vec<_> = (0..32).map(|index| (build_id(index), build_user(index))).collect();
+    for (document, _) in &working_set {
+        let changes = vec![DocumentChange::Grant(Principal::Group(document.clone()), Role::Viewer)];
+        cluster.ledger.lock().write(WriteBody::Document { document: document.clone(), changes });
+    }
+    let mut is_first = true;
+    let mut exchanges = cluster.intercept_requests(move |_| std::mem::take(&mut is_first));
+    let run_node = async {
+        let mut exchange = exchanges.recv().await.unwrap();
+        for shard in exchange.get_certified().unwrap().shards.clone() {
+            let Request::Certified(request) = &mut exchange.request else { unreachable!() };
+            request.shards = vec![shard];
+            exchange.send_answer();
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let options = ClientOptions { coordinator: Some(NodeId(1)), ..OPTIONS };
+    let client = Client::from_parts(cluster.build_parts(CredentialRole::Reader), options).unwrap();
+    let (restored, ()) = tokio::join!(client.restore(&working_set), run_node);
+    assert_eq!(restored.checks.iter().flatten().count(), working_set.len());
+    assert_eq!(client.statistics().request_count, 2);
+}
+
+#[tokio::test]
+async fn unanswered_requests_space_later_ones_but_never_block_them() {
+    const CALL_COUNT: usize = 200;
+    let cluster = Cluster::start(1).await;
+    let options = ClientOptions { coordinator: Some(NodeId(1)), ..OPTIONS };
+    let client = Client::from_parts(cluster.build_parts(CredentialRole::Reader), options).unwrap();
+    check_access(&client).await.unwrap();
+    let (mut exchanges, started_at) = (cluster.intercept_requests(|_| true), Instant::now());
+    for client in vec![client; CALL_COUNT] {
+        tokio::spawn(async move { check_access(&client).await });
+        tokio::task::yield_now().await;
+    }
+    let (mut read_count, mut request_count) = (0, 0);
+    while read_count < CALL_COUNT {
+        read_count +=
+            exchanges.recv().await.unwrap().get_certified().unwrap().shards[0].reads.len();
+        request_count += 1;
+    }
+    assert!(request_count <= 2 + started_at.elapsed().as_millis(), "{request_count} requests");
 }
