@@ -4,8 +4,11 @@ import contextlib
 import json
 import os
 import random
+import signal
 import socket
 import subprocess
+import tempfile
+import time
 import tomllib
 from pathlib import Path
 
@@ -43,13 +46,49 @@ class Cluster:
         options = ("--config", self.config_path, "--json", "--timeout", "60s")
         return json.loads(run_program(*arguments, *options, exit_codes=exit_codes).stdout)
 
+    def list_nodes(self):
+        return json.loads(
+            run_program("cluster", "status", "--dir", self.directory, "--json").stdout
+        )["nodes"]
+
 
 @contextlib.contextmanager
-def start_cluster(directory, node_count=5, shard_count=64):
+def start_cluster(node_count=5):
     base_port = find_free_ports(node_count * PORTS_PER_NODE)
-    options = ("--nodes", node_count, "--shards", shard_count, "--base-port", base_port)
+    with tempfile.TemporaryDirectory(prefix="freshledger-") as parent:
+        directory = Path(parent) / "cluster"
+        run_program(
+            "cluster", "init", "--dir", directory, "--nodes", node_count, "--base-port", base_port
+        )
+        try:
+            run_program("cluster", "up", "--dir", directory)
+            yield Cluster(directory)
+        finally:
+            run_program("cluster", "down", "--dir", directory)
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
     try:
-        run_program("cluster", "up", "--dir", directory, *options)
-        yield Cluster(directory)
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        yield
     finally:
-        run_program("cluster", "down", "--dir", directory)
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def start_process(*command):
+    with subprocess.Popen([*map(str, command)], stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_until(condition, timeout_seconds=60):
+    deadline = time.monotonic() + timeout_seconds
+    while not condition():
+        assert time.monotonic() < deadline, f"condition is false after {timeout_seconds} s"
+        time.sleep(0.05)

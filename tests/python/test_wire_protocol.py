@@ -156,10 +156,10 @@ def test_consistency_proofs_link_every_older_head(client):
         client.connection.send_request(messages.ConsistencyRequest(new.shard, old.size, new.size))
         proof = client.connection.receive_response().proof
         trees = (old.size, old.log_root, new.size, new.log_root)
-        log_tree.verify_consistency(*trees, proof)
+        log_tree.verify_wire_consistency(*trees, proof)
         for index in range(len(proof) + 1):
             with pytest.raises(VerificationError):
-                log_tree.verify_consistency(
+                log_tree.verify_wire_consistency(
                     *trees, [*proof[:index], bytes(32), *proof[index + 1 :]]
                 )
 

@@ -120,7 +120,7 @@ fn find_fork_evidence(error: &Error) -> Option<&ForkEvidence> {
     }
 }
 
-fn save_fork_evidence(head_file: &Path, evidence: &ForkEvidence) {
+pub(crate) fn save_fork_evidence(head_file: &Path, evidence: &ForkEvidence) {
     let head = evidence.heads().larger();
     let path =
         head_file.with_file_name(format!("fork-shard-{}-size-{}.json", head.shard, head.size));

@@ -78,6 +78,16 @@ def verify_consistency(
     reader.require_end()
 
 
+def verify_wire_consistency(
+    old_size: int, old_root: bytes, new_size: int, new_root: bytes, proof: list[bytes]
+) -> None:
+    """Like `verify_consistency`, for the form in which a node sends `proof` to a client."""
+    if old_size.bit_count() == 1 and old_size < new_size:
+        require(proof[:1] == [old_root], "consistency proof: the first hash is not old_root")
+        proof = proof[1:]
+    verify_consistency(old_size, old_root, new_size, new_root, proof)
+
+
 def verify_leaves(
     leaves: list[tuple[int, bytes]], size: int, root: bytes, proof: list[bytes]
 ) -> None:

@@ -90,7 +90,7 @@ def _verify_link(answer: ShardAnswer, trusted: Head | None) -> None:
     head = answer.head
     size, root = (trusted.size, trusted.log_root) if trusted else (0, log_tree.EMPTY_ROOT)
     require(answer.linked_size == size, f"linked_size is {answer.linked_size}, expected {size}")
-    log_tree.verify_consistency(size, root, head.size, head.log_root, answer.consistency_proof)
+    log_tree.verify_wire_consistency(size, root, head.size, head.log_root, answer.consistency_proof)
     if trusted and size == head.size:
         require(trusted == head, f"two different heads at size {size}")
 

@@ -1,5 +1,6 @@
 //! The commands. Each returns a [`Report`], which `main` prints.
 
+mod agent;
 mod audit;
 mod changes;
 mod check;
@@ -71,11 +72,14 @@ pub(crate) enum Command {
     History(changes::HistoryArguments),
     /// Replay every shard's log, and compare both roots with a certified head
     Audit(audit::AuditArguments),
+    /// Serve verified reads and writes to local programs over HTTP/JSON and AuthZEN
+    Agent(agent::AgentArguments),
 }
 
 pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Report> {
     match command {
         Command::Demo => demo::run_demo(is_json),
+        Command::Agent(arguments) => agent::run_agent(arguments, is_json),
         Command::Cluster(command) => cluster::run_cluster_command(command),
         Command::Credential(command) => credential::run_credential_command(command),
         Command::Node(arguments) => node::run_node(&arguments),

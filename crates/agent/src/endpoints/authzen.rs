@@ -1,0 +1,227 @@
+//! The OpenID AuthZEN Authorization API 1.0: evaluation, evaluations and discovery.
+//!
+//! Unlike the other endpoints, these ignore unknown fields, as the specification requires.
+
+use freshledger_client::Decision;
+use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
+use freshledger_protocol::{Identifier, InputError, Principal, Role};
+use hyper::HeaderMap;
+use hyper::header::HOST;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::State;
+use crate::error::{ApiError, ErrorKind};
+use crate::input::Batch;
+use crate::response::{ApiResult, Response, build_success};
+
+pub(crate) const EVALUATION_PATH: &str = "/access/v1/evaluation";
+pub(crate) const EVALUATIONS_PATH: &str = "/access/v1/evaluations";
+
+#[derive(Deserialize)]
+struct Entity {
+    r#type: String,
+    id: String,
+}
+
+#[derive(Deserialize)]
+struct Action {
+    name: String,
+}
+
+#[derive(Default, Deserialize)]
+pub(crate) struct EvaluationInput {
+    subject: Option<Entity>,
+    action: Option<Action>,
+    resource: Option<Entity>,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct EvaluationsInput {
+    subject: Option<Entity>,
+    action: Option<Action>,
+    resource: Option<Entity>,
+    evaluations: Option<Batch<EvaluationInput>>,
+    options: Option<Options>,
+}
+
+#[derive(Deserialize)]
+struct Options {
+    evaluations_semantic: Option<Semantic>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Semantic {
+    ExecuteAll,
+    DenyOnFirstDeny,
+    PermitOnFirstPermit,
+}
+
+/// A permit has no context, because a caller may reject one whose context it does not understand.
+#[derive(Serialize)]
+struct EvaluationOutput {
+    decision: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    context: Option<Denial>,
+}
+
+#[derive(Serialize)]
+struct EvaluationsOutput {
+    evaluations: Vec<EvaluationOutput>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "reason", content = "message", rename_all = "snake_case")]
+enum Denial {
+    Denied,
+    Trashed,
+    Deleted,
+    UnknownAction,
+    UnknownSubjectType,
+    UnknownResourceType,
+    InvalidId(String),
+}
+
+impl From<InputError> for Denial {
+    fn from(error: InputError) -> Self {
+        Self::InvalidId(error.to_string())
+    }
+}
+
+impl From<Denial> for EvaluationOutput {
+    fn from(denial: Denial) -> Self {
+        Self { decision: false, context: Some(denial) }
+    }
+}
+
+impl EvaluationOutput {
+    fn new(decision: Decision, required_role: Role) -> Self {
+        match decision {
+            Decision::Allowed(role) if role >= required_role => {
+                Self { decision: true, context: None }
+            }
+            Decision::Allowed(_) | Decision::Denied => Denial::Denied.into(),
+            Decision::Trashed => Denial::Trashed.into(),
+            Decision::Deleted => Denial::Deleted.into(),
+        }
+    }
+}
+
+/// An evaluation with its defaults applied.
+struct Evaluation<'a> {
+    subject: &'a Entity,
+    action: &'a Action,
+    resource: &'a Entity,
+}
+
+impl EvaluationInput {
+    /// The error is the name of a field that neither `self` nor `defaults` has.
+    fn apply_defaults<'a>(&'a self, defaults: &'a Self) -> Result<Evaluation<'a>, &'static str> {
+        Ok(Evaluation {
+            subject: self.subject.as_ref().or(defaults.subject.as_ref()).ok_or("subject")?,
+            action: self.action.as_ref().or(defaults.action.as_ref()).ok_or("action")?,
+            resource: self.resource.as_ref().or(defaults.resource.as_ref()).ok_or("resource")?,
+        })
+    }
+}
+
+impl Evaluation<'_> {
+    /// Returns the check and its required role, or the denial that no record could change.
+    fn to_check(&self) -> Result<((Identifier, Principal), Role), Denial> {
+        let name = self.action.name.as_str();
+        let required_role = match name.strip_prefix("can_").unwrap_or(name) {
+            "read" | "view" => Role::Viewer,
+            "comment" => Role::Commenter,
+            "write" | "edit" => Role::Editor,
+            "share" | "delete" => Role::Owner,
+            _ => return Err(Denial::UnknownAction),
+        };
+        let principal = match self.subject.r#type.as_str() {
+            "anyone" => Principal::Anyone,
+            kind @ ("user" | "service" | "group" | "link") => {
+                format!("{kind}:{}", self.subject.parse_id("subject.id")?).parse()?
+            }
+            _ => return Err(Denial::UnknownSubjectType),
+        };
+        if self.resource.r#type != "document" {
+            return Err(Denial::UnknownResourceType);
+        }
+        Ok(((self.resource.parse_id("resource.id")?, principal), required_role))
+    }
+}
+
+impl Entity {
+    fn parse_id(&self, field: &'static str) -> Result<Identifier, InputError> {
+        // Checked before the copy, which a batch would make of an oversized default for every item.
+        InputError::check_limit(field, self.id.len(), "bytes", IDENTIFIER_BYTES_MAX)?;
+        Identifier::parse(field, &self.id)
+    }
+}
+
+fn describe_missing_field(path: &str) -> ApiError {
+    ApiError::new(ErrorKind::BadInput, format!("missing field `{path}`"))
+}
+
+pub(crate) async fn handle_evaluation(state: &State, input: EvaluationInput) -> ApiResult {
+    let defaults = EvaluationInput::default();
+    let output = match input.apply_defaults(&defaults).map_err(describe_missing_field)?.to_check() {
+        Ok(((document, principal), role)) => {
+            EvaluationOutput::new(state.client.check(&document, &principal).await?.decision, role)
+        }
+        Err(denial) => denial.into(),
+    };
+    Ok(build_success(&output))
+}
+
+pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -> ApiResult {
+    let EvaluationsInput { subject, action, resource, evaluations, options } = input;
+    let defaults = EvaluationInput { subject, action, resource };
+    let Some(Batch(items)) = evaluations.filter(|batch| !batch.0.is_empty()) else {
+        return handle_evaluation(state, defaults).await;
+    };
+    let final_decision = match options.and_then(|options| options.evaluations_semantic) {
+        None | Some(Semantic::ExecuteAll) => None,
+        Some(Semantic::DenyOnFirstDeny) => Some(false),
+        Some(Semantic::PermitOnFirstPermit) => Some(true),
+    };
+    let (mut checks, mut required_roles) = (Vec::new(), Vec::new());
+    for (index, item) in items.iter().enumerate() {
+        let evaluation = item
+            .apply_defaults(&defaults)
+            .map_err(|field| describe_missing_field(&format!("evaluations[{index}].{field}")))?;
+        required_roles.push(evaluation.to_check().map(|(check, role)| {
+            checks.push(check);
+            role
+        }));
+    }
+    // One round for all items is faster than a short circuit with a round for each.
+    let mut results = state.client.check_many(&checks).await.into_iter();
+    let mut evaluations = Vec::with_capacity(items.len());
+    for required_role in required_roles {
+        let output = match required_role {
+            Ok(role) => {
+                // AuthZEN permits `false` for a failed item, but an outage must not look like a denial.
+                let result = results.next().expect("each check has a result")?;
+                EvaluationOutput::new(result.decision, role)
+            }
+            Err(denial) => denial.into(),
+        };
+        let is_final = final_decision == Some(output.decision);
+        evaluations.push(output);
+        if is_final {
+            break;
+        }
+    }
+    Ok(build_success(&EvaluationsOutput { evaluations }))
+}
+
+pub(crate) fn build_metadata(state: &State, headers: &HeaderMap) -> Response {
+    let host = headers.get(HOST).and_then(|host| host.to_str().ok()).unwrap_or("localhost");
+    let base_url = state.public_url.clone().unwrap_or_else(|| format!("http://{host}"));
+    build_success(&json!({
+        "policy_decision_point": base_url,
+        "access_evaluation_endpoint": format!("{base_url}{EVALUATION_PATH}"),
+        "access_evaluations_endpoint": format!("{base_url}{EVALUATIONS_PATH}"),
+    }))
+}

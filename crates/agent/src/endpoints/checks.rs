@@ -1,0 +1,92 @@
+//! `/v1/check` and `/v1/checks`.
+
+use freshledger_client::{CheckResult, Decision};
+use freshledger_protocol::{Role, ShardId, Version};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::State;
+use super::batch::build_batch_response;
+use crate::input::{Batch, Document, RoleName, Subject};
+use crate::response::{ApiResult, build_success};
+
+// Unknown fields are errors, because ignoring a misspelled `role` would allow a viewer to edit.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct CheckInput {
+    document: Document,
+    principal: Subject,
+    #[serde(default = "get_default_role")]
+    role: RoleName,
+    #[serde(default)]
+    include_proof: bool,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ChecksInput {
+    checks: Batch<CheckItem>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct CheckItem {
+    document: Document,
+    principal: Subject,
+    #[serde(default = "get_default_role")]
+    role: RoleName,
+}
+
+fn get_default_role() -> RoleName {
+    RoleName(Role::Viewer)
+}
+
+#[derive(Serialize)]
+struct CheckOutput {
+    decision: &'static str,
+    role: Option<Role>,
+    version: Version,
+    shard: ShardId,
+    size: u64,
+    #[serde(with = "hex")]
+    nonce: [u8; 32],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proof: Option<Box<RawValue>>,
+}
+
+impl CheckOutput {
+    fn new(result: &CheckResult, required_role: Role) -> Self {
+        let decision = match result.decision {
+            Decision::Allowed(role) if role < required_role => Decision::Denied,
+            decision => decision,
+        };
+        Self {
+            decision: decision.as_str(),
+            role: result.decision.role(),
+            version: result.version,
+            shard: result.shard,
+            size: result.size,
+            nonce: result.nonce.0,
+            proof: None,
+        }
+    }
+}
+
+pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult {
+    let (document, principal) = (&input.document.0, &input.principal.0);
+    let (result, proof) = if input.include_proof {
+        let saved = state.client.check_with_proof(document, principal).await?;
+        (saved.result, Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON")))
+    } else {
+        (state.client.check(document, principal).await?, None)
+    };
+    Ok(build_success(&CheckOutput { proof, ..CheckOutput::new(&result, input.role.0) }))
+}
+
+pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResult {
+    let split_item = |item: CheckItem| ((item.document.0, item.principal.0), item.role.0);
+    let (checks, roles): (Vec<_>, Vec<_>) = input.checks.0.into_iter().map(split_item).unzip();
+    let results = state.client.check_many(&checks).await.into_iter().zip(roles);
+    let outputs = results.map(|(result, role)| Ok(CheckOutput::new(&result?, role)));
+    Ok(build_batch_response(state, &Vec::from_iter(outputs)))
+}

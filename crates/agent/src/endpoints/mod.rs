@@ -1,0 +1,30 @@
+//! The handlers of the endpoints. Their JSON fields are those of the command line.
+
+pub(crate) mod authzen;
+mod batch;
+pub(crate) mod changes;
+pub(crate) mod checks;
+mod cursor;
+pub(crate) mod reads;
+pub(crate) mod restore;
+pub(crate) mod writes;
+
+use freshledger_client::Client;
+use freshledger_protocol::PublicKey;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+
+use crate::access::AccessControl;
+use crate::readiness::Readiness;
+
+/// What all requests share.
+pub(crate) struct State {
+    pub(crate) client: Client,
+    pub(crate) root_key: PublicKey,
+    pub(crate) public_url: Option<String>,
+    pub(crate) access: AccessControl,
+    pub(crate) readiness: Readiness,
+    /// One permit for each byte that the bodies of further requests may take.
+    pub(crate) byte_budget: Semaphore,
+    pub(crate) shutdown: CancellationToken,
+}

@@ -1,0 +1,63 @@
+//! `/v1/heads`, which gives a backup its cursor, and `/v1/reconcile`, which a restore sends it to.
+
+use freshledger_audit::{DocumentChanges, PrincipalChanges, Reconciliation};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use super::State;
+use super::cursor::Cursor;
+use crate::input::Document;
+use crate::response::{ApiResult, build_success};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HeadsInput {
+    since: Option<Cursor>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ReconcileInput {
+    documents: Vec<Document>,
+    since: Option<Cursor>,
+    /// Skips the scan of the log, which a list that spans several requests needs only once.
+    #[serde(default)]
+    documents_only: bool,
+}
+
+#[derive(Serialize)]
+struct ReconcileOutput {
+    #[serde(flatten)]
+    documents: DocumentChanges,
+    #[serde(flatten)]
+    principals: Option<PrincipalChanges>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor: Option<Cursor>,
+}
+
+pub(crate) async fn handle_heads(state: &State, input: HeadsInput) -> ApiResult {
+    let fresh = match input.since {
+        Some(since) => state.client.fetch_heads_since(&since.verify(&state.root_key)?).await?,
+        None => state.client.fetch_heads().await?,
+    };
+    let heads = Vec::from_iter(fresh.heads().iter().map(|head| head.head()));
+    Ok(build_success(&json!({ "heads": heads, "cursor": Cursor::from(&fresh) })))
+}
+
+pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> ApiResult {
+    let since = input.since.map(|since| since.verify(&state.root_key)).transpose()?;
+    let identifiers = Vec::from_iter(input.documents.into_iter().map(|document| document.0));
+    let mut reconciliation = Reconciliation::begin(&state.client, since.as_ref()).await?;
+    let documents = reconciliation.reconcile_documents(&identifiers).await?;
+    let mut output = ReconcileOutput { documents, principals: None, cursor: None };
+    // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
+    if !input.documents_only {
+        output.cursor = Some(reconciliation.cursor().into());
+        let principals = output.principals.insert(PrincipalChanges::default());
+        while let Some(page) = reconciliation.read_principal_changes().await? {
+            principals.changed_groups.extend(page.changed_groups);
+            principals.deleted_accounts.extend(page.deleted_accounts);
+        }
+    }
+    Ok(build_success(&output))
+}

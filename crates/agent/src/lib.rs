@@ -1,0 +1,21 @@
+//! A local HTTP/JSON and AuthZEN front end on the verifying client.
+//!
+//! The agent keeps no answer. Each request becomes a call on one shared
+//! [`Client`](freshledger_client::Client), which batches concurrent calls under a new nonce and
+//! stores the trusted heads. `docs/agent.md` is the manual, and `openapi.json` the interface.
+
+mod access;
+mod endpoints;
+mod error;
+mod input;
+mod limits;
+mod listener;
+mod readiness;
+mod request_body;
+mod response;
+mod router;
+mod server;
+
+pub use listener::StartError;
+pub use readiness::ForkHandler;
+pub use server::{Agent, AgentOptions};

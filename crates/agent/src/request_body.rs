@@ -1,0 +1,133 @@
+//! Receives and parses a JSON body within the limits of size, time and total memory.
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body;
+use hyper::header::CONTENT_TYPE;
+use hyper::{HeaderMap, Request};
+use serde::de::DeserializeOwned;
+use tokio::sync::{Semaphore, SemaphorePermit};
+
+use crate::error::{ApiError, ErrorKind};
+use crate::limits::{BODY_BYTES_MAX, BODY_TIMEOUT, PENDING_BODY_BYTES_MAX, UNMETERED_BODY_BYTES};
+
+/// Returns the parsed body and its share of `byte_budget`, to hold until the request is answered.
+pub(crate) async fn receive_json<T: DeserializeOwned>(
+    request: Request<impl Body<Data = Bytes, Error: ToString> + Unpin>,
+    byte_budget: &Semaphore,
+) -> Result<(T, SemaphorePermit<'_>), ApiError> {
+    if !is_json(request.headers()) {
+        let message = "expected the header Content-Type: application/json";
+        return Err(ApiError::new(ErrorKind::UnsupportedMediaType, message));
+    }
+    let receiving = receive_bytes(request.into_body(), byte_budget);
+    let (bytes, permit) = tokio::time::timeout(BODY_TIMEOUT, receiving).await.map_err(|_| {
+        let message = format!("the body is incomplete after {BODY_TIMEOUT:?}");
+        ApiError::new(ErrorKind::RequestTimeout, message)
+    })??;
+    let value = parse_json(&bytes).map_err(|reason| ApiError::new(ErrorKind::BadInput, reason))?;
+    Ok((value, permit))
+}
+
+fn is_json(headers: &HeaderMap) -> bool {
+    let media_type = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()?.split(';').next());
+    media_type.is_some_and(|text| text.trim().eq_ignore_ascii_case("application/json"))
+}
+
+async fn receive_bytes(
+    mut body: impl Body<Data = Bytes, Error: ToString> + Unpin,
+    byte_budget: &Semaphore,
+) -> Result<(Vec<u8>, SemaphorePermit<'_>), ApiError> {
+    let mut permit = byte_budget.try_acquire_many(0).expect("the budget is never closed");
+    // A declared length is refused before any byte is read, and a chunked body as it grows.
+    let declared_length = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+    reserve_bytes(byte_budget, &mut permit, declared_length)?;
+    let mut bytes = Vec::with_capacity(declared_length);
+    while let Some(frame) = body.frame().await {
+        let frame = frame.map_err(|error| ApiError::new(ErrorKind::BadInput, error))?;
+        if let Some(data) = frame.data_ref() {
+            reserve_bytes(byte_budget, &mut permit, bytes.len() + data.len())?;
+            bytes.extend_from_slice(data);
+        }
+    }
+    Ok((bytes, permit))
+}
+
+/// Grows `permit` to cover a body of `byte_count` bytes.
+fn reserve_bytes<'a>(
+    byte_budget: &'a Semaphore,
+    permit: &mut SemaphorePermit<'a>,
+    byte_count: usize,
+) -> Result<(), ApiError> {
+    if byte_count > BODY_BYTES_MAX {
+        let message = format!("the body's {byte_count} bytes exceed the limit of {BODY_BYTES_MAX}");
+        return Err(ApiError::new(ErrorKind::TooLarge, message));
+    }
+    let missing_count = byte_count.saturating_sub(UNMETERED_BODY_BYTES + permit.num_permits());
+    permit.merge(byte_budget.try_acquire_many(missing_count as u32).map_err(|_| {
+        let message = format!("pending bodies exceed the limit of {PENDING_BODY_BYTES_MAX} bytes");
+        ApiError::new(ErrorKind::Overloaded, message)
+    })?);
+    Ok(())
+}
+
+fn parse_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    // Serde would also read a structure from an array of its fields.
+    if !bytes.trim_ascii_start().starts_with(b"{") {
+        return Err("the body must be a JSON object".to_owned());
+    }
+    serde_json::from_slice(bytes).map_err(|error| {
+        // Tracking the path allocates for every key, so only a failed parse pays for it.
+        let mut deserializer = serde_json::Deserializer::from_slice(bytes);
+        let tracked = serde_path_to_error::deserialize::<_, T>(&mut deserializer).err();
+        tracked.map_or_else(|| error.to_string(), |error| error.to_string())
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+
+    use futures_util::stream;
+    use http_body_util::StreamBody;
+    use hyper::body::Frame;
+
+    use super::*;
+
+    type Chunk = Result<Frame<Bytes>, Infallible>;
+
+    async fn receive_chunks(
+        chunk_count: usize,
+        byte_budget: &Semaphore,
+    ) -> Result<SemaphorePermit<'_>, ErrorKind> {
+        let build_chunk =
+            |_| Chunk::Ok(Frame::data(Bytes::from_static(&[0; UNMETERED_BODY_BYTES])));
+        let body = StreamBody::new(stream::iter((0..chunk_count).map(build_chunk)));
+        receive_bytes(body, byte_budget).await.map(|(_, permit)| permit).map_err(|error| error.kind)
+    }
+
+    #[tokio::test]
+    async fn an_exhausted_budget_refuses_only_large_bodies() {
+        let byte_budget = Semaphore::new(2 * UNMETERED_BODY_BYTES);
+        let permit = receive_chunks(3, &byte_budget).await.unwrap();
+        assert_eq!(receive_chunks(2, &byte_budget).await.err(), Some(ErrorKind::Overloaded));
+        assert!(receive_chunks(1, &byte_budget).await.is_ok());
+        drop(permit);
+        assert!(receive_chunks(3, &byte_budget).await.is_ok());
+    }
+
+    #[tokio::test]
+    async fn an_endless_chunked_body_is_refused_and_releases_its_bytes() {
+        let byte_budget = Semaphore::new(PENDING_BODY_BYTES_MAX);
+        assert_eq!(receive_chunks(usize::MAX, &byte_budget).await.err(), Some(ErrorKind::TooLarge));
+        assert_eq!(byte_budget.available_permits(), PENDING_BODY_BYTES_MAX);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stalled_body_times_out() {
+        let body = StreamBody::new(stream::pending::<Chunk>());
+        let request = Request::builder().header(CONTENT_TYPE, "application/json").body(body);
+        let error = receive_json::<()>(request.unwrap(), &Semaphore::new(0)).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::RequestTimeout);
+    }
+}

@@ -1,0 +1,57 @@
+//! Builds HTTP responses.
+
+use bytes::Bytes;
+use futures_util::stream::BoxStream;
+use http_body_util::{Either, Full, StreamBody};
+use hyper::StatusCode;
+use hyper::body::Frame;
+use hyper::header::{
+    CACHE_CONTROL, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE,
+};
+use serde::Serialize;
+
+use crate::error::ApiError;
+
+pub(crate) const JSON_MEDIA_TYPE: &str = "application/json";
+
+/// An error aborts the connection, so that no caller takes a partial stream for a complete one.
+pub(crate) type FrameStream = BoxStream<'static, Result<Frame<Bytes>, ApiError>>;
+type Body = Either<Full<Bytes>, StreamBody<FrameStream>>;
+pub(crate) type Response = hyper::Response<Body>;
+pub(crate) type ApiResult = Result<Response, ApiError>;
+
+pub(crate) fn build_success(value: &impl Serialize) -> Response {
+    build_json_response(StatusCode::OK, value)
+}
+
+pub(crate) fn build_json_response(status: StatusCode, value: &impl Serialize) -> Response {
+    let bytes = serde_json::to_vec(value).expect("responses have only string keys");
+    build_full_response(status, JSON_MEDIA_TYPE, bytes)
+}
+
+pub(crate) fn build_full_response(
+    status: StatusCode,
+    media_type: &'static str,
+    bytes: impl Into<Bytes>,
+) -> Response {
+    build_response(status, media_type, Either::Left(Full::new(bytes.into())))
+}
+
+pub(crate) fn build_stream_response(frames: FrameStream) -> Response {
+    build_response(StatusCode::OK, "application/x-ndjson", Either::Right(StreamBody::new(frames)))
+}
+
+fn build_response(status: StatusCode, media_type: &'static str, body: Body) -> Response {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    let headers = response.headers_mut();
+    headers.insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
+    headers.insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    if status == StatusCode::SERVICE_UNAVAILABLE {
+        headers.insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    } else if status == StatusCode::UNAUTHORIZED {
+        headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer realm=\"freshledger\""));
+        headers.insert(CONNECTION, HeaderValue::from_static("close"));
+    }
+    response
+}

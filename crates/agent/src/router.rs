@@ -1,0 +1,111 @@
+//! Authenticates a request and passes it to its endpoint.
+
+use std::sync::Arc;
+
+use hyper::body::Incoming;
+use hyper::header::{ALLOW, HeaderName, HeaderValue};
+use hyper::{Method, Request, StatusCode};
+
+use crate::endpoints::{State, authzen, changes, checks, reads, restore, writes};
+use crate::error::{ApiError, ErrorKind};
+use crate::request_body::receive_json;
+use crate::response::{
+    ApiResult, JSON_MEDIA_TYPE, Response, build_full_response, build_json_response,
+};
+
+const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
+const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+
+pub(crate) async fn handle_request(
+    state: &Arc<State>,
+    peer_uid: Option<u32>,
+    request: Request<Incoming>,
+) -> Response {
+    let request_id = request.headers().get(REQUEST_ID).cloned();
+    // AuthZEN defines the body of an error as a message string.
+    let has_text_errors = request.uri().path().starts_with("/access/");
+    let result = if state.access.is_authenticated(peer_uid, request.headers()) {
+        route_request(state, request).await
+    } else {
+        let message = "expected the header Authorization: Bearer TOKEN, with the agent's token";
+        Err(ApiError::new(ErrorKind::Unauthenticated, message))
+    };
+    let mut response = result.unwrap_or_else(|error| {
+        state.readiness.record_error(&error);
+        if has_text_errors {
+            build_full_response(error.kind.to_status(), "text/plain; charset=utf-8", error.message)
+        } else {
+            build_json_response(error.kind.to_status(), &error)
+        }
+    });
+    response.headers_mut().extend(request_id.map(|id| (REQUEST_ID, id)));
+    response
+}
+
+async fn route_request(state: &Arc<State>, request: Request<Incoming>) -> ApiResult {
+    macro_rules! get {
+        ($response:expr) => {
+            match *request.method() {
+                Method::GET | Method::HEAD => Ok($response),
+                _ => Ok(refuse_method("GET, HEAD")),
+            }
+        };
+    }
+    // Reads are POSTs too: that keeps link tokens out of URLs, and answers out of caches.
+    macro_rules! post {
+        ($handler:path) => {{
+            if request.method() != Method::POST {
+                return Ok(refuse_method("POST"));
+            }
+            let (input, _permit) = receive_json(request, &state.byte_budget).await?;
+            $handler(state, input).await
+        }};
+    }
+    match request.uri().path() {
+        "/v1/check" => post!(checks::handle_check),
+        "/v1/checks" => post!(checks::handle_checks),
+        "/v1/acl" => post!(reads::handle_acl),
+        "/v1/document-status" => post!(reads::handle_document_status),
+        "/v1/account-status" => post!(reads::handle_account_status),
+        "/v1/group/list" => post!(reads::handle_group_list),
+        "/v1/group/check" => post!(reads::handle_group_check),
+        "/v1/history" => post!(reads::handle_history),
+        "/v1/heads" => post!(restore::handle_heads),
+        "/v1/reconcile" => post!(restore::handle_reconcile),
+        "/v1/changes" => post!(changes::handle_changes),
+        "/v1/grant" => post!(writes::handle_grant),
+        "/v1/revoke" => post!(writes::handle_revoke),
+        "/v1/trash" => post!(writes::handle_trash),
+        "/v1/untrash" => post!(writes::handle_untrash),
+        "/v1/delete" => post!(writes::handle_delete),
+        "/v1/delete-account" => post!(writes::handle_delete_account),
+        "/v1/group/add" => post!(writes::handle_group_add),
+        "/v1/group/remove" => post!(writes::handle_group_remove),
+        "/v1/write" => post!(writes::handle_write),
+        "/v1/writes" => post!(writes::handle_writes),
+        authzen::EVALUATION_PATH => post!(authzen::handle_evaluation),
+        authzen::EVALUATIONS_PATH => post!(authzen::handle_evaluations),
+        "/.well-known/authzen-configuration" => {
+            get!(authzen::build_metadata(state, request.headers()))
+        }
+        "/ready" => get!(report_readiness(state)),
+        "/openapi.json" => {
+            get!(build_full_response(StatusCode::OK, JSON_MEDIA_TYPE, OPENAPI_DESCRIPTION))
+        }
+        _ => Err(ApiError::new(ErrorKind::NotFound, "unknown path; /openapi.json lists all paths")),
+    }
+}
+
+fn report_readiness(state: &State) -> Response {
+    let report = state.readiness.build_report();
+    let status = if report.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
+    build_json_response(status, &report)
+}
+
+fn refuse_method(allowed_methods: &'static str) -> Response {
+    let message = format!("this path allows only {allowed_methods}");
+    let error = ApiError::new(ErrorKind::MethodNotAllowed, message);
+    let mut response = build_json_response(error.kind.to_status(), &error);
+    response.headers_mut().insert(ALLOW, HeaderValue::from_static(allowed_methods));
+    response
+}

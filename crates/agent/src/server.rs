@@ -1,0 +1,164 @@
+//! The agent's life cycle: listening, serving connections and stopping gracefully.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_client::Client;
+use freshledger_protocol::PublicKey;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::access::AccessControl;
+use crate::endpoints::State;
+use crate::error::{ApiError, ErrorKind};
+use crate::limits::{
+    CONNECTION_BUFFER_BYTES_MAX, CONNECTIONS_MAX, IDLE_TIMEOUT, PENDING_BODY_BYTES_MAX,
+};
+use crate::listener::{Listener, StartError, Stream};
+use crate::readiness::{ForkHandler, Readiness};
+use crate::router::handle_request;
+
+/// Without it, a process that is out of file descriptors would retry `accept` in a busy loop.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The settings of an [`Agent`].
+pub struct AgentOptions {
+    /// The cluster's root public key, which verifies the cursors that callers send.
+    pub root_key: PublicKey,
+    /// Where the Unix socket is created.
+    pub socket_path: PathBuf,
+    /// A loopback address on which the agent also listens.
+    pub tcp_address: Option<SocketAddr>,
+    /// The file of the bearer token. It is created if it is missing.
+    pub token_path: PathBuf,
+    /// The base URL in AuthZEN discovery. By default it is built from the `Host` header.
+    pub public_url: Option<String>,
+    /// How long a stop waits for requests in progress.
+    pub drain_timeout: Duration,
+    /// Stores the evidence of a fork or rollback.
+    pub fork_handler: ForkHandler,
+}
+
+/// An agent that is listening. Connections wait in the backlog until [`Self::serve`] runs.
+pub struct Agent {
+    state: Arc<State>,
+    listeners: Vec<Listener>,
+    tcp_address: Option<SocketAddr>,
+    drain_timeout: Duration,
+}
+
+impl Agent {
+    /// Creates the token and the listeners. It needs a Tokio runtime, but no reachable cluster.
+    pub fn bind(client: Client, options: AgentOptions) -> Result<Self, StartError> {
+        raise_file_limit();
+        let (tcp_listener, tcp_address) =
+            options.tcp_address.map(Listener::bind_tcp).transpose()?.unzip();
+        let mut listeners = vec![Listener::bind_unix(&options.socket_path)?];
+        listeners.extend(tcp_listener);
+        let state = Arc::new(State {
+            access: AccessControl::open(&options.token_path)?,
+            readiness: Readiness::new(&client, options.fork_handler),
+            client,
+            root_key: options.root_key,
+            public_url: options.public_url,
+            byte_budget: Semaphore::new(PENDING_BODY_BYTES_MAX),
+            shutdown: CancellationToken::new(),
+        });
+        Ok(Self { state, listeners, tcp_address, drain_timeout: options.drain_timeout })
+    }
+
+    /// Returns the address of the TCP listener, with the port that the kernel chose for port 0.
+    pub fn tcp_address(&self) -> Option<SocketAddr> {
+        self.tcp_address
+    }
+
+    /// Serves until `stop_signal` completes, then closes the listeners and finishes the requests in
+    /// progress. No answer is sent after it returns, so a [`Client::flush`] then stores every head.
+    pub async fn serve(self, stop_signal: impl Future<Output = ()>) {
+        let Self { state, listeners, drain_timeout, .. } = self;
+        let start_listener = |listener| serve_listener(Arc::clone(&state), listener, drain_timeout);
+        let tasks = JoinSet::from_iter(listeners.into_iter().map(start_listener));
+        let certification = state.readiness.certify_shards(&state.client);
+        tokio::join!(state.shutdown.run_until_cancelled(certification), async {
+            stop_signal.await;
+            state.shutdown.cancel();
+        });
+        tasks.join_all().await;
+    }
+}
+
+async fn serve_listener(state: Arc<State>, listener: Listener, drain_timeout: Duration) {
+    let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
+    while let Some(accepted) = state.shutdown.run_until_cancelled(listener.accept()).await {
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok((stream, _)) if connections.len() >= CONNECTIONS_MAX => {
+                refuse_connection(stream).await
+            }
+            Ok((stream, peer_uid)) => {
+                let state = Arc::clone(&state);
+                connections.spawn(serve_connection(state, stream, peer_uid, graceful.watcher()));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+    drop(listener);
+    if tokio::time::timeout(drain_timeout, graceful.shutdown()).await.is_err() {
+        tracing::warn!(?drain_timeout, "aborting the requests that are still in progress");
+    }
+    connections.shutdown().await;
+}
+
+async fn serve_connection(
+    state: Arc<State>,
+    stream: Stream,
+    peer_uid: Option<u32>,
+    watcher: Watcher,
+) {
+    let state = &state;
+    let service = service_fn(|request| async move {
+        Ok::<_, Infallible>(handle_request(state, peer_uid, request).await)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
+        .serve_connection(TokioIo::new(stream), service);
+    // A disconnect, an idle timeout or malformed HTTP concerns only that caller.
+    let _ = watcher.watch(connection).await;
+}
+
+/// Answers without reading a request, so it never waits for the peer: the response fits in the
+/// empty send buffer.
+async fn refuse_connection(mut stream: Stream) {
+    let message = format!("open connections exceed the limit of {CONNECTIONS_MAX}");
+    let body = serde_json::json!(ApiError::new(ErrorKind::Overloaded, message)).to_string();
+    let response = format!(
+        "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: 1\r\n\
+         cache-control: no-store\r\n\
+         content-type: application/json\r\ncontent-length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let _ = stream.write_all(response.as_bytes()).await;
+}
+
+/// The usual soft limit of 1,024 file descriptors is below [`CONNECTIONS_MAX`].
+fn raise_file_limit() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}

@@ -1,0 +1,91 @@
+//! `agent`: serves the verifying client over local HTTP until a stop signal.
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::Args;
+use freshledger_agent::{Agent, AgentOptions};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::client_arguments::{ClientArguments, save_fork_evidence};
+use crate::output::{Report, print_report};
+use crate::values::parse_duration;
+
+#[derive(Debug, Args)]
+pub(crate) struct AgentArguments {
+    /// The Unix socket, which only this user can call [default: agent.sock beside the head file]
+    #[arg(long, value_name = "PATH")]
+    socket: Option<PathBuf>,
+    /// Also listen on this loopback address, for callers that send the token
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// The bearer token, created if it is missing [default: agent.token beside the head file]
+    #[arg(long, value_name = "FILE")]
+    token_file: Option<PathBuf>,
+    /// The URL of a TLS proxy in front of the agent, for AuthZEN discovery
+    #[arg(long, value_name = "URL", value_parser = parse_public_url)]
+    public_url: Option<String>,
+    /// How long a stop waits for requests in progress
+    #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = parse_duration)]
+    drain_timeout: Duration,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+fn parse_public_url(text: &str) -> Result<String, &'static str> {
+    let url = text.trim_end_matches('/');
+    let is_valid = url.starts_with("https://") && !url.contains(['?', '#']);
+    is_valid.then(|| url.to_owned()).ok_or("expected an https URL without a query or fragment")
+}
+
+pub(crate) fn run_agent(arguments: AgentArguments, is_json: bool) -> anyhow::Result<Report> {
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+    let config = arguments.client.load_config()?;
+    let head_file = config.head_file;
+    let socket_path = arguments.socket.unwrap_or_else(|| head_file.with_file_name("agent.sock"));
+    let token_path =
+        arguments.token_file.unwrap_or_else(|| head_file.with_file_name("agent.token"));
+    let options = AgentOptions {
+        root_key: config.root_key,
+        socket_path: socket_path.clone(),
+        tcp_address: arguments.listen,
+        token_path: token_path.clone(),
+        public_url: arguments.public_url,
+        drain_timeout: arguments.drain_timeout,
+        fork_handler: Box::new(move |evidence| save_fork_evidence(&head_file, evidence)),
+    };
+    arguments.client.run_parallel_operation(async |client| {
+        let stop_signal = register_stop_signals()?;
+        let agent = Agent::bind(client.clone(), options)?;
+        let url = agent.tcp_address().map(|address| format!("http://{address}"));
+        let mut text = format!("Listening on {socket_path:?}");
+        text.extend(
+            url.iter().map(|url| format!(", and on {url} with the token in {token_path:?}")),
+        );
+        let (socket, token_file) = (socket_path.to_string_lossy(), token_path.to_string_lossy());
+        let json = json!({ "socket": socket, "url": url, "token_file": token_file });
+        print_report(&Report::new(text, json), is_json)?;
+        agent.serve(stop_signal).await;
+        Ok(Report::empty())
+    })
+}
+
+/// Returns a future that completes at the first SIGTERM or SIGINT after this call.
+fn register_stop_signals() -> io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}

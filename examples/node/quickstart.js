@@ -1,0 +1,38 @@
+// Grants, checks and revokes. Usage: node quickstart.js AGENT_SOCKET
+import console from "node:console";
+import { once } from "node:events";
+import http from "node:http";
+import process from "node:process";
+import { text } from "node:stream/consumers";
+
+/**
+ * Calls the agent. Rejects unless there is a verified answer; never treat that as permission.
+ *
+ * @param {string} path The endpoint.
+ * @param {Record<string, unknown>} fields The JSON body.
+ * @returns {Promise<Record<string, unknown>>} The verified answer.
+ */
+async function post(path, fields) {
+  const request = http.request({
+    socketPath: process.argv[2] ?? "agent.sock",
+    method: "POST",
+    path,
+    headers: { "Content-Type": "application/json" },
+    timeout: 60_000,
+  });
+  request.on("timeout", () => request.destroy(new Error(`${path} timed out`)));
+  request.end(JSON.stringify(fields));
+  const [response] = /** @type {[http.IncomingMessage]} */ (await once(request, "response"));
+  const body = await text(response);
+  if (response.statusCode !== 200) {
+    throw new Error(`${path} returned status ${response.statusCode}: ${body}`);
+  }
+  return JSON.parse(body);
+}
+
+const access = { document: "roadmap", principal: "user:alice" };
+
+await post("/v1/grant", { ...access, role: "editor" });
+console.log((await post("/v1/check", access)).decision); // allowed
+await post("/v1/revoke", access);
+console.log((await post("/v1/check", access)).decision); // denied

@@ -1,0 +1,194 @@
+"""A document server that is safe to restore from any backup. See docs/restore-guide.md.
+
+The X-User header stands in for a login, so this server listens only on loopback.
+"""
+
+import argparse
+import json
+import sqlite3
+import sys
+import time
+import uuid
+from http import HTTPStatus
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+from ledger import Ledger, LedgerError
+
+CHECK_BATCH_SIZE = 10_000
+RECONCILE_BATCH_SIZE = 50_000
+SCHEMA = """
+    PRAGMA foreign_keys = ON;
+    PRAGMA secure_delete = ON;
+    CREATE TABLE IF NOT EXISTS documents (id TEXT PRIMARY KEY, content BLOB NOT NULL);
+    -- An index for listings. It selects candidates and never decides access.
+    CREATE TABLE IF NOT EXISTS shares (
+        document TEXT REFERENCES documents ON DELETE CASCADE,
+        principal TEXT,
+        PRIMARY KEY (document, principal) ON CONFLICT IGNORE
+    );
+    CREATE INDEX IF NOT EXISTS shares_by_principal ON shares (principal);
+    -- The cursor is in the database, so that every backup has the cursor of its own data.
+    CREATE TABLE IF NOT EXISTS ledger_cursor (id INTEGER PRIMARY KEY, json TEXT NOT NULL);
+"""
+
+
+class AccessDeniedError(Exception):
+    """The ledger proved that the principal has no access."""
+
+
+class DocumentStore:
+    def __init__(self, database_path: str, ledger: Ledger) -> None:
+        self._database = sqlite3.connect(database_path)
+        self._database.executescript(SCHEMA)
+        self._ledger = ledger
+
+    def reconcile_documents(self) -> int:
+        """Apply what the database has missed, and return the count of purged documents."""
+        row = self._database.execute("SELECT json FROM ledger_cursor").fetchone()
+        since = json.loads(row[0]) if row else None
+        documents = [row[0] for row in self._database.execute("SELECT id FROM documents")]
+        purged_count = 0
+        with self._database:
+            for start in range(0, max(len(documents), 1), RECONCILE_BATCH_SIZE):
+                batch = documents[start : start + RECONCILE_BATCH_SIZE]
+                missed = self._ledger.post(
+                    "/v1/reconcile", documents=batch, since=since, documents_only=start > 0
+                )
+                for document in missed["deleted"]:
+                    self._purge_document(document)
+                    purged_count += 1
+                for document in missed["changed"]:
+                    self._reload_shares(document)
+                if start == 0:
+                    cursor = json.dumps(missed["cursor"])
+                    self._database.execute("REPLACE INTO ledger_cursor VALUES (1, ?)", [cursor])
+        return purged_count
+
+    def create_document(self, user: str, content: bytes) -> str:
+        document = uuid.uuid4().hex
+        self._ledger.post("/v1/grant", document=document, principal=user, role="owner")
+        with self._database:
+            self._database.execute("INSERT INTO documents VALUES (?, ?)", [document, content])
+            self._database.execute("INSERT INTO shares VALUES (?, ?)", [document, user])
+        return document
+
+    def read_document(self, user: str, document: str) -> bytes | None:
+        """Return the content, or `None` if the document was created after the restored backup."""
+        self._require_role(user, document, "viewer")
+        query = "SELECT content FROM documents WHERE id = ?"
+        row = self._database.execute(query, [document]).fetchone()
+        return bytes(row[0]) if row else None
+
+    def list_documents(self, user: str) -> list[str]:
+        rows = self._database.execute("SELECT document FROM shares WHERE principal = ?", [user])
+        documents = []
+        while batch := rows.fetchmany(CHECK_BATCH_SIZE):
+            checks = [{"document": document, "principal": user} for (document,) in batch]
+            results = self._ledger.post("/v1/checks", checks=checks)["results"]
+            for (document,), result in zip(batch, results, strict=True):
+                if result["decision"] == "allowed":
+                    documents.append(document)
+        return documents
+
+    def set_viewer(self, user: str, document: str, viewer: str, *, has_access: bool) -> None:
+        # With `if_version`, the write fails if the document's ACL has changed since the check.
+        version = self._require_role(user, document, "owner")
+        write = {"document": document, "principal": viewer, "if_version": version}
+        if has_access:
+            self._ledger.post("/v1/grant", **write, role="viewer")
+        else:
+            self._ledger.post("/v1/revoke", **write)
+        with self._database:
+            self._reload_shares(document)
+
+    def delete_document(self, user: str, document: str) -> None:
+        version = self._require_role(user, document, "owner")
+        # The ledger comes first: after a crash between the two, the next start purges the content.
+        self._ledger.post("/v1/delete", document=document, if_version=version)
+        with self._database:
+            self._purge_document(document)
+
+    def _require_role(self, user: str, document: str, role: str) -> int:
+        """Return the version at which `user` has at least `role` on `document`."""
+        result = self._ledger.post("/v1/check", document=document, principal=user, role=role)
+        if result["decision"] != "allowed":
+            raise AccessDeniedError(result["decision"])
+        return int(result["version"])
+
+    def _purge_document(self, document: str) -> None:
+        self._database.execute("DELETE FROM documents WHERE id = ?", [document])
+
+    def _reload_shares(self, document: str) -> None:
+        entries = self._ledger.post("/v1/acl", document=document)["entries"]
+        self._database.execute("DELETE FROM shares WHERE document = ?", [document])
+        self._database.executemany(
+            "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
+            [(entry["principal"], document) for entry in entries],
+        )
+
+
+class RequestHandler(BaseHTTPRequestHandler):
+    store: DocumentStore
+
+    def handle_request(self) -> None:
+        try:
+            status, body = self.route_request()
+        except AccessDeniedError as error:
+            status, body = HTTPStatus.FORBIDDEN, str(error).encode()
+        except LedgerError as error:
+            self.log_error("%s", error)
+            status, body = HTTPStatus.SERVICE_UNAVAILABLE, b"no verified answer"
+        self.send_response(status)
+        self.send_header("Content-Type", "text/plain; charset=utf-8")
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+    do_GET = do_POST = do_PUT = do_DELETE = handle_request  # noqa: N815 (http.server's names)
+
+    def route_request(self) -> tuple[HTTPStatus, bytes]:
+        if not self.headers["X-User"]:
+            return HTTPStatus.UNAUTHORIZED, b"expected the header X-User"
+        user = f"user:{self.headers['X-User']}"
+        match [self.command, *self.path.strip("/").split("/")]:
+            case ["POST", "documents"]:
+                upload = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                return HTTPStatus.CREATED, self.store.create_document(user, upload).encode()
+            case ["GET", "documents"]:
+                return HTTPStatus.OK, "\n".join(self.store.list_documents(user)).encode()
+            case ["GET", "documents", document]:
+                content = self.store.read_document(user, document)
+                return (HTTPStatus.NOT_FOUND, b"") if content is None else (HTTPStatus.OK, content)
+            case ["DELETE", "documents", document]:
+                self.store.delete_document(user, document)
+            case ["PUT" | "DELETE" as method, "documents", document, "viewers", viewer]:
+                self.store.set_viewer(user, document, f"user:{viewer}", has_access=method == "PUT")
+            case _:
+                return HTTPStatus.NOT_FOUND, b""
+        return HTTPStatus.OK, b""
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--database", required=True, help="the SQLite file")
+    parser.add_argument("--agent-socket", required=True, help="the agent's Unix socket")
+    parser.add_argument("--port", type=int, default=8000, help="0 selects a free port")
+    arguments = parser.parse_args()
+
+    store = DocumentStore(arguments.database, Ledger(arguments.agent_socket))
+    # A process cannot know that its disk was restored, so every start reconciles.
+    while True:
+        try:
+            print(f"Documents purged: {store.reconcile_documents()}", flush=True)
+            break
+        except LedgerError as error:
+            print(f"Cannot reconcile, retrying: {error}", file=sys.stderr)
+            time.sleep(1)
+    RequestHandler.store = store
+    with HTTPServer(("127.0.0.1", arguments.port), RequestHandler) as server:
+        print(f"Listening on 127.0.0.1:{server.server_port}", flush=True)
+        server.serve_forever()
+
+
+if __name__ == "__main__":
+    main()

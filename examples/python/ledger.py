@@ -1,0 +1,34 @@
+"""A client of `freshledger agent` that needs only the standard library."""
+
+import contextlib
+import http.client
+import json
+import socket
+from typing import Any
+
+
+class LedgerError(Exception):
+    """There is no verified answer. Never treat this as permission."""
+
+
+class Ledger:
+    def __init__(self, socket_path: str, timeout_seconds: float = 60) -> None:
+        self._socket_path = socket_path
+        self._timeout_seconds = timeout_seconds
+
+    def post(self, path: str, **fields: object) -> Any:
+        """Send `fields` to the endpoint `path`, and return its verified answer."""
+        try:
+            with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
+                connection.sock = socket.socket(socket.AF_UNIX)
+                connection.sock.settimeout(self._timeout_seconds)
+                connection.sock.connect(self._socket_path)
+                headers = {"Content-Type": "application/json"}
+                connection.request("POST", path, json.dumps(fields), headers)
+                response = connection.getresponse()
+                body = response.read().decode()
+        except (OSError, http.client.HTTPException) as error:
+            raise LedgerError(f"no response from {self._socket_path}: {error}") from error
+        if response.status != 200:
+            raise LedgerError(f"{path} returned status {response.status}: {body}")
+        return json.loads(body)

@@ -1,0 +1,113 @@
+"""Runs `freshledger agent`, and validates every exchange against its OpenAPI description."""
+
+import contextlib
+import http.client
+import json
+import socket
+from dataclasses import dataclass
+from pathlib import Path
+
+from jsonschema import Draft202012Validator
+
+from local_cluster import PROGRAM, REPOSITORY, start_process
+
+OPENAPI = json.loads((REPOSITORY / "crates/agent/openapi.json").read_text())
+JSON_HEADERS = {"Content-Type": "application/json"}
+
+
+@dataclass
+class Reply:
+    status: int
+    headers: http.client.HTTPMessage
+    body: object
+
+
+def validate_value(value, media):
+    Draft202012Validator(media["schema"] | {"components": OPENAPI["components"]}).validate(value)
+
+
+def parse_reply(operation, response):
+    responses = operation["responses"]
+    described = responses.get(str(response.status), responses["default"])
+    if "$ref" in described:
+        described = OPENAPI["components"]["responses"][described["$ref"].split("/")[-1]]
+    media_type, text = response.headers.get_content_type(), response.read().decode()
+    if media_type == "application/x-ndjson":
+        body = values = [json.loads(line) for line in text.splitlines()]
+    else:
+        body = text if media_type == "text/plain" else json.loads(text)
+        values = [body]
+    for value in values:
+        validate_value(value, described["content"][media_type])
+    assert response.headers["Cache-Control"] == "no-store"
+    return Reply(response.status, response.headers, body)
+
+
+class Agent:
+    def __init__(self, process):
+        self.process = process
+        announcement = json.loads(process.stdout.readline())
+        self.socket_path = Path(announcement["socket"])
+        self.token_path = Path(announcement["token_file"])
+        self.url = announcement["url"]
+
+    def open_connection(self, use_tcp=False):
+        if use_tcp:
+            return http.client.HTTPConnection(self.url.removeprefix("http://"), timeout=120)
+        connection = http.client.HTTPConnection("localhost")
+        connection.auto_open = False
+        connection.sock = socket.socket(socket.AF_UNIX)
+        connection.sock.connect(str(self.socket_path))
+        connection.sock.settimeout(120)
+        return connection
+
+    def send_request(self, method, path, body=None, headers=JSON_HEADERS, use_tcp=False):
+        unknown = {"responses": {"default": OPENAPI["components"]["responses"]["Error"]}}
+        operation = OPENAPI["paths"].get(path, {}).get(method.lower(), unknown)
+        with contextlib.closing(self.open_connection(use_tcp)) as connection:
+            # A refusal can arrive, and close the connection, before the body is sent.
+            with contextlib.suppress(BrokenPipeError):
+                encoded = json.dumps(body) if isinstance(body, dict) else body
+                connection.request(method, path, encoded, headers)
+            reply = parse_reply(operation, connection.getresponse())
+        if reply.status == 200 and isinstance(body, dict):
+            validate_value(body, operation["requestBody"]["content"]["application/json"])
+        return reply
+
+    def post(self, path, expected_status=200, **fields):
+        reply = self.send_request("POST", path, fields)
+        assert reply.status == expected_status, reply.body
+        return reply.body
+
+    def get(self, path):
+        return self.send_request("GET", path)
+
+    def get_decision(self, document, principal, **fields):
+        return self.post("/v1/check", document=document, principal=principal, **fields)["decision"]
+
+    def stop(self):
+        self.process.terminate()
+        assert self.process.wait(timeout=120) == 0
+
+
+@contextlib.contextmanager
+def start_agent(config_path, *options, timeout="60s"):
+    arguments = ("--config", config_path, "--json", "--timeout", timeout, *options)
+    with start_process(PROGRAM, "agent", *arguments) as process:
+        yield Agent(process)
+
+
+def build_write(document, *changes):
+    return {"kind": "document", "document": document, "changes": list(changes)}
+
+
+def build_grant(principal, role="viewer"):
+    return {"action": "grant", "principal": principal, "role": role}
+
+
+def build_evaluation(document, user="ann", action="read"):
+    return {
+        "subject": {"type": "user", "id": user},
+        "action": {"name": action},
+        "resource": {"type": "document", "id": document},
+    }

@@ -1,0 +1,112 @@
+"""The programs in examples/, and the scenario of docs/restore-guide.md."""
+
+import contextlib
+import http.client
+import os
+import shutil
+import signal
+import sqlite3
+import subprocess
+import sys
+
+import pytest
+
+from local_agent import start_agent
+from local_cluster import REPOSITORY, start_cluster, start_process
+
+QUICKSTARTS = {
+    "python": (sys.executable, REPOSITORY / "examples/python/quickstart.py"),
+    "node": ("node", REPOSITORY / "examples/node/quickstart.js"),
+}
+
+
+@pytest.mark.parametrize("language", QUICKSTARTS)
+def test_quickstart_prints_only_verified_decisions(cluster, agent, language):
+    def run_quickstart(socket_path):
+        command = [*QUICKSTARTS[language], socket_path]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+        return result.returncode, result.stdout
+
+    assert run_quickstart(agent.socket_path) == (0, "allowed\ndenied\n")
+    with start_agent(cluster.directory / "reader.toml") as reader:
+        assert run_quickstart(reader.socket_path) == (1, "")
+    assert run_quickstart(reader.socket_path) == (1, "")
+
+
+class AppServer:
+    def __init__(self, process):
+        self.purged_count = int(process.stdout.readline().split()[-1])
+        self.address = process.stdout.readline().split()[-1]
+
+    def send_request(self, user, method, path, body=None):
+        with contextlib.closing(
+            http.client.HTTPConnection(self.address, timeout=120)
+        ) as connection:
+            connection.request(method, f"/documents/{path}", body, {"X-User": user})
+            response = connection.getresponse()
+            return response.status, response.read().decode()
+
+    def create_shared_document(self, content):
+        _, document = self.send_request("alice", "POST", "", content)
+        assert self.send_request("alice", "PUT", f"{document}/viewers/bob") == (200, "")
+        assert self.send_request("bob", "GET", document) == (200, content)
+        return document
+
+
+@contextlib.contextmanager
+def start_app_server(database_path, agent):
+    script = REPOSITORY / "examples/python/app_server.py"
+    options = ("--database", database_path, "--agent-socket", agent.socket_path, "--port", 0)
+    with start_process(sys.executable, script, *options) as process:
+        yield AppServer(process)
+
+
+def query_column(database_path, statement, *parameters):
+    with contextlib.closing(sqlite3.connect(database_path)) as database:
+        return {value for (value,) in database.execute(statement, parameters)}
+
+
+def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
+    database_path, backup_path = tmp_path / "app.db", tmp_path / "backup.db"
+    shared_with_bob = "SELECT document FROM shares WHERE principal = 'user:bob'"
+    with start_cluster() as cluster:
+        head_path = cluster.directory / cluster.config["head_file"]
+        with (
+            start_agent(cluster.config_path) as agent,
+            start_app_server(database_path, agent) as app,
+        ):
+            kept, revoked, deleted = map(app.create_shared_document, ["menu", "plan", "salaries"])
+            assert app.send_request("bob", "DELETE", kept) == (403, "denied")
+            # The backup includes the agent's heads, so nothing on the restored host is current.
+            query_column(database_path, "VACUUM INTO ?", str(backup_path))
+            cluster.run_client("heads")
+            old_heads = head_path.read_bytes()
+            assert app.send_request("alice", "DELETE", f"{revoked}/viewers/bob") == (200, "")
+            assert app.send_request("alice", "DELETE", deleted) == (200, "")
+
+        nodes = cluster.list_nodes()
+        zones = [node["zone"] for node in nodes]
+        failed_nodes = [node for node in nodes if node["zone"] == max(zones, key=zones.count)]
+        assert len(failed_nodes) == 2
+        for node in failed_nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        shutil.copy(backup_path, database_path)
+        head_path.write_bytes(old_heads)
+        assert query_column(database_path, shared_with_bob) == {kept, revoked, deleted}
+        assert b"salaries" in database_path.read_bytes()
+
+        with (
+            start_agent(cluster.config_path) as agent,
+            start_app_server(database_path, agent) as app,
+        ):
+            assert app.purged_count == 1
+            assert b"salaries" not in database_path.read_bytes()
+            assert query_column(database_path, shared_with_bob) == {kept}
+            assert app.send_request("bob", "GET", revoked) == (403, "denied")
+            assert app.send_request("alice", "GET", deleted) == (403, "deleted")
+            assert app.send_request("alice", "GET", revoked) == (200, "plan")
+            assert app.send_request("bob", "GET", "") == (200, kept)
+            cluster.run_client("revoke", kept, "user:bob")
+            assert app.send_request("bob", "GET", "") == (200, "")
+            agent.stop()
+            assert app.send_request("alice", "GET", kept) == (503, "no verified answer")
