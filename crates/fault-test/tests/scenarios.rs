@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshledger_fault_test::scenarios::{RunOptions, RunResult, Scenario, run_scenarios};
 use freshledger_fault_test::workload::Rates;
+use freshledger_protocol::limits::WINDOW_DEFAULT;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
 const SHARD_COUNT: u8 = 4;
@@ -22,7 +23,8 @@ fn check_scenario(scenario: Scenario) {
         rates: Rates { write_rate: 200, read_rate: 200, restore_rate: 4 },
         shards: SHARD_COUNT,
         herd_size: 100,
-        checkpoint_interval_seconds: 1,
+        window: WINDOW_DEFAULT,
+        storage: vec!["checkpoint_interval_seconds=1".into()],
         check_timing: false,
     };
     let RunResult { report, scenario_result } = run_scenarios(Path::new(PROGRAM), options).unwrap();

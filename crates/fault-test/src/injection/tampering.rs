@@ -136,8 +136,9 @@ impl Relay {
                     let Some(key) = request_keys.get(&id) else { continue };
                     let response = match response {
                         Response::Certified(it) => self.state.lock().alter_response(key.clone(), it),
-                        response => response,
+                        response => Some(response),
                     };
+                    let Some(response) = response else { continue };
                     client.writer.send_message(&ResponseFrame { id, response }).await?;
                 }
             }
@@ -170,11 +171,22 @@ impl State {
         frames
     }
 
-    fn alter_response(&mut self, mut key: ResponseKey, fresh: CertifiedResponse) -> Response {
+    /// Returns `None` for a response that the tampering leaves unchanged. So whatever the client
+    /// accepts during the tampering was altered.
+    fn alter_response(
+        &mut self,
+        mut key: ResponseKey,
+        fresh: CertifiedResponse,
+    ) -> Option<Response> {
         key.retain(|(shard, ..)| fresh.answers.iter().any(|answer| answer.head.shard == *shard));
         let old = self.old_responses.entry(key.clone()).or_insert_with(|| fresh.clone()).clone();
         let mut altered = fresh.clone();
-        match self.tampering {
+        // A client needs a bare head as its base before it sends a write.
+        let is_bare_head = !has_writes(&key) && key.iter().all(|(_, reads, _)| reads.is_empty());
+        match self.tampering.filter(|_| !is_bare_head) {
+            None | Some(Tampering::DuplicateRequest | Tampering::HoldWrites) => {
+                return Some(Response::Certified(fresh));
+            }
             Some(Tampering::ReplayResponse) => altered = old,
             Some(Tampering::SpliceAnswers) => {
                 (altered.answers, altered.heads_proof) = (old.answers, old.heads_proof);
@@ -199,14 +211,13 @@ impl State {
                     (answer.leaves, answer.leaves_proof) = (Vec::new(), Vec::new());
                 }
             }
-            Some(Tampering::RefuseWrite) if has_writes(&key) => {
+            Some(Tampering::RefuseWrite) => {
                 self.tampered_count += 1;
                 let shards = key.iter().map(|(shard, ..)| *shard).collect();
-                return Response::Refused(shards, Refusal::Invalid("injected refusal".into()));
+                return Some(Response::Refused(shards, Refusal::Invalid("injected".into())));
             }
-            _ => {}
         }
         self.tampered_count += usize::from(altered != fresh);
-        Response::Certified(altered)
+        (altered != fresh).then_some(Response::Certified(altered))
     }
 }

@@ -54,12 +54,14 @@ pub(super) struct Harness {
 impl Harness {
     /// Creates a cluster of `program` without starting it.
     pub(super) fn new(program: &Path, options: RunOptions) -> Result<Self> {
-        // Frequent checkpoints put crashes and snapshots into runs of a few seconds.
-        let settings = toml::toml! {
-            [storage]
-            checkpoint_interval_seconds = (options.checkpoint_interval_seconds)
+        let storage: toml::Table =
+            options.storage.join("\n").parse().context("invalid --storage")?;
+        let init = InitOptions {
+            shard_count: options.shards,
+            window: options.window,
+            settings: toml::toml! { storage = storage },
+            ..InitOptions::default()
         };
-        let init = InitOptions { shard_count: options.shards, settings, ..InitOptions::default() };
         let cluster = TemporaryCluster::create(program, init)?;
         let parts = load_client_parts(&cluster.client_config_path())?;
         fs::create_dir_all(&options.output_directory)?;

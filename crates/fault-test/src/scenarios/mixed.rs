@@ -31,7 +31,7 @@ fn inject_random_fault(harness: &mut Harness, bad_disks: &mut BTreeSet<NodeId>) 
     let target_count_max = if harness.rng.random_bool(0.2) { CELL_SIZE } else { 2 };
     let (targets, others) = nodes.split_at(harness.rng.random_range(1..=target_count_max));
     let delay_ms = harness.rng.random_range(1..=u8::MAX);
-    match harness.rng.random_range(0..16) {
+    match harness.rng.random_range(0..17) {
         0 => harness.kill_nodes(targets),
         1 => harness.kill_nodes(targets).and_then(|()| harness.start_nodes(targets)),
         2 => harness.cut_power(targets).and_then(|()| harness.start_nodes(targets)),
@@ -62,6 +62,12 @@ fn inject_random_fault(harness: &mut Harness, bad_disks: &mut BTreeSet<NodeId>) 
         12 => {
             harness.network.reset_connections();
             harness.log_action("reset connections")
+        }
+        13 => {
+            harness.resume_nodes(&targets[..1])?;
+            harness.log_action(&format!("stop {:?} gracefully", targets[0]))?;
+            harness.cluster.stop_node(targets[0])?;
+            harness.kill_nodes(&targets[..1])
         }
         _ => harness.end_faults(),
     }

@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use freshledger_protocol::limits::WINDOW_DEFAULT;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
@@ -59,9 +60,12 @@ pub struct RunOptions {
     /// The number of clients in a herd
     #[arg(long, default_value_t = 1_000)]
     pub herd_size: usize,
-    /// The nodes' checkpoint interval
-    #[arg(long, default_value_t = 5)]
-    pub checkpoint_interval_seconds: u32,
+    /// The duplicate window, in leaves
+    #[arg(long, default_value_t = WINDOW_DEFAULT)]
+    pub window: u64,
+    /// The nodes' storage settings, separated by commas
+    #[arg(long, value_delimiter = ',', default_value = "checkpoint_interval_seconds=5")]
+    pub storage: Vec<String>,
     /// Also fail if a herd takes over 30 s or load causes an election; needs an idle machine
     #[arg(long)]
     pub check_timing: bool,
