@@ -86,7 +86,7 @@ impl HashQueue {
     }
 
     /// Defers [`hash_branch`] for the first `bit_count` bits of `key`. `child` is on `side`.
-    #[inline]
+    #[inline(always)]
     pub(super) fn queue_branch(
         &mut self,
         key: &Key,
