@@ -132,6 +132,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Queues `message`, and returns the length of its payload.
     pub fn queue_message<T: BorshSerialize + ?Sized>(&mut self, message: &T) -> usize {
+        // Growing the buffer by doubling would copy a large response twice.
+        self.buffer.reserve(PREFIX_BYTES + borsh::object_length(message).unwrap_or(0));
         append_frame(&mut self.buffer, message)
     }
 

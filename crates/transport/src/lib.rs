@@ -14,5 +14,5 @@ pub use files::{
 };
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
-pub use socket::Socket;
+pub use socket::{Socket, connect_client_socket};
 pub use tls::{ClientTls, NodeTls, TlsError, TlsStream};

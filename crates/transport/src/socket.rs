@@ -1,13 +1,14 @@
-//! A TCP stream that reads ahead while data is plentiful.
+//! TCP options, and a stream that reads ahead while data is plentiful.
 
 use std::io::{self, IoSlice};
+use std::net::SocketAddr;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream, lookup_host};
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 const CLIENT_KEEPALIVE: TcpKeepalive =
@@ -18,6 +19,33 @@ const PEER_KEEPALIVE: TcpKeepalive =
 /// for TCP's exponential backoff.
 #[cfg(target_os = "linux")]
 const PEER_USER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Linux's default starts with a receive window of 64 KiB, so a restore's first response would wait
+/// one round trip for it to grow. The size must be set before the connect.
+const CLIENT_RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
+
+/// Opens a client's TCP connection to `address`, which is `HOST:PORT`.
+///
+/// Dropping the stream before its TLS handshake costs one packet, and on Linux does not wake the node.
+pub async fn connect_client_socket(address: &str) -> io::Result<TcpStream> {
+    let mut result = Err(io::Error::other("the name resolves to no address"));
+    for address in lookup_host(address).await? {
+        result = connect_address(address).await;
+        if result.is_ok() {
+            break;
+        }
+    }
+    result
+}
+
+async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_recv_buffer_size(CLIENT_RECEIVE_BUFFER_BYTES)?;
+    SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
+    // The last packet of the TCP handshake then waits for the first data.
+    #[cfg(target_os = "linux")]
+    SockRef::from(&socket).set_tcp_quickack(false)?;
+    socket.connect(address).await
+}
 
 /// The stream below TLS.
 ///
@@ -34,6 +62,8 @@ pub struct Socket {
 
 impl Socket {
     pub(crate) fn for_client(stream: TcpStream) -> io::Result<Self> {
+        // A connection in use closes gracefully, unlike one from `connect_client_socket`.
+        SockRef::from(&stream).set_linger(None)?;
         Self::new(stream, &CLIENT_KEEPALIVE)
     }
 

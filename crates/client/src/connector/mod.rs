@@ -2,18 +2,19 @@
 //!
 //! The caller orders the candidates at random, and the result is the first live one in that order,
 //! not the nearest one. A herd from one zone therefore spreads evenly over the live nodes. TCP
-//! connects race, one for each zone; only the winner gets a TLS handshake, which costs server CPU.
+//! connects race, one for each zone; only the expected winner gets a TLS handshake, which costs CPU.
 
 use std::io;
-use std::net::SocketAddr;
+use std::pin::Pin;
 use std::time::Duration;
 
 use freshledger_protocol::{Member, NodeId};
-use freshledger_transport::{ClientTls, TlsStream};
+use freshledger_transport::{ClientTls, TlsStream, connect_client_socket};
 use futures_util::StreamExt;
+use futures_util::future::{MaybeDone, maybe_done};
 use futures_util::stream::FuturesUnordered;
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use crate::random::compute_backoff;
 
@@ -31,9 +32,6 @@ const FURTHER_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(300);
-/// Linux's default starts with a receive window of 64 KiB, so a restore's first response would wait
-/// one round trip for it to grow. The size must be set before the connect.
-const RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
 
 /// The two steps of a connection. Tests implement it on virtual time.
 pub(crate) trait Network {
@@ -48,25 +46,12 @@ impl Network for ClientTls {
     type Stream = TlsStream;
 
     async fn connect_socket(&self, member: &Member) -> io::Result<TcpStream> {
-        let mut result = Err(io::Error::other("the name resolves to no address"));
-        for address in lookup_host(&member.address).await? {
-            result = connect_address(address).await;
-            if result.is_ok() {
-                break;
-            }
-        }
-        result
+        connect_client_socket(&member.address).await
     }
 
     async fn run_handshake(&self, socket: TcpStream, node: NodeId) -> io::Result<TlsStream> {
         self.connect(socket, Some(node)).await
     }
-}
-
-async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
-    socket.connect(address).await
 }
 
 struct Candidate<'a> {
@@ -120,7 +105,7 @@ pub(crate) async fn connect_to_any<N: Network>(
                 (candidate.is_in_handshake, candidate.has_failed, race_at) = (false, true, None);
             }
             winner = race, if !order.is_empty() => {
-                let Some((index, socket, connect_time)) = winner else {
+                let Some((index, handshake, connect_time)) = winner else {
                     candidates.iter_mut().for_each(|candidate| candidate.has_failed = true);
                     continue;
                 };
@@ -128,7 +113,6 @@ pub(crate) async fn connect_to_any<N: Network>(
                 let delay = if is_first { SECOND_HANDSHAKE_DELAY } else { FURTHER_HANDSHAKE_DELAY };
                 race_at = Some(Instant::now() + delay + 2 * connect_time);
                 candidates[index].is_in_handshake = true;
-                let handshake = network.run_handshake(socket, members[index].id);
                 handshakes.push(async move {
                     let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
                     (index, result.unwrap_or_else(|elapsed| Err(elapsed.into())))
@@ -151,15 +135,15 @@ fn order_candidates(candidates: &[Candidate]) -> Vec<usize> {
 
 /// Races one connect for each zone among `members[order[..]]`.
 ///
-/// Returns the index, socket and connect time of the first member in `order` that connects about as
-/// fast as the second-nearest zone, or `None` if none connects within `race_timeout`.
-async fn race_sockets<N: Network>(
-    network: &N,
+/// Returns the index, handshake and connect time of the first member in `order` that connects about
+/// as fast as the second-nearest zone, or `None` if none connects within `race_timeout`.
+async fn race_sockets<'a, N: Network, R: Fn(&Member, io::Error)>(
+    network: &'a N,
     members: &[Member],
     order: &[usize],
     race_timeout: Duration,
-    report_failure: &impl Fn(&Member, io::Error),
-) -> Option<(usize, N::Socket, Duration)> {
+    report_failure: &R,
+) -> Option<(usize, impl Future<Output = io::Result<N::Stream>> + use<'a, N, R>, Duration)> {
     let get_member = |rank: usize| &members[order[rank]];
     let is_same_zone = |a, b| get_member(a).zone == get_member(b).zone;
     let connect = |rank| async move { (rank, network.connect_socket(get_member(rank)).await) };
@@ -168,20 +152,33 @@ async fn race_sockets<N: Network>(
     let mut connects: FuturesUnordered<_> = pending.iter().copied().map(connect).collect();
     let started_at = Instant::now();
     let mut deadline = started_at + race_timeout;
-    let mut best: Option<(usize, N::Socket, Duration)> = None;
+    let mut best: Option<(usize, Pin<Box<MaybeDone<_>>>, Duration)> = None;
+    let mut connect_count = 0;
     while pending.iter().any(|rank| best.as_ref().is_none_or(|best| *rank < best.0)) {
-        let Ok(Some((rank, result))) = tokio::time::timeout_at(deadline, connects.next()).await
-        else {
-            break;
+        // A third zone that has not connected by now is probably down, so the handshake overlaps
+        // the wait for it.
+        let advance_handshake = async {
+            if let Some((_, handshake, _)) = best.as_mut().filter(|_| connect_count > 1) {
+                handshake.await;
+            }
+            std::future::pending().await
         };
+        let next_connect = tokio::select! {
+            biased;
+            next_connect = timeout_at(deadline, connects.next()) => next_connect,
+            never = advance_handshake => never,
+        };
+        let Ok(Some((rank, result))) = next_connect else { break };
         pending.retain(|other| *other != rank);
         match result {
             Ok(socket) => {
                 let connect_time = started_at.elapsed();
-                let wait = if best.is_some() { connect_time / 4 } else { SINGLE_CONNECT_WAIT };
+                connect_count += 1;
+                let wait = if connect_count > 1 { connect_time / 4 } else { SINGLE_CONNECT_WAIT };
                 deadline = deadline.min(started_at + connect_time + wait);
                 if best.as_ref().is_none_or(|best| rank < best.0) {
-                    best = Some((rank, socket, connect_time));
+                    let handshake = maybe_done(network.run_handshake(socket, get_member(rank).id));
+                    best = Some((rank, Box::pin(handshake), connect_time));
                 }
             }
             Err(error) => {
@@ -192,7 +189,12 @@ async fn race_sockets<N: Network>(
             }
         }
     }
-    best.map(|(rank, socket, connect_time)| (order[rank], socket, connect_time))
+    let (rank, mut handshake, connect_time) = best?;
+    let finish_handshake = async move {
+        handshake.as_mut().await;
+        handshake.as_mut().take_output().expect("the handshake has finished")
+    };
+    Some((order[rank], finish_handshake, connect_time))
 }
 
 #[cfg(test)]

@@ -117,13 +117,13 @@ async fn herd_spreads_evenly_although_the_nearest_node_answers_first() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn unreachable_zone_costs_no_handshake_and_at_most_one_timer_tick() {
+async fn unreachable_zone_costs_no_handshake_and_does_not_delay_the_slowest_client() {
     for state in [DropsPackets, RefusesConnections] {
         for states in [[Live, Live, state, state, Live], [state, state, Live, Live, Live]] {
             let result = connect_herd(states, 2).await;
             assert_eq!(result.client_counts, states.map(|it| if it == Live { 40 } else { 0 }));
             assert_eq!(result.handshake_count, CLIENT_COUNT);
-            assert!(result.virtual_ms_max <= 5);
+            assert!(result.virtual_ms_max <= 4);
         }
     }
 }
