@@ -102,3 +102,36 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} lacks log segments and fetches none."
+
+      - alert: FreshledgerDiskFilling
+        expr: |
+          max by (instance) (
+            freshledger_disk_free_bytes / freshledger_disk_size_bytes < 0.4
+              and predict_linear(freshledger_disk_free_bytes[6h], 3 * 86400) < 0
+          )
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within 3 days."
+
+      - alert: FreshledgerDiskAlmostFull
+        expr: min by (instance) (freshledger_disk_free_bytes / freshledger_disk_size_bytes) < 0.05
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has less than 5% of its disk free, and stops when it is full."
+
+      - alert: FreshledgerCertificateExpiring
+        expr: min by (instance) (freshledger_tls_expiry_timestamp_seconds) - time() < 30 * 86400
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within 30 days."
+
+      # All certificates of a cluster usually expire together.
+      - alert: FreshledgerCertificateAlmostExpired
+        expr: min by (instance) (freshledger_tls_expiry_timestamp_seconds) - time() < 3 * 86400
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within 3 days."

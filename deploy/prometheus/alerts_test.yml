@@ -79,3 +79,46 @@ tests:
           - {labels: '{alertname="FreshledgerSegmentsMissing"}', value: 1}
           - {labels: '{alertname="FreshledgerShardsWithoutLeader"}', value: 1}
           - {labels: '{alertname="FreshledgerSlowFsync"}', value: 1}
+
+  - name: the disk of node a fills and that of node b does not
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_disk_free_bytes{instance="a"}', values: 500-1x480}
+      - {series: 'freshledger_disk_size_bytes{instance="a"}', values: 1000x480}
+      - {series: 'freshledger_disk_free_bytes{instance="b"}', values: 100x480}
+      - {series: 'freshledger_disk_size_bytes{instance="b"}', values: 1000x480}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2h
+        exp_samples: []
+      - expr: *firing
+        eval_time: 3h
+        exp_samples:
+          - {labels: '{alertname="FreshledgerDiskFilling"}', value: 1}
+      - expr: *firing
+        eval_time: 8h
+        exp_samples:
+          - {labels: '{alertname="FreshledgerDiskAlmostFull"}', value: 1}
+          - {labels: '{alertname="FreshledgerDiskFilling"}', value: 1}
+
+  - name: a certificate has 31, 29 and 2 days left, and is then renewed
+    interval: 1m
+    input_series:
+      - series: 'freshledger_tls_expiry_timestamp_seconds{instance="a"}'
+        values: 2678400x9 2505600x9 172800x9 157680000x9
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 19m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCertificateExpiring"}', value: 1}
+      - expr: *firing
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCertificateAlmostExpired"}', value: 1}
+          - {labels: '{alertname="FreshledgerCertificateExpiring"}', value: 1}
+      - expr: *firing
+        eval_time: 31m
+        exp_samples: []

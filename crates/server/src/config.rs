@@ -64,8 +64,16 @@ impl NodeConfig {
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let build_error = |reason: String| ConfigError { path: path.to_owned(), reason };
         let text = std::fs::read_to_string(path).map_err(|error| build_error(error.to_string()))?;
-        let mut config: Self =
-            toml::from_str(&text).map_err(|error| build_error(error.to_string()))?;
+        let mut config: Self = toml::from_str(&text).map_err(|mut error| {
+            // The line is not quoted: it may hold a secret, or the file may be a key file.
+            error.set_input(None);
+            let prefix = error.span().and_then(|span| text.get(..span.start));
+            let line_number = prefix.unwrap_or_default().matches('\n').count() + 1;
+            build_error(format!(
+                "line {line_number}: {}",
+                error.to_string().trim().replace('\n', " ")
+            ))
+        })?;
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in [
             &mut config.manifest_file,

@@ -1,4 +1,4 @@
-//! Formats, locks and opens a node's data directory.
+//! Formats, locks, opens and measures a node's data directory.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::ErrorKind;
@@ -14,10 +14,12 @@ use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::mark::MarkFile;
 use freshledger_storage::wal::{self, Wal};
 
+use crate::context::NodeContext;
 use crate::{NodeConfig, NodeError};
 
 /// How long a start waits for a lock. A killed process holds its locks until its memory is freed.
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// A WAL with what was recovered from it and from the runtime mark.
 pub(crate) struct RecoveredWal {
@@ -68,6 +70,16 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
 pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError> {
     let (wal, contents) = open_or_reset_wal(config)?;
     let cluster_id = config.root_public_key.to_cluster_id();
+    let mut replay = WalReplay::default();
+    for record in &contents.records {
+        replay
+            .push(record.sequence, &record.payload)
+            .map_err(|error| build_directory_error(config, error))?;
+    }
+    // Opening the mark and the shards changes them, so a wrong directory is refused first.
+    replay
+        .check_owner(cluster_id, config.id)
+        .map_err(|error| build_directory_error(config, error))?;
     let (mark_file, mark) =
         MarkFile::open(&config.runtime_directory, &cluster_id.0, config.id.0.into(), |position| {
             contents.contains(position)
@@ -76,12 +88,6 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
         incarnation: mark.incarnation,
         passed_shards: ShardMask(mark.passed_shard_mask),
     });
-    let mut replay = WalReplay::default();
-    for record in contents.records {
-        replay
-            .push(record.sequence, &record.payload)
-            .map_err(|error| build_directory_error(config, error))?;
-    }
     Ok(RecoveredWal { wal, replay, mark_file, mark })
 }
 
@@ -106,10 +112,22 @@ fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeE
     Ok(Wal::open(&directory)?)
 }
 
+/// Updates the metrics of the data directory's file system. It has a thread of its own, because a
+/// stalled disk must not block a scrape.
+pub(crate) fn watch_disk_space(config: &NodeConfig, context: &NodeContext) {
+    loop {
+        if let Ok(space) = rustix::fs::statvfs(&config.data_directory) {
+            context.metrics.disk_free_bytes.set((space.f_bavail * space.f_frsize) as i64);
+            context.metrics.disk_size_bytes.set((space.f_blocks * space.f_frsize) as i64);
+        }
+        std::thread::sleep(DISK_SPACE_POLL_INTERVAL);
+    }
+}
+
 fn get_wal_directory(config: &NodeConfig) -> PathBuf {
     config.data_directory.join("wal")
 }
 
-pub(crate) fn build_directory_error(config: &NodeConfig, reason: impl ToString) -> NodeError {
+fn build_directory_error(config: &NodeConfig, reason: impl ToString) -> NodeError {
     NodeError::DataDirectory { path: config.data_directory.clone(), reason: reason.to_string() }
 }

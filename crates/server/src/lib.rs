@@ -10,6 +10,7 @@ mod core_loop;
 mod data_directory;
 mod error;
 mod listener;
+mod logging;
 mod manifest_store;
 mod metrics;
 mod monitoring;

@@ -22,6 +22,10 @@ pub(crate) struct Metrics {
     pub(crate) refused_connections: Counter,
     pub(crate) wal_fsync_seconds: Histogram,
     pub(crate) wal_bytes: Gauge,
+    pub(crate) disk_free_bytes: Gauge,
+    pub(crate) disk_size_bytes: Gauge,
+    pub(crate) tls_expiry_unix_seconds: Gauge,
+    pub(crate) dropped_log_lines: Counter,
     response_bytes: Counter,
     refusals: Family<Label, Counter>,
     request_seconds: Family<Label, Histogram>,
@@ -34,6 +38,10 @@ impl Metrics {
             refused_connections: Counter::default(),
             wal_fsync_seconds: build_latency_histogram(),
             wal_bytes: Gauge::default(),
+            disk_free_bytes: Gauge::default(),
+            disk_size_bytes: Gauge::default(),
+            tls_expiry_unix_seconds: Gauge::default(),
+            dropped_log_lines: Counter::default(),
             response_bytes: Counter::default(),
             refusals: Family::default(),
             request_seconds: Family::new_with_constructor(build_latency_histogram),
@@ -70,6 +78,14 @@ impl Metrics {
         registry.register("refused_connections", "Closed at the limit", self.refused_connections);
         registry.register("wal_fsync_seconds", "Duration of a commit", self.wal_fsync_seconds);
         registry.register("wal_bytes", "Size of the WAL", self.wal_bytes);
+        registry.register("disk_free_bytes", "Available to data_directory", self.disk_free_bytes);
+        registry.register("disk_size_bytes", "File system of data_directory", self.disk_size_bytes);
+        registry.register(
+            "tls_expiry_timestamp_seconds",
+            "Expiry of the certificate in use",
+            self.tls_expiry_unix_seconds,
+        );
+        registry.register("dropped_log_lines", "Lost to a full log output", self.dropped_log_lines);
         registry.register("response_bytes", "Bytes sent to clients", self.response_bytes);
         registry.register("refusals", "Refusals sent to clients", self.refusals);
         registry.register("request_seconds", "From admission to answer", self.request_seconds);

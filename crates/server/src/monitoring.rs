@@ -11,16 +11,25 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::{NodeStatus, ReplicaState, ReplicaStatus};
 use freshledger_replica::NodeMetrics;
+use hyper::server::conn::http1;
+use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
 
 use crate::context::NodeContext;
 use crate::core_loop::CoreStatus;
+use crate::listener::accept_connection;
 
+/// The port has no authentication, and must not take the file descriptors that storage needs.
+const CONNECTIONS_MAX: usize = 64;
+/// A connection carries one request, and is closed after this time at the latest.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -33,7 +42,16 @@ pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeCon
         .route("/ready", get(check_readiness))
         .route("/metrics", get(render_metrics))
         .with_state(context);
-    axum::serve(listener, router).await.expect("axum retries failed accepts for ever");
+    let free_connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
+    while let Ok(permit) = Arc::clone(&free_connections).acquire_owned().await {
+        let stream = TokioIo::new(accept_connection(&listener).await);
+        let service = TowerToHyperService::new(router.clone());
+        let connection = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
+        tokio::spawn(async move {
+            _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
 }
 
 async fn get_core_status(context: &NodeContext) -> Result<CoreStatus, Unavailable> {

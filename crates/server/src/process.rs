@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_replica::certification::CertificationTuning;
-use freshledger_replica::consensus::{Startup, StartupError, Tuning};
+use freshledger_replica::consensus::{Startup, Tuning};
 use freshledger_replica::{Node, ShardVersion};
 use freshledger_transport::{FileError, NodeTls, PrivateKey, TextFile, TlsIdentity};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -17,10 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use crate::clients::ClientService;
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreHandle, CoreLoop, Event};
-use crate::data_directory::{
-    RecoveredWal, build_directory_error, lock_data_directory, recover_wal,
-};
+use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
 use crate::listener::bind_listener;
+use crate::logging::install_logging;
 use crate::manifest_store::ManifestStore;
 use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
@@ -43,14 +42,21 @@ const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// It logs JSON lines to standard error, and aborts the process if any thread panics. The caller
 /// must exit afterwards. `is_vouched` is the operator's assertion that the disk is current.
 pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
-    install_process_hooks();
+    let metrics = Metrics::new();
+    let log = install_logging(metrics.dropped_log_lines.clone())?;
+    let result = run_threads(config, is_vouched, metrics);
+    log.flush_lines();
+    result
+}
+
+fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result<(), NodeError> {
     let file_count_max = raise_file_limit();
     let signing_key = PrivateKey::load(&config.signing_key_file)?.to_signing_key();
     let dialer = build_dialer(&config)?;
     let lock = lock_data_directory(&config)?;
     let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
     let (core, events) = CoreHandle::new();
-    let (context, checkpoints) = open_context(&config, &dialer, &core)?;
+    let (context, checkpoints) = open_context(&config, &dialer, &core, metrics)?;
     let clock = Clock::start();
     let startup = Startup {
         node: config.id,
@@ -66,14 +72,12 @@ pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
         mark,
         is_vouched,
     };
-    let node = Node::new(startup, CertificationTuning::default()).map_err(|error| match error {
-        StartupError::WrongNode(_) | StartupError::WrongCluster => {
-            build_directory_error(&config, error)
-        }
-        _ => FileError::new(&config.manifest_file, error).into(),
-    })?;
+    let node = Node::new(startup, build_certification_tuning())
+        .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let wal = WalWriter { wal, mark_file, core: core.clone(), metrics: context.metrics.clone() }
         .spawn()?;
+    spawn_watcher("tls-reload", &config, &context, watch_tls_identity)?;
+    spawn_watcher("disk-space", &config, &context, watch_disk_space)?;
 
     // The ports open last: until now a client is better served by a refused connection.
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
@@ -97,24 +101,15 @@ pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
     result
 }
 
-fn install_process_hooks() {
-    let filter = tracing_subscriber::EnvFilter::builder()
-        .with_env_var("FRESHLEDGER_LOG")
-        .with_default_directive(tracing::Level::INFO.into())
-        .from_env_lossy();
-    tracing_subscriber::fmt()
-        .json()
-        .flatten_event(true)
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
-    // A panic is a broken invariant, and the other threads must not go on signing.
-    let report_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
-        std::process::abort();
-    }));
+/// Admission bounds each class of requests. The core's own limits know no classes, so with them an
+/// import or a herd could still displace a revocation.
+fn build_certification_tuning() -> CertificationTuning {
+    CertificationTuning {
+        read_request_count_max: usize::MAX,
+        write_count_max: usize::MAX,
+        write_bytes_max: usize::MAX,
+        ..CertificationTuning::default()
+    }
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.
@@ -155,6 +150,7 @@ fn open_context(
     config: &NodeConfig,
     dialer: &PeerDialer,
     core: &CoreHandle,
+    metrics: Metrics,
 ) -> Result<(Arc<NodeContext>, Vec<Arc<ShardVersion>>), NodeError> {
     let manifest = &dialer.manifests.get_newest().contents;
     let hosted_shards = manifest.cells[dialer.cell_index].shards;
@@ -177,7 +173,7 @@ fn open_context(
         tls: dialer.tls.clone(),
         core: core.clone(),
         shards,
-        metrics: Metrics::new(),
+        metrics,
     };
     Ok((Arc::new(context), checkpoints))
 }
@@ -210,11 +206,17 @@ fn start_client_runtime(
     let service = ClientService::new(Arc::clone(context), config.root_public_key, thread_count);
     tokio::spawn(service.accept_clients(TcpListener::from_std(client_listener)?, connections_max));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
-    let (config, tls) = (config.clone(), context.tls.clone());
-    std::thread::Builder::new()
-        .name("tls-reload".into())
-        .spawn(move || watch_tls_identity(&config, &tls))?;
     Ok(runtime)
+}
+
+fn spawn_watcher(
+    name: &str,
+    config: &NodeConfig,
+    context: &Arc<NodeContext>,
+    watch: fn(&NodeConfig, &NodeContext),
+) -> io::Result<()> {
+    let (config, context) = (config.clone(), Arc::clone(context));
+    std::thread::Builder::new().name(name.into()).spawn(move || watch(&config, &context)).map(drop)
 }
 
 fn forward_stop_signals(core: &CoreHandle) -> io::Result<()> {
@@ -229,7 +231,7 @@ fn forward_stop_signals(core: &CoreHandle) -> io::Result<()> {
 }
 
 /// Reloads the certificate whenever the contents of its file change.
-fn watch_tls_identity(config: &NodeConfig, tls: &NodeTls) {
+fn watch_tls_identity(config: &NodeConfig, NodeContext { tls, metrics, .. }: &NodeContext) {
     let path = &config.tls_identity_file;
     let mut loaded_contents = None;
     loop {
@@ -243,6 +245,7 @@ fn watch_tls_identity(config: &NodeConfig, tls: &NodeTls) {
                 Ok(()) => tracing::info!(?path, "loaded the TLS certificate"),
                 Err(error) => tracing::error!(%error, "keeping the previous TLS certificate"),
             }
+            metrics.tls_expiry_unix_seconds.set(tls.get_expiry_unix_seconds() as i64);
         }
         std::thread::sleep(TLS_IDENTITY_POLL_INTERVAL);
     }

@@ -93,6 +93,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         Ok(self.read_frame().await?.map(decode).transpose()?)
     }
 
+    /// Reads to the end of the stream without parsing it, also after a [`FrameError`].
+    pub async fn discard_input(&mut self) -> io::Result<()> {
+        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+    }
+
     /// Returns the size of the next frame with its prefix, or of the prefix while that is partial.
     fn get_next_frame_bytes(&self) -> Result<usize, FrameError> {
         let prefix = self.buffer[self.offset..].first_chunk();

@@ -4,9 +4,12 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshledger_protocol::{NodeId, PublicKey};
 use parking_lot::RwLock;
+use rustls::CertificateError::ExpiredContext;
+use rustls::Error::InvalidCertificate;
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{ResolvesClientCert, Resumption, WantsClientCert, WebPkiServerVerifier};
 use rustls::pki_types::UnixTime;
@@ -107,6 +110,19 @@ impl NodeTls {
         }
         *self.resolver.0.write() = verify_identity(&self.root_key, identity)?;
         Ok(())
+    }
+
+    /// Returns the Unix time in seconds at which the certificate in use expires.
+    pub fn get_expiry_unix_seconds(&self) -> u64 {
+        let key = self.resolver.0.read().clone();
+        // webpki reveals `not_after` only in the error for a later time.
+        let time = UnixTime::since_unix_epoch(Duration::MAX);
+        let name = build_server_name(None);
+        match build_verifier(&self.root_key).verify_server_cert(&key.cert[0], &[], &name, &[], time)
+        {
+            Err(InvalidCertificate(ExpiredContext { not_after, .. })) => not_after.as_secs(),
+            result => unreachable!("a verified certificate has no expiry: {result:?}"),
+        }
     }
 
     /// Runs the handshake with a client, which authenticates afterwards with its credential.

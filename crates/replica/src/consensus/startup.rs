@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
-    Cell, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
+    Cell, ClusterId, ManifestError, NodeId, PublicKey, ShardMask, SignedManifest, SigningKey,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -65,14 +65,22 @@ pub enum StartupError {
     WrongCluster,
 }
 
+impl WalReplay {
+    /// Fails if another node wrote this WAL.
+    pub fn check_owner(&self, cluster_id: ClusterId, node: NodeId) -> Result<(), StartupError> {
+        match &self.node_state {
+            Some(state) if state.cluster_id != cluster_id => Err(StartupError::WrongCluster),
+            Some(state) if state.node != node => Err(StartupError::WrongNode(state.node)),
+            _ => Ok(()),
+        }
+    }
+}
+
 impl Startup {
     fn take_node_state(&mut self) -> Result<NodeState, StartupError> {
         let (cluster_id, node) = (self.root_key.to_cluster_id(), self.node);
-        match self.wal.node_state.take() {
-            Some(state) if state.cluster_id != cluster_id => Err(StartupError::WrongCluster),
-            Some(state) if state.node != node => Err(StartupError::WrongNode(state.node)),
-            state => Ok(state.unwrap_or_else(|| NodeState::new(cluster_id, node))),
-        }
+        self.wal.check_owner(cluster_id, node)?;
+        Ok(self.wal.node_state.take().unwrap_or_else(|| NodeState::new(cluster_id, node)))
     }
 
     /// Returns the version of the newer of the configured manifest and the WAL's, and keeps it.

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Instant;
 
+use freshledger_protocol::limits::{IDENTIFIER_BYTES_MAX, LEAF_READ_BYTES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
-use freshledger_protocol::{LeafRead, Read};
+use freshledger_protocol::{CredentialRole, LeafRead, Read};
 use prometheus_client::metrics::histogram::Histogram;
 
 use crate::metrics::Metrics;
@@ -17,7 +18,13 @@ const READ_BUDGET_PER_THREAD: usize = 65_536;
 pub(super) const REQUEST_COST: usize = 8;
 /// Request bytes that cost as much as one read. It bounds the memory of large writes.
 const BYTES_PER_COST: usize = 128;
+/// Bytes of leaves in a response that cost as much as one read, whose proof is about as long.
+const LEAF_BYTES_PER_COST: usize = 1_024;
 const WRITE_BUDGET: usize = 131_072;
+/// About 24 MiB, which leaves space for other writes in the 32 MiB that the core queues for Raft.
+const BULK_WRITE_BUDGET: usize = 196_608;
+const WRITE_BASE_BUDGET: usize = 65_536;
+const STATUS_BUDGET: usize = 8_192;
 const RETRY_AFTER_MS: u32 = 20;
 
 /// Each class has a budget of its own, so a herd of reads cannot displace a revocation, and an
@@ -26,8 +33,19 @@ const RETRY_AFTER_MS: u32 = 20;
 pub(super) enum Class {
     Read,
     Write,
-    Bulk,
+    /// A writer's request for heads alone, which it needs for the `base_size` of a write. It uses
+    /// the read budget first, and its own once that is exhausted.
+    WriteBase,
+    BulkRead,
+    BulkWrite,
+    /// Status and manifests, which operators need most while other budgets are exhausted.
+    Status,
 }
+
+const CLASS_COUNT: usize = Class::Status as usize + 1;
+
+/// The cost that one connection holds in each [`Class`].
+pub(super) type ConnectionCosts = Arc<[AtomicUsize; CLASS_COUNT]>;
 
 struct Budget {
     limit: usize,
@@ -36,13 +54,14 @@ struct Budget {
 }
 
 pub(super) struct Admission {
-    budgets: [Arc<Budget>; 3],
+    budgets: [Arc<Budget>; CLASS_COUNT],
 }
 
 /// A share of a budget, held until the request's last response is queued.
 pub(crate) struct Permit {
     budget: Arc<Budget>,
-    connection_cost: Arc<AtomicUsize>,
+    connection_costs: ConnectionCosts,
+    class: Class,
     cost: usize,
     admitted_at: Instant,
 }
@@ -50,7 +69,7 @@ pub(crate) struct Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         self.budget.used.fetch_sub(self.cost, Ordering::Relaxed);
-        self.connection_cost.fetch_sub(self.cost, Ordering::Relaxed);
+        self.connection_costs[self.class as usize].fetch_sub(self.cost, Ordering::Relaxed);
         self.budget.latency_seconds.observe(self.admitted_at.elapsed().as_secs_f64());
     }
 }
@@ -58,63 +77,187 @@ impl Drop for Permit {
 impl Admission {
     pub(super) fn new(thread_count: usize, metrics: &Metrics) -> Self {
         let read_limit = thread_count * READ_BUDGET_PER_THREAD;
-        let limits = [("read", read_limit), ("write", WRITE_BUDGET), ("bulk", read_limit / 2)];
-        let budgets = limits.map(|(class, limit)| {
-            let latency_seconds = metrics.get_latency_histogram(class);
+        let limits = [
+            ("read", read_limit),
+            ("write", WRITE_BUDGET),
+            ("read", WRITE_BASE_BUDGET),
+            ("bulk", read_limit / 2),
+            ("bulk", BULK_WRITE_BUDGET),
+            ("status", STATUS_BUDGET),
+        ];
+        let budgets = limits.map(|(label, limit)| {
+            let latency_seconds = metrics.get_latency_histogram(label);
             Arc::new(Budget { limit, used: AtomicUsize::new(0), latency_seconds })
         });
         Self { budgets }
     }
 
-    /// Admits a request while its budget is not exhausted, so a large request cannot starve.
-    /// `connection_cost` is what the connection already holds: at most half of a budget.
+    /// Admits a request while its budget is not exhausted, so a large request cannot starve, and
+    /// while its connection holds at most half of that budget.
     pub(super) fn admit(
         &self,
         class: Class,
         cost: usize,
-        connection_cost: &Arc<AtomicUsize>,
+        connection_costs: &ConnectionCosts,
     ) -> Result<Arc<Permit>, Refusal> {
+        if class == Class::WriteBase
+            && let Ok(permit) = self.admit(Class::Read, cost, connection_costs)
+        {
+            return Ok(permit);
+        }
         let budget = &self.budgets[class as usize];
         let reads = &self.budgets[Class::Read as usize];
-        let must_yield =
-            class == Class::Bulk && reads.used.load(Ordering::Relaxed) > reads.limit / 64;
+        let must_yield = matches!(class, Class::BulkRead | Class::BulkWrite)
+            && reads.used.load(Ordering::Relaxed) > reads.limit / 64;
         // Bulk work that yields keeps one request at a time, so it still makes progress.
         let limit = if must_yield { 1 } else { budget.limit };
         let reserve = |used| (used < limit).then_some(used + cost);
+        let connection_cost = &connection_costs[class as usize];
         if connection_cost.load(Ordering::Relaxed) > budget.limit / 2
             || budget.used.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve).is_err()
         {
             return Err(Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS });
         }
         connection_cost.fetch_add(cost, Ordering::Relaxed);
-        let (budget, connection_cost) = (Arc::clone(budget), Arc::clone(connection_cost));
-        Ok(Arc::new(Permit { budget, connection_cost, cost, admitted_at: Instant::now() }))
+        let (budget, connection_costs) = (Arc::clone(budget), Arc::clone(connection_costs));
+        Ok(Arc::new(Permit { budget, connection_costs, class, cost, admitted_at: Instant::now() }))
     }
 }
 
 /// Returns the class and cost of `request`, whose frame had `frame_bytes` bytes.
-pub(super) fn estimate_cost(request: &CertifiedRequest, frame_bytes: usize) -> (Class, usize) {
-    let class = match request.shards.iter().any(|shard| !shard.writes.is_empty()) {
-        _ if request.is_bulk => Class::Bulk,
-        true => Class::Write,
-        false => Class::Read,
+pub(super) fn estimate_cost(
+    request: &CertifiedRequest,
+    role: CredentialRole,
+    frame_bytes: usize,
+) -> (Class, usize) {
+    let write_count: usize = request.shards.iter().map(|shard| shard.writes.len()).sum();
+    let read_cost: usize = request.shards.iter().map(estimate_read_cost).sum();
+    // One write must not move any number of reads into the budget of writes.
+    let is_write = write_count >= read_cost.max(1);
+    let class = match (request.is_bulk, is_write) {
+        (true, true) => Class::BulkWrite,
+        (true, false) => Class::BulkRead,
+        (false, true) => Class::Write,
+        (false, false) if read_cost == 0 && role >= CredentialRole::Writer => Class::WriteBase,
+        (false, false) => Class::Read,
     };
-    let proof_cost: usize = request.shards.iter().map(estimate_proof_cost).sum();
+    let proof_cost = request.shards.len() + write_count + read_cost;
     (class, REQUEST_COST + proof_cost.max(frame_bytes / BYTES_PER_COST))
 }
 
-fn estimate_proof_cost(request: &ShardRequest) -> usize {
-    // Records and leaves of a range share their hashes and their disk reads.
-    const RANGE_ITEMS_PER_COST: u32 = 8;
-    let estimate_read_cost = |read: &Read| match read {
-        Read::List { limit, .. } => limit.div_ceil(RANGE_ITEMS_PER_COST),
+fn estimate_read_cost(request: &ShardRequest) -> usize {
+    // Records of a range share their hashes and their disk reads.
+    const LIST_ENTRIES_PER_COST: usize = 8;
+    const LARGEST_LEAF_BYTES: usize = WRITE_CHANGES_MAX * IDENTIFIER_BYTES_MAX;
+    let estimate_state_cost = |read: &Read| match read {
+        Read::List { limit, .. } => (*limit as usize).div_ceil(LIST_ENTRIES_PER_COST),
         _ => 1,
     };
+    // The sizes of the leaves are unknown, and a few can fill an answer.
+    let estimate_leaf_cost = |count: u32| {
+        LEAF_READ_BYTES_MAX.min(count as usize * LARGEST_LEAF_BYTES) / LEAF_BYTES_PER_COST
+    };
     let leaf_cost = match request.leaf_read {
-        Some(LeafRead::Range { count, .. }) => count.div_ceil(RANGE_ITEMS_PER_COST),
-        Some(LeafRead::History { count, .. }) => count,
+        Some(LeafRead::Range { count, .. }) => estimate_leaf_cost(count),
+        Some(LeafRead::History { count, .. }) => estimate_leaf_cost(count).max(count as usize),
         None => 0,
     };
-    let read_cost: u32 = request.reads.iter().map(estimate_read_cost).sum();
-    1 + request.writes.len() + (read_cost + leaf_cost) as usize
+    leaf_cost + request.reads.iter().map(estimate_state_cost).sum::<usize>()
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{
+        CredentialId, Nonce, ObjectKey, Principal, RequestId, ShardId, Write, WriteBody,
+    };
+
+    use super::*;
+
+    const COST: usize = 100;
+
+    fn build_admission() -> Admission {
+        Admission::new(1, &Metrics::new())
+    }
+
+    /// Admits requests, each from a new connection, until one is refused.
+    fn exhaust_budget(admission: &Admission, class: Class) -> Vec<Arc<Permit>> {
+        std::iter::from_fn(|| admission.admit(class, COST, &Arc::default()).ok()).collect()
+    }
+
+    fn build_request(read_count: usize, write_count: usize, is_bulk: bool) -> CertifiedRequest {
+        let read = Read::Header { object: ObjectKey::for_credential(CredentialId(1)) };
+        let body = WriteBody::DeleteAccount(Principal::Anyone);
+        let write = Write { request_id: RequestId([0; 16]), base_size: 0, if_version: None, body };
+        let (reads, writes) = (vec![read; read_count], vec![write; write_count]);
+        let shards = vec![ShardRequest { reads, writes, ..ShardRequest::new(ShardId(0), 0) }];
+        CertifiedRequest { nonce: Nonce([0; 32]), manifest_version: 1, is_bulk, shards }
+    }
+
+    #[test]
+    fn other_classes_displace_neither_writes_nor_their_bases() {
+        let admission = build_admission();
+        let _permits = [Class::BulkWrite, Class::BulkRead, Class::Status, Class::Read]
+            .map(|class| exhaust_budget(&admission, class));
+        for (class, limit) in [(Class::Write, WRITE_BUDGET), (Class::WriteBase, WRITE_BASE_BUDGET)]
+        {
+            assert_eq!(exhaust_budget(&admission, class).len(), limit.div_ceil(COST));
+        }
+    }
+
+    #[test]
+    fn bulk_work_keeps_one_request_while_reads_are_queueing() {
+        for class in [Class::BulkRead, Class::BulkWrite] {
+            let admission = build_admission();
+            let reads = admission.admit(Class::Read, READ_BUDGET_PER_THREAD / 32, &Arc::default());
+            assert_eq!(exhaust_budget(&admission, class).len(), 1);
+            drop(reads);
+            assert!(exhaust_budget(&admission, class).len() > 100);
+        }
+    }
+
+    #[test]
+    fn connection_holds_half_of_a_budget_until_its_permits_are_dropped() {
+        let (admission, costs) = (build_admission(), Arc::default());
+        let admit = |class| admission.admit(class, COST, &costs);
+        for _ in 0..3 {
+            let permits: Vec<_> = std::iter::from_fn(|| admit(Class::Read).ok()).collect();
+            assert_eq!(permits.len(), (READ_BUDGET_PER_THREAD / 2).div_ceil(COST));
+            assert!(admit(Class::Write).is_ok());
+            assert_eq!(exhaust_budget(&admission, Class::Read).len(), permits.len());
+        }
+    }
+
+    #[test]
+    fn request_larger_than_its_budget_is_admitted_alone() {
+        let admission = build_admission();
+        let admit = |cost| admission.admit(Class::Read, cost, &Arc::default());
+        let _permit = admit(2 * READ_BUDGET_PER_THREAD).unwrap();
+        assert_eq!(admit(1).err(), Some(Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS }));
+    }
+
+    #[test]
+    fn class_follows_the_larger_part_of_a_request() {
+        use CredentialRole::{Reader, Writer};
+        for (read_count, write_count, is_bulk, role, expected) in [
+            (0, 0, false, Reader, Class::Read),
+            (0, 0, false, Writer, Class::WriteBase),
+            (1, 0, false, Writer, Class::Read),
+            (1, 1, false, Writer, Class::Write),
+            (500, 1, false, Writer, Class::Read),
+            (0, 0, true, Writer, Class::BulkRead),
+            (0, 1, true, Writer, Class::BulkWrite),
+        ] {
+            let request = build_request(read_count, write_count, is_bulk);
+            let expected_cost = REQUEST_COST + 1 + read_count + write_count;
+            assert_eq!(estimate_cost(&request, role, 0), (expected, expected_cost));
+        }
+    }
+
+    #[test]
+    fn cost_covers_large_frames_and_large_leaves() {
+        let mut request = build_request(0, 0, false);
+        assert!(estimate_cost(&request, CredentialRole::Writer, 1 << 20).1 > 8_192);
+        request.shards[0].leaf_read = Some(LeafRead::Range { start: 0, count: 9 });
+        assert!(estimate_cost(&request, CredentialRole::Reader, 0).1 > 2_048);
+    }
 }

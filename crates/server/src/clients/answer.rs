@@ -11,6 +11,10 @@ use freshledger_replica::prover::{ProveError, prove_shard};
 
 use super::ClientService;
 
+/// A response ends with the answer that reaches this size. The limits on a request bound only one
+/// shard's answer, so the answers of many shards could exceed the limit on a frame.
+const RESPONSE_SPLIT_BYTES: usize = 1 << 20;
+
 /// Everything needed to prove one shard's answer at a certified head.
 pub(super) struct AnswerJob {
     pub(super) credential: Credential,
@@ -68,6 +72,21 @@ pub(super) fn prefetch_reads<'a>(
         let keys = request.reads.iter().flat_map(Read::list_keys).chain([*credential_key]);
         keys.map(|key| (&version.state, key))
     }));
+}
+
+/// Yields the answers of each response.
+pub(super) fn split_answers(
+    mut answers: Vec<ShardAnswer>,
+) -> impl Iterator<Item = Vec<ShardAnswer>> {
+    std::iter::from_fn(move || {
+        let mut response_bytes = 0;
+        let last_index = answers.iter().position(|answer| {
+            response_bytes += borsh::object_length(answer).expect("every length fits in a u32");
+            response_bytes >= RESPONSE_SPLIT_BYTES
+        });
+        let remaining = last_index.map_or_else(Vec::new, |index| answers.split_off(index + 1));
+        Some(std::mem::replace(&mut answers, remaining)).filter(|answers| !answers.is_empty())
+    })
 }
 
 /// Answers a request for a consistency proof between two certified sizes. It may block.

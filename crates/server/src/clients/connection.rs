@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
-use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::wire::{
+    Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
+};
 use freshledger_protocol::{ShardMask, decode};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf};
@@ -67,11 +69,12 @@ pub(super) async fn serve_connection(
 
 impl Connection {
     async fn exchange_frames(&mut self, service: &Arc<ClientService>) -> Result<(), CloseReason> {
-        let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_message()).await;
+        let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_frame()).await;
         let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
             return Ok(());
         };
-        let credential = service.credentials.authenticate(hello).map_err(CloseReason::Refused)?;
+        let signed = decode_hello(hello)?.credential;
+        let credential = service.credentials.authenticate(signed).map_err(CloseReason::Refused)?;
         self.reader.set_limit(REQUEST_BYTES_MAX);
         let (sender, mut completions) = mpsc::unbounded_channel();
         let mut session = Session::new(Arc::clone(service), credential, sender);
@@ -82,7 +85,7 @@ impl Connection {
                 Some(completion) = completions.recv() => session.handle_completion(completion),
                 frame = self.reader.read_frame() => {
                     let Some(frame) = frame? else { return Ok(()) };
-                    session.handle_request(decode(frame).map_err(FrameError::from)?, frame.len());
+                    session.handle_request(decode_request(frame)?, frame.len());
                 }
             }
             for frame in session.drain_responses() {
@@ -104,7 +107,26 @@ impl Connection {
         self.writer.queue_message(&ResponseFrame { id: ResponseFrame::CONNECTION_ID, response });
         self.writer.shutdown().await?;
         // Closing a socket with unread data sends a reset, which could discard the refusal.
-        while let Ok(Some(_)) = self.reader.read_frame().await {}
-        Ok(())
+        self.reader.discard_input().await
     }
+}
+
+/// Reads the version first, because the rest of another version's hello may have any layout.
+fn decode_hello(frame: &[u8]) -> Result<Hello, CloseReason> {
+    if let Some(version) = frame.first_chunk().map(|bytes| u16::from_le_bytes(*bytes))
+        && version != WIRE_VERSION
+    {
+        let reason = format!("wire_version is {version}; expected {WIRE_VERSION}");
+        return Err(CloseReason::Refused(Refusal::Invalid(reason)));
+    }
+    Ok(decode(frame).map_err(FrameError::from)?)
+}
+
+fn decode_request(frame: &[u8]) -> Result<RequestFrame, CloseReason> {
+    let request: RequestFrame = decode(frame).map_err(FrameError::from)?;
+    if request.id == ResponseFrame::CONNECTION_ID {
+        let reason = format!("id {} is reserved for the connection", request.id);
+        return Err(CloseReason::Refused(Refusal::Invalid(reason)));
+    }
+    Ok(request)
 }

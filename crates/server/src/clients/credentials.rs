@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, StateTree};
-use freshledger_protocol::wire::{Hello, Refusal, WIRE_VERSION};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     Credential, CredentialId, CredentialRole, Header, ObjectStatus, PublicKey, SignedCredential,
     decode,
@@ -25,13 +25,7 @@ impl Credentials {
         Self { root_key, verified: RwLock::default(), revoked: RwLock::default() }
     }
 
-    pub(super) fn authenticate(&self, hello: Hello) -> Result<Credential, Refusal> {
-        let Hello { wire_version, credential: signed } = hello;
-        if wire_version != WIRE_VERSION {
-            return Err(Refusal::Invalid(format!(
-                "wire_version is {wire_version}; expected {WIRE_VERSION}"
-            )));
-        }
+    pub(super) fn authenticate(&self, signed: SignedCredential) -> Result<Credential, Refusal> {
         if let Some(credential) = self.verified.read().get(&signed) {
             return Ok(*credential);
         }

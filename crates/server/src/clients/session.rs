@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use freshledger_merkle::state::Key;
@@ -21,8 +21,8 @@ use freshledger_replica::{
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
-use super::admission::{Class, Permit, REQUEST_COST, estimate_cost};
-use super::answer::{Answer, AnswerJob, build_consistency_response, prefetch_reads};
+use super::admission::{Class, ConnectionCosts, Permit, REQUEST_COST, estimate_cost};
+use super::answer::{Answer, AnswerJob, build_consistency_response, prefetch_reads, split_answers};
 use super::answer_queue::AnswerQueue;
 use super::{ClientService, Completion, CompletionSender};
 use crate::core_loop::Event;
@@ -60,8 +60,7 @@ pub(super) struct Session {
     credential_key: Key,
     connection_id: u64,
     completions: CompletionSender,
-    /// The admitted cost of each [`Class`].
-    costs: [Arc<AtomicUsize>; 3],
+    costs: ConnectionCosts,
     pending: HashMap<RequestHandle, PendingRequest>,
     /// For each shard, the size of the newest head that was sent or is in `answers`.
     sent_sizes: Vec<u64>,
@@ -108,7 +107,7 @@ impl Session {
             Request::GetStatus => self.start_status(id),
             Request::InstallManifest(manifest) => self.start_manifest_install(id, manifest),
             Request::GetManifest => {
-                self.admit(CredentialRole::Reader, Class::Write, REQUEST_COST).map(|_| {
+                self.admit(CredentialRole::Reader, Class::Status, REQUEST_COST).map(|_| {
                     let manifest = self.service.context.manifests.get_newest().signed.clone();
                     self.responses
                         .push(ResponseFrame { id, response: Response::Manifest(manifest) });
@@ -127,7 +126,7 @@ impl Session {
         cost: usize,
     ) -> Result<Arc<Permit>, Refusal> {
         self.service.credentials.authorize(self.credential, role)?;
-        self.service.admission.admit(class, cost, &self.costs[class as usize])
+        self.service.admission.admit(class, cost, &self.costs)
     }
 
     fn start_certified(
@@ -148,7 +147,7 @@ impl Session {
         let list_writes =
             || request.shards.iter().flat_map(|s| s.writes.iter().map(|write| (s.shard, write)));
         let role = list_writes().map(|(_, write)| write.body.required_role()).max();
-        let (class, cost) = estimate_cost(&request, frame_bytes);
+        let (class, cost) = estimate_cost(&request, self.credential.role, frame_bytes);
         let permit = self.admit(role.unwrap_or(CredentialRole::Reader), class, cost)?;
         let writes = list_writes()
             .map(|(shard, write)| EncodedWrite {
@@ -209,8 +208,7 @@ impl Session {
     }
 
     fn start_status(&self, id: u64) -> Result<(), Refusal> {
-        // Operators need the status most while reads exhaust their budget.
-        let permit = self.admit(CredentialRole::Reader, Class::Write, REQUEST_COST)?;
+        let permit = self.admit(CredentialRole::Reader, Class::Status, REQUEST_COST)?;
         let core = self.service.context.core.clone();
         self.defer_response(id, permit, async move {
             Some(Response::Status(core.get_status().await?.status))
@@ -219,7 +217,7 @@ impl Session {
     }
 
     fn start_manifest_install(&self, id: u64, manifest: SignedManifest) -> Result<(), Refusal> {
-        let permit = self.admit(CredentialRole::Admin, Class::Write, REQUEST_COST)?;
+        let permit = self.admit(CredentialRole::Admin, Class::Status, REQUEST_COST)?;
         let (reply, result) = oneshot::channel();
         self.service.context.core.send(Event::InstallManifest(Box::new(manifest), reply));
         self.defer_response(id, permit, async move {
@@ -368,7 +366,7 @@ impl Session {
                     Err(refusal) => send(Response::Refused(shard.into(), refusal)),
                 }
             }
-            if !answers.is_empty() {
+            for answers in split_answers(answers) {
                 send(Response::Certified(build_response(
                     &context.round,
                     context.nonce_index,
