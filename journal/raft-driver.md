@@ -47,7 +47,7 @@ The leader's heartbeat carries the lowest matched index, so the tail grows only 
 
 ## Measured
 
-`cargo run --release -p freshledger-replica --example consensus_cost`: five drivers on one thread, 64 shards, 120-byte commands,
+The first version of the `consensus_cost` example: five drivers on one thread, 64 shards, 120-byte commands,
 one flush for each node and millisecond, no I/O. Wall time of three runs on a shared, busy machine (load average 48 on 32 cores),
 before membership changes were added.
 
@@ -58,6 +58,7 @@ before membership changes were added.
 | 200,000 | 61,256 | 20 to 23% | 29 MB/s |
 
 That is 11 to 13 us for an entry on all five replicas, including forwarding, frames and WAL records, against 10 us for raft-rs alone.
+One flush a millisecond turned out to flatter the driver, since it is batching that the real loop did not do; see `write-path.md`.
 Quiescing idle groups was not built: there is under 0.1% of a core to gain.
 
 ## Bugs found

@@ -1,7 +1,7 @@
 //! Measures the Raft driver alone: one cell of 64 shards on one thread, in virtual time, with a fixed
 //! network latency and sync duration. Counts and latencies are exact; the CPU time is real.
 //!
-//! `cargo run --release -p freshledger-replica --example consensus_cost`
+//! `cargo run --release -p freshledger-replica --example consensus_cost [SPACING_MAX_US]`
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +15,9 @@ use freshledger_replica::consensus::{Consensus, Startup, Tuning, WalReplay, form
 use freshledger_replica::{Output, RaftPosition, ShardVersion, Time};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SHARDS: ShardMask = ShardMask(u64::MAX);
 const COMMAND_BYTES: usize = 120;
@@ -33,6 +36,12 @@ fn derive_key(node: u8) -> SigningKey {
 fn build_version(shard: ShardId, position: RaftPosition) -> ShardVersion {
     let head = Head { shard, epoch: 1, size: 0, log_root: [0; 32], state_root: [0; 32] };
     ShardVersion { position, head, state: StateTree::new(), is_activated: true }
+}
+
+fn parse_tuning() -> Tuning {
+    let Some(argument) = std::env::args().nth(1) else { return Tuning::default() };
+    let microseconds = argument.parse().expect("the argument is batch_spacing_max in microseconds");
+    Tuning { batch_spacing_max: Duration::from_micros(microseconds), ..Tuning::default() }
 }
 
 fn start_node(node: u8) -> Consensus {
@@ -60,7 +69,7 @@ fn start_node(node: u8) -> Consensus {
         signing_key: derive_key(node),
         root_key,
         manifest: Signed::new(manifest, &derive_key(0)),
-        tuning: Tuning::default(),
+        tuning: parse_tuning(),
         seed: [node; 32],
         now: Time::default(),
         wal,

@@ -68,7 +68,8 @@ impl Config {
             retained_bytes_max: random.choose_from(&[0, 0, 1 << 10, 1 << 20]),
             unsynced_bytes_max: random.choose_from(&[1 << 10, 1 << 20]),
             unapplied_bytes_max: random.choose_from(&[1 << 8, 1 << 20]),
-            batch_spacing_unit: Duration::from_micros(random.choose_from(&[25, 2_000])),
+            unpaced_command_count: random.choose_from(&[32, 0]),
+            batch_spacing_unit: Duration::from_millis(2),
             ..Tuning::default()
         };
         let certification = CertificationTuning {

@@ -31,7 +31,9 @@ impl Pacer {
     }
 
     pub(super) fn handle_tick(&mut self, tuning: &Tuning) {
-        let spacing = tuning.batch_spacing_unit * std::mem::take(&mut self.command_count);
+        let excess_count =
+            std::mem::take(&mut self.command_count).saturating_sub(tuning.unpaced_command_count);
+        let spacing = tuning.batch_spacing_unit * excess_count.isqrt();
         self.spacing = spacing.min(tuning.batch_spacing_max);
     }
 

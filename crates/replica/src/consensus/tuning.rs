@@ -22,8 +22,10 @@ pub struct Tuning {
     pub unsynced_bytes_max: u64,
     /// Committed but unapplied bytes of one shard above which its replica accepts no entries.
     pub unapplied_bytes_max: u64,
-    /// The spacing of a node's appends grows by this for each command that it handled in the previous
-    /// tick. The default reaches `batch_spacing_max` at 3,200 commands/s.
+    /// Commands in one tick that a node handles without any delay. The default is 1,280 a second,
+    /// which one sequential writer rarely exceeds.
+    pub unpaced_command_count: u32,
+    /// After a tick with `n` further commands, a node's appends are `sqrt(n)` times this apart.
     pub batch_spacing_unit: Duration,
     /// Upper bound of that spacing. Zero turns pacing off.
     pub batch_spacing_max: Duration,
@@ -36,8 +38,9 @@ impl Default for Tuning {
             retained_bytes_max: 256 << 20,
             unsynced_bytes_max: 32 << 20,
             unapplied_bytes_max: 4 << 20,
-            batch_spacing_unit: Duration::from_micros(25),
-            batch_spacing_max: Duration::from_millis(2),
+            unpaced_command_count: 32,
+            batch_spacing_unit: Duration::from_micros(200),
+            batch_spacing_max: Duration::from_millis(4),
         }
     }
 }

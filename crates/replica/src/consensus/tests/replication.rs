@@ -166,7 +166,12 @@ fn only_a_loaded_node_spaces_its_appends_and_it_wakes_for_them() {
         (Duration::from_millis(10), Duration::from_millis(20));
     let mut cluster = Cluster::start_with(
         1,
-        Tuning { batch_spacing_unit, batch_spacing_max, ..Tuning::default() },
+        Tuning {
+            unpaced_command_count: 1,
+            batch_spacing_unit,
+            batch_spacing_max,
+            ..Tuning::default()
+        },
     );
     let count_entries = |cluster: &Cluster| cluster.driver(1).counters().proposed_entry_count;
     let mut appended_at = Duration::ZERO;
