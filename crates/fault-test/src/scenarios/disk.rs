@@ -68,7 +68,7 @@ pub(super) fn stall_syncs(harness: &mut Harness) -> Result<()> {
     harness.set_disk_mode(&nodes[2..3], DiskMode::Healthy)?;
     harness.write_change(Some(nodes[2]), document, REVOCATION)?;
     harness.cut_power(&nodes)?;
-    harness.start_nodes(&nodes)?;
+    harness.end_faults()?;
     harness.expect_denial(&nodes, document)
 }
 
