@@ -91,13 +91,19 @@ impl Frame {
         for message in &frame.messages {
             match message {
                 PeerMessage::Raft(shard, message) => check_shard(*shard, message.is_valid())?,
-                PeerMessage::Commit(shard, _) | PeerMessage::Forward(shard, _) => {
+                PeerMessage::Commit(shard, _)
+                | PeerMessage::Forward(shard, _)
+                | PeerMessage::EpochStatement(shard, _) => {
                     check_shard(*shard, true)?;
                 }
                 PeerMessage::RecoveryAnswer(_, reports) => reports
                     .iter()
                     .try_for_each(|report| check_shard(report.shard, report.is_valid()))?,
-                _ => {}
+                PeerMessage::Certification(_)
+                | PeerMessage::Ping { .. }
+                | PeerMessage::Pong { .. }
+                | PeerMessage::RecoveryRequest(_)
+                | PeerMessage::Manifest(_) => {}
             }
         }
         Ok(frame)

@@ -1,19 +1,24 @@
 //! Rejection of malformed frames, WAL records and data directories.
 
-use freshledger_protocol::{ClusterId, NodeId, ShardId, encode};
+use freshledger_protocol::{ClusterId, NodeId, ShardId, ShardMask, Signature, encode};
 
 use super::cluster::{Cluster, SHARD, derive_key};
 use crate::RaftPosition;
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::log::LogEntry;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
+use crate::consensus::recovery::ReplicaReport;
 use crate::consensus::{
     Consensus, FrameError, StartupError, Tuning, WalError, WalReplay, format_record,
 };
 
 fn encode_frame(cluster: &Cluster, shard: ShardId, term: u64, body: RaftBody) -> Vec<u8> {
+    encode_message(cluster, PeerMessage::Raft(shard, RaftMessage { term, body }))
+}
+
+fn encode_message(cluster: &Cluster, message: PeerMessage) -> Vec<u8> {
     let incarnations = cluster.driver(1).node_state.incarnations.clone();
-    let messages = vec![PeerMessage::Raft(shard, RaftMessage { term, body })];
+    let messages = vec![message];
     encode(&Frame { manifest: cluster.driver(1).manifest_stamp, incarnations, messages })
 }
 
@@ -46,6 +51,25 @@ fn malformed_frames_are_rejected() {
     assert_eq!(get_error(9, &valid), FrameError::UnknownPeer(NodeId(9)));
     for length in 0..valid.len() {
         assert!(matches!(get_error(1, &valid[..length]), FrameError::Malformed(_)));
+    }
+}
+
+#[test]
+fn a_message_of_any_kind_for_another_cells_shard_is_rejected() {
+    let (mut cluster, shard) = (Cluster::start(), ShardId(9));
+    let report = ReplicaReport {
+        shard,
+        ..cluster.driver(1).replicas.get(SHARD).build_report(ShardMask::EMPTY)
+    };
+    for message in [
+        PeerMessage::Commit(shard, RaftPosition::default()),
+        PeerMessage::Forward(shard, Vec::new()),
+        PeerMessage::EpochStatement(shard, Signature([0; 64])),
+        PeerMessage::RecoveryAnswer([0; 16], vec![report]),
+    ] {
+        let frame = encode_message(&cluster, message);
+        let result = cluster.driver_mut(2).handle_peer_frame(NodeId(1), &frame);
+        assert_eq!(result.err(), Some(FrameError::UnknownShard(shard)));
     }
 }
 
