@@ -23,7 +23,7 @@ impl Scope<'_> {
     /// Runs a single job.
     pub(crate) async fn run_job(self, shard: ShardId, work: Work) -> Result<Output, Error> {
         let mut call = Call::new(self);
-        call.submit_job(shard, work, ());
+        call.add_job(shard, work, ());
         call.receive_result().await.expect("one job was submitted").1
     }
 
@@ -41,6 +41,8 @@ impl Scope<'_> {
 pub(crate) struct Call<'a, Tag> {
     pub(crate) scope: Scope<'a>,
     jobs: Vec<Option<(Arc<Job>, Tag)>>,
+    /// The jobs below this index were passed to their drivers.
+    submitted_count: usize,
     pending_count: usize,
     completions: Arc<Mailbox<Completion>>,
     received: Vec<Completion>,
@@ -49,10 +51,18 @@ pub(crate) struct Call<'a, Tag> {
 impl<'a, Tag> Call<'a, Tag> {
     pub(crate) fn new(scope: Scope<'a>) -> Self {
         let completions = Arc::new(Mailbox::new());
-        Self { scope, jobs: Vec::new(), pending_count: 0, completions, received: Vec::new() }
+        Self {
+            scope,
+            jobs: Vec::new(),
+            submitted_count: 0,
+            pending_count: 0,
+            completions,
+            received: Vec::new(),
+        }
     }
 
-    pub(crate) fn submit_job(&mut self, shard: ShardId, work: Work, tag: Tag) {
+    /// Adds a job, which starts when the call next waits for a result.
+    pub(crate) fn add_job(&mut self, shard: ShardId, work: Work, tag: Tag) {
         let job = Arc::new(Job {
             shard,
             class: Class::for_work(&work, self.scope.is_bulk),
@@ -62,9 +72,8 @@ impl<'a, Tag> Call<'a, Tag> {
             completions: Arc::clone(&self.completions),
             state: Default::default(),
         });
-        self.jobs.push(Some((Arc::clone(&job), tag)));
+        self.jobs.push(Some((job, tag)));
         self.pending_count += 1;
-        self.scope.shared.submit_job(job);
     }
 
     /// Returns whether [`Self::receive_result`] has a result that needs no waiting.
@@ -74,6 +83,10 @@ impl<'a, Tag> Call<'a, Tag> {
 
     /// Waits until a job has a result. Returns `false` if none is left, or at `deadline`.
     pub(crate) async fn wait_for_result(&mut self, deadline: Instant) -> bool {
+        let first_index = std::mem::replace(&mut self.submitted_count, self.jobs.len());
+        self.scope
+            .shared
+            .submit_jobs(self.jobs[first_index..].iter().flatten().map(|(job, _)| job));
         if self.received.is_empty() && self.pending_count > 0 {
             let completions = &self.completions;
             _ = timeout_at(deadline, poll_fn(|context| completions.poll_ready(context))).await;

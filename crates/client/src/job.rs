@@ -170,7 +170,7 @@ impl Job {
             }
             result => result,
         };
-        self.completions.push((self.index, result))
+        self.completions.extend([(self.index, result)])
     }
 
     /// Ends the job without a result.

@@ -18,11 +18,11 @@ impl<T> Mailbox<T> {
         Self(Mutex::new(State { items: Vec::new(), waker: None }))
     }
 
-    /// Adds `item`, and returns the receiver's waker if the receiver is waiting.
+    /// Adds `items`, and returns the receiver's waker if the receiver is waiting.
     #[must_use]
-    pub(crate) fn push(&self, item: T) -> Option<Waker> {
+    pub(crate) fn extend(&self, items: impl IntoIterator<Item = T>) -> Option<Waker> {
         let mut state = self.0.lock();
-        state.items.push(item);
+        state.items.extend(items);
         state.waker.take()
     }
 

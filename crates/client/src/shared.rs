@@ -131,14 +131,24 @@ impl Shared {
         index.expect("a valid manifest assigns every shard")
     }
 
-    /// Passes `job` to its cell's driver, which starts with its first job.
-    pub(crate) fn submit_job(self: &Arc<Self>, job: Arc<Job>) {
-        let cell_index = self.find_cell_index(job.shard);
-        let cell = &self.cells[cell_index];
-        if let Some(waker) = cell.inbox.push(job) {
-            waker.wake();
+    /// Passes `jobs` to their cells' drivers, each of which starts with its first job. A driver gets
+    /// its jobs at once, or it could send the first in a request of their own.
+    pub(crate) fn submit_jobs<'a>(
+        self: &Arc<Self>,
+        jobs: impl Iterator<Item = &'a Arc<Job>> + Clone,
+    ) {
+        for (cell_index, cell) in self.cells.iter().enumerate() {
+            let mut cell_jobs =
+                jobs.clone().filter(|job| cell.shards.contains(job.shard)).peekable();
+            if cell_jobs.peek().is_none() {
+                continue;
+            }
+            if let Some(waker) = cell.inbox.extend(cell_jobs.cloned()) {
+                waker.wake();
+            }
+            cell.driver_start
+                .call_once(|| self.spawn_task(run_driver(Arc::clone(self), cell_index)));
         }
-        cell.driver_start.call_once(|| self.spawn_task(run_driver(Arc::clone(self), cell_index)));
     }
 
     pub(crate) fn describe_timeout(&self, shard: ShardId) -> Error {

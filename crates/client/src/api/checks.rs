@@ -93,7 +93,7 @@ impl Scope<'_> {
         }
         let mut call = Call::new(self);
         for (shard, request) in requests {
-            call.submit_job(shard, Work::Recorded(Arc::new(request)), ());
+            call.add_job(shard, Work::Recorded(Arc::new(request)), ());
         }
         let responses = call.collect_outputs().await?.into_iter().map(|output| match output {
             Output::Recorded(response) => *response,
@@ -129,9 +129,9 @@ impl Client {
 
     /// Certifies a fresh head for every shard and checks `working_set`, in the same requests.
     pub async fn restore(&self, working_set: &[(Identifier, Principal)]) -> Restored {
-        // The heads come first, so the connections open while the checks are being prepared.
-        let (heads, checks) =
-            tokio::join!(biased; self.fetch_heads(), self.check_many(working_set));
+        // The checks take longer to prepare, so heads that came first could leave without them.
+        let (checks, heads) =
+            tokio::join!(biased; self.check_many(working_set), self.fetch_heads());
         Restored { heads, checks }
     }
 

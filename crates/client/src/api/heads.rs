@@ -37,7 +37,7 @@ impl Scope<'_> {
         let mut call = Call::new(self);
         for pair in pairs {
             if (1..pair.larger().size).contains(&pair.smaller().size) {
-                call.submit_job(pair.smaller().shard, Work::Link(pair), ());
+                call.add_job(pair.smaller().shard, Work::Link(pair), ());
             }
         }
         call.collect_outputs().await.map(drop)
@@ -46,7 +46,7 @@ impl Scope<'_> {
     async fn fetch_heads(self) -> Result<SavedHeads, Error> {
         let mut call = Call::new(self);
         for shard in (0..self.shared.shard_count).map(ShardId) {
-            call.submit_job(shard, Work::Head, ());
+            call.add_job(shard, Work::Head, ());
         }
         let heads = call.collect_outputs().await?.into_iter().map(Output::into_head);
         Ok(SavedHeads::new(self.shared.get_manifest(), heads))

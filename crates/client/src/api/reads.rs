@@ -77,7 +77,7 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
             });
             let (chunk, rest) = remaining.split_at(fitting.count());
             let (reads, tags) = chunk.iter().map(|&(_, read, tag)| (read, tag)).unzip();
-            self.call.submit_job(shard, Work::Reads(reads), tags);
+            self.call.add_job(shard, Work::Reads(reads), tags);
             remaining = rest;
         }
         self.unsent.clear();
