@@ -57,7 +57,7 @@ pub fn check_history(
     let shards = group_by_shard(history).into_par_iter().enumerate().map(build_shard);
     let shards = shards.collect::<anyhow::Result<Vec<_>>>()?;
     shards.par_iter().for_each(|shard| {
-        writes::check_writes(shard, &violations);
+        writes::check_writes(shard, history.header.window, &violations);
         reads::check_reads(history, shard, &shards, &violations);
     });
     availability::check_failures(history, &violations);

@@ -1,11 +1,11 @@
 //! Compares the reply of each write with its leaves in the final log.
 
-use freshledger_protocol::Outcome;
+use freshledger_protocol::{Outcome, Rejection};
 
 use super::{Property, Shard, Violations};
-use crate::history::{Call, Reply};
+use crate::history::{Call, Operation, Reply, WriteCall};
 
-pub(super) fn check_writes(shard: &Shard<'_>, violations: &Violations) {
+pub(super) fn check_writes(shard: &Shard<'_>, window: u64, violations: &Violations) {
     for operation in shard.operations.iter().filter(|it| matches!(it.call, Call::Write(_))) {
         let logged = shard.replay.writes.get(&operation.id);
         let report_violation = |property, reason: &str| {
@@ -23,6 +23,8 @@ pub(super) fn check_writes(shard: &Shard<'_>, violations: &Violations) {
                     report_violation(Property::P1, "the acknowledging head has an invalid size");
                 }
             }
+            Reply::Rejected(Rejection::StaleBase)
+                if logged.is_none() && is_window_expired(shard, window, operation) => {}
             Reply::Rejected(rejection) if outcome != Some(Outcome::Rejected(rejection)) => {
                 report_violation(Property::Linearizability, "the rejection is not in the log");
             }
@@ -37,4 +39,13 @@ pub(super) fn check_writes(shard: &Shard<'_>, violations: &Violations) {
             report_violation(Property::Linearizability, &reason);
         }
     }
+}
+
+/// Returns whether `operation` has a fixed base whose window can have ended before it returned.
+fn is_window_expired(shard: &Shard<'_>, window: u64, operation: &Operation) -> bool {
+    let Call::Write(WriteCall { base_size: Some(base_size), .. }) = operation.call else {
+        return false;
+    };
+    base_size + window <= shard.replay.get_size()
+        && shard.replay.get_earliest_time_ns(base_size + window) <= operation.end_ns
 }

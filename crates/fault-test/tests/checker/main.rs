@@ -37,6 +37,11 @@ fn build_revoked() -> Script {
     build_granted().add_write(DOCUMENT, REVOCATION)
 }
 
+fn fill_window(script: Script) -> Script {
+    let changes = [MEMBERSHIP, REVOCATION].repeat(WINDOW as usize / 2).into_iter();
+    changes.fold(script, |script, change| script.add_write(GROUP, change))
+}
+
 #[test]
 fn stale_read_is_reported_unless_it_is_concurrent() {
     build_granted().add_check(1, Some(0), EDITOR).assert_violations(&[]);
@@ -140,9 +145,17 @@ fn duplicate_expired_and_unsent_leaves_are_reported() {
     applied.history.operations[0].call = build_write(GROUP_GRANT);
     applied.assert_violations(&[Linearizability]);
 
-    let changes = [MEMBERSHIP, REVOCATION].repeat(WINDOW as usize / 2).into_iter();
-    let expired = changes.fold(unknown, |script, change| script.add_write(GROUP, change));
+    let expired = fill_window(unknown);
     expired.append_leaf(0, 0, Outcome::Changed).assert_violations(&[Linearizability]);
+}
+
+#[test]
+fn stale_base_without_a_leaf_is_reported_unless_the_window_had_ended() {
+    let call = Call::Write(WriteCall { base_size: Some(0), ..WriteCall::new(DOCUMENT, GRANT) });
+    let add_rejection = |it: Script| it.add_operation(call, Reply::Rejected(Rejection::StaleBase));
+    add_rejection(fill_window(Script::new())).assert_violations(&[]);
+    add_rejection(Script::new()).assert_violations(&[Linearizability]);
+    fill_window(add_rejection(Script::new())).assert_violations(&[Linearizability]);
 }
 
 #[test]
