@@ -62,7 +62,9 @@ impl Node {
     }
 
     /// Starts a client's request. Unless it is canceled, each of its shards ends in exactly one
-    /// [`Output::Certified`] or [`Output::Refused`] within `request_timeout`.
+    /// [`Output::Certified`] or [`Output::Refused`] within about `request_timeout`.
+    ///
+    /// The runtime must bound the live requests, since only it knows their classes and connections.
     pub fn handle_request(&mut self, handle: RequestHandle, request: ClientRequest) {
         self.certification.handle_request(&mut self.consensus, handle, request);
     }

@@ -72,7 +72,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
         mark,
         is_vouched,
     };
-    let node = Node::new(startup, build_certification_tuning())
+    let node = Node::new(startup, CertificationTuning::default())
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let wal = WalWriter { wal, mark_file, core: core.clone(), metrics: context.metrics.clone() }
         .spawn()?;
@@ -99,17 +99,6 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     // Storage recovers from a stop at any point, so the exit waits for no background work.
     std::mem::forget((client_runtime, core_runtime, context, lock));
     result
-}
-
-/// Admission bounds each class of requests. The core's own limits know no classes, so with them an
-/// import or a herd could still displace a revocation.
-fn build_certification_tuning() -> CertificationTuning {
-    CertificationTuning {
-        read_request_count_max: usize::MAX,
-        write_count_max: usize::MAX,
-        write_bytes_max: usize::MAX,
-        ..CertificationTuning::default()
-    }
 }
 
 /// Raises the soft limit on open files to the hard limit, and returns the limit in force.

@@ -78,8 +78,6 @@ impl Config {
             write_retry_timeout: Duration::from_millis(random.choose_from(&[5, 100, 500])),
             request_timeout: Duration::from_millis(random.choose_from(&[600, 600, 4_000])),
             round_count_max: random.choose_from(&[3, 256]),
-            read_request_count_max: random.choose_from(&[4, 1_000]),
-            write_count_max: random.choose_from(&[6, 1_000]),
             ..CertificationTuning::default()
         };
         Self {

@@ -1,4 +1,4 @@
-//! Live client requests: admission, the Raft phase of their writes, and the queue for rounds.
+//! Live client requests: the Raft phase of their writes, and the queue for rounds.
 //!
 //! Each shard of a request is in exactly one stage: undecided (a write is not yet applied here),
 //! decided, queued, in a round, or finished.
@@ -13,8 +13,6 @@ use freshledger_protocol::{NodeId, Nonce, RequestId, ShardId, ShardMask};
 use super::context::{Context, RaftAccess};
 use crate::{ClientRequest, RequestHandle, WriteResult};
 
-/// About the time that a full queue needs to drain once peers answer.
-const RETRY_AFTER_MS: u32 = 50;
 /// A timer fires in the first flush after its deadline, and asks for a wake-up of its own only this
 /// much later. A busy node therefore never needs one.
 const TIMER_SLACK: Duration = Duration::from_millis(10);
@@ -60,9 +58,6 @@ pub(super) struct Requests {
     timers: BTreeSet<(Duration, RequestHandle)>,
     /// Indexed by shard.
     shard_writes: Vec<ShardWrites>,
-    read_request_count: usize,
-    write_count: usize,
-    write_bytes: usize,
 }
 
 impl Requests {
@@ -72,9 +67,6 @@ impl Requests {
             queue: BTreeMap::new(),
             timers: BTreeSet::new(),
             shard_writes: (0..SHARD_COUNT_MAX).map(|_| ShardWrites::default()).collect(),
-            read_request_count: 0,
-            write_count: 0,
-            write_bytes: 0,
         }
     }
 
@@ -94,7 +86,7 @@ impl Requests {
         self.timers.first().map(|(deadline, _)| *deadline + TIMER_SLACK)
     }
 
-    /// Refuses `request`, or proposes its writes and queues its other shards.
+    /// Refuses the inactive shards of `request`, proposes its writes and queues its other shards.
     pub(super) fn admit_request(
         &mut self,
         context: &mut Context,
@@ -106,9 +98,8 @@ impl Requests {
         context.emit_refusal(handle, inactive_shards, Refusal::NotActive);
         request.shards = request.shards - inactive_shards;
         request.writes.retain(|write| request.shards.contains(write.shard));
-        if request.shards.is_empty() || !self.reserve_capacity(context, &request) {
-            let refusal = Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS };
-            return context.emit_refusal(handle, request.shards, refusal);
+        if request.shards.is_empty() {
+            return;
         }
         let mut undecided_counts = BTreeMap::new();
         for (index, write) in request.writes.iter().enumerate() {
@@ -136,28 +127,11 @@ impl Requests {
         self.enqueue_shards(handle, read_shards);
     }
 
-    fn reserve_capacity(&mut self, context: &Context, request: &ClientRequest) -> bool {
-        let read_request_count = self.read_request_count + usize::from(request.writes.is_empty());
-        let write_count = self.write_count + request.writes.len();
-        let write_bytes = self.write_bytes + count_write_bytes(request);
-        let has_capacity = read_request_count <= context.tuning.read_request_count_max
-            && write_count <= context.tuning.write_count_max
-            && write_bytes <= context.tuning.write_bytes_max;
-        if has_capacity {
-            self.read_request_count = read_request_count;
-            (self.write_count, self.write_bytes) = (write_count, write_bytes);
-        }
-        has_capacity
-    }
-
     /// Forgets a request, if it is live. None of its writes is proposed again.
     pub(super) fn remove_request(&mut self, handle: RequestHandle) {
         let Some(live) = self.live.remove(&handle) else { return };
         self.queue.remove(&handle);
         self.timers.remove(&(live.timer, handle));
-        self.read_request_count -= usize::from(live.request.writes.is_empty());
-        self.write_count -= live.request.writes.len();
-        self.write_bytes -= count_write_bytes(&live.request);
         for (index, write) in live.request.writes.iter().enumerate() {
             if live.results[index].is_none() {
                 let undecided = &mut self.shard_writes[write.shard.index()].undecided;
@@ -312,8 +286,4 @@ impl Requests {
             context.emit_refusal(request.handle, shards, refusal.clone());
         }
     }
-}
-
-fn count_write_bytes(request: &ClientRequest) -> usize {
-    request.writes.iter().map(|write| write.command.len()).sum()
 }

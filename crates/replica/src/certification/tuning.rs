@@ -35,12 +35,6 @@ pub struct CertificationTuning {
     pub request_timeout: Duration,
     /// Unfinished rounds.
     pub round_count_max: usize,
-    /// Live requests without writes.
-    pub read_request_count_max: usize,
-    /// Writes in live requests. Reads never use this share.
-    pub write_count_max: usize,
-    /// Bytes of writes in live requests.
-    pub write_bytes_max: usize,
 }
 
 impl Default for CertificationTuning {
@@ -59,9 +53,6 @@ impl Default for CertificationTuning {
             write_retry_timeout: Duration::from_millis(500),
             request_timeout: Duration::from_secs(4),
             round_count_max: 256,
-            read_request_count_max: 32_768,
-            write_count_max: 131_072,
-            write_bytes_max: 64 << 20,
         }
     }
 }

@@ -334,23 +334,7 @@ fn a_request_that_is_canceled_before_the_flush_gets_no_refusal() {
 }
 
 #[test]
-fn reads_and_writes_are_limited_separately() {
-    let tuning =
-        CertificationTuning { read_request_count_max: 1, write_count_max: 2, ..Default::default() };
-    let mut cell = TestCell::new(tuning);
-    for _ in 0..2 {
-        let reads = [cell.send_read(SHARD_0), cell.send_read(SHARD_0)];
-        let writes = [cell.send_writes(SHARDS_0_AND_1), cell.send_writes(SHARD_0)];
-        (0..2).for_each(|shard| cell.apply_write(shard));
-        cell.run_for(ROUND_TRIP * 2);
-        for [admitted, refused] in [reads, writes] {
-            assert_eq!(cell.list_certified(admitted).len(), 1);
-            assert!(matches!(cell.list_refusals(refused)[..], [(_, Refusal::Overloaded { .. })]));
-        }
-    }
-}
 
-#[test]
 fn a_proposal_with_repeated_or_foreign_shards_is_dropped() {
     for shards in [[0, 0], [1, 0], [0, SHARD_COUNT], [0, 200]] {
         let mut cell = TestCell::with_zone_down();
