@@ -1,8 +1,9 @@
 //! Measures one shard's apply, replay and restore; see `journal/duplicate-window.md`.
 //!
-//! Run with `cargo run --release -p freshledger-replica --example apply_cost`.
+//! Run with `cargo run --release -p freshledger-replica --example apply_cost`. With the argument
+//! `node` it measures all shards of a node in turn; see `journal/apply-cost.md`.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshledger_merkle::log::MemoryLog;
@@ -18,31 +19,68 @@ const WRITE_COUNT: u32 = 1 << 19;
 const DOCUMENT_COUNT: u32 = WRITE_COUNT / 4;
 const RESTORE_COUNT: u32 = 16;
 
+/// A node's shards in a cluster of 15 nodes.
+const NODE_SHARD_COUNT: usize = 21;
+const NODE_PRELOAD_COUNT: usize = 200_000;
+const NODE_SAMPLE_COUNT: usize = 8192;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() {
     let (root_key, shard) = (PublicKey([0; 32]), ShardId(0));
     let config = StateMachineConfig { root_key, shard, shard_count: 1, window: WINDOW_DEFAULT };
     let commands: Vec<Vec<u8>> = (0..WRITE_COUNT).map(build_command).collect();
+    if std::env::args().any(|argument| argument == "node") {
+        return measure_node(&config, &commands);
+    }
     for entry_size in [1, 16, 256] {
         let (mut machine, mut log) = (StateMachine::new(config.clone()), MemoryLog::default());
         let mut durations = Vec::new();
         for commands in commands.chunks(entry_size) {
-            let data = encode(&EntryData { timestamp_ms: 0, commands: commands.to_vec() }).into();
-            let (entry, mut leaves) =
-                (CommittedEntry { position: RaftPosition::default(), data }, Vec::new());
+            let (entry, mut leaves) = (build_entry(commands), Vec::new());
             let start = Instant::now();
             machine.apply(&entry, |leaf, _| leaves.push(Bytes::copy_from_slice(leaf))).unwrap();
             durations.push(start.elapsed() / entry_size as u32);
             leaves.into_iter().for_each(|leaf| log.append(leaf));
         }
-        durations.sort();
-        println!(
-            "apply, {entry_size} writes/entry: median {:.1?}/write",
-            durations[durations.len() / 2]
-        );
+        print_median(entry_size, durations);
         if entry_size == 1 {
             measure_recovery(&config, &machine, &log);
         }
     }
+}
+
+/// The shards together exceed the CPU caches, as on a node.
+fn measure_node(config: &StateMachineConfig, mut commands: &[Vec<u8>]) {
+    let mut machines =
+        Vec::from_iter((0..NODE_SHARD_COUNT).map(|_| StateMachine::new(config.clone())));
+    for (entry_size, count) in
+        [(256, NODE_PRELOAD_COUNT), (16, NODE_SAMPLE_COUNT), (1, NODE_SAMPLE_COUNT)]
+    {
+        let mut durations = Vec::new();
+        for entry in commands.split_off(..count).unwrap().chunks(entry_size).map(build_entry) {
+            for machine in &mut machines {
+                let start = Instant::now();
+                machine.apply(&entry, |_, _| {}).unwrap();
+                durations.push(start.elapsed() / entry_size as u32);
+            }
+        }
+        print_median(entry_size, durations);
+    }
+}
+
+fn build_entry(commands: &[Vec<u8>]) -> CommittedEntry {
+    let data = encode(&EntryData { timestamp_ms: 0, commands: commands.to_vec() }).into();
+    CommittedEntry { position: RaftPosition::default(), data }
+}
+
+fn print_median(entry_size: usize, mut durations: Vec<Duration>) {
+    durations.sort();
+    println!(
+        "apply, {entry_size} writes/entry: median {:.1?}/write",
+        durations[durations.len() / 2]
+    );
 }
 
 fn measure_recovery(config: &StateMachineConfig, machine: &StateMachine, log: &MemoryLog) {

@@ -13,8 +13,8 @@ use crate::core_loop::{CoreHandle, Event};
 use crate::metrics::Metrics;
 
 /// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.
-/// It bounds the replay at a restart to about 600,000 writes.
-const CHECKPOINT_TRIGGER_BYTES: usize = 128 << 20;
+/// The regular checkpoint cycle is half as long, so this only happens when it falls behind.
+const CHECKPOINT_TRIGGER_BYTES: usize = 512 << 20;
 
 pub(crate) enum WalCommand {
     Append { sequence: u64, record: Vec<u8>, mark: Mark },

@@ -5,6 +5,8 @@
 //! each shard's events in order.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::{ShardId, ShardMask};
@@ -28,6 +30,9 @@ struct Queue {
     ready_shards: VecDeque<ShardId>,
     /// The shards that are ready or owned.
     busy_shards: ShardMask,
+    /// The waiting threads. The last is woken first, because its CPU caches and its allocator's
+    /// free lists are the most recently used.
+    idle_threads: Vec<Arc<Condvar>>,
     /// A thread has been notified and has not run yet, so it will see any shard added now.
     is_wakeup_pending: bool,
     is_closed: bool,
@@ -35,7 +40,6 @@ struct Queue {
 
 pub(super) struct ApplyPool {
     queue: Mutex<Queue>,
-    work_available: Condvar,
 }
 
 impl ApplyPool {
@@ -44,10 +48,11 @@ impl ApplyPool {
             entries: std::array::from_fn(|_| Vec::new()),
             ready_shards: VecDeque::new(),
             busy_shards: ShardMask::EMPTY,
+            idle_threads: Vec::new(),
             is_wakeup_pending: false,
             is_closed: false,
         };
-        Self { queue: Mutex::new(queue), work_available: Condvar::new() }
+        Self { queue: Mutex::new(queue) }
     }
 
     pub(super) fn enqueue_entries(&self, shard: ShardId, entries: Vec<CommittedEntry>) {
@@ -69,19 +74,22 @@ impl ApplyPool {
     }
 
     pub(super) fn close(&self) {
-        self.queue.lock().is_closed = true;
-        self.work_available.notify_all();
+        let mut queue = self.queue.lock();
+        queue.is_closed = true;
+        for wakeup in queue.idle_threads.drain(..) {
+            wakeup.notify_one();
+        }
     }
 
     pub(super) fn run_worker(&self, context: &Context) {
-        let mut batch = Batch::new();
-        while self.replace_batch(&mut batch) {
+        let (mut batch, wakeup) = (Batch::new(), Arc::default());
+        while self.replace_batch(&mut batch, &wakeup) {
             apply_batch(context, &mut batch);
         }
     }
 
     /// Releases the shards in `batch` and waits for others. Returns false once the pool is closed.
-    fn replace_batch(&self, batch: &mut Batch) -> bool {
+    fn replace_batch(&self, batch: &mut Batch, wakeup: &Arc<Condvar>) -> bool {
         let mut queue = self.queue.lock();
         for (shard, _) in batch.drain(..) {
             if queue.entries[shard.index()].is_empty() {
@@ -91,7 +99,8 @@ impl ApplyPool {
             }
         }
         while queue.ready_shards.is_empty() && !queue.is_closed {
-            self.work_available.wait(&mut queue);
+            queue.idle_threads.push(wakeup.clone());
+            wakeup.wait(&mut queue);
             queue.is_wakeup_pending = false;
         }
         let mut batch_bytes = 0;
@@ -99,7 +108,7 @@ impl ApplyPool {
             && let Some(shard) = queue.ready_shards.pop_front()
         {
             let entries = std::mem::take(&mut queue.entries[shard.index()]);
-            batch_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
+            batch_bytes += count_bytes(&entries);
             batch.push((shard, entries));
         }
         self.wake_thread(&mut queue);
@@ -108,14 +117,20 @@ impl ApplyPool {
 
     fn wake_thread(&self, queue: &mut Queue) {
         if !queue.is_wakeup_pending && !queue.ready_shards.is_empty() {
-            queue.is_wakeup_pending = self.work_available.notify_one();
+            queue.is_wakeup_pending =
+                queue.idle_threads.pop().is_some_and(|wakeup| wakeup.notify_one());
         }
     }
+}
+
+fn count_bytes(entries: &[CommittedEntry]) -> usize {
+    entries.iter().map(|entry| entry.data.len()).sum()
 }
 
 fn apply_batch(context: &Context, batch: &mut Batch) {
     let (mut applied, mut errors) = (Vec::new(), Vec::new());
     for (shard, entries) in batch.iter_mut() {
+        context.recently_applied_bytes.fetch_add(count_bytes(entries) as u64, Relaxed);
         let result =
             context.get_shard(*shard).apply_entries(&std::mem::take(entries), &mut applied);
         errors.extend(result.err().map(|error| (*shard, error)));
@@ -130,6 +145,8 @@ fn apply_batch(context: &Context, batch: &mut Batch) {
         }
     }
     for (shard, _) in batch {
-        checkpoints::limit_dirty_pages(context, context.get_shard(*shard));
+        let shard = context.get_shard(*shard);
+        shard.free_retired_versions();
+        checkpoints::limit_dirty_pages(context, shard);
     }
 }

@@ -9,33 +9,40 @@ use super::settings::convert_mib_to_bytes;
 use super::shard::Shard;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// Dirty pages cannot be evicted. The checkpoint thread writes them once they fill a quarter of the
-/// cache; at half, the apply threads do, which also stops them from creating more.
-const BACKGROUND_DIRTY_DIVISOR: u64 = 4;
-const BLOCKING_DIRTY_DIVISOR: u64 = 2;
+/// Every shard is checkpointed once while the node applies this many bytes of entries. That bounds
+/// the WAL and the replay after a restart. A longer cycle writes fewer pages, since more writes
+/// share one; see `journal/apply-cost.md`.
+const CYCLE_BYTES: u64 = 256 << 20;
+/// Dirty pages cannot be evicted. The checkpoint thread writes them once they fill this share of
+/// the cache.
+const BACKGROUND_DIRTY_PERCENT: u64 = 50;
+/// At this share the apply threads write them, which also stops them from creating more.
+const BLOCKING_DIRTY_PERCENT: u64 = 70;
 
 pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
-    let interval = Duration::from_secs(context.settings.checkpoint_interval_seconds.get().into());
-    // Shards take turns, so that their writes are spread evenly over the interval.
-    let shard_count = context.shards.len() as u32;
-    let start = Instant::now();
-    let mut deadlines: Vec<Instant> =
-        (1..=shard_count).map(|turn| start + interval * turn / shard_count).collect();
+    let interval_seconds = f64::from(context.settings.checkpoint_interval_seconds.get());
+    let shard_count = context.shards.len() as f64;
+    // Shards take turns, so that a WAL fsync never competes with the writes of a whole cycle.
+    let mut turns = context.shards.iter().cycle();
+    let (mut due_turn_count, mut last_poll) = (0.0, Instant::now());
     loop {
         context.sleep(POLL_INTERVAL)?;
         context.pinned_versions.remove_expired();
-        let is_requested = context.is_checkpoint_requested.swap(false, Relaxed);
-        for (shard, deadline) in context.shards.iter().zip(&mut deadlines) {
-            let now = Instant::now();
-            let is_due = now >= *deadline;
-            if is_due {
-                *deadline = now + interval;
-            }
-            if is_due || is_requested {
-                save_checkpoint(context, shard);
-            }
+        let elapsed = std::mem::replace(&mut last_poll, Instant::now()).elapsed();
+        let applied_bytes = context.recently_applied_bytes.swap(0, Relaxed);
+        let cycle_share = match context.is_checkpoint_requested.swap(false, Relaxed) {
+            true => 1.0,
+            false => (elapsed.as_secs_f64() / interval_seconds)
+                .max(applied_bytes as f64 / CYCLE_BYTES as f64),
+        };
+        due_turn_count = shard_count.min(due_turn_count + cycle_share * shard_count);
+        for shard in turns.by_ref().take(due_turn_count as usize) {
+            shard.free_retired_versions();
+            save_checkpoint(context, shard);
+            shard.store.lock().state.release_free_space();
         }
-        while exceeds_dirty_limit(context, BACKGROUND_DIRTY_DIVISOR)
+        due_turn_count = due_turn_count.fract();
+        while exceeds_dirty_limit(context, BACKGROUND_DIRTY_PERCENT)
             && let Some(shard) = context.shards.iter().max_by_key(|shard| shard.get_dirty_bytes())
             && save_checkpoint(context, shard)
         {}
@@ -44,18 +51,19 @@ pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
 
 /// Checkpoints `shard` on the calling apply thread if the checkpoint thread has fallen behind.
 pub(super) fn limit_dirty_pages(context: &Context, shard: &Shard) {
-    let limit_bytes = convert_mib_to_bytes(context.settings.cache_mib) / BLOCKING_DIRTY_DIVISOR;
+    let limit_bytes =
+        convert_mib_to_bytes(context.settings.cache_mib) * BLOCKING_DIRTY_PERCENT / 100;
     // The first test is the cheaper one, and spares shards that hold less than their share.
     if shard.get_dirty_bytes() > limit_bytes / context.shards.len() as u64
-        && exceeds_dirty_limit(context, BLOCKING_DIRTY_DIVISOR)
+        && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT)
     {
         save_checkpoint(context, shard);
     }
 }
 
-fn exceeds_dirty_limit(context: &Context, divisor: u64) -> bool {
+fn exceeds_dirty_limit(context: &Context, percent: u64) -> bool {
     let statistics = context.cache.get_statistics();
-    statistics.dirty_bytes > statistics.budget_bytes / divisor
+    statistics.dirty_bytes > statistics.budget_bytes * percent / 100
 }
 
 /// Returns whether a new checkpoint was saved.

@@ -39,6 +39,8 @@ pub(super) struct Context {
     pub(super) runtime: tokio::runtime::Handle,
     pub(super) shutdown: CancellationToken,
     pub(super) is_checkpoint_requested: AtomicBool,
+    /// The length of the entries applied since the checkpoint thread last looked.
+    pub(super) recently_applied_bytes: AtomicU64,
     pub(super) pinned_versions: PinnedVersions,
     pub(super) transfer_limit: RateLimit,
     pub(super) scrub_limit: RateLimit,

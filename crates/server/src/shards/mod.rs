@@ -129,6 +129,7 @@ impl Shards {
             runtime: runtime.handle().clone(),
             shutdown: Default::default(),
             is_checkpoint_requested: Default::default(),
+            recently_applied_bytes: Default::default(),
             pinned_versions: Default::default(),
             transfer_limit: RateLimit::new(convert_mib_to_bytes(settings.transfer_mib_per_second)),
             scrub_limit: RateLimit::new(convert_mib_to_bytes(settings.scrub_mib_per_second)),

@@ -38,6 +38,9 @@ pub(super) struct Shard {
     /// `None` while the state is unreadable, or while a transfer replays leaves on it.
     machine: Mutex<Option<StateMachine>>,
     version: Mutex<Arc<ShardVersion>>,
+    /// Replaced versions. Holding them until nobody else does keeps the work of freeing their pages
+    /// and paths away from the core thread and from clients.
+    retired_versions: Mutex<Vec<Arc<ShardVersion>>>,
 }
 
 /// Opens the shards of `config`, and returns them in ascending order. Each gets a thread, because
@@ -101,6 +104,7 @@ impl Shard {
             config,
             version: Mutex::new(machine.version().clone()),
             machine: Mutex::new(Some(machine)),
+            retired_versions: Mutex::default(),
         })
     }
 
@@ -220,8 +224,13 @@ impl Shard {
         Ok(version)
     }
 
+    /// Frees the replaced versions that are no longer in use.
+    pub(super) fn free_retired_versions(&self) {
+        self.retired_versions.lock().retain(|version| Arc::strong_count(version) > 1);
+    }
+
     fn publish_version(&self, version: &Arc<ShardVersion>) {
-        // The binding frees the previous version after the lock is released.
-        let _previous = std::mem::replace(&mut *self.version.lock(), version.clone());
+        let previous = std::mem::replace(&mut *self.version.lock(), version.clone());
+        self.retired_versions.lock().push(previous);
     }
 }

@@ -22,7 +22,9 @@ const FORMAT: FileFormat = FileFormat { magic: *b"FLSTPAGE", version: 1 };
 const FIRST_SLOT: u32 = 1;
 
 /// Bounds the writes that a WAL fsync can find queued ahead of it on the same device.
-const PAGES_PER_SYNC: usize = 1024;
+const PAGES_PER_SYNC: usize = 256;
+/// Shorter runs of free slots stay allocated, because each hole splits an extent of the file.
+const HOLE_SLOTS_MIN: usize = 16;
 
 /// A page that does not fit in the queue is reported again by its next read or scrub.
 const DAMAGED_PAGES_MAX: usize = 1024;
@@ -30,12 +32,14 @@ const DAMAGED_PAGES_MAX: usize = 1024;
 struct SlotAllocator {
     /// Lowest first, so that a batch is written in file order and adjacent slots coalesce.
     free_slots: BinaryHeap<Reverse<u32>>,
+    /// Free slots without disk space. They are used last, or the file would fill up again.
+    hole_slots: BinaryHeap<Reverse<u32>>,
     slot_count: u32,
 }
 
 impl SlotAllocator {
     fn allocate_slot(&mut self) -> u32 {
-        if let Some(Reverse(slot)) = self.free_slots.pop() {
+        if let Some(Reverse(slot)) = self.free_slots.pop().or_else(|| self.hole_slots.pop()) {
             return slot;
         }
         self.slot_count = self.slot_count.checked_add(1).expect("a page file is below 16 TiB");
@@ -89,7 +93,11 @@ impl PageFile {
             return Err(StorageError::corrupt(&path, format!("it has under {slot_count} slots")));
         }
         let free_slots = (FIRST_SLOT..slot_count).filter(|&slot| !is_slot_used[slot as usize]);
-        let allocator = SlotAllocator { free_slots: free_slots.map(Reverse).collect(), slot_count };
+        let allocator = SlotAllocator {
+            free_slots: free_slots.map(Reverse).collect(),
+            hole_slots: BinaryHeap::new(),
+            slot_count,
+        };
         Ok(Arc::new(Self {
             file,
             path,
@@ -124,6 +132,25 @@ impl PageFile {
         Ok(())
     }
 
+    /// Returns the space of free slots to the file system, except for the lowest `reserved_count`.
+    pub(super) fn release_free_space(&self, reserved_count: usize) {
+        let mut allocator = self.allocator.lock();
+        if allocator.free_slots.len() <= reserved_count + allocator.slot_count as usize / 8 {
+            return;
+        }
+        let mut slots = Vec::from_iter(allocator.free_slots.drain().map(|Reverse(slot)| slot));
+        drop(allocator);
+        slots.sort_unstable();
+        let (excess, mut holes) = (slots.split_off(reserved_count), Vec::new());
+        for run in excess.chunk_by(|&slot, &next_slot| slot + 1 == next_slot) {
+            let is_hole = run.len() >= HOLE_SLOTS_MIN && punch_hole(&self.file, run).is_ok();
+            if is_hole { &mut holes } else { &mut slots }.extend_from_slice(run);
+        }
+        let mut allocator = self.allocator.lock();
+        allocator.free_slots.extend(slots.into_iter().map(Reverse));
+        allocator.hole_slots.extend(holes.into_iter().map(Reverse));
+    }
+
     /// Durably writes one page of `encoded` to each of `slots`.
     pub(super) fn write_slots(
         &self,
@@ -137,6 +164,19 @@ impl PageFile {
         }
         sync_file(&self.file, &self.path)
     }
+}
+
+#[cfg(target_os = "linux")]
+fn punch_hole(file: &File, adjacent_slots: &[u32]) -> io::Result<()> {
+    use rustix::fs::{FallocateFlags, fallocate};
+    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+    let length = (adjacent_slots.len() * PAGE_BYTES) as u64;
+    Ok(fallocate(file, flags, get_slot_offset(adjacent_slots[0]), length)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn punch_hole(_file: &File, _adjacent_slots: &[u32]) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 impl PageSource for PageFile {

@@ -42,6 +42,8 @@ pub struct StateStore {
     written_tree: StateTree,
     /// Set if a commit failed. Either checkpoint may then be durable, so no slot is safe to write.
     is_commit_uncertain: bool,
+    /// The pages written since the last call of `release_free_space`.
+    recent_page_count: usize,
 }
 
 impl StateStore {
@@ -100,6 +102,7 @@ impl StateStore {
             checkpoint_tree: tree.clone(),
             written_tree: tree.clone(),
             is_commit_uncertain: false,
+            recent_page_count: 0,
         };
         // A crashed process may have renamed this checkpoint without syncing the directory. The
         // previous checkpoint's slots are free from here on, so it must not come back.
@@ -126,8 +129,15 @@ impl StateStore {
         let pages = Vec::from_iter(diff.added.iter().filter(|page| !self.holds_page(page)));
         assert!(pages.iter().all(|page| page.slot().is_none()), "tree belongs to another store");
         self.page_file.write_pages(&pages)?;
+        self.recent_page_count += pages.len();
         self.written_tree = tree.clone();
         Ok(())
+    }
+
+    /// Frees the disk space of unused slots, such as those of a tree that a snapshot replaced. It
+    /// keeps as many as were written since the previous call, for the next checkpoint.
+    pub fn release_free_space(&mut self) {
+        self.page_file.release_free_space(std::mem::take(&mut self.recent_page_count));
     }
 
     fn holds_page(&self, page: &PageHandle) -> bool {

@@ -124,3 +124,27 @@ fn readers_and_checkpoints_run_beside_the_editor() {
     let statistics = cache.get_statistics();
     assert_eq!((statistics.resident_bytes, statistics.dirty_bytes), (0, 0));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn space_of_a_replaced_tree_is_released_once_no_version_uses_it() {
+    use std::os::unix::fs::MetadataExt;
+    let (directory, _, mut store, empty) = create_store(0);
+    let count_blocks = || directory.path().join("pages").metadata().unwrap().blocks();
+    let old = write_records(&empty, 0..20_000, 1);
+    store.save_checkpoint(&old, b"old").unwrap();
+    let tree_block_count = count_blocks();
+    let mut tree = write_records(&StateTree::new(), 0..20_000, 2);
+    store.save_checkpoint(&tree, b"new").unwrap();
+    (0..2).for_each(|_| store.release_free_space());
+    assert_eq!(read_all_records(&old).len(), 20_000);
+    drop(old);
+
+    for start in (0..1000).step_by(50) {
+        store.release_free_space();
+        tree = write_records(&tree, start..start + 50, 3);
+        store.save_checkpoint(&tree, b"changed").unwrap();
+        assert!(count_blocks() < tree_block_count * 5 / 4);
+    }
+    assert_recovers(directory.path(), &tree, b"changed");
+}
