@@ -1,0 +1,60 @@
+# The cost of applying writes, and of their checkpoints
+
+## Problem
+A profile of a node showed the core thread, which runs Raft and certification for all shards,
+freeing replaced state versions. Under load, every 128 MiB of WAL also checkpointed all shards at
+once, and wrote about 1 GB of pages for a million writes.
+
+## Method
+The machine's load average was 130 to 200 on 32 cores, so consecutive runs were not comparable.
+Instead five builds ran as the five replicas of one cell of 21 shards, where they apply the same
+entries at the same time, and changed node ids between three runs. Each build adds one change to the
+one before. Figures are thread CPU time in us a write, for each run.
+
+`freshledger-bench load --records 4000000`, which is 968,800 writes:
+
+| Build | Apply threads | Core thread | Checkpoint thread | Pages written, MB |
+| --- | --- | --- | --- | --- |
+| Before | 27.8, 26.3, 23.1 | 4.7, 4.6, 3.5 | 3.4, 3.5, 1.6 | 994, 1012, 640 |
+| Apply threads free old versions | 29.5, 28.0, 24.2 | 3.0, 2.6, 2.2 | 3.5, 3.5, 1.7 | 1051, 1008, 644 |
+| Wake the most recently idle thread | 29.8, 27.3, 24.4 | 2.6, 2.9, 1.9 | 3.3, 3.9, 1.6 | 1017, 1108, 629 |
+| Prefetch the path and the page | 28.9, 27.5, 23.8 | 2.9, 2.9, 1.7 | 3.5, 3.4, 1.5 | 1034, 1033, 648 |
+| Longer, paced checkpoint cycle | 28.5, 27.4, 23.7 | 3.1, 2.4, 1.7 | 1.3, 2.1, 0.6 | 611, 708, 339 |
+
+`freshledger-bench writes --rate 10000` on the same data:
+
+| Build | Apply threads | Core thread |
+| --- | --- | --- |
+| Before | 23.9, 21.6, 28.8 | 18.3, 13.1, 36.3 |
+| Apply threads free old versions | 28.3, 25.1, 32.9 | 16.5, 9.2, 32.3 |
+| Wake the most recently idle thread | 27.1, 25.2, 31.1 | 14.0, 9.6, 31.3 |
+| Prefetch the path and the page | 26.7, 24.0, 29.9 | 14.4, 8.0, 31.8 |
+| Longer, paced checkpoint cycle | 26.6, 23.9, 30.4 | 15.6, 8.9, 31.8 |
+
+## Decisions
+- **Freeing** moves 1.5 to 4 us a write from the single core thread, 40% of its time in a load, to
+  the pool, which does it after it has reported its results. Total CPU is unchanged.
+- **Waking the last idle thread** instead of the first is kept for cache locality. It gains 0 to 5%,
+  which is within the noise. An oversubscribed machine cannot show more.
+- **The cycle** covers 256 MiB of entries, and dirty pages may fill half of the cache instead of a
+  quarter. A load writes 30 to 47% fewer pages; part of that is only deferred beyond its end. The
+  price is a WAL twice as long at such rates. Pages are synced 256 at a time instead of 1,024, and
+  shards take turns, so that less is queued ahead of a WAL fsync. That effect could not be measured
+  on a shared disk.
+
+## What did not work
+- **Prefetching.** Copying a path increments each sibling's reference count atomically, so those
+  cache misses cannot overlap. Loading them during the descent, and then the whole page, gained 0 to
+  4% above and nothing in `apply_cost node`: 18.9, 18.1 and 18.0 us a single write, against 20.2, 18.3
+  and 16.0 without. It was removed.
+- **Disabling mimalloc's purging.** The kernel spent 18% of a loading node's time zeroing pages,
+  which looked like memory being returned and faulted in again. In `apply_cost node`, system time was
+  1.9, 2.3 and 1.8 s without purging, and 1.9, 2.5 and 1.8 s with it.
+
+## What remains
+Apply CPU itself did not fall, and is about three times the 6 us estimate of
+`state-tree-tuning.md` on this machine. The profile of `apply_cost node` is flat: allocating and
+freeing 17%, descending and searching 15%, SHA-256 11%, copying pages 9%, the duplicate window 4%.
+Most of it follows from copying a 6 KB page for each write. The next design to try is a small delta
+that several versions keep over one shared page, merged at the checkpoint. Every proof would then
+read both, so it needs the herd as its benchmark.
