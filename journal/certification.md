@@ -89,7 +89,8 @@ No run had a failed or wrong answer.
 
 Back-to-back rounds batch only as well as the network is slow, and a fixed window delays a lone client too. The
 square root makes the spacing settle at a value proportional to the load. The goal of 20,000 signatures for the
-instant herd holds if that herd takes under 2 s. Where packets are expensive, one round at a time is the candidate
+instant herd holds only if that herd takes under 2 s. On real machines it took 3.8 s and 41,000 signatures.
+Where packets are expensive, one round at a time is the candidate
 to try: in the steady herd it trades 1 ms for 60% fewer signatures.
 
 The leader's ReadIndex has real advantages. Writes need no round, which saves each of them 2.35 ms and most of
