@@ -1,13 +1,13 @@
 //! Free loopback ports for temporary clusters.
 
-use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::{fs, io};
 
 use tokio::net::TcpSocket;
 
 use crate::ClusterError;
 
-/// Blocks lie below 32768, where Linux's range for outgoing connections starts.
+/// Blocks lie below 32768, where Linux's range for outgoing connections starts by default.
 const PORT_MIN: u16 = 12_288;
 const BLOCK_COUNT: u16 = 160;
 /// Each block owns this many ports, and one guard port below [`PORT_MIN`].
@@ -27,10 +27,8 @@ impl PortReservation {
     /// Reserves at least `port_count` ports.
     pub fn new(port_count: usize) -> Result<Self, ClusterError> {
         let block_count = port_count.div_ceil(BLOCK_PORT_COUNT.into());
-        let offset = rand::random_range(0..BLOCK_COUNT);
-        (offset..BLOCK_COUNT)
-            .chain(0..offset)
-            .filter(|first| usize::from(*first) + block_count <= usize::from(BLOCK_COUNT))
+        list_first_blocks(block_count, read_ephemeral_port_min().unwrap_or(u16::MAX))
+            .into_iter()
             .find_map(|first| {
                 let guards: Option<_> = (first..).take(block_count).map(reserve_block).collect();
                 Some(Self { base_port: PORT_MIN + first * BLOCK_PORT_COUNT, _guards: guards? })
@@ -42,6 +40,25 @@ impl PortReservation {
     pub fn base_port(&self) -> u16 {
         self.base_port
     }
+}
+
+fn read_ephemeral_port_min() -> Option<u16> {
+    let range = fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    range.split_whitespace().next()?.parse().ok()
+}
+
+/// Lists where `block_count` consecutive blocks can start, from a random one on.
+///
+/// Those below `ephemeral_port_min` come first, because any outgoing connection can take a higher
+/// port while its node is stopped. The others remain for hosts whose range covers every block.
+fn list_first_blocks(block_count: usize, ephemeral_port_min: u16) -> Vec<u16> {
+    let safe_block_count = ephemeral_port_min.saturating_sub(PORT_MIN) / BLOCK_PORT_COUNT;
+    let is_within = |first: &u16, limit: u16| usize::from(*first) + block_count <= limit.into();
+    let offset = rand::random_range(0..BLOCK_COUNT);
+    let blocks = (offset..BLOCK_COUNT).chain(0..offset);
+    let mut blocks: Vec<_> = blocks.filter(|first| is_within(first, BLOCK_COUNT)).collect();
+    blocks.sort_by_key(|first| !is_within(first, safe_block_count));
+    blocks
 }
 
 fn reserve_block(block: u16) -> Option<TcpListener> {
@@ -74,6 +91,14 @@ mod tests {
         let mut base_ports: Vec<_> = reservations.iter().map(PortReservation::base_port).collect();
         base_ports.sort_unstable();
         assert!(base_ports.windows(2).all(|pair| pair[1] - pair[0] >= 200), "{base_ports:?}");
+    }
+
+    #[test]
+    fn blocks_below_the_ephemeral_range_are_tried_first() {
+        let mut blocks = list_first_blocks(2, PORT_MIN + 4 * BLOCK_PORT_COUNT + 1);
+        blocks[..3].sort_unstable();
+        assert_eq!(blocks[..3], [0, 1, 2]);
+        assert_eq!(list_first_blocks(1, 1_024).len(), usize::from(BLOCK_COUNT));
     }
 
     #[test]
