@@ -87,7 +87,10 @@ pub enum Rejection {
     #[error("the object's version differs from if_version")]
     VersionMismatch,
     /// The write would widen access through a key that was written at or after `base_size`.
-    #[error("the write would widen access through a key written at or after its base_size")]
+    /// The client also reports this, without a leaf, for a write whose window ended before it arrived.
+    #[error(
+        "the write's base_size is outside the duplicate window, or precedes a conflicting write"
+    )]
     StaleBase,
     /// The document would hold too many group grants.
     #[error(
