@@ -53,7 +53,16 @@ async fn main() -> Result {
         let history = async { Ok(read_history(&client, object).await?.entries.len()) };
         measure_cost("history", history).await?;
     }
-    measure_cost("audit", run_audit(&client)).await
+    measure_cost("audit", run_audit(&client)).await?;
+
+    // The worst case: each of these documents needs a read of its history.
+    let trashed = Vec::from_iter((documents.len()..).take(20_000).map(build_id));
+    write_changes(&client, trashed.iter().map(|id| (id, DocumentChange::Trash))).await?;
+    let reconcile_trashed = async {
+        let mut reconciliation = Reconciliation::begin(&client, Some(&cursor)).await?;
+        Ok(reconciliation.reconcile_documents(&trashed).await?.trashed.len())
+    };
+    measure_cost("reconcile, all trashed after the cursor", reconcile_trashed).await
 }
 
 /// Returns an id of the length of a UUID.
