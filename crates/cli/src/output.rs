@@ -71,13 +71,14 @@ pub(crate) fn print_diagnostic(text: &str) {
 /// Escapes control characters, in JSON's notation, so that no text can drive the terminal.
 fn build_safe_line(text: &str) -> String {
     let mut line = String::with_capacity(text.len() + 1);
-    for character in text.chars() {
-        if character.is_control() && !matches!(character, '\n' | '\t') {
-            line += &format!("\\u{:04x}", u32::from(character));
-        } else {
-            line.push(character);
-        }
+    let mut start = 0;
+    let is_unsafe = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
+    for (offset, character) in text.char_indices().filter(|(_, character)| is_unsafe(*character)) {
+        line += &text[start..offset];
+        line += &format!("\\u{:04x}", u32::from(character));
+        start = offset + character.len_utf8();
     }
+    line += &text[start..];
     line + "\n"
 }
 

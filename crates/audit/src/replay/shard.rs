@@ -20,7 +20,9 @@ use super::window::restore_machine;
 use super::{Context, Finding, FindingKind, VerifiedShard, get_shard_directory, remove_checkpoint};
 use crate::range_reader::RangeReader;
 
-const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+const CHECKPOINT_INTERVAL_MIN: Duration = Duration::from_secs(10);
+/// After a slow checkpoint, the replay runs this many times as long before the next one.
+const REPLAY_TIME_FACTOR: u32 = 9;
 /// The memory of one resident state page, which a typical leaf changes.
 const DIRTY_BYTES_PER_LEAF: u64 = 12 << 10;
 
@@ -33,7 +35,7 @@ pub(super) struct ShardReplay<'a> {
     store: StateStore,
     /// The frontier after each batch, from the last one at or before the duplicate window.
     frontiers: VecDeque<Frontier>,
-    checkpoint_time: Instant,
+    next_checkpoint_time: Instant,
 }
 
 pub(super) fn audit_shard(
@@ -58,7 +60,8 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
         window: manifest.window,
     };
     let directory = get_shard_directory(&context.options.state_directory, target.shard);
-    let (store, state, checkpoint) = open_store(context, &directory, &config)?;
+    let (mut store, state, checkpoint) = open_store(context, &directory, &config)?;
+    store.defer_page_syncs();
     let Checkpoint { head, window_frontier, archive } = checkpoint;
     context.progress.finished_leaf_count.fetch_add(head.size, Ordering::Relaxed);
     let replayed_leaf_count = target.size.saturating_sub(head.size);
@@ -73,7 +76,7 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
         machine: restore_machine(context, config, version, window_frontier.clone())?,
         store,
         frontiers: [window_frontier].into(),
-        checkpoint_time: Instant::now(),
+        next_checkpoint_time: Instant::now() + CHECKPOINT_INTERVAL_MIN,
     };
     let archived_leaf_count = replay.replay_archive()?;
     replay.replay_from_nodes()?;
@@ -173,21 +176,22 @@ impl ShardReplay<'_> {
 
     /// Every replayed leaf must have been verified.
     pub(super) fn save_checkpoint_if_due(&mut self) -> Result<(), StorageError> {
-        if self.checkpoint_time.elapsed() < CHECKPOINT_INTERVAL {
+        if Instant::now() < self.next_checkpoint_time {
             return Ok(());
         }
         self.save_checkpoint()
     }
 
     fn save_checkpoint(&mut self) -> Result<(), StorageError> {
-        let version = self.machine.version();
+        let (start, version) = (Instant::now(), self.machine.version());
         let checkpoint = StoredCheckpoint::Version1(Checkpoint {
             head: version.head,
             window_frontier: self.frontiers[0].clone(),
             archive: self.archive_position.clone(),
         });
         self.store.save_checkpoint(&version.state, &encode(&checkpoint))?;
-        self.checkpoint_time = Instant::now();
+        let interval = CHECKPOINT_INTERVAL_MIN.max(REPLAY_TIME_FACTOR * start.elapsed());
+        self.next_checkpoint_time = Instant::now() + interval;
         Ok(())
     }
 }

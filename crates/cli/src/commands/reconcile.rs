@@ -43,7 +43,9 @@ pub(crate) fn run_reconcile(
         reconcile_backup(client, since.as_ref(), &mut documents, &mut output).await
     })?;
     let Output { document_count, unknown_count, .. } = output;
-    if unknown_count > 0 {
+    if document_count == 0 {
+        print_diagnostic(&format!("warning: {:?} lists no document", arguments.file));
+    } else if unknown_count > 0 {
         print_diagnostic(&format!(
             "warning: the ledger has no record of {unknown_count} of the {document_count} ids, \
              which count as active; ids are compared byte for byte"

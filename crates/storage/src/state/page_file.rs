@@ -111,6 +111,7 @@ impl PageFile {
     pub(super) fn write_pages(
         self: &Arc<Self>,
         pages: &[&Arc<PageHandle>],
+        is_sync_deferred: bool,
     ) -> Result<(), StorageError> {
         let mut buffer = Vec::with_capacity(pages.len().min(PAGES_PER_SYNC) * PAGE_BYTES);
         for batch in pages.chunks(PAGES_PER_SYNC) {
@@ -121,7 +122,8 @@ impl PageFile {
             let mut allocator = self.allocator.lock();
             let slots = Vec::from_iter(batch.iter().map(|_| allocator.allocate_slot()));
             drop(allocator);
-            if let Err(error) = self.write_slots(&slots, &buffer) {
+            let sync_batch = |()| if is_sync_deferred { Ok(()) } else { self.sync_pages() };
+            if let Err(error) = self.write_slots(&slots, &buffer).and_then(sync_batch) {
                 self.allocator.lock().free_slots.extend(slots.into_iter().map(Reverse));
                 return Err(error);
             }
@@ -151,7 +153,7 @@ impl PageFile {
         allocator.hole_slots.extend(holes.into_iter().map(Reverse));
     }
 
-    /// Durably writes one page of `encoded` to each of `slots`.
+    /// Writes one page of `encoded` to each of `slots`.
     pub(super) fn write_slots(
         &self,
         slots: &[u32],
@@ -162,6 +164,10 @@ impl PageFile {
             let bytes = encoded.split_off(..run.len() * PAGE_BYTES).expect("each slot has a page");
             self.file.write_all_at(bytes, get_slot_offset(run[0])).with_path(&self.path)?;
         }
+        Ok(())
+    }
+
+    pub(super) fn sync_pages(&self) -> Result<(), StorageError> {
         sync_file(&self.file, &self.path)
     }
 }

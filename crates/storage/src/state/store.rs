@@ -44,6 +44,7 @@ pub struct StateStore {
     is_commit_uncertain: bool,
     /// The pages written since the last call of `release_free_space`.
     recent_page_count: usize,
+    is_sync_deferred: bool,
 }
 
 impl StateStore {
@@ -103,11 +104,19 @@ impl StateStore {
             written_tree: tree.clone(),
             is_commit_uncertain: false,
             recent_page_count: 0,
+            is_sync_deferred: false,
         };
         // A crashed process may have renamed this checkpoint without syncing the directory. The
         // previous checkpoint's slots are free from here on, so it must not come back.
         sync_parent_directory(&checkpoint_path)?;
         Ok((store, tree, metadata))
+    }
+
+    /// Syncs pages only at a checkpoint, so that a slot which is rewritten often reaches the disk
+    /// once. This speeds up an audit whose state exceeds its cache (`journal/audit.md`). A node
+    /// must not use it: a WAL fsync could queue behind any number of unsynced pages.
+    pub fn defer_page_syncs(&mut self) {
+        self.is_sync_deferred = true;
     }
 
     /// Writes the dirty pages of `tree`, so that the cache can evict them. The checkpoint does not
@@ -128,8 +137,8 @@ impl StateStore {
         self.page_file.cache.register_dirty_gauge(tree.dirty_bytes());
         let pages = Vec::from_iter(diff.added.iter().filter(|page| !self.holds_page(page)));
         assert!(pages.iter().all(|page| page.slot().is_none()), "tree belongs to another store");
-        self.page_file.write_pages(&pages)?;
         self.recent_page_count += pages.len();
+        self.page_file.write_pages(&pages, self.is_sync_deferred)?;
         self.written_tree = tree.clone();
         Ok(())
     }
@@ -164,6 +173,9 @@ impl StateStore {
 
         let record = CheckpointRecord { root: tree.root(), index, metadata: metadata.to_vec() };
         self.is_commit_uncertain = true;
+        if self.is_sync_deferred {
+            self.page_file.sync_pages()?;
+        }
         FORMAT.write_record(&self.directory.join(CHECKPOINT_FILE_NAME), &record)?;
         self.is_commit_uncertain = false;
 
@@ -192,6 +204,7 @@ impl StateStore {
         }
         // The encoding is deterministic, so a torn write damages no byte that was intact.
         self.page_file.write_slots(&[slot], &encoded)?;
+        self.page_file.sync_pages()?;
         self.page_file.damaged_pages.lock().remove(&slot);
         Ok(true)
     }

@@ -72,8 +72,18 @@ fn edit_round(tree: &StateTree, round: u8) -> StateTree {
 
 #[test]
 fn power_loss_at_any_step_leaves_the_old_or_the_new_checkpoint() {
+    assert_every_power_loss_recovers(|_| {});
+}
+
+#[test]
+fn power_loss_with_deferred_page_syncs_leaves_the_old_or_the_new_checkpoint() {
+    assert_every_power_loss_recovers(StateStore::defer_page_syncs);
+}
+
+fn assert_every_power_loss_recovers(configure_store: fn(&mut StateStore)) {
     with_model(|_| ());
     let (directory, _cache, mut store, mut tree) = create_store(0);
+    configure_store(&mut store);
     store.save_checkpoint(&tree, &[0]).unwrap();
     with_model(|model| model.crash_images.clear());
     // These trees share no page with the store's, so they keep none of its slots from reuse.
