@@ -1,0 +1,74 @@
+# Complete results, and an audit that names the leaf
+
+All times are from a shared 32-core VM at a load average of 100 to 190, so CPU time is the better guide.
+
+## Reconcile: how to stop a node from omitting a result
+| option | cost | verdict |
+| --- | --- | --- |
+| ask a node for the deleted documents | smallest | an omission is invisible |
+| scan the log after the cursor | 1.5 us of CPU a leaf | needs a cursor, and grows with all writes |
+| **prove each document's header** | 2.6 us of CPU a document | chosen; `version` also says whether it changed |
+
+Groups and accounts do use the scan, because the caller supplies no list of them and state keys are hashes. That is the
+weak point: a day at 30,000 writes/s is 2.6 billion leaves, about an hour at the measured rate. A proven range read of
+the account subtree, and an index of groups by version, would remove the scan. Both change the protocol, and neither
+was built.
+
+Reporting each group once seemed to need a set of all changed groups. `previous_leaf_index` says whether a leaf is the
+group's first after the cursor, so the set holds only groups whose writes have had no effect so far.
+
+A trashed document's `version` does not say whether its ACL changed too. Leaving it out of `changed` would bring back
+a stale ACL on untrash, so its history is read back to the cursor. That costs a request each: 20,000 documents that were
+all trashed took 0.89 s, against 0.17 s for a typical mix.
+
+A misread id is dangerous, because an unknown document is active. Ids may hold spaces, commas and quotes, so trimming
+and not trimming are both wrong for some file. The ledger proves which reading was ever written, at one more read for
+each line that is not clean. Of 51 mechanically varied files, none was misread silently; four that changed an id's
+letter case, spaces or Unicode form gave another result with a warning.
+
+## Changes: where the cursor goes
+A follower that saves its cursor after writing to a pipe loses whatever is in the pipe when the consumer crashes. So
+`--follow` refuses `--save`, and cursors travel in the stream. A cursor holds only certified heads and therefore advances
+a shard at a time. A second format with leaf positions would avoid repeated changes, but `reconcile` and `audit` could
+not share it.
+
+Printing cost more than verifying. Escaping control characters by copying runs instead of single characters took
+2.07 million JSON lines from 7.7, 6.9 and 6.4 s of CPU to 5.8, 5.7 and 4.8 s, in alternating runs.
+
+## A fork from a power of two
+RFC 6962 omits the old root from a consistency proof when the old size is a power of two. A client on another branch
+then saw only a proof that failed, which shows nothing to a third party.
+
+| option | verdict |
+| --- | --- |
+| after a failure, request a second proof that contains that node | a new retry path in every client, and only reached in a fork |
+| **put the old root in front of such a proof** | 32 bytes on a rare proof |
+
+The second also removed the tracker's deferred verification, and the benchmark's avoidance of those sizes.
+
+## Locating a defect in an archive
+| option | verdict |
+| --- | --- |
+| report where the replay fails | wrong: an altered timestamp replays well, and an altered grant may fail at a later, intact leaf |
+| compare with the nodes' leaves | fails when the nodes share that archive |
+| **bisect over proven prefix roots** | one proof for an intact segment, about 18 more for a damaged one |
+
+A segment is replayed as it streams and verified at its end, so checkpoints are taken only there. The archive has its
+own position in the checkpoint. With a single position, a daily audit would read every leaf from the nodes before it
+was archived, and would never look at the archive.
+
+## A state that exceeds the cache
+With the state in memory, 2.07 million leaves took 3 to 4.7 s on 8 threads, which meets the goal of 300,000 leaves/s.
+With a cache of 256 MiB for a run that otherwise peaks at 1 GB, the first run took 35.5 s. The store synced after every 1,024 pages, to
+protect a WAL that an auditor does not have. Alternating runs:
+
+| page syncs | time | CPU |
+| --- | --- | --- |
+| every 1,024 pages | 18.9, 26.2, 36.8 s | 59, 58, 64 s |
+| **only at a checkpoint** | 15.4, 14.2, 13.8 s | 48, 47, 48 s |
+| the same, on tmpfs | 7.6 s | 41 s |
+
+The guess was that this would leave the audit bound by CPU, at about 7 s. That held only on tmpfs, so the rest is the
+busy disk. At 146,000 leaves/s this case misses the goal: each leaf loads, verifies and rewrites a page. At a billion
+records, eight shards in memory would need 30 to 50 GB. Replaying a long run of leaves in key order would touch each
+page once, but needs a second state machine, and the audit's value is that it runs the nodes' own.
