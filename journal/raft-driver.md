@@ -69,3 +69,10 @@ Both by scenario scripts, before the simulator existed.
   else from campaigning. It now hands over after 0.9 s without an append.
 - **Elections did not converge when a sync took 1 s.** The candidate's timer paused for its own sync, but expired during the
   voters' syncs, and random backoff was too slow to catch up. A replica now extends its timeout by twice the duration of its own sync.
+
+Later, by fuzzing:
+
+- **An epoch statement for another cell's shard panicked the node.** The message was added after the frame check, whose `match` had a catch-all arm;
+  it is exhaustive now. The first `peer_frame` target missed it in 86,000 runs, because a message had to have exactly the right length. Padding each input to
+  the length that decodes found it within a minute. Five minutes of each target afterwards found nothing: `peer_frame` 131,248 runs, `response_verifier`
+  2,844,262, `wal_reader` 40,222, `wal_record` 5,689,651.
