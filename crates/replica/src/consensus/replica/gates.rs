@@ -140,6 +140,7 @@ impl Replica {
             let term = self.raft.store().find_term(index).expect("the log has its durable entry");
             if (RaftPosition { term, index }) >= target {
                 self.pass_gate_1();
+                self.pass_sequence = context.wal.next_sequence();
             }
         }
         for read in std::mem::take(&mut self.raft.read_states) {
@@ -153,7 +154,12 @@ impl Replica {
             Gate::ReadingIndex { .. } if self.leader().is_some() => {
                 self.request_read_index(context)
             }
-            Gate::Applying { read_index } if self.raft.raft_log.applied >= read_index => {
+            // The fault model counts an active replica's disk as good, so after a crash it must
+            // be neither recorded as damaged nor missing from the mark.
+            Gate::Applying { read_index }
+                if self.raft.raft_log.applied >= read_index
+                    && self.pass_sequence <= context.wal.synced_sequence() =>
+            {
                 self.gate = Gate::Active;
             }
             _ => {}

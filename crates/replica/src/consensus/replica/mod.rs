@@ -60,6 +60,8 @@ pub(super) struct Replica {
     hard_state_sequence: u64,
     /// The last WAL record with an update for this shard.
     update_sequence: u64,
+    /// The WAL record that notes the passing of gate 1.
+    pass_sequence: u64,
 }
 
 impl Replica {
@@ -110,6 +112,7 @@ impl Replica {
             locations,
             hard_state_sequence: 0,
             update_sequence: 0,
+            pass_sequence: 0,
         };
         replica.update_voters(&context.cell);
         replica

@@ -173,3 +173,20 @@ fn a_cold_start_finishes_although_the_longest_log_has_an_unreadable_state() {
     cluster.driver_mut(1).handle_snapshot_required(SHARD);
     assert_recovers(&mut cluster, &NODES);
 }
+
+#[test]
+fn a_disk_no_longer_counts_as_damaged_once_its_replica_has_been_active() {
+    let mut cluster = start_with_revocation();
+    cluster.restart_wiped(3);
+    // The snapshot brings node 3 to its target without another WAL sync.
+    cluster.wait_until(|cluster| !cluster.host(3).fetches.is_empty());
+    cluster.host_mut(3).is_sync_stalled = true;
+    cluster.run_for_ms(3_000);
+    assert_eq!(cluster.get_state(3), ReplicaState::CatchingUp);
+    cluster.host_mut(3).is_sync_stalled = false;
+    cluster.wait_until_active(&[3]);
+    cluster.cut_power(&NODES);
+    cluster.start_nodes(&[1, 2, 3]);
+    (4..=5).for_each(|node| cluster.restart_wiped(node));
+    assert_recovers(&mut cluster, &NODES);
+}
