@@ -29,11 +29,18 @@ impl PortReservation {
         let block_count = port_count.div_ceil(BLOCK_PORT_COUNT.into());
         list_first_blocks(block_count, read_ephemeral_port_min().unwrap_or(u16::MAX))
             .into_iter()
+            .filter(|first| *first != 0)
             .find_map(|first| {
                 let guards: Option<_> = (first..).take(block_count).map(reserve_block).collect();
                 Some(Self { base_port: PORT_MIN + first * BLOCK_PORT_COUNT, _guards: guards? })
             })
             .ok_or(ClusterError::NoFreePorts { port_count })
+    }
+
+    /// Reserves the first block, which [`Self::new`] never uses, for a stored cluster whose manifest
+    /// fixes its ports. Returns `None` while that block is in use.
+    pub fn reserve_fixed_block() -> Option<Self> {
+        Some(Self { base_port: PORT_MIN, _guards: vec![reserve_block(0)?] })
     }
 
     /// Returns the lowest reserved port.

@@ -35,10 +35,20 @@ impl TemporaryCluster {
     pub fn create(program: impl Into<PathBuf>, options: InitOptions) -> Result<Self, ClusterError> {
         validate_node_count(options.node_count)?;
         let ports = PortReservation::new(3 * (options.node_count + SPARE_NODE_COUNT))?;
-        let mut guard =
+        let guard =
             tempfile::TempDir::with_prefix("freshledger-").with_path(&std::env::temp_dir())?;
         let options = InitOptions { base_port: ports.base_port(), ..options };
-        let directory = ClusterDirectory::init(guard.path(), options)?;
+        ClusterDirectory::init(guard.path(), options)?;
+        Self::adopt(program, guard, ports)
+    }
+
+    /// Takes ownership of the stopped cluster in `guard`, whose nodes listen on `ports`.
+    pub fn adopt(
+        program: impl Into<PathBuf>,
+        mut guard: tempfile::TempDir,
+        ports: PortReservation,
+    ) -> Result<Self, ClusterError> {
+        let directory = ClusterDirectory::open(guard.path())?;
         let runtime_prefix = directory.build_runtime_prefix(Path::new(LOCAL_RUNTIME_ROOT));
         let launcher = Launcher::with_watchdog(program.into(), directory.path(), &runtime_prefix)
             .with_path(Path::new("/bin/sh"))?;

@@ -1,10 +1,8 @@
 //! The files in `deploy/` agree with a running node.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
-
 use freshledger_protocol::NodeId;
 
+use crate::raw_connection::fetch_endpoint;
 use crate::support::{TestCluster, wait_until};
 
 #[test]
@@ -13,12 +11,10 @@ fn alerts_and_dashboard_use_only_exported_metrics() {
     cluster.run_successfully("grant plan user:alice editor --node 1");
     cluster.run_successfully("credential revoke writer --dir .");
     cluster.wait_until_unauthorized("heads --node 1");
-    let address = cluster.read_status()["nodes"][0]["metrics_address"].as_str().unwrap().to_owned();
     let mut metrics = String::new();
     let mut scrape_metrics = || {
-        let mut stream = TcpStream::connect(&address)?;
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
-        stream.read_to_string(&mut metrics).map(|_| metrics.contains("waiting_for_peer{"))
+        metrics += &fetch_endpoint(&cluster, NodeId(1), "/metrics").ok()?.1;
+        Some(metrics.contains("waiting_for_peer{"))
     };
     scrape_metrics().unwrap();
     // One metric exists only on a node that waits for its peers.

@@ -14,6 +14,7 @@ mod raw_connection;
 mod reconcile;
 mod replace;
 mod storage;
+mod stored_formats;
 mod support;
 mod wire_refusals;
 mod wire_responses;

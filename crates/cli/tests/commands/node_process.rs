@@ -22,7 +22,7 @@ fn create_cluster() -> TestCluster {
 #[track_caller]
 fn wait_for_endpoint(cluster: &TestCluster, path: &str, expected_code: u16, expected_body: &str) {
     wait_until(|| {
-        fetch_endpoint(cluster, path).ok() == Some((expected_code, expected_body.into()))
+        fetch_endpoint(cluster, NODE, path).ok() == Some((expected_code, expected_body.into()))
     });
 }
 
@@ -105,7 +105,7 @@ fn logs_metrics_and_errors_hold_no_secret_and_no_identifier() {
     cluster.run_json("delete private-document --node 1 --config reader.toml").expect_code(2);
     cluster.run_successfully("credential revoke writer --dir .");
     cluster.wait_until_unauthorized("heads --node 1");
-    let mut output = fetch_endpoint(&cluster, "/metrics").unwrap().1;
+    let mut output = fetch_endpoint(&cluster, NODE, "/metrics").unwrap().1;
     cluster.stop_node(NODE).unwrap();
     let log = cluster.read_file("nodes/1/node.log");
     assert!(log.contains("node started") && log.contains("node stopped"));

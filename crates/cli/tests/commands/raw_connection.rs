@@ -125,9 +125,13 @@ pub(crate) fn build_grants(shard: ShardId, grant_count: usize) -> ShardRequest {
     ShardRequest { writes: vec![write], ..ShardRequest::new(shard, 0) }
 }
 
-/// Returns the status code and the body of a monitoring endpoint of [`NODE`].
-pub(crate) fn fetch_endpoint(cluster: &TestCluster, path: &str) -> io::Result<(u16, String)> {
-    let address = cluster.load_node_config(NODE).unwrap().metrics_listen_address;
+/// Returns the status code and the body of a monitoring endpoint.
+pub(crate) fn fetch_endpoint(
+    cluster: &TestCluster,
+    node: NodeId,
+    path: &str,
+) -> io::Result<(u16, String)> {
+    let address = cluster.load_node_config(node).unwrap().metrics_listen_address;
     let (mut stream, mut response) = (std::net::TcpStream::connect(address)?, String::new());
     stream.set_read_timeout(Some(TIMEOUT))?;
     stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
@@ -138,7 +142,11 @@ pub(crate) fn fetch_endpoint(cluster: &TestCluster, path: &str) -> io::Result<(u
 
 /// Returns the value of the series `freshledger_{name}` on [`NODE`].
 pub(crate) fn fetch_metric(cluster: &TestCluster, name: &str) -> Option<u64> {
-    let (_, metrics) = fetch_endpoint(cluster, "/metrics").ok()?;
+    fetch_node_metric(cluster, NODE, name)
+}
+
+pub(crate) fn fetch_node_metric(cluster: &TestCluster, node: NodeId, name: &str) -> Option<u64> {
+    let (_, metrics) = fetch_endpoint(cluster, node, "/metrics").ok()?;
     let prefix = format!("freshledger_{name} ");
     metrics.lines().find_map(|line| line.strip_prefix(&prefix)?.parse().ok())
 }

@@ -7,7 +7,7 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientConfig, ClientOptions, Decision};
-use freshledger_cluster::{InitOptions, TemporaryCluster};
+use freshledger_cluster::{InitOptions, PortReservation, TemporaryCluster};
 use freshledger_protocol::{Identifier, Principal, Role};
 use futures_util::future::join_all;
 use serde_json::Value;
@@ -94,6 +94,10 @@ pub(crate) struct TestCluster(TemporaryCluster);
 impl TestCluster {
     pub(crate) fn create(options: InitOptions) -> Self {
         Self(TemporaryCluster::create(PROGRAM, options).unwrap())
+    }
+
+    pub(crate) fn adopt(directory: tempfile::TempDir, ports: PortReservation) -> Self {
+        Self(TemporaryCluster::adopt(PROGRAM, directory, ports).unwrap())
     }
 
     pub(crate) fn start_with_options(options: InitOptions) -> Self {

@@ -1,0 +1,217 @@
+//! Every version opens the files that earlier versions wrote. `docs/compatibility.md` explains how
+//! to add a fixture.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{
+    DocumentChange, Identifier, RequestId, Role, ShardId, Write, WriteBody,
+};
+use serde_json::Value;
+
+use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
+use crate::support::{TestCluster, wait_until};
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+/// Inside a fixture: commands, with the results that the version which wrote it got.
+const EXPECTATIONS_FILE: &str = "expectations.json";
+const SHARD_COUNT: u8 = 2;
+const STORAGE_SETTINGS: &str =
+    "[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\nbackup_horizon_days = 0";
+
+/// The arguments, the exit code and the JSON output of a command.
+type Expectation = (String, i32, Value);
+
+#[test]
+fn fixtures_of_all_versions_open_with_their_contents() {
+    let paths = fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
+    let paths: Vec<_> = paths.collect();
+    assert!(!paths.is_empty());
+    paths.iter().for_each(|path| check_fixture(path));
+}
+
+#[test]
+fn fixture_of_this_version_opens_with_its_contents() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    write_fixture(file.path());
+    check_fixture(file.path());
+    if let Ok(name) = std::env::var("FRESHLEDGER_NEW_FIXTURE") {
+        let path = Path::new(FIXTURE_DIRECTORY).join(format!("{name}.tar.xz"));
+        assert!(!path.exists(), "{path:?} exists, and a fixture is never replaced");
+        fs::write(path, fs::read(file).unwrap()).unwrap();
+    }
+}
+
+/// A signed manifest fixes the addresses, so all fixtures use the same ports, one at a time.
+fn reserve_ports() -> PortReservation {
+    let mut ports = None;
+    wait_until(|| {
+        ports = PortReservation::reserve_fixed_block();
+        ports.is_some()
+    });
+    ports.unwrap()
+}
+
+fn run_tar(options: &str, archive_path: &Path, directory: &Path) {
+    let mut command = Command::new("tar");
+    // The largest dictionary lets the nodes' equal files share their bytes.
+    command.env("XZ_OPT", "--lzma2=preset=3,dict=64MiB").args(options.split(' '));
+    command.arg(archive_path).arg("--directory").arg(directory).arg(".");
+    assert!(command.status().unwrap().success());
+}
+
+fn check_fixture(path: &Path) {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports());
+    run_tar("--extract --xz --file", path, directory.path());
+    let cluster = TestCluster::adopt(directory, ports);
+    cluster.start_stopped_nodes().unwrap();
+    let expectations: Vec<Expectation> =
+        serde_json::from_str(&cluster.read_file(EXPECTATIONS_FILE)).unwrap();
+    let old_heads = cluster.read_file("clients/reader/heads");
+    for node in cluster.list_node_ids().unwrap() {
+        // This client knows only the first epoch, and its heads are in the archived segment.
+        cluster.write_file("clients/reader/heads", &old_heads);
+        for (arguments, expected_code, expected) in &expectations {
+            let arguments = format!("{arguments} --node {node} --config reader.toml");
+            let actual = cluster.run_json(&arguments).expect_json(*expected_code);
+            assert!(has_fields(&actual, expected), "{arguments}: {actual}; expected {expected}");
+        }
+        // A node replaces what it cannot read with its peers' data, which would hide a failure.
+        for name in ["snapshots_installed_total", "fetched_segments_total", "repaired_pages_total"]
+        {
+            wait_until(|| {
+                fetch_node_metric(&cluster, node, name)
+                    .inspect(|count| assert_eq!(*count, 0, "{name}"))
+                    .is_some()
+            });
+        }
+        assert!(!cluster.node_directory(node).join("data/wal.damaged").exists());
+    }
+    let arguments = format!("verify proof.json --json --nonce {}", cluster.read_file("nonce"));
+    assert_eq!(cluster.run_command(&arguments).expect_json(0)["role"], "editor");
+    cluster.run_successfully("audit");
+    cluster.run_json("heads --config clients/leaked/client.toml").expect_error(2, "revoked");
+    // Without its stored start, the import would restore the revoked grant.
+    assert_eq!(cluster.run_successfully("import table.csv")["superseded_count"], 1);
+    assert_eq!(cluster.check_access("imported user:bob"), "denied");
+    cluster.run_script("grant plan user:erin owner; cluster replace --dir . --node 4");
+    assert_eq!(cluster.check_access("plan user:erin"), "owner");
+}
+
+/// Compares JSON values, and allows objects to gain fields.
+fn has_fields(actual: &Value, expected: &Value) -> bool {
+    match (actual, expected) {
+        (_, Value::Object(fields)) => {
+            fields.iter().all(|(key, value)| has_fields(&actual[key], value))
+        }
+        (Value::Array(actual), Value::Array(expected)) if actual.len() == expected.len() => {
+            actual.iter().zip(expected).all(|(actual, expected)| has_fields(actual, expected))
+        }
+        _ => actual == expected,
+    }
+}
+
+fn write_fixture(path: &Path) {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports());
+    let options = InitOptions {
+        shard_count: SHARD_COUNT,
+        base_port: ports.base_port(),
+        window: 1_024,
+        settings: STORAGE_SETTINGS.parse().unwrap(),
+        ..InitOptions::default()
+    };
+    ClusterDirectory::init(directory.path(), options).unwrap();
+    let cluster = TestCluster::adopt(directory, ports);
+    cluster.run_command("cluster renew-certificates --dir . --validity 100y").expect_code(0);
+    cluster.start_stopped_nodes().unwrap();
+    write_records(&cluster);
+    tokio::runtime::Runtime::new().unwrap().block_on(fill_first_segment(&cluster));
+    cluster.run_script("revoke imported user:bob; cluster replace --dir . --node 5");
+    let nodes = cluster.list_node_ids().unwrap();
+    for node in &nodes {
+        let segment = cluster.node_directory(*node).join("data/shards/00/log/000000000000.hashes");
+        wait_until(|| !segment.exists());
+        wait_until(|| fetch_node_metric(&cluster, *node, "cache_dirty_bytes") == Some(0));
+        let name = format!("nodes/{node}/node.toml");
+        cluster
+            .write_file(&name, cluster.read_file(&name).replace("seconds = 1", "seconds = 9999"));
+    }
+    cluster.stop_all_nodes().unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    // No checkpoint follows, so only the WAL makes these writes durable.
+    cluster.run_script("revoke plan user:alice; delete obsolete; delete-account user:dave");
+    cluster.write_file(
+        EXPECTATIONS_FILE,
+        serde_json::to_vec_pretty(&record_results(&cluster)).unwrap(),
+    );
+    cluster.kill_nodes(&nodes).unwrap();
+    // The reads above cached the archived segment on disk again, and its hashes do not compress.
+    let options = "--create --xz --numeric-owner --owner=0 --group=0 --exclude=node.log \
+                   --exclude=nodes/5/data --exclude=shards/00/log/000000000000.* --file";
+    run_tar(options, path, cluster.path());
+}
+
+/// Writes every kind of record and outcome, and the files that a client keeps.
+fn write_records(cluster: &TestCluster) {
+    let table = "document,principal,role\nimported,user:alice,owner\nimported,user:bob,viewer\n";
+    cluster.write_file("table.csv", table);
+    cluster.write_file("documents.txt", "plan\npublic\ndraft\nobsolete\nimported\n");
+    cluster.run_command("credential issue leaked --role writer --dir .").expect_code(0);
+    cluster.run_script(
+        "grant plan user:alice owner; grant plan group:staff editor; grant plan link:token viewer; \
+         grant plan service:indexer commenter; grant public anyone viewer; \
+         group add group:staff user:bob; group add group:staff user:carol; \
+         group remove group:staff user:carol; trash plan; untrash plan; untrash plan; trash draft; \
+         grant obsolete user:bob owner; import table.csv; credential revoke leaked --dir .",
+    );
+    cluster.run_json("trash plan --if-version none").expect_code(1);
+    cluster.run_successfully("heads --save cursor.json --config reader.toml");
+    let check = cluster.run_successfully("check plan user:bob --save-proof proof.json");
+    cluster.write_file("nonce", check["nonce"].as_str().unwrap());
+}
+
+/// The client's random request ids would not compress, so these writes have consecutive ones.
+async fn fill_first_segment(cluster: &TestCluster) {
+    let head_request = ShardRequest::new(ShardId(0), 0);
+    let build_body = |index: u32| WriteBody::Document {
+        document: Identifier::parse("document", format!("d{index}")).unwrap(),
+        changes: vec![DocumentChange::Grant("user:bob".parse().unwrap(), Role::Viewer)],
+    };
+    let is_on_shard = |body: &WriteBody| body.compute_shard(SHARD_COUNT) == head_request.shard;
+    let bodies = (0..1_000).map(build_body).filter(is_on_shard).cycle().take(1_000);
+    let mut connection = RawConnection::open(cluster, NODE, "writer").await;
+    let mut base_size = connection.fetch_answer(head_request.clone()).await.head.size;
+    while base_size < 67_000 {
+        let writes = bodies.clone().zip(u128::from(base_size)..).map(|(body, index)| Write {
+            request_id: RequestId(index.to_le_bytes()),
+            base_size,
+            if_version: None,
+            body,
+        });
+        let request = ShardRequest { writes: writes.collect(), ..head_request.clone() };
+        base_size = connection.fetch_answer(request).await.head.size;
+    }
+}
+
+fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
+    let commands = [
+        ("heads", 0),
+        ("acl plan", 0),
+        ("check plan user:bob --role editor", 0),
+        ("check plan link:token", 0),
+        ("check plan user:alice", 1),
+        ("check plan user:carol", 1),
+        ("check public user:dave", 1),
+        ("history plan", 0),
+        ("reconcile documents.txt --since cursor.json", 0),
+    ];
+    let record_result = |(arguments, code): (&str, i32)| {
+        let mut output = cluster.run_json(arguments).expect_json(code);
+        output.as_object_mut().unwrap().remove("nonce");
+        (arguments.to_owned(), code, output)
+    };
+    commands.map(record_result).into()
+}
