@@ -13,6 +13,7 @@ use freshledger_protocol::{
 use serde_json::Value;
 
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
+use crate::storage::get_archived_path;
 use crate::support::{TestCluster, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -92,7 +93,7 @@ fn check_fixture(path: &Path) {
     }
     let arguments = format!("verify proof.json --json --nonce {}", cluster.read_file("nonce"));
     assert_eq!(cluster.run_command(&arguments).expect_json(0)["role"], "editor");
-    cluster.run_successfully("audit");
+    cluster.run_script("audit; audit --state audit");
     cluster.run_json("heads --config clients/leaked/client.toml").expect_error(2, "revoked");
     // Without its stored start, the import would restore the revoked grant.
     assert_eq!(cluster.run_successfully("import table.csv")["superseded_count"], 1);
@@ -132,8 +133,7 @@ fn write_fixture(path: &Path) {
     cluster.run_script("revoke imported user:bob; cluster replace --dir . --node 5");
     let nodes = cluster.list_node_ids().unwrap();
     for node in &nodes {
-        let segment = cluster.node_directory(*node).join("data/shards/00/log/000000000000.hashes");
-        wait_until(|| !segment.exists());
+        wait_until(|| get_archived_path(&cluster, *node).exists());
         wait_until(|| fetch_node_metric(&cluster, *node, "cache_dirty_bytes") == Some(0));
         let name = format!("nodes/{node}/node.toml");
         cluster
@@ -148,7 +148,7 @@ fn write_fixture(path: &Path) {
         serde_json::to_vec_pretty(&record_results(&cluster)).unwrap(),
     );
     cluster.kill_nodes(&nodes).unwrap();
-    // The reads above cached the archived segment on disk again, and its hashes do not compress.
+    // The local copy of the archived segment is only a cache, and its hashes do not compress.
     let options = "--create --xz --numeric-owner --owner=0 --group=0 --exclude=node.log \
                    --exclude=nodes/5/data --exclude=shards/00/log/000000000000.* --file";
     run_tar(options, path, cluster.path());
@@ -169,6 +169,7 @@ fn write_records(cluster: &TestCluster) {
     );
     cluster.run_json("trash plan --if-version none").expect_code(1);
     cluster.run_successfully("heads --save cursor.json --config reader.toml");
+    cluster.run_successfully("audit --state audit");
     let check = cluster.run_successfully("check plan user:bob --save-proof proof.json");
     cluster.write_file("nonce", check["nonce"].as_str().unwrap());
 }
