@@ -55,6 +55,8 @@ async fn invalid_frames_close_the_connection_with_their_cause() {
         (encode(&hello[4..20]), "malformed encoding"),
         (encode_hello(foreign), "root key did not sign the credential"),
         (append_to_hello(&vec![0; (1 << 20) + 1]), "1048577 bytes exceeds the limit of 1048576"),
+        // This frame exceeds the socket buffers, so the client still writes when it is refused.
+        (append_to_hello(&vec![0; 16 << 20]), "16777216 bytes exceeds the limit of 1048576"),
         (append_to_hello(&[]), "malformed encoding"),
         (append_to_hello(&write[..write.len() - 1]), "malformed encoding"),
         (append_to_hello(&[&write[..], &[0]].concat()), "malformed encoding"),

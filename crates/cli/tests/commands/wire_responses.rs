@@ -1,5 +1,7 @@
 //! The order and size of the responses on one connection, and admission.
 
+use std::fs::File;
+use std::path::Path;
 use std::time::Duration;
 
 use freshledger_cluster::InitOptions;
@@ -9,6 +11,7 @@ use freshledger_protocol::{
     EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask,
 };
 use freshledger_verifier::{Acceptance, HeadTracker, SignatureCache};
+use rustix::fs::{Advice, fadvise};
 
 use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, fetch_metric, find_document,
@@ -37,6 +40,11 @@ async fn write_large_acl(connection: &mut RawConnection, shard: ShardId) -> Shar
     ShardRequest { reads, ..ShardRequest::new(shard, 0) }
 }
 
+/// A node reads what the kernel has cached without a disk reader thread.
+fn evict_file(path: &Path) {
+    fadvise(File::open(path).unwrap(), 0, None, Advice::DontNeed).unwrap();
+}
+
 #[tokio::test]
 async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
     let cluster = start_cluster("[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1");
@@ -54,7 +62,13 @@ async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
     // Each slow answer is followed by fast ones at larger sizes, which must not overtake it.
     for index in 0..200 {
         writer.send_request(build_request(vec![build_grants(SHARD, 1)])).await;
-        let read = if index % 25 == 0 { cold_read.clone() } else { ShardRequest::new(SHARD, 0) };
+        let read = if index % 25 == 0 {
+            evict_file(&cluster.path().join("nodes/1/data/shards/00/state/pages"));
+            evict_file(&cluster.path().join("nodes/1/data/shards/00/log/000000000000.leaves"));
+            cold_read.clone()
+        } else {
+            ShardRequest::new(SHARD, 0)
+        };
         requests.push(tracker.begin_request(Nonce(rand::random()), false, vec![read]));
         connection.send_request(Request::Certified(requests[index].request().clone())).await;
         tokio::time::sleep(Duration::from_millis(1)).await;

@@ -22,8 +22,8 @@ use super::session::Session;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client that does not read its responses is disconnected, which releases what it holds.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// After a refusal of the connection, the time that the client has to read it.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// After a refusal of the connection, the time that the client has to end its write and read.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const HELLO_BYTES_MAX: usize = 1_024;
 /// Responses are coalesced into one write up to this size.
 const WRITE_BYTES_MAX: usize = 64 << 10;
