@@ -80,7 +80,7 @@ fn check_fixture(path: &Path) {
             let actual = cluster.run_json(&arguments).expect_json(*expected_code);
             assert!(has_fields(&actual, expected), "{arguments}: {actual}; expected {expected}");
         }
-        // A node replaces what it cannot read with its peers' data, which would hide a failure.
+        // A node rebuilds what it cannot read from its WAL or its peers, which hides a failure.
         for name in ["snapshots_installed_total", "fetched_segments_total", "repaired_pages_total"]
         {
             wait_until(|| {
@@ -89,7 +89,9 @@ fn check_fixture(path: &Path) {
                     .is_some()
             });
         }
-        assert!(!cluster.node_directory(node).join("data/wal.damaged").exists());
+        let log = cluster.read_file(&format!("nodes/{node}/node.log"));
+        let startup_log = log.split_once("node started").unwrap().0;
+        assert!(!startup_log.contains("WARN"), "{startup_log}");
     }
     let arguments = format!("verify proof.json --json --nonce {}", cluster.read_file("nonce"));
     assert_eq!(cluster.run_command(&arguments).expect_json(0)["role"], "editor");

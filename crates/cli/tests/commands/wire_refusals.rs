@@ -70,7 +70,7 @@ async fn invalid_frames_close_the_connection_with_their_cause() {
         expect_refusal(frame.response, expected_text);
     }
     assert_logs_are_empty(&mut RawConnection::open(&cluster, NODE, "writer").await).await;
-    wait_until(|| fetch_metric(&cluster, "refusals_total{reason=\"invalid\"}") == Some(9));
+    wait_until(|| fetch_metric(&cluster, "refusals_total{reason=\"invalid\"}") == Some(10));
 }
 
 #[tokio::test]
