@@ -34,3 +34,8 @@ client had sent two requests of one step to the same node, so its nonce was in t
 `nonce_count` is loose for a similar reason: a path at index 0 has the same shape at sizes 3 and 4. Both variants
 prove the same statement, that the nonce is under the signed root. Signing the count would cost 4 bytes and still leave
 the first case. So the format stays, and the test skips these 8 bytes.
+
+## Following a change
+
+Consistency proofs on the wire later gained a leading old root at power-of-two sizes. The three new sentences in
+log-tree.md were enough to follow it, without opening the prover or the verifier.

@@ -1,10 +1,14 @@
 """The agent fails closed."""
 
 import contextlib
+import http.client
+import json
 import shutil
 
+import pytest
+
 from independent_verifier import keys
-from local_agent import build_evaluation, start_agent
+from local_agent import JSON_HEADERS, build_evaluation, start_agent
 from local_cluster import pause_nodes, run_program, start_cluster, wait_until
 
 
@@ -45,6 +49,20 @@ def test_outage_is_never_a_decision(cluster, manifest, config_path):
                 assert (reply.status, reply.headers["Retry-After"]) == (503, "1"), path
             wait_until(lambda: get_batch_outcomes() == [None, "allowed"])
         wait_until(lambda: agent.send_request("POST", "/v1/check", checks[0]).status == 200)
+
+
+def test_outage_aborts_a_change_stream(cluster, agent, config_path):
+    body = json.dumps({"since": agent.post("/v1/heads")["cursor"], "follow": True})
+    with (
+        start_agent(config_path, timeout="3s") as follower,
+        contextlib.closing(follower.open_connection()) as connection,
+    ):
+        wait_until(lambda: follower.get("/ready").status == 200)
+        connection.request("POST", "/v1/changes", body, JSON_HEADERS)
+        stream = connection.getresponse()
+        assert json.loads(stream.readline())["is_caught_up"]
+        with pause_majority(cluster), pytest.raises(http.client.IncompleteRead):
+            stream.read()
 
 
 def test_ready_lists_the_uncertified_shards(cluster, manifest, config_path):

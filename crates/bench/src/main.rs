@@ -7,6 +7,7 @@ mod deployment;
 mod etcd;
 mod fault;
 mod generator;
+mod interfaces;
 mod latencies;
 mod ledger;
 mod measurement;
@@ -73,6 +74,9 @@ fn run_command(command: Command) -> Result<ExitCode> {
                 &ledger::load_part(&options.config, options.dataset, options.part)?,
                 options.json,
             )?;
+        }
+        Command::Agent(options) => {
+            print_output(&interfaces::compare_interfaces(&options)?, options.json)?
         }
         Command::Node { config } => freshledger_cluster::run_node_process(&config)?,
         Command::Worker => worker::run_worker()?,

@@ -32,6 +32,8 @@ pub(crate) enum Command {
         mut_arg("write_clients", |arg| arg.hide(true))
     )]
     Writes(StreamOptions),
+    /// Times each feature through the library, the agent and the command line, on 5 nodes
+    Agent(crate::interfaces::InterfaceOptions),
     /// Writes the data set into a running cluster
     Load(LoadOptions),
     /// Combines the --output files of all parts of a run into one report

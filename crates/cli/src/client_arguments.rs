@@ -85,7 +85,7 @@ impl ClientArguments {
         self.run_on_runtime(Builder::new_multi_thread(), operation)
     }
 
-    fn run_on_runtime<T>(
+    pub(crate) fn run_on_runtime<T>(
         &self,
         mut builder: Builder,
         operation: impl AsyncFnOnce(&Client) -> anyhow::Result<T>,

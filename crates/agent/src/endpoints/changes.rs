@@ -6,19 +6,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_audit::{ChangeFeed, ChangeFilter};
+use freshledger_audit::{Change, ChangeFeed, ChangeFilter};
 use futures_util::{StreamExt, stream};
 use hyper::body::Frame;
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::cursor::Cursor;
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorKind};
 use crate::response::{ApiResult, build_stream_response};
 
 const FOLLOW_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A cursor is as large as about 100 changes, so this keeps cursors near 1% of a long stream.
 const CHANGES_PER_CURSOR: usize = 10_000;
+/// Pages are encoded on other threads, so that the feed keeps fetching: see journal/agent.md.
+const CONCURRENT_ENCODINGS_MAX: usize = 4;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,6 +37,11 @@ pub(crate) struct ChangesInput {
 struct CursorLine {
     is_caught_up: bool,
     cursor: Cursor,
+}
+
+struct Page {
+    changes: Vec<Change>,
+    cursor_line: Option<CursorLine>,
 }
 
 struct ChangeStream {
@@ -59,45 +66,56 @@ pub(crate) async fn handle_changes(state: &Arc<State>, input: ChangesInput) -> A
         is_caught_up: false,
         changes_since_cursor: 0,
     };
-    let frames = stream::try_unfold(changes, |mut changes| async {
-        let lines = changes.read_lines().await.inspect_err(|error| {
+    let pages = stream::try_unfold(changes, |mut changes| async {
+        let page = changes.read_page().await.inspect_err(|error| {
             changes.state.readiness.record_error(error);
             tracing::warn!(%error, "aborting a change stream");
         })?;
-        Ok(lines.map(|lines| (Frame::data(lines.into()), changes)))
+        Ok::<_, ApiError>(page.map(|page| (page, changes)))
     });
-    Ok(build_stream_response(frames.boxed()))
+    let frames = pages.map(|page| async {
+        let page = page?;
+        let lines = tokio::task::spawn_blocking(move || page.encode_lines()).await;
+        Ok(Frame::data(lines.map_err(|error| ApiError::new(ErrorKind::Internal, error))?.into()))
+    });
+    Ok(build_stream_response(frames.buffered(CONCURRENT_ENCODINGS_MAX).boxed()))
 }
 
 impl ChangeStream {
     /// Returns one or more lines, or `None` at the end, which always follows a caught-up cursor.
-    async fn read_lines(&mut self) -> Result<Option<Vec<u8>>, ApiError> {
-        let mut lines = Vec::new();
-        while lines.is_empty() {
-            if self.is_pass_complete && !self.wait_for_next_pass().await {
-                return Ok(None);
-            }
-            let page = self.feed.read_changes().await?;
-            self.is_pass_complete = page.is_none();
-            for change in page.iter().flatten() {
-                append_line(&mut lines, change);
-                self.changes_since_cursor += 1;
-                self.is_caught_up = false;
-            }
+    async fn read_page(&mut self) -> Result<Option<Page>, ApiError> {
+        while !self.is_pass_complete || self.wait_for_next_pass().await {
+            let changes = self.feed.read_changes().await?;
+            self.is_pass_complete = changes.is_none();
+            let mut page = Page { changes: changes.unwrap_or_default(), cursor_line: None };
+            self.changes_since_cursor += page.changes.len();
+            self.is_caught_up &= page.changes.is_empty();
             let has_caught_up = self.is_pass_complete && !self.is_caught_up;
             if has_caught_up || self.changes_since_cursor >= CHANGES_PER_CURSOR {
                 (self.is_caught_up, self.changes_since_cursor) = (has_caught_up, 0);
                 let cursor = self.feed.cursor().into();
-                append_line(&mut lines, &CursorLine { is_caught_up: has_caught_up, cursor });
+                page.cursor_line = Some(CursorLine { is_caught_up: has_caught_up, cursor });
+            }
+            if !page.changes.is_empty() || page.cursor_line.is_some() {
+                return Ok(Some(page));
             }
         }
-        Ok(Some(lines))
+        Ok(None)
     }
 
     /// Returns `false` if there is no next pass.
     async fn wait_for_next_pass(&mut self) -> bool {
         let delay = tokio::time::sleep(FOLLOW_POLL_INTERVAL);
         self.is_following && self.state.shutdown.run_until_cancelled(delay).await.is_some()
+    }
+}
+
+impl Page {
+    fn encode_lines(self) -> Vec<u8> {
+        let mut lines = Vec::new();
+        self.changes.iter().for_each(|change| append_line(&mut lines, change));
+        self.cursor_line.iter().for_each(|cursor_line| append_line(&mut lines, cursor_line));
+        lines
     }
 }
 

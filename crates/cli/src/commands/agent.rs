@@ -14,6 +14,9 @@ use crate::client_arguments::{ClientArguments, save_fork_evidence};
 use crate::output::{Report, print_report};
 use crate::values::parse_duration;
 
+/// With 32 threads, concurrent single checks were over a quarter slower: see journal/agent.md.
+const WORKER_THREADS_MAX: usize = 4;
+
 #[derive(Debug, Args)]
 pub(crate) struct AgentArguments {
     /// The Unix socket, which only this user can call [default: agent.sock beside the head file]
@@ -62,7 +65,9 @@ pub(crate) fn run_agent(arguments: AgentArguments, is_json: bool) -> anyhow::Res
         drain_timeout: arguments.drain_timeout,
         fork_handler: Box::new(move |evidence| save_fork_evidence(&head_file, evidence)),
     };
-    arguments.client.run_parallel_operation(async |client| {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.worker_threads(std::thread::available_parallelism()?.get().min(WORKER_THREADS_MAX));
+    arguments.client.run_on_runtime(runtime, async |client| {
         let stop_signal = register_stop_signals()?;
         let agent = Agent::bind(client.clone(), options)?;
         let url = agent.tcp_address().map(|address| format!("http://{address}"));
