@@ -23,7 +23,9 @@ class Reply:
 
 
 def validate_value(value, media):
-    Draft202012Validator(media["schema"] | {"components": OPENAPI["components"]}).validate(value)
+    validator = Draft202012Validator(media["schema"] | {"components": OPENAPI["components"]})
+    violations = [f"{error.json_path}: {error.message}" for error in validator.iter_errors(value)]
+    assert not violations, violations
 
 
 def parse_reply(operation, response):
