@@ -221,7 +221,12 @@ def test_reconcile_reports_what_the_cursor_missed(agent, document):
     agent.post("/v1/group/add", group=group, principal=user)
     agent.post("/v1/delete-account", principal=user)
 
-    expected = {"deleted": [deleted], "trashed": [trashed], "changed": [changed], "unknown_count": 1}
+    expected = {
+        "deleted": [deleted],
+        "trashed": [trashed],
+        "changed": [changed],
+        "unknown_count": 1,
+    }
     request = {"documents": [*documents, document], "since": cursor}
     assert agent.post("/v1/reconcile", **request, documents_only=True) == expected
     result = agent.post("/v1/reconcile", **request)
