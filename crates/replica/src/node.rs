@@ -76,7 +76,7 @@ impl Node {
 
     /// Handles a frame from the authenticated peer `from`.
     pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), FrameError> {
-        for message in self.track_epoch(|consensus| consensus.handle_peer_frame(from, frame))? {
+        for message in self.track_signers(|consensus| consensus.handle_peer_frame(from, frame))? {
             self.certification.handle_message(&mut self.consensus, from, message);
         }
         Ok(())
@@ -85,7 +85,7 @@ impl Node {
     /// Adopts an operator's manifest if it is newer, passes it to the peers, and starts the
     /// membership change that it describes. Repeating the call has no effect.
     pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), MembershipError> {
-        self.track_epoch(|consensus| consensus.handle_manifest(manifest))
+        self.track_signers(|consensus| consensus.handle_manifest(manifest))
     }
 
     /// Returns the newest manifest that the node holds.
@@ -167,12 +167,14 @@ impl Node {
         }
     }
 
-    /// Runs an input that may make the node adopt a manifest.
-    fn track_epoch<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
-        let previous_epoch = self.consensus.cell().epoch;
+    /// Runs an input that may reveal a newer epoch, or a newer incarnation of any member.
+    fn track_signers<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
+        let identify_signers =
+            |consensus: &Consensus| (consensus.cell().epoch, consensus.sum_incarnations());
+        let previous_signers = identify_signers(&self.consensus);
         let result = handle_input(&mut self.consensus);
-        if self.consensus.cell().epoch != previous_epoch {
-            self.certification.handle_epoch_change();
+        if identify_signers(&self.consensus) != previous_signers {
+            self.certification.handle_signer_change();
         }
         result
     }

@@ -86,6 +86,9 @@ pub enum Fault {
     Pause(u32),
     /// Resumes a paused process.
     Resume(u32),
+    /// Suspends an idle node's host and starts the node on an empty second host, with the same key.
+    /// A repeat suspends the second host and resumes the first one's process.
+    SwitchHost(u32),
     /// Copies a node's disk for a later rollback.
     BackUpDisk(u32),
     /// Kills a node and damages its disk, unless two other disks are bad.
@@ -132,6 +135,7 @@ impl World {
             Fault::Start(node) => hosts[node].start_process(environment)?,
             Fault::Pause(node) => hosts[node].pause_process(),
             Fault::Resume(node) => hosts[node].resume_process(environment),
+            Fault::SwitchHost(node) => hosts[node].switch_host(environment)?,
             Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
             Fault::DamageDisk(node, fault) => {
                 if may_damage_disk(hosts, node) {

@@ -102,9 +102,11 @@ impl Certification {
         }
     }
 
-    /// Forgets every floor and proposal, so that nothing is signed for the previous epoch. Later
-    /// floors are recorded only after the new epoch's activation leaf.
-    pub(crate) fn handle_epoch_change(&mut self) {
+    /// Forgets every floor, proposal and collected signature, after a newer epoch or incarnation.
+    ///
+    /// Nothing may be signed for the previous epoch. And the process of an older incarnation may
+    /// only have been paused, so its floors omit what the newer one signed with the same key.
+    pub(crate) fn handle_signer_change(&mut self) {
         self.signer = Signer::default();
         self.context.forget_signed_heads();
         self.coordinator.abandon_rounds(&mut self.requests);

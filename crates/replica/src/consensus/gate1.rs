@@ -30,6 +30,11 @@ impl Consensus {
         self.request_recovery();
     }
 
+    /// Returns a value that changes whenever the node learns or takes a newer incarnation.
+    pub(crate) fn sum_incarnations(&self) -> u128 {
+        self.node_state.incarnations.iter().map(|(_, incarnation)| u128::from(incarnation.0)).sum()
+    }
+
     /// Merges the frame's vector, and returns whether its messages may be handled.
     pub(super) fn admit_frame(&mut self, from: NodeId, frame: &Frame) -> bool {
         let own_id = self.context.node;

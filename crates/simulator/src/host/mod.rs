@@ -113,6 +113,8 @@ pub(crate) struct Host {
     process: Option<Process>,
     /// While the process is paused, the events that it has not handled.
     paused_events: Option<Vec<HostEvent>>,
+    /// A paused and unreachable host with the same node id and key.
+    suspended_host: Option<Box<Host>>,
 }
 
 impl Host {
@@ -137,7 +139,27 @@ impl Host {
             mark: None,
             process_id: 0,
         };
-        Self { machine, backup: disk, process: None, paused_events: None }
+        Self { machine, backup: disk, process: None, paused_events: None, suspended_host: None }
+    }
+
+    fn create_empty(environment: &mut Environment, node: NodeId) -> Self {
+        let mut host = Self::format(environment, node);
+        (host.machine.disk, host.backup) = Default::default();
+        host.machine.is_disk_bad = true;
+        host
+    }
+
+    /// Suspends this host, and resumes the suspended one or starts one with an empty disk.
+    pub(crate) fn switch_host(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        assert!(self.is_wal_synced(), "a suspended host would lose its pending sync");
+        let next = match self.suspended_host.take() {
+            Some(host) => *host,
+            None => Self::create_empty(environment, self.machine.node),
+        };
+        self.suspended_host = Some(Box::new(std::mem::replace(self, next)));
+        self.start_process(environment)?;
+        let process_id = self.machine.process_id;
+        self.handle_event(environment, HostEvent::Task { process_id, task: Task::Wake })
     }
 
     pub(crate) fn get_status(&self) -> Option<&NodeStatus> {
@@ -257,10 +279,7 @@ impl Hosts {
     }
 
     pub(crate) fn add_empty_host(&mut self, environment: &mut Environment, node: NodeId) {
-        let mut host = Host::format(environment, node);
-        (host.machine.disk, host.backup) = Default::default();
-        host.machine.is_disk_bad = true;
-        self.0.push(host);
+        self.0.push(Host::create_empty(environment, node));
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Host> {

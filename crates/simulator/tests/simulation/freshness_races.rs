@@ -6,7 +6,7 @@ use freshledger_protocol::{DocumentChange, GroupChange, Role};
 use freshledger_simulator::workload::{
     build_check, build_document_write, build_group, build_group_write, build_user,
 };
-use freshledger_simulator::{Call, CallResult, Config, CrashKind, LinkState};
+use freshledger_simulator::{Call, CallResult, Config, CrashKind, Fault, LinkState, World};
 
 use crate::script::*;
 
@@ -69,6 +69,42 @@ pub(crate) fn a_round_first_seen_before_gate_2_gets_its_floor_after_gate_2() -> 
     // Node 3 becomes active, and then gets the same proposal again.
     world.partition_network(&[&[1, 2, 3], &[3, 4, 5]])?;
     world.wait_until_active(&[3])?;
+    assert_eq!(world.wait_for_result(check)?, CallResult::Unknown);
+    assert_denied_after_healing(&mut world)
+}
+
+/// Returns a world in which node 3 signed the revocation on a second host, and its first process
+/// has just resumed. Node 4 knows neither of the revocation nor of the second host's incarnation.
+fn resume_superseded_process() -> ScriptResult<World> {
+    let mut world = start_with_grant(Config::default())?;
+    world.partition_network(&[&[1, 2, 3, 5]])?;
+    world.inject_fault(Fault::SwitchHost(3))?;
+    world.wait_until_active(&[3])?;
+    world.partition_network(&[&[1, 2, 3]])?;
+    complete_change(&mut world, &[1], build_revocation())?;
+    world.partition_network(&[&[1, 2]])?;
+    world.run_for(Duration::from_millis(10))?;
+    world.inject_fault(Fault::SwitchHost(3))?;
+    Ok(world)
+}
+
+#[test]
+fn a_process_that_repeats_gate_1_forgets_its_floors() -> ScriptResult {
+    let mut world = resume_superseded_process()?;
+    world.partition_network(&[&[1, 2, 3], &[3, 4, 5]])?;
+    world.wait_until("the apply of node 3", |world| get_size(world, 3) == 2)?;
+    world.wait_until_active(&[3])?;
+    assert_eq!(run_check(&mut world, &[4])?, CallResult::Unknown);
+    assert_denied_after_healing(&mut world)
+}
+
+#[test]
+fn a_coordinator_discards_the_signature_of_a_superseded_process() -> ScriptResult {
+    let mut world = resume_superseded_process()?;
+    world.partition_network(&[&[3, 4]])?;
+    let check = start_check(&mut world, &[4]);
+    world.run_for(Duration::from_millis(20))?;
+    world.partition_network(&[&[4, 5]])?;
     assert_eq!(world.wait_for_result(check)?, CallResult::Unknown);
     assert_denied_after_healing(&mut world)
 }

@@ -356,7 +356,7 @@ fn a_proposal_from_before_an_epoch_change_is_neither_signed_nor_certified_after_
         // With this signer paused, only the first proposal can be certified.
         cell.nodes[2].is_paused = true;
         if let Some(index) = changed_node {
-            cell.nodes[index].certification.handle_epoch_change();
+            cell.nodes[index].certification.handle_signer_change();
         }
         cell.nodes[1].raft.stalled_shards = ShardMask::EMPTY;
         cell.run_for(ROUND_TRIP);
