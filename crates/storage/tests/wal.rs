@@ -151,3 +151,28 @@ fn sync_keeps_failing_after_an_error() {
     fs::remove_dir(&spare_path).unwrap();
     assert!(wal.sync().is_err());
 }
+
+#[test]
+fn sync_fails_after_the_open_segment_is_removed_replaced_or_overwritten() {
+    let faults: [fn(&Path, &[u8]); 4] = [
+        |path, _| fs::remove_file(path).unwrap(),
+        |path, backup| fs::write(path, backup).unwrap(),
+        |path, backup| fs::remove_file(path).and_then(|()| fs::write(path, backup)).unwrap(),
+        |path, _| {
+            let current = fs::read(path).unwrap();
+            fs::remove_file(path).and_then(|()| fs::write(path, current)).unwrap();
+        },
+    ];
+    // The larger record starts another segment if a spare one is ready.
+    for (fault_index, record_bytes) in [(0, 1), (1, 1), (2, 1), (3, 1), (1, SEGMENT_BYTES)] {
+        let directory = tempfile::tempdir().unwrap();
+        commit_record(&mut create_wal(directory.path()), b"in the backup");
+        let mut wal = Wal::open(directory.path()).unwrap().0;
+        let path = get_segment_path(directory.path(), 1);
+        let backup = fs::read(&path).unwrap();
+        commit_record(&mut wal, b"acknowledged");
+        faults[fault_index](&path, &backup);
+        wal.append(&vec![0; record_bytes]);
+        assert!(wal.sync().is_err(), "fault {fault_index}, record of {record_bytes} bytes");
+    }
+}

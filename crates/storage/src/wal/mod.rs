@@ -17,7 +17,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
 
 use self::allocator::Allocator;
-use self::frame::{FrameHeader, WalId, encode_frame};
+use self::frame::{ALIGNMENT_BYTES, FrameHeader, WalId, encode_frame};
 pub use self::replay::{WalRecord, WalReplay};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -51,20 +51,46 @@ struct OpenSegment {
     file: File,
     offset: u64,
     allocated_bytes: u64,
+    last_frame: Option<FrameStart>,
 }
+
+/// The offset and the first sector of a written frame.
+type FrameStart = (u64, [u8; ALIGNMENT_BYTES]);
 
 impl OpenSegment {
     fn open(directory: &Path, number: u64, offset: u64) -> Result<Self, StorageError> {
         let path = get_segment_path(directory, number);
         let file = open_for_writing(&path)?;
         let allocated_bytes = file.metadata().with_path(&path)?.len();
-        Ok(Self { path, file, offset, allocated_bytes })
+        Ok(Self { path, file, offset, allocated_bytes, last_frame: None })
     }
 
     fn write_frame(&mut self, frame: &[u8]) -> Result<(), StorageError> {
         self.file.write_all_at(frame, self.offset).with_path(&self.path)?;
+        self.file.sync_data().with_path(&self.path)?;
+        let start = (self.offset, *frame.first_chunk().expect("a frame fills whole sectors"));
         self.offset += frame.len() as u64;
-        self.file.sync_data().with_path(&self.path)
+        let previous = self.last_frame.replace(start);
+        self.verify_frames(previous.iter().chain([&start]))
+    }
+
+    /// Fails unless the file at `path` holds `frames`. If a backup were restored under a running
+    /// process, it would otherwise go on acknowledging records that no restart can read.
+    fn verify_frames<'a>(
+        &self,
+        frames: impl IntoIterator<Item = &'a FrameStart>,
+    ) -> Result<(), StorageError> {
+        let file = File::open(&self.path).with_path(&self.path)?;
+        let mut sector = [0; ALIGNMENT_BYTES];
+        for (offset, expected) in frames {
+            file.read_exact_at(&mut sector, *offset).with_path(&self.path)?;
+            if sector != *expected {
+                let reason =
+                    format!("the frame at offset {offset} was replaced while the WAL was open");
+                return Err(io::Error::other(reason)).with_path(&self.path);
+            }
+        }
+        Ok(())
     }
 }
 
@@ -174,6 +200,7 @@ impl Wal {
         if self.current.offset + self.frame_buffer.len() as u64 > self.current.allocated_bytes
             && let Some(number) = self.allocator.take_spare()?
         {
+            self.current.verify_frames(&self.current.last_frame)?;
             self.current = OpenSegment::open(&self.directory, number, 0)?;
             self.segments
                 .push_back(SegmentStart { number, previous_sequence: self.position.sequence });
