@@ -1,8 +1,8 @@
-//! The archive on a real S3-compatible server: the SeaweedFS program that
+//! The archive on a faulty mock of S3, and on a real S3-compatible server: the SeaweedFS program that
 //! `FRESHLEDGER_SEAWEEDFS` names, started on loopback.
 
 use std::ffi::OsStr;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::prove_consistency;
 use freshledger_storage::archive::Archive;
+use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
 
 use crate::archive::assert_round_trip;
 use crate::fixture::*;
@@ -74,15 +75,8 @@ impl Drop for Server {
     }
 }
 
-#[test]
-fn segments_survive_a_round_trip_through_s3() {
-    let Some(program) = std::env::var_os(PROGRAM_VARIABLE) else {
-        eprintln!("skipped the S3 test: {PROGRAM_VARIABLE} is not set");
-        return;
-    };
-    let server_directory = tempfile::tempdir().unwrap();
-    let server = Server::start(&program, server_directory.path());
-    let endpoint = format!("http://127.0.0.1:{}", server.s3_port);
+fn create_s3_fixture(port: u16) -> Fixture {
+    let endpoint = format!("http://127.0.0.1:{port}");
     // The S3-specific endpoint takes precedence over any endpoint in the environment.
     let options = [
         ("aws_endpoint_url_s3", &*endpoint),
@@ -93,7 +87,44 @@ fn segments_survive_a_round_trip_through_s3() {
     let options = options.map(|(key, value)| (key.to_owned(), value.to_owned())).into();
     let archive =
         Archive::open_s3("s3://ledger/prefix", &options, RUNTIME.handle().clone()).unwrap();
-    let fixture = Fixture { archive: archive.join("shard"), ..Fixture::new() };
+    Fixture { archive: archive.join("shard"), ..Fixture::new() }
+}
+
+/// Answers one request as an object store that acknowledges every upload and stores nothing.
+fn discard_upload(mut stream: &TcpStream) {
+    let mut reader = BufReader::new(stream);
+    let lines = reader.by_ref().lines().map(Result::unwrap);
+    let lines: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
+    let length = lines.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+    std::io::copy(&mut reader.take(length.unwrap_or(0)), &mut std::io::sink()).unwrap();
+    let status = if lines[0].starts_with("PUT") { "200 OK" } else { "404 Not Found" };
+    write!(
+        stream,
+        "HTTP/1.1 {status}\r\netag: 1\r\ncontent-length: 0\r\nconnection: close\r\n\r\n"
+    )
+    .unwrap();
+}
+
+#[test]
+fn segment_stays_local_if_its_acknowledged_upload_cannot_be_read_back() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let fixture = create_s3_fixture(listener.local_addr().unwrap().port());
+    std::thread::spawn(move || listener.incoming().for_each(|it| discard_upload(&it.unwrap())));
+    let log = fixture.create_log(SIZE);
+    let retention = Retention { first_required_index: SEGMENT_LEAF_COUNT, ..MINIMAL_RETENTION };
+    assert_eq!(log.apply_retention(&retention).unwrap(), 0);
+    assert!(fixture.get_path(0, "leaves").exists());
+}
+
+#[test]
+fn segments_survive_a_round_trip_through_s3() {
+    let Some(program) = std::env::var_os(PROGRAM_VARIABLE) else {
+        eprintln!("skipped the S3 test: {PROGRAM_VARIABLE} is not set");
+        return;
+    };
+    let server_directory = tempfile::tempdir().unwrap();
+    let server = Server::start(&program, server_directory.path());
+    let fixture = create_s3_fixture(server.s3_port);
     assert_round_trip(&fixture);
 
     drop(server);
