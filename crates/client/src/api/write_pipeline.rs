@@ -6,12 +6,13 @@
 //! - Its leaf records [`Rejection::StaleBase`], which every duplicate gets too.
 //! - A certified head is beyond its window, and the object's history since its base lacks it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use freshledger_protocol::limits::SHARD_WRITES_MAX;
 use freshledger_protocol::{
-    LeafContent, LeafRead, Outcome, Read, Rejection, RequestId, ShardId, Write,
+    DocumentChange, GroupChange, Identifier, LeafContent, LeafRead, Outcome, Principal, Read,
+    Rejection, RequestId, ShardId, Write, WriteBody,
 };
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
@@ -80,19 +81,12 @@ impl Scope<'_> {
         let count_max = (self.shared.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         let mut results = Vec::with_capacity(queue.len());
         while !queue.is_empty() {
-            let (mut chunk, mut chunk_bytes) = (Vec::new(), 0);
-            while chunk.len() < count_max
-                && chunk_bytes < CHUNK_BYTES
-                && let Some((index, request)) = queue.pop_front()
-            {
-                chunk_bytes += count_bytes(&request.body);
-                chunk.push((index, request));
-            }
+            let chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let decisions = self.decide_chunk(shard, &chunk).await;
-            for ((index, request), decision) in chunk.into_iter().zip(decisions) {
+            for ((index, request), decision) in chunk.into_iter().zip(decisions).rev() {
                 match build_result(shard, decision, request.identity.is_none()) {
                     Some(result) => results.push((index, result)),
-                    None => queue.push_back((index, request)),
+                    None => queue.push_front((index, request)),
                 }
             }
         }
@@ -177,6 +171,43 @@ impl Scope<'_> {
         }
         Ok(None)
     }
+}
+
+/// Returns the length of the next chunk, which ends before a second write to any key. A chunk is
+/// applied and reissued in any order, so a grant in it could undo a revocation that follows it.
+fn count_chunk_writes(queue: &VecDeque<IndexedRequest>, count_max: usize) -> usize {
+    let (mut chunk_bytes, mut written_keys) = (0, HashSet::new());
+    let requests = queue.iter().take(count_max).map(|(_, request)| request);
+    let fitting = requests.clone().zip(requests.skip(1)).take_while(|(previous, next)| {
+        chunk_bytes += count_bytes(&previous.body);
+        // A caller that chooses the base decides the order itself, and gets no reissue.
+        if previous.identity.is_none() {
+            written_keys.extend(list_written_keys(&previous.body));
+        }
+        chunk_bytes < CHUNK_BYTES
+            && !list_written_keys(&next.body).any(|key| written_keys.contains(&key))
+    });
+    1 + fitting.count()
+}
+
+/// Lists the object's id with the principal of each change, or with `None` for a change of status.
+/// Accounts and credentials have only one possible change, so their order does not matter.
+fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = (&Identifier, Option<&Principal>)> {
+    (0..).map_while(move |index: usize| match body {
+        WriteBody::Document { document, changes } => Some(match changes.get(index)? {
+            DocumentChange::Grant(principal, _) | DocumentChange::Revoke(principal) => {
+                (document, Some(principal))
+            }
+            DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
+                (document, None)
+            }
+        }),
+        WriteBody::Group { group, changes } => {
+            let (GroupChange::Add(member) | GroupChange::Remove(member)) = changes.get(index)?;
+            Some((group, Some(member)))
+        }
+        WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => None,
+    })
 }
 
 /// Builds the writes of `chunk`. The same `seed` yields the same request ids.

@@ -61,7 +61,8 @@ impl Client {
 
     /// Performs any number of independent writes, and returns a result for each, in order.
     ///
-    /// They are applied in no guaranteed order. For a bulk load, use [`Self::with_bulk_priority`]
+    /// Writes to one grant, membership or status take effect in the given order, unless they are
+    /// given as a [`Write`]; others in any order. For a bulk load, use [`Self::with_bulk_priority`]
     /// and keep two or more calls of tens of thousands of writes in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
         self.begin_call().write_many(requests).await

@@ -67,6 +67,25 @@ async fn stale_base_is_reissued_unless_the_caller_chose_the_base() {
 }
 
 #[tokio::test]
+async fn reissued_grant_does_not_undo_a_later_revocation_of_its_batch() {
+    for has_concurrent_write in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let mut bodies = vec![build_revocation(), build_grant(0, 0), build_revocation()];
+        if has_concurrent_write {
+            let concurrent = bodies.remove(0);
+            handle_first_write(&cluster, |exchange| {
+                exchange.ledger.lock().write(concurrent);
+                exchange.send_answer();
+            });
+        }
+        let client = cluster.create_client();
+        let results = client.write_many(bodies.into_iter().map(Into::into).collect()).await;
+        assert_eq!(check_access(&client).await, Ok(Decision::Denied));
+        assert!(results.into_iter().map(|result| result.unwrap().leaf_index).is_sorted());
+    }
+}
+
+#[tokio::test]
 async fn cancelled_or_expired_write_is_neither_retried_nor_reissued() {
     for is_cancelled in [true, false] {
         let cluster = Cluster::start(1).await;
