@@ -14,7 +14,7 @@ pub enum ImportError {
         /// What is wrong with it.
         reason: String,
     },
-    /// The input, or the record of the import's start, cannot be read or written.
+    /// The input cannot be read.
     #[error(transparent)]
     File(#[from] FileError),
     /// A temporary file cannot be read or written.

@@ -1,19 +1,20 @@
 //! Loads a table of grants from CSV or JSON Lines through the certified write path.
 //!
-//! [`prepare_import`] validates and sorts the whole file, and records where each shard's log stood
-//! when the import first began. [`PreparedImport::write_rows`] then writes each row, unless someone
-//! else has granted or revoked the same principal on the same document since that start.
+//! [`prepare_import`] validates and sorts the whole file. [`PreparedImport::write_rows`] then writes
+//! each row, unless the ledger's proven history shows a change that the row would undo. No local
+//! state is involved, so neither the machine nor the file's name or other rows matter.
 //! Memory is bounded: rows and log changes spill to temporary files under `TMPDIR`.
 
 mod error;
+mod history;
 mod input;
 mod progress;
 mod record;
 mod shard;
 mod spill_queue;
-mod start;
 mod validate;
 
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -27,10 +28,8 @@ pub use crate::progress::{Progress, Summary};
 pub use crate::shard::ShardClient;
 use crate::shard::ShardImport;
 use crate::spill_queue::Run;
-use crate::start::Start;
-pub use crate::start::StartStore;
 pub use crate::validate::ConflictPolicy;
-use crate::validate::{ValidatedFile, validate_file};
+use crate::validate::validate_file;
 
 /// What to import.
 #[derive(Debug, Clone)]
@@ -39,55 +38,45 @@ pub struct ImportOptions {
     pub path: PathBuf,
     /// What to do with rows that give one principal different roles on one document.
     pub conflict_policy: ConflictPolicy,
-    /// Heads from before the file was exported. Changes after them are preserved too.
+    /// Heads that the file is known to reflect. Its rows overwrite the changes before them.
     pub since: Option<SavedHeads>,
 }
 
-/// A validated file whose start is durably recorded. Nothing has been written to the ledger.
+/// A validated file. Nothing has been written to the ledger.
 #[derive(Debug)]
 pub struct PreparedImport {
-    shard_rows: Vec<Run>,
-    start: Start,
+    /// Each shard's rows, with the indexes of the existing leaves whose changes are preserved.
+    shards: Vec<(Run, Range<u64>)>,
+    window: u64,
     progress: Arc<Progress>,
 }
 
-/// Validates the file, and records the import's start in `store` unless it has an earlier one.
+/// Validates the file, and proves that the ledger extends `options.since`.
 pub async fn prepare_import(
     client: &Client,
-    store: &StartStore,
     options: &ImportOptions,
     progress: &Arc<Progress>,
 ) -> Result<PreparedImport, ImportError> {
-    // Validation can take minutes or be interrupted, and a revocation during it counts.
-    let record_path = async {
-        let heads = match &options.since {
-            Some(cursor) => client.fetch_heads_since(cursor).await.map(|_| cursor.clone())?,
-            None => client.fetch_heads().await?,
-        };
-        store.record_path(&options.path, heads)
-    };
-    let (heads, file) = tokio::try_join!(record_path, spawn_validation(client, options, progress))?;
-    let start = store.record_content(&options.path, &file.digest, heads)?;
-    client.fetch_heads_since(&start.heads).await?;
-    Ok(PreparedImport { shard_rows: file.shard_rows, start, progress: Arc::clone(progress) })
-}
-
-/// Removes the file's start from `store`, so that its next import overwrites every later change.
-pub async fn forget_import(
-    client: &Client,
-    store: &StartStore,
-    options: &ImportOptions,
-    progress: &Arc<Progress>,
-) -> Result<(), ImportError> {
-    let file = spawn_validation(client, options, progress).await?;
-    store.remove_records(&options.path, &file.digest)
+    let manifest = client.manifest();
+    let since = options.since.clone().unwrap_or_else(|| SavedHeads::new(manifest.clone(), []));
+    let fetch_heads = async { Ok(client.fetch_heads_since(&since).await?) };
+    let (heads, shard_rows) =
+        tokio::try_join!(fetch_heads, spawn_validation(client, options, progress))?;
+    let get_size = |heads: &SavedHeads, shard| heads.get_head(shard).map_or(0, |head| head.size);
+    let leaf_ranges =
+        manifest.shards().iter().map(|shard| get_size(&since, shard)..get_size(&heads, shard));
+    Ok(PreparedImport {
+        shards: shard_rows.into_iter().zip(leaf_ranges).collect(),
+        window: manifest.window,
+        progress: Arc::clone(progress),
+    })
 }
 
 async fn spawn_validation(
     client: &Client,
     options: &ImportOptions,
     progress: &Arc<Progress>,
-) -> Result<ValidatedFile, ImportError> {
+) -> Result<Vec<Run>, ImportError> {
     let (path, policy) = (options.path.clone(), options.conflict_policy);
     let (shard_count, progress) = (client.manifest().shard_count, Arc::clone(progress));
     let task = spawn_blocking(move || validate_file(&path, shard_count, policy, &progress));
@@ -98,11 +87,10 @@ impl PreparedImport {
     /// Writes all shards concurrently. A shard that fails does not stop the others.
     pub async fn write_rows(self, client: &impl ShardClient) -> Result<Summary, ImportError> {
         let mut tasks = JoinSet::new();
-        for (shard, rows) in (0..).map(ShardId).zip(self.shard_rows) {
+        for (shard, (rows, leaf_range)) in (0..).map(ShardId).zip(self.shards) {
             let progress = Arc::clone(&self.progress);
-            tasks.spawn(
-                ShardImport::new(client.clone(), shard, &self.start, progress).write_rows(rows),
-            );
+            let import = ShardImport::new(client.clone(), shard, self.window, leaf_range, progress);
+            tasks.spawn(import.write_rows(rows));
         }
         let mut results = tasks.join_all().await;
         // An outage on one shard must not hide a failed verification on another.

@@ -26,9 +26,9 @@ pub struct Progress {
 pub struct Summary {
     /// Rows that this run wrote.
     pub imported_count: u64,
-    /// Rows that an earlier run of the same import wrote.
+    /// Rows that an earlier import wrote.
     pub already_imported_count: u64,
-    /// Rows skipped because their grant was revoked or set by someone else since the start.
+    /// Rows skipped because their grant was revoked, set by another writer or imported with a lower role.
     pub superseded_count: u64,
     /// Rows skipped because their document is deleted.
     pub deleted_document_count: u64,

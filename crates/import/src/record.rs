@@ -44,6 +44,6 @@ pub(crate) struct Record {
     pub(crate) key: GrantKey,
     /// A row's line number, or a change's leaf index.
     pub(crate) position: u64,
-    /// The role that a row gives, or that this import granted. `None` is a change by someone else.
+    /// The role that a row gives, or that an import granted. `None` is any other change.
     pub(crate) role: Option<Role>,
 }

@@ -1,39 +1,40 @@
-//! Writes one shard's rows without undoing any change made since the import's start.
+//! Writes one shard's rows without undoing any logged change.
 //!
-//! Every write has `base_size = checked_size`, and the import has seen every leaf from its start up
-//! to that size. So a revocation below `checked_size` is in `changes`, and its row is skipped. For
-//! a revocation at or above it, the state machine rejects the write, however late that arrives;
+//! Every write has `base_size = checked_size`, and the import has seen every leaf of its document
+//! below that size. So a revocation below `checked_size` is in `changes`, and its row is skipped.
+//! For a revocation at or above it, the state machine rejects the write, however late that arrives;
 //! the import then reads the log further and finds the revocation.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshledger_client::{Client, Error as ClientError, LeafPage, ProvenLeaf, Receipt};
+use freshledger_client::{Client, Error as ClientError, ProvenLeaf, Receipt};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::{
-    DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Rejection, Role, ShardId, Write,
-    WriteBody,
+    DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Read, Rejection, RequestId, Role,
+    ShardId, Write, WriteBody,
 };
 
+use crate::history::visit_histories;
 use crate::progress::RowOutcome;
 use crate::record::{GrantKey, Record};
 use crate::spill_queue::{Run, SpillQueue};
-use crate::start::{Start, Tag};
 use crate::{ImportError, Progress, Summary};
 
 /// The client sends a batch of this size as one request.
 const BATCH_BYTES_MAX: usize = 160 << 10;
 /// A shard gives up when this many consecutive attempts have timed out.
 const ATTEMPT_COUNT_MAX: usize = 3;
+/// Marks the request ids of all imports. Their other 8 bytes are random.
+const REQUEST_ID_PREFIX: &[u8] = b"import\0\x01";
+/// A log with more leaves than this for each row is not scanned; the documents' histories are read.
+const SCANNED_LEAVES_PER_ROW_MAX: u64 = 8;
 
-/// The two calls that an import makes for a shard. Tests wrap a [`Client`] to force races.
+/// The client of an import. Tests wrap a [`Client`] to force races.
 pub trait ShardClient: Clone + Send + Sync + 'static {
-    /// Reads verified leaves from index `start`.
-    fn read_log(
-        &self,
-        shard: ShardId,
-        start: u64,
-    ) -> impl Future<Output = Result<LeafPage, ClientError>> + Send;
+    /// Returns the client that performs the reads.
+    fn get_reader(&self) -> Client;
 
     /// Sends `writes` exactly as they are, and returns a result for each.
     fn submit_writes(
@@ -43,9 +44,8 @@ pub trait ShardClient: Clone + Send + Sync + 'static {
 }
 
 impl ShardClient for Client {
-    async fn read_log(&self, shard: ShardId, start: u64) -> Result<LeafPage, ClientError> {
-        let read = LeafRead::Range { start, count: LEAF_READ_COUNT_MAX };
-        self.with_bulk_priority().read_leaves(shard, read).await
+    fn get_reader(&self) -> Client {
+        self.with_bulk_priority()
     }
 
     async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
@@ -56,8 +56,9 @@ impl ShardClient for Client {
 /// A row of the current batch, with what the log says about its key.
 struct PendingRow {
     row: Record,
-    /// The role in this import's latest grant.
-    imported_role: Option<Role>,
+    /// The leaf index and the role of the latest grant by any import.
+    imported_grant: Option<(u64, Role)>,
+    is_history_read: bool,
     is_superseded: bool,
     is_sent: bool,
     outcome: Option<RowOutcome>,
@@ -66,7 +67,8 @@ struct PendingRow {
 pub(crate) struct ShardImport<C> {
     client: C,
     shard: ShardId,
-    tags: Vec<Tag>,
+    /// The leaves that are read for each document. The log is scanned from the end of this range.
+    unscanned_range: Range<u64>,
     batch_writes_max: usize,
     checked_size: u64,
     /// Whether the newest known head has `checked_size`.
@@ -80,15 +82,21 @@ pub(crate) struct ShardImport<C> {
 }
 
 impl<C: ShardClient> ShardImport<C> {
-    pub(crate) fn new(client: C, shard: ShardId, start: &Start, progress: Arc<Progress>) -> Self {
+    pub(crate) fn new(
+        client: C,
+        shard: ShardId,
+        window: u64,
+        leaf_range: Range<u64>,
+        progress: Arc<Progress>,
+    ) -> Self {
         // The rest of the window is left for other writers.
-        let window_share = (start.heads.manifest().window / 4).clamp(1, SHARD_WRITES_MAX as u64);
+        let window_share = (window / 4).clamp(1, SHARD_WRITES_MAX as u64);
         Self {
             client,
             shard,
-            tags: start.tags.clone(),
             batch_writes_max: window_share as usize,
-            checked_size: start.heads.get_head(shard).map_or(0, |head| head.size),
+            checked_size: leaf_range.end,
+            unscanned_range: leaf_range,
             is_log_checked: false,
             changes: SpillQueue::default(),
             batch: Vec::new(),
@@ -98,6 +106,10 @@ impl<C: ShardClient> ShardImport<C> {
     }
 
     pub(crate) async fn write_rows(mut self, mut rows: Run) -> Result<Summary, ImportError> {
+        let Range { start, end } = self.unscanned_range;
+        if end - start <= rows.remaining_count() * SCANNED_LEAVES_PER_ROW_MAX {
+            (self.checked_size, self.unscanned_range) = (start, start..start);
+        }
         let mut next_row = rows.read_record()?;
         let mut attempt_count = 1;
         loop {
@@ -130,7 +142,8 @@ impl<C: ShardClient> ShardImport<C> {
         }) {
             self.batch.push(PendingRow {
                 row,
-                imported_role: None,
+                imported_grant: None,
+                is_history_read: self.unscanned_range.is_empty(),
                 is_superseded: false,
                 is_sent: false,
                 outcome: None,
@@ -142,8 +155,11 @@ impl<C: ShardClient> ShardImport<C> {
 
     /// Removes from the batch every row whose outcome becomes known.
     async fn attempt_batch(&mut self) -> Result<(), ImportError> {
+        let reader = self.client.get_reader();
+        self.read_histories(&reader).await?;
         while !self.is_log_checked {
-            let page = self.client.read_log(self.shard, self.checked_size).await?;
+            let read = LeafRead::Range { start: self.checked_size, count: LEAF_READ_COUNT_MAX };
+            let page = reader.read_leaves(self.shard, read).await?;
             page.leaves.iter().try_for_each(|leaf| self.record_changes(leaf))?;
             self.checked_size += page.leaves.len() as u64;
             self.is_log_checked = self.checked_size >= page.head.size;
@@ -153,6 +169,20 @@ impl<C: ShardClient> ShardImport<C> {
         let result = self.submit_batch().await;
         self.remove_finished_rows();
         result
+    }
+
+    async fn read_histories(&mut self, reader: &Client) -> Result<(), ImportError> {
+        let unread = self.batch.iter().filter(|pending| !pending.is_history_read);
+        let objects = unread.map(|it| ObjectKey::for_document(&it.row.key.decode_fields().0));
+        let mut reads: Vec<_> = objects.map(|object| Read::Header { object }).collect();
+        reads.dedup();
+        // The reads may outlast the window of a busy shard, so the base is refreshed after them.
+        self.is_log_checked &= reads.is_empty();
+        let (shard, leaf_range) = (self.shard, self.unscanned_range.clone());
+        visit_histories(reader, shard, &reads, leaf_range, |leaf| self.record_changes(leaf))
+            .await?;
+        self.batch.iter_mut().for_each(|pending| pending.is_history_read = true);
+        Ok(())
     }
 
     fn record_changes(&mut self, leaf: &ProvenLeaf) -> Result<(), ImportError> {
@@ -165,11 +195,11 @@ impl<C: ShardClient> ShardImport<C> {
         else {
             return Ok(());
         };
-        let is_own = self.tags.contains(&Tag::from_prefix(&request_id.0));
+        let is_import = request_id.0.starts_with(REQUEST_ID_PREFIX);
         let object = ObjectKey::for_document(&document);
         for change in changes {
             let (principal, role) = match change {
-                DocumentChange::Grant(principal, role) => (principal, is_own.then_some(role)),
+                DocumentChange::Grant(principal, role) => (principal, is_import.then_some(role)),
                 DocumentChange::Revoke(principal) => (principal, None),
                 DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
                     continue;
@@ -185,14 +215,19 @@ impl<C: ShardClient> ShardImport<C> {
         let last_key = self.batch.last().expect("the batch has a row").row.key.clone();
         while let Some(change) = self.changes.pop_if(|change| change.key <= last_key)? {
             if let Ok(index) = self.batch.binary_search_by(|it| it.row.key.cmp(&change.key)) {
-                self.batch[index].imported_role = change.role;
-                self.batch[index].is_superseded |= change.role.is_none();
+                let pending = &mut self.batch[index];
+                let grant = change.role.map(|role| (change.position, role));
+                pending.imported_grant = pending.imported_grant.max(grant);
+                pending.is_superseded |= grant.is_none();
             }
         }
         for pending in &mut self.batch {
-            if pending.is_superseded {
+            let imported_role = pending.imported_grant.map(|(_, role)| role);
+            // Nothing tells which of two files is the newer, so an import only lowers a role.
+            let is_widening = imported_role.is_some() && imported_role < pending.row.role;
+            if pending.is_superseded || is_widening {
                 pending.outcome = Some(RowOutcome::Superseded);
-            } else if pending.imported_role == pending.row.role {
+            } else if imported_role == pending.row.role {
                 pending.outcome = Some(if pending.is_sent {
                     RowOutcome::Imported
                 } else {
@@ -204,9 +239,7 @@ impl<C: ShardClient> ShardImport<C> {
     }
 
     async fn submit_batch(&mut self) -> Result<(), ImportError> {
-        let tag = *self.tags.last().expect("an import has its own tag");
-        let writes =
-            split_writes(&mut self.batch).map(|rows| build_write(rows, tag, self.checked_size));
+        let writes = split_writes(&mut self.batch).map(|rows| build_write(rows, self.checked_size));
         let results = self.client.submit_writes(writes.collect()).await;
 
         // If the log grew by exactly these writes, their receipts have shown every new leaf.
@@ -253,11 +286,13 @@ fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingR
         .flat_map(|rows| rows.chunks_mut(WRITE_CHANGES_MAX))
 }
 
-fn build_write(rows: &[PendingRow], tag: Tag, base_size: u64) -> Write {
+fn build_write(rows: &[PendingRow], base_size: u64) -> Write {
     let build_grant = |PendingRow { row, .. }: &PendingRow| {
         DocumentChange::Grant(row.key.decode_fields().1, row.role.expect("a row has a role"))
     };
     let document = rows[0].row.key.decode_fields().0;
     let body = WriteBody::Document { document, changes: rows.iter().map(build_grant).collect() };
-    Write { request_id: tag.generate_request_id(), base_size, if_version: None, body }
+    let mut request_id = RequestId(rand::random());
+    request_id.0[..REQUEST_ID_PREFIX.len()].copy_from_slice(REQUEST_ID_PREFIX);
+    Write { request_id, base_size, if_version: None, body }
 }

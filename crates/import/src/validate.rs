@@ -7,11 +7,10 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
-use freshledger_protocol::{Hash, Identifier, ObjectKey, Principal};
+use freshledger_protocol::{Identifier, ObjectKey, Principal};
 use freshledger_transport::FileError;
 use parking_lot::Mutex;
 use serde::Deserialize;
-use sha2::{Digest, Sha256};
 
 use crate::input::{Row, RowReader, decode_text};
 use crate::record::{GrantKey, Record};
@@ -34,18 +33,12 @@ pub enum ConflictPolicy {
     Highest,
 }
 
-pub(crate) struct ValidatedFile {
-    pub(crate) shard_rows: Vec<Run>,
-    /// Depends only on the set of rows, not on their order or the file's format.
-    pub(crate) digest: Hash,
-}
-
 pub(crate) fn validate_file(
     path: &Path,
     shard_count: u8,
     policy: ConflictPolicy,
     progress: &Progress,
-) -> Result<ValidatedFile, ImportError> {
+) -> Result<Vec<Run>, ImportError> {
     let file = File::open(path).map_err(|error| FileError::new(path, error))?;
     let reader = Mutex::new(Some(RowReader::new(decode_text(file))?));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
@@ -54,10 +47,9 @@ pub(crate) fn validate_file(
         // After an error no thread starts another block. Earlier blocks are still parsed.
         distribute_rows(&reader, &queues, progress).inspect_err(|_| *reader.lock() = None)
     })?;
-    let sorted = map_in_parallel(queues, |queue| sort_rows(queue.into_inner(), policy))?;
-    let (shard_rows, digests): (Vec<Run>, Vec<Hash>) = sorted.into_iter().unzip();
+    let shard_rows = map_in_parallel(queues, |queue| sort_rows(queue.into_inner(), policy))?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(Run::remaining_count).sum());
-    Ok(ValidatedFile { shard_rows, digest: Sha256::digest(digests.concat()).into() })
+    Ok(shard_rows)
 }
 
 /// Runs `task` on a thread for each item. Of several errors it returns that of the first line.
@@ -115,20 +107,18 @@ fn is_normalized(document: &Identifier, principal: &Principal) -> bool {
         }
 }
 
-/// Returns one shard's distinct rows in order, and their digest.
-fn sort_rows(mut queue: SpillQueue, policy: ConflictPolicy) -> Result<(Run, Hash), ImportError> {
-    let (mut output, mut hasher) = (RunWriter::new(None)?, Sha256::new());
+/// Returns one shard's distinct rows in order.
+fn sort_rows(mut queue: SpillQueue, policy: ConflictPolicy) -> Result<Run, ImportError> {
+    let mut output = RunWriter::new(None)?;
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
             row = resolve_conflict(row, later, policy)?;
         }
         output.write_record(&row)?;
-        hasher.update(row.key.as_bytes());
-        hasher.update(row.role.map(|role| role as u8).as_slice());
         group_counter.count_row(row)?;
     }
-    Ok((output.into_run()?, hasher.finalize().into()))
+    output.into_run()
 }
 
 fn resolve_conflict(

@@ -8,11 +8,9 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Args;
 use freshledger_import::{
-    ConflictPolicy, ImportError, ImportOptions, Progress, StartStore, Summary, forget_import,
-    prepare_import,
+    ConflictPolicy, ImportError, ImportOptions, Progress, Summary, prepare_import,
 };
 use indicatif::{ProgressBar, ProgressStyle};
-use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
@@ -28,19 +26,14 @@ pub(crate) struct ImportArguments {
     /// If rows give one principal two roles on a document: reject, last or highest
     #[arg(long, value_name = "POLICY", default_value = "reject", value_parser = parse_keyword::<ConflictPolicy>)]
     on_conflict: ConflictPolicy,
-    /// Also preserve every change after this cursor, saved before the file was exported
+    /// Overwrite the changes before this cursor, revocations too; by default all are kept
     #[arg(long, value_name = "CURSOR")]
     since: Option<PathBuf>,
-    /// Import nothing, and forget the import's start: the next one restores revoked grants
-    #[arg(long, conflicts_with = "since")]
-    forget: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> {
-    let config = arguments.client.load_config()?;
-    let store = StartStore::new(&config);
     let file = &arguments.file;
     let options = ImportOptions {
         path: if file.as_os_str() == "-" { "/dev/stdin".into() } else { file.clone() },
@@ -51,13 +44,7 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
     let import_file = async |client: &_| {
         let describe_failure =
             |error| convert_error(error).context(format!("nothing was imported from {file:?}"));
-        if arguments.forget {
-            forget_import(client, &store, &options, &progress).await.map_err(describe_failure)?;
-            let text = "The next import of this file overwrites every grant that it lists.";
-            return Ok(Report::new(text, json!({ "forgotten": true })));
-        }
-        let import =
-            prepare_import(client, &store, &options, &progress).await.map_err(describe_failure)?;
+        let import = prepare_import(client, &options, &progress).await.map_err(describe_failure)?;
         if let Some(line_number) = progress.unnormalized_line.get() {
             print_diagnostic(&format!(
                 "warning: an id on line {line_number} is not in Unicode NFC; ids are compared byte \
@@ -115,7 +102,7 @@ fn build_report(summary: &Summary) -> Report {
         ("already imported", summary.already_imported_count, &[][..]),
         ("skipped, document deleted", summary.deleted_document_count, &[]),
         (
-            "skipped, revoked or changed since the import began",
+            "skipped, revoked or set differently in the ledger",
             summary.superseded_count,
             &summary.superseded_lines,
         ),

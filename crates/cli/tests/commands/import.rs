@@ -5,12 +5,12 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use freshledger_client::{Client, Error, LeafPage, Receipt, load_cursor};
+use freshledger_client::{Client, Error, Receipt, load_cursor};
 use freshledger_cluster::InitOptions;
 use freshledger_import::{
-    ConflictPolicy, ImportError, ImportOptions, ShardClient, StartStore, Summary, prepare_import,
+    ConflictPolicy, ImportError, ImportOptions, ShardClient, Summary, prepare_import,
 };
-use freshledger_protocol::{Identifier, Principal, ShardId, Write};
+use freshledger_protocol::{Identifier, Principal, Write};
 use serde_json::json;
 
 use crate::support::{TestCluster, build_command, collect_output, wait_until};
@@ -103,7 +103,7 @@ fn repeated_import_restores_nothing_however_long_ago_it_changed() {
         collect_output(command.stdin(File::open(cluster.path().join("grants.csv")).unwrap()));
     assert_eq!(output.expect_json(0)["superseded_lines"], json!([2, 3]));
 
-    // An edited file corrects its own rows only, and the old version does not undo that.
+    // An edited file lowers imported roles only, and the old version does not undo that.
     cluster.write_file(
         "grants.csv",
         build_table(5).replace("d2,anyone,editor", "d2,anyone,commenter"),
@@ -114,36 +114,51 @@ fn repeated_import_restores_nothing_however_long_ago_it_changed() {
     let roles: Vec<_> =
         (0..5).map(|index| cluster.check_access(&format!("d{index} anyone"))).collect();
     assert_eq!(roles, ["denied", "viewer", "commenter", "editor", "editor"]);
-
-    cluster.run_successfully("import grants.csv --forget");
-    assert_eq!(cluster.check_access("d0 anyone"), "denied");
-    cluster.run_successfully("import grants.csv");
-    assert_eq!(cluster.check_access("d0 anyone"), "editor");
 }
 
 #[test]
-fn start_is_the_first_run_or_an_earlier_cursor() {
-    let cluster = TestCluster::start();
-    cluster.write_file("grants.csv", build_table(3));
-    for command in ["revoke d0 anyone", "delete d1", "heads --save cursor", "revoke d2 anyone"] {
-        cluster.run_successfully(command);
-    }
-    assert_eq!(
-        cluster.run_successfully("import grants.csv --since cursor")["deleted_document_count"],
-        1
-    );
-    cluster.run_successfully("import grants.csv");
-    let roles = ["d0 anyone", "d1 anyone", "d2 anyone"].map(|check| cluster.check_access(check));
-    assert_eq!(roles, ["editor", "deleted", "denied"]);
+fn renamed_and_edited_file_from_another_client_restores_nothing() {
+    // The import scans the shorter log, and reads its documents' histories from the longer one.
+    for other_document_count in [1, 100] {
+        let cluster = start_with_short_window();
+        cluster.write_file("grants.csv", build_table(4));
+        cluster.write_file("lower.csv", format!("{HEADER}d2,anyone,viewer"));
+        let other_rows = build_table(other_document_count).replace("anyone", "user:bob");
+        cluster.write_file("other.csv", other_rows);
+        for command in [
+            "revoke d4 anyone",
+            "import grants.csv",
+            "revoke d0 anyone",
+            "heads --save cursor",
+            "grant d1 anyone viewer",
+            "import lower.csv",
+            "import other.csv",
+            "delete d5",
+        ] {
+            cluster.run_successfully(command);
+        }
+        let list_roles =
+            || [0, 1, 2, 3, 4, 5, 6].map(|index| cluster.check_access(&format!("d{index} anyone")));
 
-    for record in cluster.path().join("clients/writer/imports").read_dir().unwrap() {
-        std::fs::write(record.unwrap().path(), "corrupt").unwrap();
+        cluster.write_file("edited.csv", build_table(7));
+        let summary = cluster.run_successfully("import edited.csv --config admin.toml");
+        assert_eq!(
+            list_roles(),
+            ["denied", "viewer", "viewer", "editor", "denied", "deleted", "editor"]
+        );
+        assert_eq!(summary["superseded_lines"], json!([2, 3, 4, 6]));
+        assert_eq!(summary["deleted_document_count"], 1);
+
+        cluster.run_successfully("import edited.csv --since cursor");
+        assert_eq!(
+            list_roles(),
+            ["editor", "viewer", "viewer", "editor", "editor", "deleted", "editor"]
+        );
     }
-    cluster.run_json("import grants.csv").expect_error(2, "imports");
 }
 
 #[test]
-fn import_begins_before_its_validation_ends() {
+fn revocation_during_validation_wins() {
     let cluster = TestCluster::start();
     let mut command = build_command(cluster.path(), "import - --timeout 2m");
     let mut child = command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
@@ -169,8 +184,8 @@ struct FaultyClient {
 }
 
 impl ShardClient for FaultyClient {
-    async fn read_log(&self, shard: ShardId, start: u64) -> Result<LeafPage, Error> {
-        self.client.read_log(shard, start).await
+    fn get_reader(&self) -> Client {
+        self.client.clone()
     }
 
     async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, Error>> {
@@ -192,10 +207,9 @@ async fn import_with_fault(
     error: Option<Error>,
 ) -> Result<Summary, ImportError> {
     let client = cluster.open_client().await;
-    let store = StartStore::new(&cluster.load_client_config());
     let path = cluster.path().join("grants.csv");
     let options = ImportOptions { path, conflict_policy: ConflictPolicy::Reject, since: None };
-    let import = prepare_import(&client, &store, &options, &Arc::default()).await?;
+    let import = prepare_import(&client, &options, &Arc::default()).await?;
     import
         .write_rows(&FaultyClient { client, batch_count: Arc::default(), revoked_count, error })
         .await
