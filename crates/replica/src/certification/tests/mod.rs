@@ -10,6 +10,7 @@ use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use harness::{ALL_SHARDS, ROUND_TRIP, SHARD_COUNT, TICK, TestCell, build_version};
 
 use super::message::{CommittedHead, Proposal};
+use super::signed_heads::SignedHeads;
 use super::{CertificationMessage, CertificationTuning};
 use crate::AppliedEntry;
 
@@ -185,6 +186,41 @@ fn a_closed_round_is_replaced_instead_of_being_sent_to_another_peer() {
     assert_eq!(cell.list_sizes(handle), [(26, vec![0])]);
     assert_eq!(cell.nodes[0].certification.metrics().round_count, 3);
     assert_eq!(cell.nodes[3].certification.metrics().signature_count, 1);
+}
+
+#[test]
+fn a_second_proposal_does_not_reopen_a_closed_round() {
+    let mut cell = TestCell::with_zone_down();
+    cell.nodes[0].raft.down_peers = vec![NodeId(3), NodeId(4)];
+    set_sizes_of_shard_0(&mut cell, [1, 3, 3, 3, 3]);
+    let handle = cell.send_read(SHARD_0);
+    cell.run_for(TICK);
+    cell.nodes[0].raft.down_peers.clear();
+    cell.run_for(ROUND_TRIP * 3);
+    assert_eq!(cell.list_sizes(handle), [(2, vec![3])]);
+    assert!(cell.nodes[3..].iter().all(|node| node.inbox.is_empty()));
+}
+
+#[test]
+fn a_timeout_proposes_nothing_below_the_coordinators_floor() {
+    let mut cell = TestCell::with_zone_known_down();
+    cell.nodes[2].raft.stalled_shards = ALL_SHARDS;
+    set_sizes_of_shard_0(&mut cell, [5, 5, 0, 0, 0]);
+    cell.send_read(SHARD_0);
+    cell.run_for(Duration::from_millis(200));
+    assert!(cell.nodes[0].certification.metrics().proposal_timeout_count > 0);
+    assert_eq!(cell.nodes[2].certification.metrics().signature_count, 1);
+}
+
+#[test]
+fn a_floor_counts_each_closed_quorum_separately_and_survives_a_late_signature() {
+    let build_head = |size| CommittedHead::from(&*build_version(0, size));
+    let mut signed_heads = SignedHeads::new(build_head(1));
+    for (quorum, size) in [([0, 1, 2], 5), ([0, 1, 3], 7), ([0, 1, 2], 2)] {
+        signed_heads.record_signature(Some(quorum.map(NodeId)), &build_head(size));
+    }
+    let floors = [1, 2, 3, 4].map(|node| signed_heads.find_floor(NodeId(node)).head.size);
+    assert_eq!(floors, [1, 7, 5, 7]);
 }
 
 #[test]
