@@ -8,7 +8,7 @@ revoked between two runs, or during one.
 
 ## The rule
 
-These options were compared by reasoning; only the last was built.
+These options were compared by reasoning; only the last two were built.
 
 | option | defect |
 | --- | --- |
@@ -17,23 +17,20 @@ These options were compared by reasoning; only the last was built.
 | `if_version = none` for each document | skips every document that has any other grant |
 | read each document's header and history | a state proof for each document costs several times its leaf |
 | a marker in the ledger instead of a local start | works from any machine, but leaves 64 permanent records in every change feed |
-| **read the log since the start; write with `base_size` = the size read; never reissue** | chosen |
+| read the log since a locally recorded start | restores revoked grants from another machine, or if the file is renamed and edited |
+| **read all history; write with `base_size` = the size read; never reissue** | chosen |
 
 Each revocation is then either below `base_size`, where the import has seen it, or at or above it, where the state machine
-rejects the write. Three details mattered:
+rejects the write. A revocation with the outcome `Unchanged` counts, because it can precede the row's first write.
 
-- A revocation with the outcome `Unchanged` counts, because it can precede the row's first write.
-- The start is taken before validation, which lasts minutes on a large file.
-- "The same import" means the same rows *or* the same path. With rows alone, fixing one line resets the start; with the path
-  alone, a rename does. An edited file must still be able to narrow a role that it wrote itself, so request ids carry a
-  tag of the file's version.
+The local start was built first. It recognized "the same import" by its rows or its path, and could raise a role from an
+edited file. The [safety review](safety-review.md) replaced it. Without local state nothing orders two files, so an import
+only lowers a role; a fixed prefix of the request id marks the grants of imports. `--since` is the explicit way to overwrite,
+and repeating that command line is safe because the cursor does not move.
 
-A `--restart` flag was rejected: resuming means repeating the command line, which would reset the start each time.
-`--forget` is a separate run that writes nothing.
-
-Five mutations were tried: ignoring `Unchanged`, letting the client reissue, always skipping the log read after a batch, taking
-the newer start, and letting an old version inherit a newer one's tag. The tests caught four. The fifth survived because the
-test repeated the old version under another path; it now uses the same path, and catches it.
+An empty ledger has no history, so a first import reads nothing more than before. A scan would make a small import into a
+long log take hours, so beyond 8 leaves for each row the import reads its documents' histories instead. That threshold is an
+estimate and was not measured.
 
 ## Sorting
 
