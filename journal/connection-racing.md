@@ -15,6 +15,7 @@ No run used a real network that drops packets.
 
 The last option must decide how long to wait for a preferred node. A constant would fit only one distance between zones.
 The second connect to complete is always from another zone, so the connector waits a quarter longer than that one took. The spread is even at both 2 ms and 15 ms.
+The TLS handshake with the better of the first two overlaps that wait. With all zones up, up to one connection in three therefore abandons a handshake.
 With more than 20 ms between zones, the client's own zone wins.
 
 ## Paused nodes and full backlogs

@@ -8,7 +8,7 @@ A paused coordinator must cost milliseconds, and a hedge must not double the loa
 
 - The delay is twice the smoothed latency, or the mean plus four deviations if that is larger, and at least 8 ms for reads.
 - A client without a measurement waits at least 1 s, because its only request always looks like silence. In an instant herd of 3,000 clients whose last one took 6.1 s, there were 3,000 requests and no hedge.
-- Leaving a silent node costs one token for all requests. A late read on a responsive node costs one each, and 20 answers earn one.
+- Leaving a silent node costs one token for all requests. A late read on a responsive node costs one each, and 20 answers earn one. It is hedged only once a later request overtakes it (`read-path.md`).
 - A shard uses one node at a time. Spreading its requests would make replies cross, and each crossing costs a consistency proof or a retry.
 
 5,000 checks/s beside 1,000 writes/s, while each node in turn stops for 2 s:

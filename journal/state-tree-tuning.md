@@ -43,13 +43,13 @@ Together, at 16 million records and a load average near 100: proving went from 6
   check, which pointed to the traversal: it filtered the queries and jumped on a random key bit at each
   level. The fix changed the proof's byte order.
 - Hand-interleaved SHA-NI was no faster than alternating library calls, which the CPU overlaps by itself.
-  So the tree has no unsafe code.
 - Overlapping the descents of a batch of 1,024 writes gained nothing (9,086 ns before, 9,946 after), and was removed.
   It also gained nothing for a proof of one object, which now skips it.
 
 ## What remains
 
 - Verification is 1.6x its serial floor. Alternating the hashes of independent paths could save at most
-  0.6 µs a check, or 0.15 ms a restore, less the cost of scheduling them. It was not built.
+  0.6 µs a check, or 0.15 ms a restore, less the cost of scheduling them. Hashing 16 nodes at once came later
+  (`read-path.md`).
 - A write is about 2x its estimate, with a flat profile: hashing 14%, the allocator 15%, the descent 7%
   and copying 6%. A single uncached page read costs more than all of that.
