@@ -20,12 +20,15 @@ use super::{ShardEvent, checkpoints};
 /// A thread takes shards until their entries reach this size. Waking another thread costs about as
 /// much as applying a write, so small entries of several shards share one thread and one event.
 const BATCH_BYTES: usize = 1024;
+/// A thread takes a shard's entries until they reach this size, about 250 writes. Each write leaves
+/// about 10 KB of replaced state, which cannot be freed before the core has received the results.
+const TURN_BYTES: usize = 32 << 10;
 
 type Batch = Vec<(ShardId, Vec<CommittedEntry>)>;
 
 /// The core bounds the entries that it has handed over but not seen applied.
 struct Queue {
-    entries: [Vec<CommittedEntry>; SHARD_COUNT_MAX as usize],
+    entries: [VecDeque<CommittedEntry>; SHARD_COUNT_MAX as usize],
     /// The shards that have entries and no owner.
     ready_shards: VecDeque<ShardId>,
     /// The shards that are ready or owned.
@@ -45,7 +48,7 @@ pub(super) struct ApplyPool {
 impl ApplyPool {
     pub(super) fn new() -> Self {
         let queue = Queue {
-            entries: std::array::from_fn(|_| Vec::new()),
+            entries: std::array::from_fn(|_| VecDeque::new()),
             ready_shards: VecDeque::new(),
             busy_shards: ShardMask::EMPTY,
             idle_threads: Vec::new(),
@@ -57,10 +60,7 @@ impl ApplyPool {
 
     pub(super) fn enqueue_entries(&self, shard: ShardId, entries: Vec<CommittedEntry>) {
         let mut queue = self.queue.lock();
-        match &mut queue.entries[shard.index()] {
-            queued if queued.is_empty() => *queued = entries,
-            queued => queued.extend(entries),
-        }
+        queue.entries[shard.index()].extend(entries);
         if !queue.busy_shards.contains(shard) {
             queue.busy_shards.insert(shard);
             queue.ready_shards.push_back(shard);
@@ -107,7 +107,7 @@ impl ApplyPool {
         while batch_bytes < BATCH_BYTES
             && let Some(shard) = queue.ready_shards.pop_front()
         {
-            let entries = std::mem::take(&mut queue.entries[shard.index()]);
+            let entries = take_entries(&mut queue.entries[shard.index()]);
             batch_bytes += count_bytes(&entries);
             batch.push((shard, entries));
         }
@@ -121,6 +121,15 @@ impl ApplyPool {
                 queue.idle_threads.pop().is_some_and(|wakeup| wakeup.notify_one());
         }
     }
+}
+
+fn take_entries(queued: &mut VecDeque<CommittedEntry>) -> Vec<CommittedEntry> {
+    let (mut entries, mut byte_count) = (Vec::new(), 0);
+    while let Some(entry) = queued.pop_front_if(|_| byte_count < TURN_BYTES) {
+        byte_count += entry.data.len();
+        entries.push(entry);
+    }
+    entries
 }
 
 fn count_bytes(entries: &[CommittedEntry]) -> usize {
@@ -147,6 +156,6 @@ fn apply_batch(context: &Context, batch: &mut Batch) {
     for (shard, _) in batch {
         let shard = context.get_shard(*shard);
         shard.free_retired_versions();
-        checkpoints::limit_dirty_pages(context, shard);
+        checkpoints::limit_unsaved_changes(context, shard);
     }
 }

@@ -13,6 +13,9 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// the WAL and the replay after a restart. A longer cycle writes fewer pages, since more writes
 /// share one; see `journal/apply-cost.md`.
 const CYCLE_BYTES: u64 = 256 << 20;
+/// The most entry bytes that a restart may have to apply again. A cycle that is on schedule leaves
+/// half as many. Above this limit the apply threads checkpoint; see `journal/restart-time.md`.
+const UNSAVED_BYTES_MAX: u64 = CYCLE_BYTES;
 /// Dirty pages cannot be evicted. The checkpoint thread writes them once they fill this share of
 /// the cache.
 const BACKGROUND_DIRTY_PERCENT: u64 = 50;
@@ -26,7 +29,11 @@ pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
     let mut turns = context.shards.iter().cycle();
     let (mut due_turn_count, mut last_poll) = (0.0, Instant::now());
     loop {
-        context.sleep(POLL_INTERVAL)?;
+        // One shard for each iteration: under sustained load the dirty pages may never fall below
+        // their limit, and a shard that misses its turns prevents the truncation of the WAL.
+        if !save_dirtiest_shard(context) {
+            context.sleep(POLL_INTERVAL)?;
+        }
         context.pinned_versions.remove_expired();
         let elapsed = std::mem::replace(&mut last_poll, Instant::now()).elapsed();
         let applied_bytes = context.recently_applied_bytes.swap(0, Relaxed);
@@ -42,21 +49,27 @@ pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
             shard.store.lock().state.release_free_space();
         }
         due_turn_count = due_turn_count.fract();
-        while exceeds_dirty_limit(context, BACKGROUND_DIRTY_PERCENT)
-            && let Some(shard) = context.shards.iter().max_by_key(|shard| shard.get_dirty_bytes())
-            && save_checkpoint(context, shard)
-        {}
     }
 }
 
+/// Checkpoints one shard if there are too many dirty pages, and returns whether it did.
+fn save_dirtiest_shard(context: &Context) -> bool {
+    let find_shard = || context.shards.iter().max_by_key(|shard| shard.get_dirty_bytes());
+    exceeds_dirty_limit(context, BACKGROUND_DIRTY_PERCENT)
+        && find_shard().is_some_and(|shard| save_checkpoint(context, shard))
+}
+
 /// Checkpoints `shard` on the calling apply thread if the checkpoint thread has fallen behind.
-pub(super) fn limit_dirty_pages(context: &Context, shard: &Shard) {
-    let limit_bytes =
+pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
+    let shard_count = context.shards.len() as u64;
+    let dirty_bytes_max =
         convert_mib_to_bytes(context.settings.cache_mib) * BLOCKING_DIRTY_PERCENT / 100;
-    // The first test is the cheaper one, and spares shards that hold less than their share.
-    if shard.get_dirty_bytes() > limit_bytes / context.shards.len() as u64
-        && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT)
-    {
+    // Each first test is the cheaper one, and spares shards that hold less than their share.
+    let has_excess_pages = shard.get_dirty_bytes() > dirty_bytes_max / shard_count
+        && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT);
+    let has_excess_entries = shard.get_unsaved_bytes() > UNSAVED_BYTES_MAX / shard_count
+        && context.shards.iter().map(Shard::get_unsaved_bytes).sum::<u64>() > UNSAVED_BYTES_MAX;
+    if has_excess_pages || has_excess_entries {
         save_checkpoint(context, shard);
     }
 }

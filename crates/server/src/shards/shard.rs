@@ -1,6 +1,8 @@
 //! One shard's state machine, log and checkpoint.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
@@ -41,6 +43,8 @@ pub(super) struct Shard {
     /// Replaced versions. Holding them until nobody else does keeps the work of freeing their pages
     /// and paths away from the core thread and from clients.
     retired_versions: Mutex<Vec<Arc<ShardVersion>>>,
+    /// The size of the entries that were applied after the last checkpoint began.
+    unsaved_bytes: AtomicU64,
 }
 
 /// Opens the shards of `config`, and returns them in ascending order. Each gets a thread, because
@@ -105,6 +109,7 @@ impl Shard {
             version: Mutex::new(machine.version().clone()),
             machine: Mutex::new(Some(machine)),
             retired_versions: Mutex::default(),
+            unsaved_bytes: AtomicU64::new(0),
         })
     }
 
@@ -115,6 +120,10 @@ impl Shard {
 
     pub(super) fn get_dirty_bytes(&self) -> u64 {
         self.version.lock().state.dirty_bytes().get()
+    }
+
+    pub(super) fn get_unsaved_bytes(&self) -> u64 {
+        self.unsaved_bytes.load(Relaxed)
     }
 
     /// Returns an upper bound, which is exact once the maintenance thread has looked.
@@ -138,6 +147,7 @@ impl Shard {
             let machine = slot.as_mut().ok_or(ApplyError::StateLost)?;
             let result = self.apply_entry(machine, entry).inspect_err(|_| *slot = None)?;
             self.publish_version(&result.version);
+            self.unsaved_bytes.fetch_add(entry.data.len() as u64, Relaxed);
             applied.push(result);
         }
         Ok(())
@@ -181,6 +191,7 @@ impl Shard {
         report: impl FnOnce(RaftPosition),
     ) -> Result<bool, ShardError> {
         let mut store = self.store.lock();
+        self.unsaved_bytes.store(0, Relaxed);
         let version = self.get_version();
         if version.position == store.saved_position {
             return Ok(false);

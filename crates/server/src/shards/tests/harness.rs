@@ -161,10 +161,12 @@ impl TestNode {
     pub(super) fn apply_until(&mut self, index: u64) {
         self.shards
             .apply(SHARD, (self.version.position.index + 1..=index).map(make_entry).collect());
-        let ShardEvent::Applied(mut entries) = self.receive_event() else {
-            panic!("expected Applied")
-        };
-        self.version = entries.pop().unwrap().version;
+        while self.version.position.index < index {
+            let ShardEvent::Applied(mut entries) = self.receive_event() else {
+                panic!("expected Applied")
+            };
+            self.version = entries.pop().unwrap().version;
+        }
         assert_eq!(self.version.head.size, index * WRITES_PER_ENTRY);
     }
 

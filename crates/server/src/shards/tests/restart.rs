@@ -78,9 +78,37 @@ fn interval_and_dirty_pages_each_cause_a_checkpoint() {
         disk.settings.cache_mib = cache_mib.try_into().unwrap();
         let node = disk.start_node(0);
         node.shards.apply(SHARD, (1..=50).map(make_entry).collect());
-        let events = [node.receive_event(), node.receive_event()];
-        assert!(events.iter().any(|event| matches!(event, ShardEvent::CheckpointSaved(..))));
+        let mut events = std::iter::repeat_with(|| node.receive_event());
+        let event = events.find(|event| !matches!(event, ShardEvent::Applied(_)));
+        assert!(matches!(event, Some(ShardEvent::CheckpointSaved(..))));
     }
+}
+
+#[test]
+fn backlog_is_reported_in_small_batches() {
+    let disk = Disk::new();
+    let node = disk.start_node(0);
+    node.shards.apply(SHARD, (1..=50).map(make_entry).collect());
+    assert!(matches!(node.receive_event(), ShardEvent::Applied(entries) if entries.len() < 10));
+}
+
+#[test]
+fn apply_thread_bounds_the_replay_while_the_checkpoint_thread_is_blocked() {
+    let mut disk = Disk::new();
+    disk.manifest.shard_count = 2;
+    let node = disk.start_node(0);
+    // The checkpoint thread begins its cycle with this shard.
+    let _store = node.shards.context.get_shard(SHARD).store.lock();
+    let data = bytes::Bytes::from(vec![0; 1 << 20]);
+    let build_entry =
+        |index| CommittedEntry { position: RaftPosition { term: 1, index }, data: data.clone() };
+    node.shards.apply(ShardId(1), (1..=600).map(build_entry).collect());
+    let saved_indexes =
+        std::iter::repeat_with(|| node.receive_event()).filter_map(|event| match event {
+            ShardEvent::CheckpointSaved(_, position) => Some(position.index),
+            _ => None,
+        });
+    assert_eq!(Vec::from_iter(saved_indexes.take(2)), [257, 514]);
 }
 
 #[test]
