@@ -29,6 +29,12 @@ impl Editor {
         Self { tree }
     }
 
+    /// Loads what changes to `keys` will copy into the CPU cache, and overlaps the cache misses.
+    /// It reads no page, and returns whether all pages of `keys` are resident.
+    pub fn prefetch_keys(&self, keys: impl IntoIterator<Item = Key>) -> bool {
+        self.tree.prefetch_for_edit(keys)
+    }
+
     /// Returns the value of `key`.
     pub fn get(&self, key: &Key) -> Result<Option<Bytes>, PageError> {
         self.tree.get(key)

@@ -176,6 +176,11 @@ impl Page {
         prefetch_slice(&self.entries);
     }
 
+    pub(super) fn prefetch_contents(&self) {
+        self.prefetch_entries();
+        prefetch_slice(&self.data);
+    }
+
     pub(super) fn copy_for_edit(&self) -> Self {
         let mut entries = Vec::with_capacity(self.entries.len() + SPARE_RECORD_COUNT);
         entries.extend_from_slice(&self.entries);

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 
 use super::page::Page;
-use super::prefetch::prefetch_line;
+use super::prefetch::{prefetch_line, prefetch_slice};
 use super::{Key, PAGE_BYTES, Prefix};
 use crate::Hash;
 
@@ -51,6 +51,9 @@ pub trait PageSource: Send + Sync {
     fn try_read_page(&self, _slot: u32, _buffer: &mut [u8; PAGE_BYTES]) -> bool {
         false
     }
+
+    /// Starts the device read of `slot` without waiting for it, so that several reads overlap.
+    fn read_ahead(&self, slot: u32);
 
     /// Reports that `page` holds `resident_bytes` of memory until [`PageHandle::evict`].
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize);
@@ -164,6 +167,19 @@ impl PageHandle {
     pub(super) fn prefetch_fields(&self) {
         prefetch_line(&self.resident);
         prefetch_line(&self.location);
+    }
+
+    /// Prefetches the summary and the whole page. Returns whether the page is resident.
+    pub(super) fn prefetch_contents(&self) -> bool {
+        prefetch_slice(self.summary.prefix.first_key());
+        self.resident.read().as_ref().map(Page::prefetch_contents).is_some()
+    }
+
+    /// Calls [`PageSource::read_ahead`] unless the page is resident.
+    pub(super) fn read_ahead(&self) {
+        if let Some(location) = self.location.get().filter(|_| self.resident.read().is_none()) {
+            location.source.read_ahead(location.slot);
+        }
     }
 
     /// Calls `reader` with the page's contents.

@@ -29,8 +29,48 @@ pub fn prefetch_paths<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>)
     drain_lanes(&mut lanes);
 }
 
+impl StateTree {
+    /// Asks the source to read the pages of `keys` that are not resident, and does not wait for it.
+    pub fn read_ahead_pages(&self, keys: impl IntoIterator<Item = Key>) {
+        for (node, _) in self.find_pages(keys, |_| {}) {
+            if let Node::Page(handle) = node {
+                handle.read_ahead();
+            }
+        }
+    }
+
+    /// Prefetches what a change to each key copies. Returns whether all their pages are resident.
+    pub(super) fn prefetch_for_edit(&self, keys: impl IntoIterator<Item = Key>) -> bool {
+        // Copying a branch increments the sibling's reference count. That is an atomic operation,
+        // whose cache miss overlaps with no other.
+        let lanes = self.find_pages(keys, |sibling| match sibling {
+            Node::Branch(branch) => prefetch_line(&**branch),
+            Node::Page(handle) => prefetch_line(&**handle),
+            Node::Draft(_) => {}
+        });
+        let mut is_resident = true;
+        for (node, _) in lanes {
+            if let Node::Page(handle) = node {
+                is_resident &= handle.prefetch_contents();
+            }
+        }
+        is_resident
+    }
+
+    fn find_pages(
+        &self,
+        keys: impl IntoIterator<Item = Key>,
+        visit_sibling: impl Fn(&Node),
+    ) -> Vec<Lane<'_>> {
+        let Some(root) = &self.root_node else { return Vec::new() };
+        let mut lanes = Vec::from_iter(keys.into_iter().map(|key| (root, key)));
+        descend_to_pages(&mut lanes, visit_sibling);
+        lanes
+    }
+}
+
 fn drain_lanes(lanes: &mut Vec<Lane<'_>>) {
-    descend_to_pages(lanes);
+    descend_to_pages(lanes, |_| {});
     // Taking a lock waits for all earlier loads, so every lock is taken before any page is read.
     let mut guards = [const { None }; LANE_COUNT];
     for (guard, (node, _)) in guards.iter_mut().zip(&*lanes) {
@@ -45,12 +85,14 @@ fn drain_lanes(lanes: &mut Vec<Lane<'_>>) {
     lanes.clear();
 }
 
-fn descend_to_pages(lanes: &mut [Lane<'_>]) {
+fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
     let mut is_descending = true;
     while std::mem::take(&mut is_descending) {
         for (node, key) in &mut *lanes {
             let Node::Branch(branch) = node else { continue };
-            *node = &branch.children[get_bit(key, branch.prefix.bit_count())];
+            let side = get_bit(key, branch.prefix.bit_count());
+            visit_sibling(&branch.children[1 - side]);
+            *node = &branch.children[side];
             is_descending = true;
             if let Node::Branch(child) = node {
                 prefetch_line(&child.child_hashes);

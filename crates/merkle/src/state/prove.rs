@@ -21,6 +21,9 @@ impl StateTree {
         if active.is_empty() {
             return Ok(self.root_hash.to_vec());
         }
+        if access == PageAccess::Load {
+            self.read_ahead_pages(queries.iter().map(|query| query.first));
+        }
         let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
         let mut prover = Prover { tracker, writer, access };
         prover.expand_node(root, 0, active)?;

@@ -14,11 +14,17 @@ pub(crate) struct MemorySource {
     /// `None` once released. Slots are not reused, so a read after a release fails.
     slots: Mutex<Vec<Option<Vec<u8>>>>,
     read_count: AtomicUsize,
+    /// The slots that were read ahead before the first read, and have not been read.
+    read_ahead_slots: Mutex<BTreeSet<u32>>,
 }
 
 impl MemorySource {
     pub(crate) fn new() -> Arc<Self> {
-        Arc::new(Self { slots: Mutex::default(), read_count: AtomicUsize::new(0) })
+        Arc::new(Self {
+            slots: Mutex::default(),
+            read_count: AtomicUsize::new(0),
+            read_ahead_slots: Mutex::default(),
+        })
     }
 
     pub(crate) fn store_and_evict_pages(self: &Arc<Self>, tree: &StateTree) {
@@ -46,9 +52,16 @@ impl MemorySource {
 impl PageSource for MemorySource {
     fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> std::io::Result<()> {
         self.read_count.fetch_add(1, Relaxed);
+        self.read_ahead_slots.lock().unwrap().remove(&slot);
         let slots = self.slots.lock().unwrap();
         buffer.copy_from_slice(slots[slot as usize].as_ref().ok_or(std::io::ErrorKind::NotFound)?);
         Ok(())
+    }
+
+    fn read_ahead(&self, slot: u32) {
+        if self.read_count.load(Relaxed) == 0 {
+            self.read_ahead_slots.lock().unwrap().insert(slot);
+        }
     }
 
     fn admit_page(&self, _page: &Arc<PageHandle>, _resident_bytes: usize) {}
@@ -101,6 +114,30 @@ fn cold_check_of_a_large_acl_reads_two_pages() {
     let (tree, source) = build_evicted_tree(&model);
     assert_proven(&tree, &model, &make_check_queries(0, 7));
     assert_eq!(source.take_read_count(), 2);
+}
+
+#[test]
+fn cold_check_of_a_large_acl_starts_both_reads_before_it_waits() {
+    let (tree, source) = build_evicted_tree(&make_documents(1, 50_000));
+    let queries = make_check_queries(0, 7);
+    let get_slot = |key| tree.list_pages(key, 1)[0].slot().unwrap();
+    source.slots.lock().unwrap()[get_slot(&queries[0].first) as usize] = None;
+    assert!(tree.prove(&queries, PageAccess::Load).is_err());
+    let expected = BTreeSet::from([get_slot(&queries[1].first)]);
+    assert_eq!(*source.read_ahead_slots.lock().unwrap(), expected);
+}
+
+#[test]
+fn only_pages_that_are_not_resident_are_read_ahead() {
+    let (tree, source) = build_evicted_tree(&make_documents(500, 4));
+    let key = make_check_queries(7, 1)[0].first;
+    for is_resident in [false, true] {
+        assert_eq!(tree.edit().prefetch_keys([key]), is_resident);
+        tree.read_ahead_pages([key]);
+        assert_eq!(source.read_ahead_slots.lock().unwrap().is_empty(), is_resident);
+        tree.get(&key).unwrap();
+        assert_eq!(source.take_read_count(), usize::from(!is_resident));
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@
 
 mod membership;
 mod plan;
+mod prefetch;
 mod replay;
 mod restore;
 mod window;
@@ -18,6 +19,7 @@ use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{Command, Head, Leaf, PublicKey, ShardId, decode};
+use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::RestoreError;
 use window::Window;
@@ -45,6 +47,8 @@ pub struct StateMachine {
     window: Window,
     /// The encoding of the newest leaf. The buffer is reused.
     leaf_bytes: Vec<u8>,
+    /// Whether a write's page was not resident since the last [`Self::read_ahead_pages`].
+    has_missed_page: bool,
 }
 
 /// The changes since the last version. The state tree is hashed once, when the batch ends.
@@ -76,6 +80,7 @@ impl StateMachine {
             frontier: Frontier::default(),
             window: Window::new(config.window, 0),
             leaf_bytes: Vec::new(),
+            has_missed_page: false,
             config,
         }
     }
@@ -102,9 +107,14 @@ impl StateMachine {
         let mut batch = self.begin_batch();
         if let Ok(EntryData { timestamp_ms, commands }) = decode(&entry.data) {
             batch.results.reserve_exact(commands.len());
-            for command in commands.iter().filter_map(|bytes| decode(bytes).ok()) {
-                if let Some(hash) = self.execute_command(&mut batch, command, timestamp_ms)? {
-                    append_leaf(&self.leaf_bytes, hash);
+            let mut decoded = Vec::with_capacity(commands.len().min(PREFETCH_COUNT));
+            for chunk in commands.chunks(PREFETCH_COUNT) {
+                decoded.extend(decode_commands(chunk));
+                self.prefetch_commands(&batch, &decoded);
+                for command in decoded.drain(..) {
+                    if let Some(hash) = self.execute_command(&mut batch, command, timestamp_ms)? {
+                        append_leaf(&self.leaf_bytes, hash);
+                    }
                 }
             }
         }
@@ -126,11 +136,13 @@ impl StateMachine {
     fn execute_command(
         &mut self,
         batch: &mut Batch,
-        command: Command,
+        KeyedCommand { object, command }: KeyedCommand,
         timestamp_ms: u64,
     ) -> Result<Option<Hash>, PageError> {
         let content = match command {
-            Command::Write(credential, write) => self.execute_write(batch, credential, write)?,
+            Command::Write(credential, write) => {
+                self.execute_write(batch, credential, object, write)?
+            }
             Command::Epoch(manifest) => self.execute_epoch(batch, manifest)?,
             Command::Activation(epoch, signatures) => {
                 self.execute_activation(batch, epoch, signatures)?

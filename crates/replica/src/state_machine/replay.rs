@@ -49,7 +49,7 @@ impl StateMachine {
                     Command::Activation(epoch, signatures)
                 }
             };
-            self.execute_command(&mut batch, command, leaf.timestamp_ms)?
+            self.execute_command(&mut batch, command.into(), leaf.timestamp_ms)?
                 .ok_or(ReplayError::NotApplicable { index })?;
             if self.leaf_bytes != bytes {
                 return Err(ReplayError::Mismatch { index });

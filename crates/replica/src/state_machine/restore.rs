@@ -60,6 +60,13 @@ impl StateMachine {
         if let Some((field, _)) = comparisons.into_iter().find(|(_, is_equal)| !is_equal) {
             return Err(RestoreError::HeadMismatch(field));
         }
-        Ok(Self { config, version, frontier, window, leaf_bytes: Vec::new() })
+        Ok(Self {
+            config,
+            version,
+            frontier,
+            window,
+            leaf_bytes: Vec::new(),
+            has_missed_page: true,
+        })
     }
 }

@@ -16,9 +16,9 @@ impl StateMachine {
         &mut self,
         batch: &mut Batch,
         credential: CredentialId,
+        object: ObjectKey,
         write: Write,
     ) -> Result<Option<LeafContent>, PageError> {
-        let object = write.body.compute_object_key();
         let shard = match write.body {
             WriteBody::RevokeCredential { shard, .. } => shard,
             _ => object.compute_shard(self.config.shard_count),

@@ -143,6 +143,9 @@ impl Shard {
         applied: &mut Vec<AppliedEntry>,
     ) -> Result<(), ApplyError> {
         let mut slot = self.machine.lock();
+        if let Some(machine) = slot.as_mut() {
+            machine.read_ahead_pages(entries);
+        }
         for entry in entries {
             let machine = slot.as_mut().ok_or(ApplyError::StateLost)?;
             let result = self.apply_entry(machine, entry).inspect_err(|_| *slot = None)?;

@@ -196,6 +196,17 @@ impl PageSource for PageFile {
         result.inspect(|()| self.cache.record_miss()).is_ok()
     }
 
+    #[cfg(target_os = "linux")]
+    fn read_ahead(&self, slot: u32) {
+        use rustix::fs::{Advice, fadvise};
+        let length = std::num::NonZero::new(PAGE_BYTES as u64);
+        // The read that follows reports any error.
+        let _ = fadvise(&self.file, get_slot_offset(slot), length, Advice::WillNeed);
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn read_ahead(&self, _slot: u32) {}
+
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize) {
         self.cache.admit_page(page, resident_bytes);
     }

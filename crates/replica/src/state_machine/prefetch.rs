@@ -1,0 +1,50 @@
+//! Overlaps the CPU cache misses and the disk reads of consecutive writes. It changes no result.
+
+use freshledger_protocol::{Command, ObjectKey, decode};
+
+use super::{Batch, StateMachine};
+use crate::{CommittedEntry, EntryData};
+
+/// The commands that are prefetched together. Their pages must fit in a core's own caches.
+pub(super) const PREFETCH_COUNT: usize = 16;
+
+/// A command with the key of the object that it changes, which is hashed only once.
+pub(super) struct KeyedCommand {
+    pub(super) object: ObjectKey,
+    pub(super) command: Command,
+}
+
+impl From<Command> for KeyedCommand {
+    fn from(command: Command) -> Self {
+        let object = match &command {
+            Command::Write(_, write) => write.body.compute_object_key(),
+            Command::Epoch(_) | Command::Activation(..) => ObjectKey::for_membership(),
+        };
+        Self { object, command }
+    }
+}
+
+/// Decodes `commands`, and skips malformed ones.
+pub(super) fn decode_commands(commands: &[Vec<u8>]) -> impl Iterator<Item = KeyedCommand> {
+    commands.iter().filter_map(|bytes| decode::<Command>(bytes).ok()).map(KeyedCommand::from)
+}
+
+impl StateMachine {
+    /// Starts the disk reads of the pages that `entries` will change, without waiting for them.
+    /// That decodes them an extra time, so it is skipped if every page since the last call was
+    /// resident.
+    pub fn read_ahead_pages(&mut self, entries: &[CommittedEntry]) {
+        if !std::mem::take(&mut self.has_missed_page) {
+            return;
+        }
+        for data in entries.iter().filter_map(|entry| decode::<EntryData>(&entry.data).ok()) {
+            let keys = decode_commands(&data.commands).map(|keyed| keyed.object.to_header_key());
+            self.version.state.read_ahead_pages(keys);
+        }
+    }
+
+    pub(super) fn prefetch_commands(&mut self, batch: &Batch, commands: &[KeyedCommand]) {
+        let keys = commands.iter().map(|keyed| keyed.object.to_header_key());
+        self.has_missed_page |= !batch.editor.prefetch_keys(keys);
+    }
+}
