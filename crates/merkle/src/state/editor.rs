@@ -40,6 +40,15 @@ impl Editor {
         self.tree.get(key)
     }
 
+    /// Calls `reader` with the value of `key`, without copying it.
+    pub fn read_value<T>(
+        &self,
+        key: &Key,
+        reader: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, PageError> {
+        self.tree.read_value(key, PageAccess::Load, reader)
+    }
+
     /// Returns the first `limit` records of `first..=last`, in key order.
     pub fn scan(
         &self,

@@ -99,7 +99,12 @@ impl Page {
 
     #[inline]
     pub(super) fn get_key(&self, index: usize) -> &Key {
-        let start = usize::from(self.entries[index].offset) + KEY_OFFSET;
+        self.get_entry_key(&self.entries[index])
+    }
+
+    #[inline]
+    fn get_entry_key(&self, entry: &Entry) -> &Key {
+        let start = usize::from(entry.offset) + KEY_OFFSET;
         self.data[start..].first_chunk().expect("a record holds its key")
     }
 
@@ -108,10 +113,8 @@ impl Page {
         &self.data[self.get_offset(index) + VALUE_OFFSET..self.get_offset(index + 1)]
     }
 
-    fn search_key(&self, key: &Key) -> Result<usize, usize> {
-        self.entries.binary_search_by(|entry| {
-            self.data[usize::from(entry.offset) + KEY_OFFSET..][..KEY_BYTES].cmp(key)
-        })
+    pub(super) fn search_key(&self, key: &Key) -> Result<usize, usize> {
+        self.entries.binary_search_by(|entry| compare_keys(self.get_entry_key(entry), key))
     }
 
     /// Returns the indexes of the records in `first..=last`.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::node::{Node, RangeScan};
+use super::page::Page;
+use super::prefix::get_bit;
 use super::{DirtyBytes, EMPTY_ROOT, Editor, Key, PageAccess, PageError};
 use crate::Hash;
 
@@ -52,11 +54,30 @@ impl StateTree {
         key: &Key,
         access: PageAccess,
     ) -> Result<Option<Bytes>, PageError> {
-        let mut result = None;
-        let visitor = |_: &Key, value: &[u8]| result = Some(Bytes::copy_from_slice(value));
-        RangeScan { first: key, last: key, remaining_count: 1, access, visitor }
-            .scan_tree(self.root_node.as_ref())?;
-        Ok(result)
+        self.read_value(key, access, Bytes::copy_from_slice)
+    }
+
+    pub(super) fn read_value<T>(
+        &self,
+        key: &Key,
+        access: PageAccess,
+        reader: impl FnOnce(&[u8]) -> T,
+    ) -> Result<Option<T>, PageError> {
+        let read_page =
+            |page: &Page| page.search_key(key).ok().map(|index| reader(page.get_value(index)));
+        let Some(mut node) = self.root_node.as_ref() else { return Ok(None) };
+        loop {
+            match node {
+                Node::Branch(branch) => {
+                    node = &branch.children[get_bit(key, branch.prefix.bit_count())]
+                }
+                Node::Page(handle) if handle.summary().prefix.locate_key(key).is_ne() => {
+                    return Ok(None);
+                }
+                Node::Page(handle) => return handle.read_page(access, read_page),
+                Node::Draft(page) => return Ok(read_page(page)),
+            }
+        }
     }
 
     /// Returns the first `limit` records of `first..=last`, in key order. May block on page reads.

@@ -169,7 +169,7 @@ pub(super) fn read_record<T: BorshDeserialize>(
     editor: &Editor,
     key: &Key,
 ) -> Result<Option<T>, PageError> {
-    Ok(editor.get(key)?.map(|bytes| decode(&bytes).expect("the state machine wrote this record")))
+    editor.read_value(key, |bytes| decode(bytes).expect("the state machine wrote this record"))
 }
 
 /// Stores a header or an entry at `key`.
