@@ -16,6 +16,7 @@ mod prefix;
 mod proof_codec;
 mod prove;
 mod query;
+mod rehash;
 mod tree;
 mod verify;
 
