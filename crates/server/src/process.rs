@@ -144,6 +144,7 @@ fn open_context(
     let manifest = &dialer.manifests.get_newest().contents;
     let hosted_shards = manifest.cells[dialer.cell_index].shards;
     let shards_config = ShardsConfig {
+        node: config.id,
         data_directory: &config.data_directory,
         root_key: config.root_public_key,
         manifest,

@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use super::ShardEvent;
 use super::context::{Cancelled, Context};
-use super::settings::convert_mib_to_bytes;
 use super::shard::Shard;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -62,8 +61,7 @@ fn save_dirtiest_shard(context: &Context) -> bool {
 /// Checkpoints `shard` on the calling apply thread if the checkpoint thread has fallen behind.
 pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
     let shard_count = context.shards.len() as u64;
-    let dirty_bytes_max =
-        convert_mib_to_bytes(context.settings.cache_mib) * BLOCKING_DIRTY_PERCENT / 100;
+    let dirty_bytes_max = context.cache.budget_bytes() * BLOCKING_DIRTY_PERCENT / 100;
     // Each first test is the cheaper one, and spares shards that hold less than their share.
     let has_excess_pages = shard.get_dirty_bytes() > dirty_bytes_max / shard_count
         && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT);

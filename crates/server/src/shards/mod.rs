@@ -1,6 +1,7 @@
 //! A node's shards on disk: applying entries, checkpoints and transfers between peers.
 
 mod apply_pool;
+mod cache_size;
 mod checkpoint_store;
 mod checkpoints;
 mod context;
@@ -47,6 +48,7 @@ const RUNTIME_THREAD_COUNT: usize = 2;
 /// The inputs of [`Shards::open`].
 pub(crate) struct ShardsConfig<'a> {
     pub(crate) data_directory: &'a Path,
+    pub(crate) node: NodeId,
     pub(crate) root_key: PublicKey,
     pub(crate) manifest: &'a Manifest,
     /// The shards of this node's cell.
@@ -119,7 +121,9 @@ impl Shards {
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
         let runtime = builder.build().map_err(ShardError::Thread)?;
         let archive = settings.open_archive(config.data_directory, runtime.handle().clone())?;
-        let cache = PageCache::new(convert_mib_to_bytes(settings.cache_mib));
+        let choose_default = || cache_size::choose_cache_bytes(config.manifest, config.node);
+        let cache =
+            PageCache::new(settings.cache_mib.map_or_else(choose_default, convert_mib_to_bytes));
         let context = Context {
             shards: shard::open_shards(&config, &archive, &cache)?,
             settings: settings.clone(),

@@ -16,8 +16,8 @@ const SECONDS_PER_DAY: u32 = 24 * 60 * 60;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
-    /// Memory for state pages.
-    pub cache_mib: NonZeroU32,
+    /// Memory for state pages. The default is half of the node's memory above 2 GiB.
+    pub cache_mib: Option<NonZeroU32>,
     /// Threads that apply entries. The default is one for each available core, at most 8.
     pub apply_thread_count: Option<NonZeroUsize>,
     /// The longest time between two checkpoints of a changing shard.
@@ -56,7 +56,7 @@ impl Default for StorageSettings {
     fn default() -> Self {
         let to_nonzero = |value| NonZeroU32::new(value).expect("the default is not zero");
         Self {
-            cache_mib: to_nonzero(4 << 10),
+            cache_mib: None,
             apply_thread_count: None,
             checkpoint_interval_seconds: to_nonzero(30),
             local_leaves_mib: 16 << 10,

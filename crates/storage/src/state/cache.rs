@@ -76,6 +76,11 @@ impl PageCache {
         })
     }
 
+    /// The limit for all pages together.
+    pub fn budget_bytes(&self) -> u64 {
+        self.budget_bytes
+    }
+
     /// Samples the gauges and counters.
     pub fn get_statistics(&self) -> CacheStatistics {
         CacheStatistics {

@@ -98,6 +98,7 @@ impl Disk {
 
     pub(super) fn open_node(&self) -> Result<TestNode, ShardError> {
         let config = ShardsConfig {
+            node: NodeId(1),
             data_directory: self.directory.path(),
             root_key: PublicKey([0; 32]),
             manifest: &self.manifest,

@@ -75,7 +75,7 @@ fn interval_and_dirty_pages_each_cause_a_checkpoint() {
     for (interval_seconds, cache_mib) in [(1, 1024), (3600, 1)] {
         let mut disk = Disk::new();
         disk.settings.checkpoint_interval_seconds = interval_seconds.try_into().unwrap();
-        disk.settings.cache_mib = cache_mib.try_into().unwrap();
+        disk.settings.cache_mib = std::num::NonZero::new(cache_mib);
         let node = disk.start_node(0);
         node.shards.apply(SHARD, (1..=50).map(make_entry).collect());
         let mut events = std::iter::repeat_with(|| node.receive_event());

@@ -1,0 +1,69 @@
+//! The default size of the page cache.
+
+use freshledger_protocol::{Manifest, Member, NodeId};
+use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+
+/// A node's memory that depends on neither the cache nor the records; see `docs/state-storage.md`.
+const FIXED_BYTES: u64 = 2 << 30;
+const CACHE_BYTES_MIN: u64 = 256 << 20;
+
+/// Returns the cache size of `node`, which shares this machine with all members of the same host.
+pub(super) fn choose_cache_bytes(manifest: &Manifest, node: NodeId) -> u64 {
+    let members = Vec::from_iter(manifest.cells.iter().flat_map(|cell| &cell.members));
+    compute_cache_bytes(read_memory_limit().unwrap_or(0), &members, node)
+}
+
+/// The other half is for the 16 bytes of each record, the allocator and the kernel's page cache.
+fn compute_cache_bytes(memory_bytes: u64, members: &[&Member], node: NodeId) -> u64 {
+    let own = members.iter().find(|member| member.id == node);
+    let node_count = own
+        .map_or(1, |own| members.iter().filter(|member| get_host(member) == get_host(own)).count());
+    ((memory_bytes / node_count as u64).saturating_sub(FIXED_BYTES) / 2).max(CACHE_BYTES_MIN)
+}
+
+fn get_host(member: &Member) -> Option<&str> {
+    member.peer_address.rsplit_once(':').map(|(host, _)| host)
+}
+
+/// Returns the limit of this process's cgroup, or the machine's memory if that is lower.
+fn read_memory_limit() -> Option<u64> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::Pid::from_u32(std::process::id()));
+    system.refresh_memory();
+    system.refresh_processes_specifics(
+        ProcessesToUpdate::Some(&[pid]),
+        false,
+        ProcessRefreshKind::nothing().without_tasks(),
+    );
+    let limits = system.process(pid).and_then(sysinfo::Process::cgroup_limits);
+    Some(limits.map_or(u64::MAX, |limits| limits.total_memory).min(system.total_memory()))
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::PublicKey;
+
+    use super::*;
+
+    #[test]
+    fn members_of_one_host_share_its_memory() {
+        let addresses = [(1, "a:1"), (2, "[::1]:1"), (3, "[::1]:2")];
+        let members = addresses.map(|(id, address)| Member {
+            id: NodeId(id),
+            public_key: PublicKey([0; 32]),
+            zone: String::new(),
+            address: String::new(),
+            peer_address: address.into(),
+        });
+        for (memory_gib, node, expected_mib) in
+            [(32, 1, 15_360), (32, 2, 7_168), (4, 1, 1_024), (4, 3, 256), (4, 9, 1_024)]
+        {
+            let actual = compute_cache_bytes(memory_gib << 30, &members.each_ref(), NodeId(node));
+            assert_eq!(actual >> 20, expected_mib);
+        }
+    }
+
+    #[test]
+    fn memory_limit_is_readable() {
+        assert!((64 << 20..1 << 50).contains(&read_memory_limit().unwrap()));
+    }
+}
