@@ -34,12 +34,14 @@ def measure_start(run_cluster, load_command, is_wiped):
     if is_wiped:
         shutil.rmtree(node["data_directory"])
     start = int(time.time()) + 8
-    with subprocess.Popen([*load_command, "--start-at", str(start)], stdout=subprocess.PIPE) as load:
+    with subprocess.Popen(
+        [*load_command, "--start-at", str(start)], stdout=subprocess.PIPE
+    ) as load:
         time.sleep(start - time.time())
         run_cluster("up")
         elapsed_seconds = time.time() - start
         cpu_seconds = read_cpu_seconds(run_cluster("status")["nodes"][0]["pid"])
-        checks = json.load(load.stdout)
+        checks = json.loads(load.communicate()[0])
     print(
         f"{'rebuild' if is_wiped else 'restart'}: active after {elapsed_seconds:.1f} s,",
         f"{cpu_seconds:.1f} CPU s; checks:",

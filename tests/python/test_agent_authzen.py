@@ -81,6 +81,7 @@ def test_unknown_fields_are_ignored_and_an_empty_batch_is_one_evaluation(agent, 
     agent.post("/v1/grant", document=document, principal="user:ann", role="viewer")
     request = build_evaluation(document) | {"context": {"ip": "::1"}, "unknown": [1]}
     request["subject"]["properties"] = {"department": "sales"}
+    extra: dict[str, object]
     for path, extra in [(EVALUATION, {}), (EVALUATIONS, {}), (EVALUATIONS, {"evaluations": []})]:
         assert agent.post(path, **request, **extra) == {"decision": True}
 
@@ -98,6 +99,7 @@ def test_missing_or_mistyped_field_fails_the_whole_request(agent, field):
 
 def test_request_id_is_echoed_on_success_and_error(agent):
     headers = JSON_HEADERS | {"X-Request-ID": "request 7"}
+    body: object
     for body, use_tcp, status in [
         (build_evaluation("d"), False, 200),
         ({}, False, 400),

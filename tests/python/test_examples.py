@@ -8,13 +8,14 @@ import signal
 import sqlite3
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 
 from local_agent import start_agent
 from local_cluster import REPOSITORY, start_cluster, start_process
 
-QUICKSTARTS = {
+QUICKSTARTS: dict[str, tuple[str | Path, ...]] = {
     "python": (sys.executable, REPOSITORY / "examples/python/quickstart.py"),
     "node": ("node", REPOSITORY / "examples/node/quickstart.js"),
 }

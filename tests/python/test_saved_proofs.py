@@ -4,6 +4,7 @@ import copy
 import itertools
 import json
 from dataclasses import dataclass
+from typing import Any
 
 import pytest
 
@@ -74,7 +75,7 @@ GROUP_CASE = "shared user:cy"
 
 @dataclass
 class SavedProof:
-    content: dict
+    content: dict[str, Any]
     root_key: bytes
     nonce: bytes
     document: str

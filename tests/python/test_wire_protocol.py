@@ -51,6 +51,7 @@ class DocumentClient:
             self.response = self.connection.receive_response()
             if isinstance(self.response, CertifiedResponse):
                 break
+            assert isinstance(self.response, messages.Refused), self.response
             assert isinstance(self.response.refusal, TRANSIENT_REFUSALS), self.response
             assert time.monotonic() < deadline, self.response
             time.sleep(0.1)
@@ -65,6 +66,7 @@ class DocumentClient:
         return answer
 
     def build_write(self, changes, if_version=None):
+        assert self.head is not None
         body = records.DocumentBody(self.document, changes)
         return records.Write(os.urandom(16), self.head.size, if_version, body)
 
@@ -72,6 +74,7 @@ class DocumentClient:
         return self.fetch_answer(writes=[self.build_write(changes, if_version)]).writes[0]
 
     def assert_every_altered_byte_is_rejected(self):
+        assert isinstance(self.response, CertifiedResponse), self.response
         # A live response may carry signatures that are ignored, and those may hold any bytes.
         certificate = self.response.certificate
         covering = [item for item in certificate.signatures if item.shard_mask >> self.shard & 1]
