@@ -12,7 +12,6 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -60,7 +59,9 @@ pub struct Agent {
 impl Agent {
     /// Creates the token and the listeners. It needs a Tokio runtime, but no reachable cluster.
     pub fn bind(client: Client, options: AgentOptions) -> Result<Self, StartError> {
-        raise_file_limit();
+        if let Err(error) = freshledger_transport::raise_file_limit() {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         let (tcp_listener, tcp_address) =
             options.tcp_address.map(Listener::bind_tcp).transpose()?.unzip();
         let mut listeners = vec![Listener::bind_unix(&options.socket_path)?];
@@ -153,12 +154,4 @@ async fn refuse_connection(mut stream: Stream) {
         body.len()
     );
     let _ = stream.write_all(response.as_bytes()).await;
-}
-
-/// The usual soft limit of 1,024 file descriptors is below [`CONNECTIONS_MAX`].
-fn raise_file_limit() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
 }

@@ -9,7 +9,7 @@ use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
@@ -52,8 +52,7 @@ fn receive_message<T: DeserializeOwned>(input: impl BufRead) -> Result<T> {
 /// The body of the `worker` subcommand.
 pub(crate) fn run_worker() -> Result<()> {
     let assignment: Assignment = receive_message(io::stdin().lock())?;
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    freshledger_transport::raise_file_limit()?;
     let runtime = match assignment.thread_count {
         1 => Builder::new_current_thread().enable_all().build()?,
         count => Builder::new_multi_thread().worker_threads(count).enable_all().build()?,

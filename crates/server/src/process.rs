@@ -9,7 +9,7 @@ use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, Tuning};
 use freshledger_replica::{Node, ShardVersion};
 use freshledger_transport::{FileError, NodeTls, PrivateKey, TextFile, TlsIdentity};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -50,7 +50,10 @@ pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
 }
 
 fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result<(), NodeError> {
-    let file_count_max = raise_file_limit();
+    if let Err(error) = freshledger_transport::raise_file_limit() {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let file_count_max = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let signing_key = PrivateKey::load(&config.signing_key_file)?.to_signing_key();
     let dialer = build_dialer(&config)?;
     let lock = lock_data_directory(&config)?;
@@ -99,15 +102,6 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     // Storage recovers from a stop at any point, so the exit waits for no background work.
     std::mem::forget((client_runtime, core_runtime, context, lock));
     result
-}
-
-/// Raises the soft limit on open files to the hard limit, and returns the limit in force.
-fn raise_file_limit() -> u64 {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!(%error, "cannot raise the limit on open files");
-    }
-    getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into())
 }
 
 fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {

@@ -2,6 +2,7 @@
 //!
 //! The cluster's Ed25519 root key is the only certificate authority.
 
+mod file_limit;
 mod files;
 mod frame;
 mod identity;
@@ -9,6 +10,7 @@ mod provider;
 mod socket;
 mod tls;
 
+pub use file_limit::raise_file_limit;
 pub use files::{
     FileAccess, FileError, PrivateKey, TextFile, read_text_file, write_file_atomically,
 };

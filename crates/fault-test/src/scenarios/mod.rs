@@ -22,7 +22,6 @@ use freshledger_protocol::limits::WINDOW_DEFAULT;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use self::catalog::Scenario;
 use self::harness::{HISTORY_FILE, Harness};
@@ -83,8 +82,7 @@ pub struct RunResult {
 /// Runs the scenarios of `options` on nodes that are started as `program node --config FILE`.
 pub fn run_scenarios(program: &Path, options: RunOptions) -> Result<RunResult> {
     // Each client of a herd opens up to three sockets.
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?;
+    freshledger_transport::raise_file_limit()?;
     let mut harness = Harness::new(program, options)?;
     let result = record_and_check(&mut harness);
     harness.save_node_logs()?;
