@@ -1,5 +1,7 @@
 """The agent against the OpenID AuthZEN Authorization API 1.0."""
 
+from collections.abc import Mapping
+
 import pytest
 
 from local_agent import JSON_HEADERS, build_evaluation, start_agent
@@ -81,7 +83,7 @@ def test_unknown_fields_are_ignored_and_an_empty_batch_is_one_evaluation(agent, 
     agent.post("/v1/grant", document=document, principal="user:ann", role="viewer")
     request = build_evaluation(document) | {"context": {"ip": "::1"}, "unknown": [1]}
     request["subject"]["properties"] = {"department": "sales"}
-    extra: dict[str, object]
+    extra: Mapping[str, object]
     for path, extra in [(EVALUATION, {}), (EVALUATIONS, {}), (EVALUATIONS, {"evaluations": []})]:
         assert agent.post(path, **request, **extra) == {"decision": True}
 

@@ -55,7 +55,9 @@ def test_record_example_has_the_documented_hashes():
 
 def test_saved_check_example_is_an_allow():
     pattern = r"\]\((\S+\.json)\).*?`([0-9a-f]{64})`"
-    path, root_key = re.search(pattern, read_example("formats.md"), re.DOTALL).groups()
+    match = re.search(pattern, read_example("formats.md"), re.DOTALL)
+    assert match
+    path, root_key = match.groups()
     text = (REPOSITORY / "docs" / path).read_text()
     saved = json.loads(text)
     result = verify_saved_check(
