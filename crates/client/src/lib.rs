@@ -20,7 +20,8 @@ mod shared;
 mod statistics;
 
 pub use api::{
-    LeafPage, ListedEntry, Listing, Receipt, Restored, WriteRequest, load_cursor, save_cursor,
+    LeafPage, ListedEntry, Listing, ObjectSummary, Receipt, Restored, WriteRequest, load_cursor,
+    save_cursor,
 };
 pub use client::{Client, ClientParts};
 pub use config::{ClientConfig, ClientOptions};

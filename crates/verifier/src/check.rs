@@ -51,6 +51,15 @@ impl Decision {
     pub fn role(self) -> Option<Role> {
         if let Self::Allowed(role) = self { Some(role) } else { None }
     }
+
+    /// Returns the decision for an action that needs at least `required_role`.
+    #[must_use]
+    pub fn require_role(self, required_role: Role) -> Self {
+        match self {
+            Self::Allowed(role) if role < required_role => Self::Denied,
+            decision => decision,
+        }
+    }
 }
 
 /// A decision, and the state of the document that it rests on.

@@ -97,11 +97,9 @@ impl From<Denial> for EvaluationOutput {
 
 impl EvaluationOutput {
     fn new(decision: Decision, required_role: Role) -> Self {
-        match decision {
-            Decision::Allowed(role) if role >= required_role => {
-                Self { decision: true, context: None }
-            }
-            Decision::Allowed(_) | Decision::Denied => Denial::Denied.into(),
+        match decision.require_role(required_role) {
+            Decision::Allowed(_) => Self { decision: true, context: None },
+            Decision::Denied => Denial::Denied.into(),
             Decision::Trashed => Denial::Trashed.into(),
             Decision::Deleted => Denial::Deleted.into(),
         }

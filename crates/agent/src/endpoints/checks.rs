@@ -1,6 +1,6 @@
 //! `/v1/check` and `/v1/checks`.
 
-use freshledger_client::{CheckResult, Decision};
+use freshledger_client::CheckResult;
 use freshledger_protocol::{Role, ShardId, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -56,12 +56,8 @@ struct CheckOutput {
 
 impl CheckOutput {
     fn new(result: &CheckResult, required_role: Role) -> Self {
-        let decision = match result.decision {
-            Decision::Allowed(role) if role < required_role => Decision::Denied,
-            decision => decision,
-        };
         Self {
-            decision: decision.as_str(),
+            decision: result.decision.require_role(required_role).as_str(),
             role: result.decision.role(),
             version: result.version,
             shard: result.shard,

@@ -1,7 +1,7 @@
 //! The reads of one object: listings, statuses, membership and history.
 
 use freshledger_audit::read_history;
-use freshledger_protocol::{InputError, ObjectKey, Read};
+use freshledger_protocol::{InputError, ObjectKey};
 use serde::Deserialize;
 use serde_json::json;
 
@@ -64,13 +64,7 @@ pub(crate) async fn handle_account_status(state: &State, input: AccountInput) ->
 }
 
 async fn read_status(state: &State, object: ObjectKey) -> ApiResult {
-    let read = state.client.read(Read::Header { object }).await?;
-    Ok(build_success(&json!({
-        "status": read.status(),
-        "version": read.version(),
-        "shard": read.shard(),
-        "size": read.size(),
-    })))
+    Ok(build_success(&state.client.read_summary(object).await?))
 }
 
 pub(crate) async fn handle_history(state: &State, input: HistoryInput) -> ApiResult {

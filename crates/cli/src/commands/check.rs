@@ -66,18 +66,17 @@ pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<Report> {
         write_file_atomically(path, proof.as_bytes(), FileAccess::Private)?;
     }
     let mut json = build_check_json(&document, &principal, &result);
-    let mut decision = describe_decision(result.decision);
-    let status = match result.decision.role() {
-        Some(role) if role >= required_role => ExitStatus::Success,
-        Some(role) => {
-            json["decision"] = Decision::Denied.as_str().into();
-            decision = format!("denied: {role} is below {required_role}");
-            ExitStatus::NotAllowed
+    let decision = result.decision.require_role(required_role);
+    json["decision"] = decision.as_str().into();
+    let (status, description) = match (decision, result.decision) {
+        (Decision::Allowed(_), _) => (ExitStatus::Success, describe_decision(decision)),
+        (_, Decision::Allowed(role)) => {
+            (ExitStatus::NotAllowed, format!("denied: {role} is below {required_role}"))
         }
-        None => ExitStatus::NotAllowed,
+        _ => (ExitStatus::NotAllowed, describe_decision(decision)),
     };
     let (shard, size, nonce) = (result.shard, result.size, hex::encode(result.nonce.0));
-    let text = format!("{decision} (shard {shard}, size {size}, nonce {nonce})");
+    let text = format!("{description} (shard {shard}, size {size}, nonce {nonce})");
     Ok(Report::new(text, json).with_status(status))
 }
 

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::Args;
 use freshledger_client::{Listing, save_cursor};
-use freshledger_protocol::{Head, ObjectKey, Read, Role};
+use freshledger_protocol::{Head, ObjectKey, Role};
 use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
@@ -68,13 +68,9 @@ pub(crate) fn run_account_status(arguments: &AccountArguments) -> anyhow::Result
 }
 
 fn read_status(client: &ClientArguments, object: ObjectKey) -> anyhow::Result<Report> {
-    let read =
-        client.run_operation(async |client| Ok(client.read(Read::Header { object }).await?))?;
-    let (status, version, shard) = (read.status(), read.version(), read.shard());
-    Ok(Report::new(
-        format!("{} (shard {shard}, version {})", format_value(status), format_value(version)),
-        json!({ "status": status, "version": version, "shard": shard, "size": read.size() }),
-    ))
+    let summary = client.run_operation(async |client| Ok(client.read_summary(object).await?))?;
+    let (status, version) = (format_value(summary.status), format_value(summary.version));
+    Ok(Report::new(format!("{status} (shard {}, version {version})", summary.shard), summary))
 }
 
 pub(crate) fn run_heads(

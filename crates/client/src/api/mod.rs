@@ -11,7 +11,7 @@ mod writes;
 pub use checks::Restored;
 pub use heads::{load_cursor, save_cursor};
 pub use listings::{ListedEntry, Listing};
-pub use reads::LeafPage;
+pub use reads::{LeafPage, ObjectSummary};
 pub use writes::{Receipt, WriteRequest};
 
 /// Returns the results of a batch in which every item has finished.

@@ -3,9 +3,10 @@
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
     CredentialId, EntryPosition, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus,
-    Principal, Read, ShardId,
+    Principal, Read, ShardId, Version,
 };
 use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
+use serde::Serialize;
 use tokio::time::Instant;
 
 use super::{unwrap_results, unwrap_single};
@@ -15,6 +16,19 @@ use crate::{Client, Error};
 
 /// Reads wait for a call's earlier reads for at most its remaining time divided by this.
 const HOLD_TIME_DIVISOR: u32 = 4;
+
+/// The result of [`Client::read_summary`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub struct ObjectSummary {
+    /// The object's shard.
+    pub shard: ShardId,
+    /// The size of a fresh head of that shard.
+    pub size: u64,
+    /// The object's status at that head.
+    pub status: ObjectStatus,
+    /// The object's version at that head.
+    pub version: Version,
+}
 
 /// The result of [`Client::read_leaves`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -155,6 +169,17 @@ impl Client {
     /// Reads leaves of the log of `shard`.
     pub async fn read_leaves(&self, shard: ShardId, read: LeafRead) -> Result<LeafPage, Error> {
         self.begin_call().read_leaves(shard, read).await
+    }
+
+    /// Returns the status and the version of `object`.
+    pub async fn read_summary(&self, object: ObjectKey) -> Result<ObjectSummary, Error> {
+        let read = self.read(Read::Header { object }).await?;
+        Ok(ObjectSummary {
+            shard: read.shard(),
+            size: read.size(),
+            status: read.status(),
+            version: read.version(),
+        })
     }
 
     /// Returns whether `document` is active, trashed or deleted.
