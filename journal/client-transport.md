@@ -10,7 +10,7 @@ with the expected one. Nothing is proven or verified, so these are the transport
 
 - A **check** is a 173-byte request and a 1.7 KB response. A **restore** is one cell's third of a restore: 22 shards and
   88 checks, 9 KB and 96 KB. The proofs are filler, sized to the 284 KB for each client that the baseline herd measured.
-- gRPC gets favourable choices: no router or middleware, a list of hashes as one `bytes` field, and the first request
+- gRPC gets favorable choices: no router or middleware, a list of hashes as one `bytes` field, and the first request
   sent with the headers. Its buffer and window sizes are the defaults.
 - Server and client are separate processes with one thread each, on loopback, with one request in flight.
 - Five alternating runs (three for memory) on a shared 32-core VM with a load average of 135 to 170. Cells give the median,

@@ -18,6 +18,7 @@ Only the chosen options were built, so the others have no numbers.
 | Partitions | Network namespaces, which need privileges on many hosts. A plain TCP proxy, which cannot tell the sender on loopback. | A proxy that terminates TLS with the test cluster's identities. |
 | Power loss | `kill -9` alone, which keeps the page cache. FUSE or device mapper, which need privileges. | A preloaded library with an undo log of unsynced writes. |
 | Deletions on hot objects | A fixed hot set, which is soon all deleted. | A quarter of the hot set is replaced every 3 s. |
+| Limits on a herd's duration and on elections | Always asserted, which fails on a busy machine without any defect. | Asserted only with `--check-timing`. |
 
 ## Can it fail?
 

@@ -2,7 +2,7 @@
 
 ## Problem
 A document and a group are on different shards. A check can read the group's grant, miss its
-revocation, and then see a user who joined afterwards. It must not allow. Each sequential request
+revocation, and then see a user who joined afterward. It must not allow. Each sequential request
 adds a certification round to a restore, and popular documents are written all the time.
 
 ## Options
@@ -16,7 +16,7 @@ adds a certification round to a restore, and popular documents are written all t
 
 ## Decision
 The last. If the client knew a head above `added_index` before it read the document, and sees the
-member afterwards, the membership covered the whole read of the document. Other writes to either
+member afterward, the membership covered the whole read of the document. Other writes to either
 object do not matter. A restoring client may learn the group's head only in its first request, so the
 second also reads the document again: an unchanged version gives a common instant too. That costs
 one more document proof for checks that need groups. `crates/verifier/src/check.rs` has the argument.

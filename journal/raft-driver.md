@@ -74,5 +74,5 @@ Later, by fuzzing:
 
 - **An epoch statement for another cell's shard panicked the node.** The message was added after the frame check, whose `match` had a catch-all arm;
   it is exhaustive now. The first `peer_frame` target missed it in 86,000 runs, because a message had to have exactly the right length. Padding each input to
-  the length that decodes found it within a minute. Five minutes of each target afterwards found nothing: `peer_frame` 131,248 runs, `response_verifier`
+  the length that decodes found it within a minute. Five minutes of each target afterward found nothing: `peer_frame` 131,248 runs, `response_verifier`
   2,844,262, `wal_reader` 40,222, `wal_record` 5,689,651.

@@ -63,7 +63,7 @@ Three changes were measured only together with others:
 
 - **One response for the shards that needed the disk**, and **no hedge from a responsive node until a
   later request overtakes the late one.** With a cold cache, 64 checks took 3.5 requests and 79 KB, with
-  488 hedges in 4 s. Afterwards they took 0.78 requests and 45 KB, with 52 hedges (busy, one run each).
+  488 hedges in 4 s. Afterward they took 0.78 requests and 45 KB, with 52 hedges (busy, one run each).
   Each fragment of a response had earned hedge budget, and each hedge moved shards to another node,
   which split every later call into more requests.
 - **Writes leave a silent node after 200 ms instead of 50.** On the machines, 300,000 writes went from

@@ -47,7 +47,7 @@ asks its peers as usual, and only needs fewer answers. That costs no availabilit
 - Each of the eleven variants without a gate rule has a script that fails under it.
 - Accepting a frame for an older incarnation needs the heartbeat guard removed as well: the script's delayed heartbeat commits a divergent entry,
   and the guard (ignore the commit index unless the local entry has the message's term) rules that out by itself. The variant removes both.
-- Storing or passing on the target loses no data. It blocks the cell for ever, when the only copy of an uncommitted target is wiped.
+- Storing or passing on the target loses no data. It blocks the cell forever, when the only copy of an uncommitted target is wiped.
 - The first script for voting in the adopted term passed under the broken variant too. Restricting who may campaign made it reach the double
   vote. A script proves nothing until its variant fails.
 - Removing each of 16 other checks in turn left the tests green for four: the recovery nonce, the ReadIndex context, forgetting a peer's
@@ -59,7 +59,7 @@ asks its peers as usual, and only needs fewer answers. That costs no availabilit
   leader. Then its state became unreadable. It did not campaign without a snapshot, and no peer had applied far enough to give it one, because
   only it knew the commit index. Letting it campaign as a last resort would fail again if a membership entry were unapplied. Instead, a replica
   sends its commit hint to all voters with each snapshot fetch.
-- **A cold start that waited for ever with two bad disks** (seeds 42624 and 111246 at commit 369871b). A rebuilt replica became active while the record that clears its
+- **A cold start that waited forever with two bad disks** (seeds 42624 and 111246 at commit 369871b). A rebuilt replica became active while the record that clears its
   "damaged" flag was unsynced, and lost power. The fault model counted its disk as good, so two others could fail; the node still reported damage, and case c saw
   three. A replica now becomes active only after that record is durable.
 - **A false alarm.** A frame of an aborted recovery, delayed by seconds, arrived just after the progress check had cut the cell down to three nodes.

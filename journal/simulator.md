@@ -22,7 +22,7 @@ Seeds belong to the commit of their time.
 | Found by | Defect | Fix |
 | --- | --- | --- |
 | Seed 3926 (3 in 15,000): an output for a request that the runtime had forgotten | A request that was refused on arrival and canceled before the flush still produced its refusal. | Cancellation removes the pending output. |
-| Seed 16452 (1 in 60,000): no progress after healing | After a cold start, one replica alone had the longest log, and then its state became unreadable. It could not campaign without a snapshot. Its peers could not campaign below their recovery target, and without a leader never applied far enough to serve one. One bad disk stopped the shard for ever. | A replica that fetches a snapshot sends its commit position to its peers. |
+| Seed 16452 (1 in 60,000): no progress after healing | After a cold start, one replica alone had the longest log, and then its state became unreadable. It could not campaign without a snapshot. Its peers could not campaign below their recovery target, and without a leader never applied far enough to serve one. One bad disk stopped the shard forever. | A replica that fetches a snapshot sends its commit position to its peers. |
 
 No seed has shown a stale answer, a lost write or a fork with the real protocol.
 

@@ -37,5 +37,5 @@ Sizes are for 762,000 records a shard.
 - **One valid encoding.** Equivalent encodings would give no wrong answer, but rejecting them lets the
   tests demand that every changed bit fails.
 
-Hashing a value separately would save 14 B when a neighbour's grant proves a denial, and cost a
+Hashing a value separately would save 14 B when a neighbor's grant proves a denial, and cost a
 compression for every leaf. It was rejected.

@@ -1,7 +1,7 @@
 //! An edited response is rejected, or proves exactly what the original does.
 #![no_main]
 
-#[allow(dead_code)]
+#[allow(dead_code, reason = "this target uses only a part of the verifier's test fixture")]
 #[path = "../../crates/verifier/tests/verifier/ledger.rs"]
 mod ledger;
 

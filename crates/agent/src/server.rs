@@ -1,4 +1,4 @@
-//! The agent's life cycle: listening, serving connections and stopping gracefully.
+//! The agent's lifecycle: listening, serving connections and stopping gracefully.
 
 use std::convert::Infallible;
 use std::net::SocketAddr;

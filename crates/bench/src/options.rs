@@ -239,6 +239,8 @@ pub(crate) struct LocalClusterOptions {
     /// A line of TOML for every node's configuration, such as storage.cache_mib=64; repeatable
     #[arg(long = "node-setting", value_name = "KEY=VALUE")]
     pub(crate) node_settings: Vec<String>,
+    // Off by default, because a running cluster has warm caches. Turn it on to measure the disk
+    // reads that the preparation of a herd would hide. See journal/benchmark-method.md.
     /// Restart the servers and evict their files from the page cache before the run
     #[arg(long)]
     pub(crate) cold_cache: bool,

@@ -39,7 +39,7 @@ fn get_error(directory: &TempDir, arguments: &str) -> String {
 }
 
 /// Counts the files in `directory` and the processes whose command line names it.
-fn count_leftovers(directory: &Path) -> usize {
+fn count_remaining_resources(directory: &Path) -> usize {
     let command_lines = std::fs::read_dir("/proc")
         .unwrap()
         .filter_map(|entry| std::fs::read_to_string(entry.ok()?.path().join("cmdline")).ok());
@@ -53,7 +53,7 @@ fn run_local(arguments: &str) -> Value {
     let directory = TempDir::new().unwrap();
     let arguments = format!("{arguments} {SMALL_RUN} --shards 4 --json");
     let report = parse_report(build_command(&directory, &arguments).output().unwrap());
-    assert_eq!(count_leftovers(directory.path()), 0);
+    assert_eq!(count_remaining_resources(directory.path()), 0);
     report
 }
 
@@ -174,11 +174,11 @@ fn interrupt_removes_processes_and_files() {
     let mut process = build_command(&directory, &arguments).process_group(0).spawn().unwrap();
     let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("measuring")));
-    assert!(count_leftovers(directory.path()) > 5);
+    assert!(count_remaining_resources(directory.path()) > 5);
     kill_process_group(Pid::from_child(&process), Signal::INT).unwrap();
     process.wait().unwrap();
     let deadline = Instant::now() + Duration::from_secs(60);
-    while count_leftovers(directory.path()) > 0 {
+    while count_remaining_resources(directory.path()) > 0 {
         assert!(Instant::now() < deadline, "processes or files remain after 60 s");
         std::thread::sleep(Duration::from_millis(20));
     }
@@ -205,5 +205,5 @@ fn invalid_options_are_named() {
         let error = get_error(&directory, arguments);
         assert!(error.contains(expected), "{arguments}: {error}");
     }
-    assert_eq!(count_leftovers(directory.path()), 0);
+    assert_eq!(count_remaining_resources(directory.path()), 0);
 }

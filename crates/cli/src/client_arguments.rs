@@ -1,4 +1,4 @@
-//! The options of every client command, and the life cycle of its client.
+//! The options of every client command, and the lifecycle of its client.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;

@@ -66,7 +66,7 @@ fn describe_error(text: &str, error: &toml::de::Error) -> String {
     }
 }
 
-/// The behaviour of one client.
+/// The behavior of one client.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ClientOptions {
     /// The time limit of each call, with all its retries. The default is 5 seconds.

@@ -130,7 +130,7 @@ impl Job {
     /// Records that the job is being sent. Returns `false` if it must not be sent any more.
     ///
     /// One lock orders this against [`Self::finish`], so a write that was reported as not sent is
-    /// never sent afterwards.
+    /// never sent afterward.
     pub(crate) fn begin_send(&self, now: Instant) -> bool {
         let mut state = self.state.lock();
         let is_awaited = now < self.deadline && !state.is_finished;

@@ -1,4 +1,4 @@
-//! Finding and signalling node processes.
+//! Finding and signaling node processes.
 //!
 //! A node holds a POSIX record lock on its lock file for as long as it runs, and the kernel reports
 //! the holder's pid. No pid is ever stored, so none can be stale or reused: a dead process or a
@@ -125,14 +125,14 @@ fn signal_processes(
     processes: &[NodeProcess],
     signals: &[Signal],
 ) -> Result<Vec<(NodeId, u32)>, ClusterError> {
-    let mut signalled = Vec::new();
+    let mut signaled = Vec::new();
     for process in processes {
-        signalled.extend(process.find_pid()?.map(|pid| (process.node, pid)));
+        signaled.extend(process.find_pid()?.map(|pid| (process.node, pid)));
         for signal in signals {
             process.send_signal(*signal)?;
         }
     }
-    Ok(signalled)
+    Ok(signaled)
 }
 
 /// Removes processes from `exiting` as they exit. The lock is no evidence of that, because the

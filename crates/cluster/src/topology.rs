@@ -291,7 +291,7 @@ mod tests {
     }
 
     #[test]
-    fn base_port_leaves_room_for_every_port() {
+    fn base_port_keeps_every_port_in_range() {
         assert!(Topology::build_loopback(5, 65521).unwrap().compute_placements().is_ok());
         assert_eq!(Topology::build_loopback(5, 65522).unwrap_err().field, "base-port");
         assert_eq!(Topology::build_loopback(5, 0).unwrap_err().field, "base-port");

@@ -24,7 +24,7 @@ use crate::{ImportError, Progress, Summary};
 
 /// The client sends a batch of this size as one request.
 const BATCH_BYTES_MAX: usize = 160 << 10;
-/// A shard gives up when this many consecutive attempts have timed out.
+/// A shard fails when this many consecutive attempts have timed out.
 const ATTEMPT_COUNT_MAX: usize = 3;
 /// Marks the request ids of all imports. Their other 8 bytes are random.
 const REQUEST_ID_PREFIX: &[u8] = b"import\0\x01";

@@ -27,7 +27,7 @@ define_numeric_id! {
     ShardId(u8)
 }
 define_numeric_id! {
-    /// A node, numbered from 1. An id belongs to one key for ever: a replacement gets a new id.
+    /// A node, numbered from 1. An id belongs to one key forever: a replacement gets a new id.
     NodeId(u32)
 }
 define_numeric_id! {

@@ -10,7 +10,7 @@ pub const SHARD_COUNT_MAX: u8 = 64;
 pub const FIRST_EPOCH: u64 = 1;
 /// Default duplicate window in leaves: 13 seconds on a shard that takes 10,000 writes/s.
 pub const WINDOW_DEFAULT: u64 = 131_072;
-/// Largest duplicate window in leaves. It takes about 900 MB for each shard.
+/// Largest duplicate window in leaves. It takes at least 900 MB for each shard.
 pub const WINDOW_MAX: u64 = 1 << 24;
 
 /// Bytes of UTF-8 in an identifier.

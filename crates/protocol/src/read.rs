@@ -135,7 +135,7 @@ pub enum LeafRead {
         /// The most leaves to return.
         count: u32,
     },
-    /// One object's leaves, following `previous_leaf_index` backwards.
+    /// One object's leaves, following `previous_leaf_index` backward.
     History {
         /// Index of the newest leaf to return.
         start: u64,

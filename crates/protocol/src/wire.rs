@@ -63,7 +63,7 @@ pub enum Request {
 pub struct CertifiedRequest {
     /// The nonce that the certificates must cover.
     pub nonce: Nonce,
-    /// The version of the client's manifest. A node whose cell has changed since then refuses.
+    /// The version of the client's manifest. A node that holds a newer one refuses.
     pub manifest_version: u64,
     /// Whether this is background work, which yields to interactive requests.
     pub is_bulk: bool,
@@ -229,7 +229,7 @@ pub enum Refusal {
     /// The node could not read data that the answer needs. Another node may answer.
     #[error("the node cannot read its storage: {0:?}")]
     Storage(String),
-    /// The cell's members have changed.
+    /// The node's manifest, which this holds, is newer than the client's, or the node is retired.
     #[error("the client's manifest is outdated")]
     ManifestOutdated(Box<SignedManifest>),
     /// The credential is invalid or revoked, or its role is too low.

@@ -39,7 +39,7 @@ pub enum WriteBody {
         /// One or more changes.
         changes: Vec<GroupChange>,
     },
-    /// Deletes a user's or service's account for ever.
+    /// Deletes a user's or service's account forever.
     DeleteAccount(Principal),
     /// Revokes a credential on one shard. An admin sends this to every shard.
     RevokeCredential {
@@ -61,7 +61,7 @@ pub enum DocumentChange {
     Trash,
     /// Restores the document from the trash.
     Untrash,
-    /// Deletes the document for ever and drops its ACL. Must be the last change.
+    /// Deletes the document forever and drops its ACL. Must be the last change.
     Delete,
 }
 

@@ -34,7 +34,7 @@ pub(crate) enum Event {
     Request(RequestHandle, ClientRequest, CompletionSender),
     Cancel(RequestHandle),
     GetStatus(oneshot::Sender<CoreStatus>),
-    /// The reply is the node's newest manifest afterwards.
+    /// The reply is the node's newest manifest afterward.
     InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
     Stop,
     Failed(NodeError),

@@ -78,7 +78,7 @@ pub(crate) fn install_logging(dropped_lines: Counter) -> io::Result<Arc<LogQueue
         .with_writer(Arc::clone(&queue))
         .log_internal_errors(false)
         .init();
-    // A panic is a broken invariant, and the other threads must not go on signing.
+    // A panic is a broken invariant, and the other threads must not continue to sign.
     let (report_panic, panic_queue) = (std::panic::take_hook(), Arc::clone(&queue));
     std::panic::set_hook(Box::new(move |panic| {
         // The report blocks if standard error does.

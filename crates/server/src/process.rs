@@ -40,7 +40,7 @@ const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Runs the node as the only work of this process, until SIGTERM or SIGINT has stopped it.
 ///
 /// It logs JSON lines to standard error, and aborts the process if any thread panics. The caller
-/// must exit afterwards. `is_vouched` is the operator's assertion that the disk is current.
+/// must exit afterward. `is_vouched` is the operator's assertion that the disk is current.
 pub fn run_node(config: NodeConfig, is_vouched: bool) -> Result<(), NodeError> {
     let metrics = Metrics::new();
     let log = install_logging(metrics.dropped_log_lines.clone())?;

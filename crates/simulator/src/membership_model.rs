@@ -1,7 +1,7 @@
 //! An exhaustive model of an epoch change, seen by a client that still holds the old manifest.
 //!
 //! The log has two entries: the epoch leaf and the activation leaf. Raft is reduced to its
-//! guarantees, as in [`crate::model`]. Any replica may stop applying for ever, which is how a retired
+//! guarantees, as in [`crate::model`]. Any replica may stop applying forever, which is how a retired
 //! node behaves, and may restart from an arbitrarily old disk. A `retired_count` above 1 stands for
 //! several epochs in a row, after which the old and the new quorums need not intersect.
 
@@ -54,7 +54,7 @@ struct Replica {
     /// The ReadIndex that gate 2 waits for, or 0 if the replica is active.
     read_index: u8,
     has_stated: bool,
-    /// Before the nonce, for a head of the new epoch; afterwards, for the nonce in the old epoch.
+    /// Before the nonce, for a head of the new epoch; afterward, for the nonce in the old epoch.
     has_signed: bool,
 }
 

@@ -6,7 +6,7 @@
 //! - Before the nonce exists, an active replica may sign any applied head for other nonces. A client
 //!   accepts a head that three signed. It also accepts any head that the nonce's coordinator signed:
 //!   that stands for a closed round, whose other two signatures raise no floor.
-//! - Afterwards, any head from the coordinator's floor up may be proposed to any replica at any time.
+//! - Afterward, any head from the coordinator's floor up may be proposed to any replica at any time.
 //!   This covers every choice of a coordinator, and every loss, delay or replay of its messages.
 //! - Floors stop rising once the nonce is sent, as if every replica saw the round at that instant.
 //!   Seeing it later, or forgetting it, could only raise them.

@@ -12,7 +12,7 @@ const IDLE_BUFFER_BYTES: usize = 4 << 10;
 /// A read buffer grows to at most this multiple of the bytes that have actually arrived.
 const GROWTH_FACTOR: usize = 8;
 
-/// Why no frame was read. The connection is unusable afterwards.
+/// Why no frame was read. The connection is unusable afterward.
 #[derive(Debug, thiserror::Error)]
 pub enum FrameError {
     /// The stream failed, or ended inside a frame.

@@ -1,4 +1,4 @@
-//! TCP options, and a stream that reads ahead while data is plentiful.
+//! TCP options, and a stream that reads ahead during large responses.
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;

@@ -125,7 +125,7 @@ impl NodeTls {
         }
     }
 
-    /// Runs the handshake with a client, which authenticates afterwards with its credential.
+    /// Runs the handshake with a client, which authenticates afterward with its credential.
     pub async fn accept_client(&self, stream: TcpStream) -> io::Result<TlsStream> {
         let acceptor = TlsAcceptor::from(self.client_acceptor.clone());
         Ok(acceptor.accept(Socket::for_client(stream)?).await?.into())

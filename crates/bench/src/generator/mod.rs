@@ -143,7 +143,7 @@ impl<S: System> Generator<S> {
                 generator.record_call(
                     CallKind::Restore,
                     scheduled,
-                    judge_answers(&checks, answers),
+                    classify_answers(&checks, answers),
                 );
                 generator.sessions.lock().push(Arc::new(session));
             });
@@ -250,7 +250,7 @@ impl<S: System> Generator<S> {
     ) -> CallOutcome {
         if !matches!(kind, CallKind::Write) {
             let checks = self.sample_checks(batch_size, rng);
-            return judge_answers(&checks, session.check_batch(&checks).await);
+            return classify_answers(&checks, session.check_batch(&checks).await);
         }
         let write_change = |change: Change| async move {
             let result = session.write_change(&change).await;
@@ -282,7 +282,7 @@ impl<S: System> Generator<S> {
     }
 }
 
-fn judge_answers(checks: &[Check], answers: Result<Answers, CallError>) -> CallOutcome {
+fn classify_answers(checks: &[Check], answers: Result<Answers, CallError>) -> CallOutcome {
     let Answers { decisions, shards } = match answers {
         Ok(answers) => answers,
         Err(error) => return error.into(),

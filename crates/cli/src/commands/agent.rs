@@ -22,6 +22,8 @@ pub(crate) struct AgentArguments {
     /// The Unix socket, which only this user can call [default: agent.sock beside the head file]
     #[arg(long, value_name = "PATH")]
     socket: Option<PathBuf>,
+    // Off by default, because any local user can bind the port while the agent is down. Turn it on
+    // for a caller that cannot use a Unix socket. See journal/agent.md.
     /// Also listen on this loopback address, for callers that send the token
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,

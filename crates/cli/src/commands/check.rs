@@ -87,7 +87,7 @@ pub(crate) fn run_verify(arguments: &VerifyArguments) -> anyhow::Result<Report> 
     };
     let path = &arguments.file;
     let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-    // Invalid UTF-8 is one more way to tamper with a proof, so the verifier gets to reject it.
+    // Invalid UTF-8 is one more way to tamper with a proof, so the verifier must reject it.
     let verified =
         verify_file(&String::from_utf8_lossy(&bytes), &root_key, arguments.nonce.map(Nonce))
             .with_context(|| format!("cannot verify {path:?}"))?;

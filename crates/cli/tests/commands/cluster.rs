@@ -66,7 +66,7 @@ fn up_initializes_and_down_keeps_the_data() {
 }
 
 #[test]
-fn status_up_and_down_handle_dead_and_paused_nodes() {
+fn status_up_and_down_handle_killed_and_paused_nodes() {
     let cluster = TestCluster::start();
     cluster.kill_node(NodeId(1)).unwrap();
     cluster.pause_node(NodeId(2)).unwrap();

@@ -150,7 +150,7 @@ fn client_restores_after_members_certificates_and_credentials_have_rotated() {
     cluster.run_successfully("cluster restart --dir .");
     cluster.run_successfully("revoke plan user:alice");
 
-    // Every address in the backup's manifest is dead, so only a seed leads to the cluster.
+    // Every address in the backup's manifest is unreachable, so only a seed leads to the cluster.
     let check = "plan user:alice --config backup/client.toml";
     cluster.run_command(&format!("check {check} --timeout 200ms")).expect_code(3);
     let port = cluster.load_node_config(NodeId(10)).unwrap().listen_address.port();

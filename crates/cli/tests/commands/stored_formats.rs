@@ -97,7 +97,7 @@ fn check_fixture(path: &Path) {
     assert_eq!(cluster.run_command(&arguments).expect_json(0)["role"], "editor");
     cluster.run_script("audit; audit --state audit");
     cluster.run_json("heads --config clients/leaked/client.toml").expect_error(2, "revoked");
-    // Without its stored start, the import would restore the revoked grant.
+    // The import must find the revocation in the stored log, or it would restore the grant.
     assert_eq!(cluster.run_successfully("import table.csv")["superseded_count"], 1);
     assert_eq!(cluster.check_access("imported user:bob"), "denied");
     cluster.run_script("grant plan user:erin owner; cluster replace --dir . --node 4");

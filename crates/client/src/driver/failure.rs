@@ -120,7 +120,7 @@ impl Driver {
             let jobs = parts.into_iter().filter(|part| !part.is_hedged).flat_map(|part| part.jobs);
             return jobs.for_each(|job| self.queue.push(job));
         }
-        // One node's word is not proof, so these fail a job only on a second attempt.
+        // One node's refusal is not proof, so these fail a job only on a second attempt.
         let is_final = matches!(error, Error::Unauthorized(_) | Error::InvalidInput(_));
         let (error, now, mut retry_count) = (Arc::new(error), self.now, 0);
         let jobs = parts.into_iter().filter(|part| !part.is_hedged).flat_map(|part| part.jobs);

@@ -21,7 +21,7 @@ const SLOW_DELAY: Duration = Duration::from_secs(1);
 const ITEM_DELAY: Duration = Duration::from_micros(5);
 /// How often a late request looks again for a node to hedge to, unless a connection opens first.
 const RECHECK_INTERVAL: Duration = Duration::from_millis(10);
-/// A node answers or refuses every request much sooner, so the connection is presumed dead.
+/// A node answers or refuses every request much sooner, so the connection is presumed lost.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The budget is counted in answers: at most one request in 20 is hedged early.
@@ -88,7 +88,7 @@ impl HedgePolicy {
         estimate.mean = (7 * estimate.mean + latency) / 8;
     }
 
-    /// Pays for one hedge if that leaves at least `reserve`.
+    /// Deducts one hedge from the budget if that leaves at least `reserve`.
     fn spend_budget(&mut self, reserve: u32) -> bool {
         let is_affordable = self.budget >= reserve + HEDGE_COST;
         self.budget -= if is_affordable { HEDGE_COST } else { 0 };
@@ -104,7 +104,7 @@ impl Driver {
         if answered.is_probe {
             coordinator.probe_latency = Some(latency);
         } else if answered.parts[0].jobs[0].is_awaited(self.now) {
-            // The loser of a hedge says nothing about the node that is now in use.
+            // The slower attempt of a hedge says nothing about the node that is now in use.
             self.hedging.record_answer(answered.class, latency);
         }
     }
@@ -180,7 +180,7 @@ impl Driver {
             // A late write on a responsive node waits for the leader, as it would on any other.
             return class == Class::Read && self.hedging.spend_budget(BUDGET_RESERVE);
         }
-        // All requests leave a silent node for the price of one hedge.
+        // Moving all requests off a silent node counts as one hedge.
         if !self.pool.get_coordinator(node).is_silent {
             if age < SLOW_DELAY && !self.hedging.spend_budget(0) {
                 return false;

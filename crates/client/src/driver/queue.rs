@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::Part;
 use crate::job::{Class, Job, PerClass, Work, count_bytes, count_list_entries};
 
-/// Leaves room for the fixed fields of the request and of its shards, and for its reads.
+/// Reserves space for the fixed fields of the request and of its shards, and for its reads.
 const BATCH_WRITE_BYTES_MAX: usize = REQUEST_BYTES_MAX / 2;
 /// A request's reads and writes. More go into further requests, so the node proves one while the
 /// client verifies others on several cores. A restore with 512 checks still fits in one.
@@ -90,7 +90,8 @@ impl JobQueue {
         for shard in (shards & self.get_waiting_shards(class)).iter() {
             let queue = &mut self.jobs[class as usize][shard.index()];
             let (mut request, mut jobs) = (ShardRequest::new(shard, 0), Vec::new());
-            while let Some(job) = queue.pop_front_if(|job| batch.has_room(&request, &job.work)) {
+            while let Some(job) = queue.pop_front_if(|job| batch.has_capacity(&request, &job.work))
+            {
                 self.job_count -= 1;
                 if job.begin_send(now) {
                     batch.add_work(&mut request, &job.work);
@@ -110,18 +111,18 @@ impl JobQueue {
 }
 
 impl Batch {
-    fn has_room(&self, request: &ShardRequest, work: &Work) -> bool {
-        let has_item_room = |count| self.item_count + count <= BATCH_ITEMS_MAX;
+    fn has_capacity(&self, request: &ShardRequest, work: &Work) -> bool {
+        let has_item_capacity = |count| self.item_count + count <= BATCH_ITEMS_MAX;
         match work {
             _ if self.is_exclusive => false,
             Work::Head => true,
             Work::Reads(reads) => {
-                has_item_room(reads.len())
+                has_item_capacity(reads.len())
                     && request.reads.len() + reads.len() <= SHARD_READS_MAX
                     && self.list_entry_count + count_list_entries(reads) <= SHARD_LIST_ENTRIES_MAX
             }
             Work::Writes(writes) => {
-                has_item_room(writes.len())
+                has_item_capacity(writes.len())
                     && request.writes.len() + writes.len() <= SHARD_WRITES_MAX
                     && self.write_bytes + count_bytes(writes) <= BATCH_WRITE_BYTES_MAX
             }

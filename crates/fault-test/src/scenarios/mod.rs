@@ -65,6 +65,8 @@ pub struct RunOptions {
     /// The nodes' storage settings, separated by commas
     #[arg(long, value_delimiter = ',', default_value = "checkpoint_interval_seconds=5")]
     pub storage: Vec<String>,
+    // Off by default, because a busy machine misses these limits with no defect in the system.
+    // See journal/fault-test.md.
     /// Also fail if a herd takes over 30 s or load causes an election; needs an idle machine
     #[arg(long)]
     pub check_timing: bool,

@@ -33,7 +33,7 @@ const MAJORITY: i32 = 0xe8;
 pub(super) fn try_hash_messages(messages: &[&Message; LANE_COUNT]) -> Option<[Hash; LANE_COUNT]> {
     let is_supported = is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512bw");
     // SAFETY: the CPU has both features that `hash_messages` enables.
-    #[expect(unsafe_code)]
+    #[expect(unsafe_code, reason = "the CPU features are detected at run time")]
     is_supported.then(|| unsafe { hash_messages(messages) })
 }
 

@@ -107,7 +107,7 @@ fn is_empty(node: &Node) -> bool {
 fn make_draft(node: &mut Node) -> Result<&mut Page, PageError> {
     if let Node::Page(handle) = node {
         let page = handle.read_page(PageAccess::Load, Page::copy_for_edit)?;
-        handle.discount_dirty_bytes();
+        handle.subtract_dirty_bytes();
         *node = Node::Draft(Box::new(page));
     }
     let Node::Draft(page) = node else { unreachable!("make_draft was called on a branch") };

@@ -220,9 +220,9 @@ impl Page {
     pub(super) fn remove_records(&mut self, indexes: Range<usize>) {
         let start = indexes.start;
         self.replace_records(indexes, None);
-        // Every remaining ancestor of a removed record is an ancestor of one of its neighbours.
-        let neighbours = start.saturating_sub(1)..self.record_count().min(start + 1);
-        self.entries[neighbours].iter_mut().for_each(|entry| entry.is_stale = true);
+        // Every remaining ancestor of a removed record is an ancestor of one of its neighbors.
+        let neighbors = start.saturating_sub(1)..self.record_count().min(start + 1);
+        self.entries[neighbors].iter_mut().for_each(|entry| entry.is_stale = true);
     }
 
     fn replace_records(&mut self, indexes: Range<usize>, record: Option<(&Key, &[u8])>) {

@@ -274,12 +274,12 @@ impl PageHandle {
         let resident_bytes = self.resident.read().as_ref().map_or(0, Page::resident_bytes);
         let location = Location { source: Arc::clone(&source), slot };
         assert!(self.location.set(location).is_ok(), "the page is already stored");
-        self.discount_dirty_bytes();
+        self.subtract_dirty_bytes();
         source.admit_page(self, resident_bytes);
     }
 
     /// Removes the page from the dirty gauge, once it is stored, superseded or dropped.
-    pub(super) fn discount_dirty_bytes(&self) {
+    pub(super) fn subtract_dirty_bytes(&self) {
         let counted_bytes = self.counted_dirty_bytes.swap(0, Relaxed);
         if let Some(dirty_bytes) = self.dirty_bytes.as_ref().filter(|_| counted_bytes > 0) {
             dirty_bytes.0.fetch_sub(u64::from(counted_bytes), Relaxed);
@@ -302,7 +302,7 @@ impl PageHandle {
 
 impl Drop for PageHandle {
     fn drop(&mut self) {
-        self.discount_dirty_bytes();
+        self.subtract_dirty_bytes();
         if let Some(location) = self.location.get() {
             let resident_bytes = self.resident.get_mut().as_ref().map_or(0, Page::resident_bytes);
             location.source.release_slot(location.slot, resident_bytes);

@@ -331,7 +331,7 @@ impl Round {
 }
 
 /// Returns this node and the peers that are up. If they are exactly a quorum, the round is closed
-/// to them: it gives up no signer, and their floors then never exceed its first proposal.
+/// to them: it excludes no signer, and their floors then never exceed its first proposal.
 fn list_live_members(context: &Context, raft: &impl RaftAccess) -> Vec<NodeId> {
     let members = raft.cell().members.iter().map(|member| member.id);
     members.filter(|node| *node == context.identity.node || raft.is_peer_up(*node)).collect()

@@ -128,9 +128,9 @@ impl Outbox {
             while std::mem::take(&mut queue.is_frame_due) || !remaining.is_empty() {
                 let mut byte_count = 0;
                 let fits = |message: &&PeerMessage| {
-                    let has_room = byte_count < FRAME_BYTES_TARGET;
+                    let has_capacity = byte_count < FRAME_BYTES_TARGET;
                     byte_count += borsh::object_length(message).expect("lengths fit in a u32");
-                    has_room
+                    has_capacity
                 };
                 let (messages, rest) =
                     remaining.split_at(remaining.iter().take_while(fits).count());

@@ -12,7 +12,7 @@ use freshledger_protocol::{
 };
 use smallvec::SmallVec;
 
-/// An identifier, and room for the fixed fields of an [`Entry`].
+/// An identifier, and space for the fixed fields of an [`Entry`].
 const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
 
 /// What an entry gives its principal. A greater value is wider access.

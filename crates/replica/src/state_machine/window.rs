@@ -76,7 +76,7 @@ impl Window {
     ) {
         self.advance_size(leaf_index + 1);
         self.requests.push_key(request_id, leaf_index);
-        // If rejected writes counted, writers that reissue on one key could reject each other for ever.
+        // If rejected writes counted, writers that reissue on one key could reject each other forever.
         if matches!(outcome, Outcome::Rejected(_)) {
             return;
         }

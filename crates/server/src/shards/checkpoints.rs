@@ -62,7 +62,7 @@ fn save_dirtiest_shard(context: &Context) -> bool {
 pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
     let shard_count = context.shards.len() as u64;
     let dirty_bytes_max = context.cache.budget_bytes() * BLOCKING_DIRTY_PERCENT / 100;
-    // Each first test is the cheaper one, and spares shards that hold less than their share.
+    // Each first test is the cheaper one, and skips shards that hold less than their share.
     let has_excess_pages = shard.get_dirty_bytes() > dirty_bytes_max / shard_count
         && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT);
     let has_excess_entries = shard.get_unsaved_bytes() > UNSAVED_BYTES_MAX / shard_count

@@ -1,4 +1,4 @@
-//! The `[storage]` table of a node's configuration.
+//! The settings of caches, checkpoints, transfers and the archive, with their defaults.
 
 use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroUsize};

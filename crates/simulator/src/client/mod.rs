@@ -65,7 +65,7 @@ pub(crate) struct Client {
     last_response: Option<CertifiedResponse>,
 }
 
-/// No node of the simulation lies, so any error of an unaltered response is a violation.
+/// Simulated nodes follow the protocol, so any error of an unaltered response is a violation.
 impl From<VerifyError> for Violation {
     fn from(error: VerifyError) -> Self {
         match error {

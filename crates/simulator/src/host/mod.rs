@@ -1,4 +1,4 @@
-//! Hosts: a machine with its disk and clock, and the life cycle of the node's process on it.
+//! Hosts: a machine with its disk and clock, and the lifecycle of the node's process on it.
 
 mod clock;
 mod disk;

@@ -131,8 +131,10 @@ impl Process {
             HostEvent::StateUnreadable(shard) => shards[shard.index()].fail_state_reads(node),
             HostEvent::Manifest(manifest) => {
                 let result = node.handle_manifest(manifest.signed().clone());
-                environment
-                    .trace_line(format_args!("node {} got a manifest: {result:?}", machine.node));
+                environment.trace_line(format_args!(
+                    "node {} received a manifest: {result:?}",
+                    machine.node
+                ));
             }
             HostEvent::LogRootsCorrupted => {
                 shards.iter_mut().for_each(|shard| shard.is_log_root_corrupt = true);

@@ -32,7 +32,7 @@ fn acknowledging_at_raft_commit_shows_a_revoked_grant() {
 
 #[test]
 fn signing_below_the_floor_shows_a_revoked_grant() {
-    let script = one_floor_outweighs_two_lagging_replicas;
+    let script = one_floor_overrides_two_lagging_replicas;
     assert_violation(BrokenVariant::NoFloorCheck, Property::Revocation, script);
 }
 
@@ -61,7 +61,7 @@ fn keeping_answers_across_incarnations_loses_a_revocation() {
 }
 
 #[test]
-fn ignoring_a_higher_own_incarnation_excludes_the_node_for_ever() {
+fn ignoring_a_higher_own_incarnation_excludes_the_node_forever() {
     let script = an_aborted_recovery_leaves_a_higher_incarnation_at_one_peer;
     assert_violation(BrokenVariant::IgnoreHigherOwnIncarnation, Property::Progress, script);
 }

@@ -48,7 +48,8 @@ fn old_replies_and_duplicate_requests_at_a_resumed_leader_certify_no_revoked_gra
 
 /// Redis-Raft: a new leader read at an outdated commit index.
 #[test]
-fn a_write_acknowledged_just_before_the_leader_dies_shows_through_every_majority() -> ScriptResult {
+fn a_write_acknowledged_just_before_the_leader_crashes_is_visible_through_every_majority()
+-> ScriptResult {
     for majority in list_majorities() {
         let mut world = start_with_revocation_on_majority()?;
         world.partition_network(&[&majority])?;

@@ -29,7 +29,7 @@ pub(crate) fn a_commit_that_only_the_leader_knows_is_not_acknowledged() -> Scrip
 }
 
 #[test]
-pub(crate) fn one_floor_outweighs_two_lagging_replicas() -> ScriptResult {
+pub(crate) fn one_floor_overrides_two_lagging_replicas() -> ScriptResult {
     let mut world = start_with_revocation_on_majority()?;
     world.partition_network(&[&[3, 4, 5]])?;
     assert_eq!(run_check(&mut world, &[4])?, DENIED);

@@ -17,7 +17,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"FLDGROOT", version: 1 };
 const FILE_NAME: &str = "roots";
 const RECORD_BYTES: usize = size_of::<Hash>() + size_of::<u64>() + CHECKSUM_BYTES;
 
-/// What a replica keeps of a full segment for ever.
+/// What a replica keeps of a full segment forever.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedSegment {
     /// The hash of the segment's subtree. It verifies any copy of the segment.

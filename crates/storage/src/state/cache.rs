@@ -132,7 +132,7 @@ impl PageCache {
                 && !page.take_reference_bit()
                 && let Some(resident_bytes) = page.evict()
             {
-                self.discount_page(resident_bytes);
+                self.subtract_resident_page(resident_bytes);
             } else {
                 clock.queue.push_back(entry);
             }
@@ -140,7 +140,7 @@ impl PageCache {
     }
 
     /// Takes no lock, because a sweep that drops a page's last reference calls it too.
-    pub(super) fn discount_page(&self, resident_bytes: usize) {
+    pub(super) fn subtract_resident_page(&self, resident_bytes: usize) {
         self.resident_bytes.fetch_sub(resident_bytes as u64, Relaxed);
         self.resident_page_count.fetch_sub(1, Relaxed);
     }

@@ -224,7 +224,7 @@ impl PageSource for PageFile {
 
     fn release_slot(&self, slot: u32, resident_bytes: usize) {
         if resident_bytes > 0 {
-            self.cache.discount_page(resident_bytes);
+            self.cache.subtract_resident_page(resident_bytes);
         }
         self.damaged_pages.lock().remove(&slot);
         self.allocator.lock().free_slots.push(Reverse(slot));

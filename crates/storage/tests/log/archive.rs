@@ -43,7 +43,7 @@ fn leaves_stay_local_if_they_are_required_or_within_the_budget() {
 }
 
 #[test]
-fn archive_outage_removes_nothing_and_spares_proofs_within_the_horizon() {
+fn archive_outage_removes_nothing_and_preserves_proofs_within_the_horizon() {
     let fixture = Fixture::new();
     let log = fixture.create_log(SIZE);
     let horizon_unix_seconds = log.list_sealed_segments(0..1)[0].sealed_unix_seconds;

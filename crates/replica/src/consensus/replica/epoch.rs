@@ -63,7 +63,7 @@ impl Replica {
         stored.chain(unstable).flatten().fold(self.configuration.epoch, u64::max)
     }
 
-    /// Takes the next step towards the configuration of the node's manifest.
+    /// Takes the next step toward the configuration of the node's manifest.
     pub(super) fn advance_epoch(&mut self, context: &mut Context) {
         if self.configuration >= Configuration::from_cell(&context.cell) {
             return;

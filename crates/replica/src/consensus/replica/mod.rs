@@ -201,7 +201,7 @@ impl Replica {
                 > context.tuning.unapplied_bytes_max
     }
 
-    /// Gives up any leadership or candidacy. The vote is kept.
+    /// Ends any leadership or candidacy. The vote is kept.
     fn step_down(&mut self) {
         self.raft.become_follower(self.raft.term, INVALID_ID);
     }

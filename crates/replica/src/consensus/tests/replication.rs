@@ -124,7 +124,7 @@ fn a_stalled_wal_or_state_machine_takes_bounded_memory_and_catches_up() {
 }
 
 #[test]
-fn a_full_queue_of_one_shard_drops_its_commands_and_leaves_room_for_others() {
+fn a_full_queue_of_one_shard_drops_its_commands_and_leaves_capacity_for_others() {
     let tuning = Tuning { unsynced_bytes_max: 2_000, ..Tuning::default() };
     let mut cluster = Cluster::start_with(2, tuning);
     (0..1_000).for_each(|_| cluster.driver_mut(1).propose(ShardId(1), vec![0; 10]));
