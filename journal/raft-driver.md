@@ -14,7 +14,7 @@ vote in one term, commit from a hint. The simulator needs the whole thing to be 
 | openraft 0.10 | 108 us | not examined | runs its own async tasks and timers |
 | our own | not built | direct | yes |
 
-Those two costs come from the measurements that preceded the design, and were not repeated. At 24,000 entries/s, openraft's
+Those two costs come from measurements made before this repository existed, and were not repeated. At 24,000 entries/s, openraft's
 figure would take half a core on every node. Our own Raft would save the conversion to raft-rs's message type, but
 log matching, flow control and joint quorums are where Raft implementations go wrong, and the driver is not the bottleneck.
 

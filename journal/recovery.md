@@ -7,7 +7,7 @@ has the rules; this entry records where the implementation had to choose, and wh
 
 ## Incarnations: unique values instead of a query round
 
-The design has a node ask its peers for its highest known incarnation, take the next number, and then send the recovery request.
+The first design had a node ask its peers for its highest known incarnation, take the next number, and then send the recovery request.
 Working through a slow cold start showed that this query has the very weakness that the recovery request is protected against.
 Its answers can come from peers that are wiped one after another, so a node can take a number that it has used before. Peers then
 see no new incarnation and keep its lost acknowledgements. This was reasoned, not reproduced: the query was never built.

@@ -1,0 +1,49 @@
+# Journal
+
+One design decision in each file: the problem, the options with their numbers, and the wrong guesses.
+Entries describe the code when they were written; [docs/](../docs) describes the present one.
+
+## Protocol
+
+- [cells](cells.md): which shards share a machine.
+- [certification](certification.md): how a majority signs a nonce, with floors and batching.
+- [group-checks](group-checks.md): an allow that rests on two shards.
+- [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
+- [raft-driver](raft-driver.md): the Raft library, and 64 groups on one thread.
+- [write-path](write-path.md): pacing Raft's frames and syncs.
+- [recovery](recovery.md): rejoining with an old or empty disk.
+- [membership](membership.md): replacing a member while retired nodes keep their keys.
+
+## Trees and storage
+
+- [state-tree](state-tree.md): a binary trie whose branches commit to their prefixes.
+- [state-tree-tuning](state-tree-tuning.md): the CPU cost of its proofs and updates.
+- [state-page-store](state-page-store.md): a file of fixed slots against embedded databases.
+- [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
+- [wal](wal.md): one frame for each fsync.
+- [log-segments](log-segments.md): which hashes to store, and the disk budget.
+- [rebuild](rebuild.md): copying a verified replica from peers.
+
+## Client
+
+- [client-transport](client-transport.md): Borsh frames against gRPC.
+- [tls](tls.md): the cost of 36,000 handshakes.
+- [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
+- [hedging](hedging.md): batching calls and repeating late requests.
+- [head-tracking](head-tracking.md): linking heads outside the lock.
+- [signature-verification](signature-verification.md): the choice of Ed25519 library.
+- [read-path](read-path.md): the requests, bytes and CPU time of a restore.
+
+## Commands
+
+- [agent](agent.md): the HTTP interface, and its cost against the library.
+- [import](import.md): never restoring a revoked grant, in bounded memory.
+- [audit](audit.md): complete results, and locating a tampered leaf.
+- [process-identity](process-identity.md): finding a node's process, and vouching for it.
+
+## Verification and measurement
+
+- [simulator](simulator.md): deterministic simulation, and the defects that it found.
+- [fault-test](fault-test.md): an independent check on real processes.
+- [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
+- [benchmark-method](benchmark-method.md): avoiding bias in the load generator.
