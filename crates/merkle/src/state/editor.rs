@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::hashing::hash_branch;
 use super::node::Node;
 use super::page::{PAGE_RECORDS_MAX, Page};
 use super::prefix::get_bit;
-use super::rehash::finish_tree;
-use super::{EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, StateTree, VALUE_BYTES_MAX};
+use super::{
+    DirtyBytes, EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, PageHandle, StateTree,
+    VALUE_BYTES_MAX,
+};
+use crate::Hash;
 
 /// A batch of changes. Reads see the changes made so far; dropping the editor discards them.
 ///
@@ -90,7 +94,7 @@ impl Editor {
     pub fn finish(self) -> StateTree {
         let mut tree = self.tree;
         tree.root_hash =
-            tree.root_node.as_mut().map_or(EMPTY_ROOT, |root| finish_tree(root, &tree.dirty_bytes));
+            tree.root_node.as_mut().map_or(EMPTY_ROOT, |root| finish_node(root, &tree.dirty_bytes));
         tree
     }
 }
@@ -199,4 +203,28 @@ fn merge_small_pages([left, right]: &mut [Node; 2]) -> Result<(), PageError> {
         }
     }
     Ok(())
+}
+
+fn finish_node(node: &mut Node, dirty_bytes: &Arc<DirtyBytes>) -> Hash {
+    match node {
+        Node::Branch(branch) => {
+            if branch.is_stale != [false; 2] {
+                let branch = Arc::get_mut(branch).expect("only the editor holds a stale branch");
+                for side in 0..2 {
+                    if mem::take(&mut branch.is_stale[side]) {
+                        branch.child_hashes[side] =
+                            finish_node(&mut branch.children[side], dirty_bytes);
+                    }
+                }
+            }
+            hash_branch(&branch.prefix, &branch.child_hashes)
+        }
+        Node::Page(handle) => handle.summary().hash,
+        Node::Draft(page) => {
+            let handle = PageHandle::new_dirty(mem::take(&mut **page), dirty_bytes);
+            let hash = handle.summary().hash;
+            *node = Node::Page(Arc::new(handle));
+            hash
+        }
+    }
 }

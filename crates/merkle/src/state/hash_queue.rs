@@ -11,7 +11,7 @@ use crate::sha256::{LANE_COUNT, Message, TWO_BLOCK_LENGTHS, hash_messages};
 
 const HASH_BYTES: usize = size_of::<Hash>();
 const NO_NODE: u32 = u32::MAX;
-pub(super) const SUBTREE_NODES_MAX: usize = 1_024;
+const SUBTREE_NODES_MAX: usize = 1_024;
 
 /// The hash of a subtree. It is consumed once: by its parent, or by [`HashQueue::resolve_hash`].
 pub(super) enum DeferredHash<'a> {
@@ -31,22 +31,11 @@ struct QueuedNode {
     next_of_height: u32,
 }
 
-/// The hashes of a subtree's nodes, in the order in which they were queued.
-pub(super) struct RecordedHashes<'a>(std::vec::Drain<'a, Hash>);
-
-impl RecordedHashes<'_> {
-    pub(super) fn take_hash(&mut self) -> Hash {
-        self.0.next().expect("each stale node was queued")
-    }
-}
-
 pub(super) struct HashQueue {
     messages: Vec<Message>,
     nodes: Vec<QueuedNode>,
     /// For each height from 1, the first index of the linked list of its nodes.
     first_of_height: Vec<u32>,
-    /// The hash of each node, in a queue from [`Self::new_recording`].
-    recorded_hashes: Option<Vec<Hash>>,
 }
 
 impl HashQueue {
@@ -55,30 +44,7 @@ impl HashQueue {
             messages: Vec::with_capacity(node_count),
             nodes: Vec::with_capacity(node_count),
             first_of_height: Vec::with_capacity(node_count.min(64)),
-            recorded_hashes: None,
         }
-    }
-
-    /// Creates a queue that keeps the hash of every node, for [`Self::drain_hashes`].
-    pub(super) fn new_recording(node_count: usize) -> Self {
-        Self {
-            recorded_hashes: Some(Vec::with_capacity(node_count)),
-            ..Self::with_capacity(node_count)
-        }
-    }
-
-    /// Removes the nodes from index `start` on, and passes their hashes to `reader` in queue order.
-    pub(super) fn drain_hashes<T>(
-        &mut self,
-        start: usize,
-        reader: impl FnOnce(&mut RecordedHashes) -> T,
-    ) -> T {
-        self.truncate(start);
-        let hashes = self.recorded_hashes.as_mut().expect("the queue is from new_recording");
-        let mut hashes = RecordedHashes(hashes.drain(start..));
-        let result = reader(&mut hashes);
-        assert_eq!(hashes.0.len(), 0, "reader must take every hash");
-        result
     }
 
     pub(super) fn len(&self) -> usize {
@@ -181,20 +147,8 @@ impl HashQueue {
         index
     }
 
-    #[inline]
-    fn record_hash(&mut self, index: usize, hash: &Hash) {
-        if let Some(hashes) = &mut self.recorded_hashes {
-            if index >= hashes.len() {
-                hashes.resize(self.nodes.len(), Hash::default());
-            }
-            hashes[index] = *hash;
-        }
-    }
-
-    /// Queues a node whose hash is known.
-    pub(super) fn push_hash(&mut self, hash: &Hash) -> DeferredHash<'static> {
+    fn push_hash(&mut self, hash: &Hash) -> DeferredHash<'static> {
         let index = self.push_node();
-        self.record_hash(index, hash);
         *self.get_hash_mut(index, 0) = *hash;
         DeferredHash::Queued(index as u32)
     }
@@ -241,7 +195,6 @@ impl HashQueue {
                     let QueuedNode { target_index, target_offset, .. } = self.nodes[index];
                     *self.get_hash_mut(target_index as usize, target_offset.into()) = *hash;
                     self.nodes[index].height = 0;
-                    self.record_hash(index, hash);
                 }
             }
         }

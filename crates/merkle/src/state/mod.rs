@@ -16,7 +16,6 @@ mod prefix;
 mod proof_codec;
 mod prove;
 mod query;
-mod rehash;
 mod tree;
 mod verify;
 

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::hash_queue::{DeferredHash, HashQueue, RecordedHashes};
+use super::hashing::{hash_branch, hash_leaf};
 use super::prefetch::prefetch_slice;
 use super::prefix::{KEY_BITS, compare_keys, count_common_bits};
 use super::{KEY_BYTES, KEY_MIN, Key, Prefix, VALUE_BYTES_MAX};
@@ -65,10 +65,6 @@ pub(super) struct Subtree {
 impl Subtree {
     pub(super) fn is_leaf(self) -> bool {
         self.end - self.start == 1
-    }
-
-    fn is_stale(self, stale_mask: u128) -> bool {
-        ((stale_mask >> self.start).trailing_zeros() as usize) < self.end - self.start
     }
 }
 
@@ -277,75 +273,39 @@ impl Page {
         right
     }
 
-    /// Recomputes the stale hashes and frees excess capacity.
-    pub(super) fn finish(&mut self) {
-        let mut queue = HashQueue::new_recording(2 * self.record_count());
-        self.queue_hashes(&mut queue);
-        queue.drain_hashes(0, |hashes| self.store_hashes(hashes));
-    }
-
-    /// The first half of [`Self::finish`], for a `queue` that several pages share.
-    pub(super) fn queue_hashes(&mut self, queue: &mut HashQueue) -> DeferredHash<'static> {
-        let (root, hash) =
-            self.queue_subtree(0..self.record_count(), self.compute_stale_mask(), queue);
-        self.root_middle = root.middle as u8;
-        hash.unwrap_or_else(|| queue.push_hash(self.get_hash(root)))
-    }
-
-    /// The second half of [`Self::finish`].
-    pub(super) fn store_hashes(&mut self, hashes: &mut RecordedHashes) {
+    /// Recomputes the stale hashes, frees excess capacity and returns the page's root hash.
+    pub(super) fn finish(&mut self) -> Hash {
         if self.data.capacity() - self.data.len() > 2 * SPARE_BYTES {
             *self = self.clone();
         }
-        self.store_subtree(self.get_root(), self.compute_stale_mask(), hashes);
+        let root = self.update_subtree(0..self.record_count());
+        self.root_middle = root.middle as u8;
+        *self.get_hash(root)
     }
 
-    /// Returns `is_stale` of record `index` as bit `index`.
-    fn compute_stale_mask(&self) -> u128 {
-        assert!(self.record_count() <= u128::BITS as usize, "an oversized page was not split");
-        self.entries.iter().rfold(0, |mask, entry| mask << 1 | u128::from(entry.is_stale))
-    }
-
-    /// Updates the child distances of the subtree at `indexes`, and queues its hash if it is stale.
-    fn queue_subtree(
-        &mut self,
-        indexes: Range<usize>,
-        stale_mask: u128,
-        queue: &mut HashQueue,
-    ) -> (Subtree, Option<DeferredHash<'static>>) {
+    /// Recomputes the stale hashes and child distances of the subtree at `indexes`.
+    fn update_subtree(&mut self, indexes: Range<usize>) -> Subtree {
         let Range { start, end } = indexes;
         let (middle, bit_count) =
             if indexes.len() == 1 { (start, KEY_BITS) } else { self.find_branch(indexes) };
         let subtree = Subtree { start, middle, end };
-        if !subtree.is_stale(stale_mask) {
-            return (subtree, None);
+        if !self.entries[start..end].iter().any(|entry| entry.is_stale) {
+            return subtree;
         }
-        if subtree.is_leaf() {
-            return (subtree, Some(queue.queue_leaf(self.get_key(start), self.get_value(start))));
-        }
-        let (left, left_hash) = self.queue_subtree(start..middle, stale_mask, queue);
-        let (right, right_hash) = self.queue_subtree(middle..end, stale_mask, queue);
-        self.entries[middle].child_distances =
-            [(middle - left.middle) as u8, (right.middle - middle) as u8];
-        let left_hash = left_hash.unwrap_or_else(|| DeferredHash::Known(self.get_hash(left)));
-        let right_hash = right_hash.unwrap_or_else(|| DeferredHash::Known(self.get_hash(right)));
-        let hash = queue.queue_branch(self.get_key(middle), bit_count, (0, left_hash), right_hash);
-        (subtree, Some(hash))
-    }
-
-    /// Takes `hashes` in the order in which [`Self::queue_subtree`] queued them.
-    fn store_subtree(&mut self, subtree: Subtree, stale_mask: u128, hashes: &mut RecordedHashes) {
-        if subtree.is_leaf() {
-            self.entries[subtree.start].is_stale = false;
+        let hash = if subtree.is_leaf() {
+            self.entries[start].is_stale = false;
+            hash_leaf(self.get_key(start), self.get_value(start))
         } else {
-            for child in [self.get_child(subtree, 0), self.get_child(subtree, 1)] {
-                if child.is_stale(stale_mask) {
-                    self.store_subtree(child, stale_mask, hashes);
-                }
-            }
-        }
+            let (left, right) =
+                (self.update_subtree(start..middle), self.update_subtree(middle..end));
+            self.entries[middle].child_distances =
+                [(middle - left.middle) as u8, (right.middle - middle) as u8];
+            let prefix = Prefix::new(self.get_key(middle), bit_count);
+            hash_branch(&prefix, &[*self.get_hash(left), *self.get_hash(right)])
+        };
         let offset = self.get_hash_offset(subtree);
-        self.data[offset..offset + size_of::<Hash>()].copy_from_slice(&hashes.take_hash());
+        self.data[offset..offset + hash.len()].copy_from_slice(&hash);
+        subtree
     }
 
     /// Returns the number of key bytes shared with the previous record, and the remaining key

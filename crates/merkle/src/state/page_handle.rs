@@ -93,10 +93,9 @@ pub struct PageSummary {
     pub encoded_bytes: u16,
 }
 
-/// `page` must be finished.
-fn summarize_page(page: &Page) -> PageSummary {
+fn finish_page(page: &mut Page) -> PageSummary {
     PageSummary {
-        hash: *page.get_hash(page.get_root()),
+        hash: page.finish(),
         prefix: page.compute_prefix(),
         record_count: page.record_count() as u16,
         encoded_bytes: page.encoded_bytes() as u16,
@@ -123,8 +122,8 @@ pub struct PageHandle {
 }
 
 impl PageHandle {
-    pub(super) fn new_dirty(page: Page, dirty_bytes: &Arc<DirtyBytes>) -> Self {
-        let summary = summarize_page(&page);
+    pub(super) fn new_dirty(mut page: Page, dirty_bytes: &Arc<DirtyBytes>) -> Self {
+        let summary = finish_page(&mut page);
         dirty_bytes.0.fetch_add(page.resident_bytes() as u64, Relaxed);
         Self {
             counted_dirty_bytes: AtomicU32::new(page.resident_bytes() as u32),
@@ -238,11 +237,7 @@ impl PageHandle {
     }
 
     fn verify_page(&self, mut page: Page) -> Option<Page> {
-        if page.record_count() == 0 {
-            return None;
-        }
-        page.finish();
-        (summarize_page(&page) == self.summary).then_some(page)
+        (page.record_count() > 0 && finish_page(&mut page) == self.summary).then_some(page)
     }
 
     /// Reads and verifies the stored copy, bypassing the cache. A dirty page passes.
