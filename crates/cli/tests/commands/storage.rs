@@ -8,7 +8,7 @@ use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::{LeafRead, NodeId, ShardId};
 
-use crate::support::{TIMEOUT, TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
 const NODE: NodeId = NodeId(1);
 /// Fills the first log segment, and moves the duplicate window past it.
@@ -113,4 +113,30 @@ fn node_with_corrupt_state_pages_heals_while_it_runs() {
     assert_eq!(cluster.check_access(&format!("d7 user:a --node {NODE}")), "denied");
     assert_eq!(cluster.check_access(&format!("d8 user:a --node {NODE}")), "editor");
     assert_eq!(cluster.find_pid(NODE).unwrap(), pid);
+}
+
+#[test]
+fn node_stops_and_recovers_after_its_directory_is_restored_while_it_is_paused() {
+    let cluster = TestCluster::start_one_shard();
+    let (data_directory, backup) =
+        (get_data_directory(&cluster, NODE), cluster.path().join("backup"));
+    cluster.run_successfully("grant a user:a owner");
+    cluster.stop_node(NODE).unwrap();
+    copy_directory(&data_directory, &backup);
+    cluster.start_stopped_nodes().unwrap();
+
+    cluster.pause_node(NODE).unwrap();
+    fs::rename(&data_directory, cluster.path().join("replaced")).unwrap();
+    fs::rename(&backup, &data_directory).unwrap();
+    cluster.resume_node(NODE).unwrap();
+    cluster.run_successfully("revoke a user:a");
+    wait_until(|| cluster.find_pid(NODE).unwrap().is_none());
+    let log = fs::read_to_string(cluster.node_log_path(NODE)).unwrap();
+    assert!(
+        log.lines().any(|line| line.contains("node stopped") && line.contains(".wal")),
+        "{log}"
+    );
+
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(cluster.check_access(&format!("a user:a --node {NODE}")), "denied");
 }
