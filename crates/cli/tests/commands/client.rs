@@ -218,3 +218,12 @@ fn invalid_input_names_the_field_without_a_running_cluster() {
     let mut command = build_command(cluster.path(), "heads");
     collect_output(command.env_remove("FRESHLEDGER_CONFIG")).expect_error(2, "pass --config");
 }
+
+#[test]
+fn deleted_account_fails_a_group_check() {
+    let cluster = TestCluster::start();
+    cluster.run_successfully("group add group:staff user:alice");
+    cluster.run_successfully("delete-account user:alice");
+    let output = cluster.run_json("group check group:staff user:alice");
+    assert_eq!(output.expect_json(1)["member"], false);
+}

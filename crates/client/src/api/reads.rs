@@ -218,15 +218,24 @@ impl Client {
         extract_statuses(self.begin_call().read_on_shards(reads).await)
     }
 
-    /// Returns whether `group` lists `principal`, even if that account is deleted.
+    /// Returns whether `group` lists `principal`, and that account is not deleted.
     pub async fn is_member(
         &self,
         group: &Identifier,
         principal: &Principal,
     ) -> Result<bool, Error> {
         let position = EntryPosition::for_principal(principal);
-        let read = self.read(Read::Entry { object: ObjectKey::for_group(group), position }).await?;
-        Ok(!read.entries().is_empty())
+        let reads = [
+            Read::Entry { object: ObjectKey::for_group(group), position },
+            Read::Header { object: ObjectKey::for_account(principal) },
+        ];
+        let results = <[_; 2]>::try_from(self.read_many(&reads).await);
+        match results.expect("each read has a result") {
+            [Ok(membership), Ok(account)] => {
+                Ok(!membership.entries().is_empty() && account.status() != ObjectStatus::Deleted)
+            }
+            [Err(error), other] | [other, Err(error)] => Err(error.keep_more_severe(other.err())),
+        }
     }
 
     async fn get_statuses<Id>(
