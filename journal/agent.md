@@ -70,3 +70,9 @@ Four workers might let bulk requests delay checks. A one-off test with a Python 
 
 The agent's peak memory was about 110 MB and 240 MB. The delay beside bulk work is still open: it does not depend on the
 worker count, so the next suspects are the client's one driver task and connection for each cell.
+
+## Do the tests fail without the checks?
+
+Twelve checks were removed together in one build: the required role, unknown fields, the unknown action, a `delete` with
+a principal, `if_version: null`, the listed link hash, a batch's status, authentication, the modes of the token file
+and the socket, readiness after a fork, and `outcome_unknown`. Fifteen tests failed, among them the one for each check.
