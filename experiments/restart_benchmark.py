@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Kills node 1 of a running local cluster, evicts its files from the page cache, and times its start.
+"""Kills node 1 of a local cluster, evicts its files from the page cache, and times its start.
 
 Usage: restart_benchmark.py PROGRAM CLUSTER_DIRECTORY
 """

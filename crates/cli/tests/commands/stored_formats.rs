@@ -1,7 +1,7 @@
 //! Every version opens the files that earlier versions wrote. `docs/compatibility.md` explains how
 //! to add a fixture.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::Path;
 use std::process::Command;
 
@@ -31,7 +31,11 @@ fn fixtures_of_all_versions_open_with_their_contents() {
     let paths = fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
     let paths: Vec<_> = paths.collect();
     assert!(!paths.is_empty());
-    paths.iter().for_each(|path| check_fixture(path));
+    for path in paths {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        liblzma::copy_decode(File::open(path).unwrap(), &mut file).unwrap();
+        check_fixture(file.path());
+    }
 }
 
 #[test]
@@ -42,7 +46,8 @@ fn fixture_of_this_version_opens_with_its_contents() {
     if let Ok(name) = std::env::var("FRESHLEDGER_NEW_FIXTURE") {
         let path = Path::new(FIXTURE_DIRECTORY).join(format!("{name}.tar.xz"));
         assert!(!path.exists(), "{path:?} exists, and a fixture is never replaced");
-        fs::write(path, fs::read(file).unwrap()).unwrap();
+        // Level 9 has the largest dictionary, which lets the nodes' equal files share their bytes.
+        fs::write(path, liblzma::encode_all(File::open(&file).unwrap(), 9).unwrap()).unwrap();
     }
 }
 
@@ -58,15 +63,13 @@ fn reserve_ports() -> PortReservation {
 
 fn run_tar(options: &str, archive_path: &Path, directory: &Path) {
     let mut command = Command::new("tar");
-    // The largest dictionary lets the nodes' equal files share their bytes.
-    command.env("XZ_OPT", "--lzma2=preset=3,dict=64MiB").args(options.split(' '));
-    command.arg(archive_path).arg("--directory").arg(directory).arg(".");
+    command.args(options.split(' ')).arg(archive_path).arg("--directory").arg(directory).arg(".");
     assert!(command.status().unwrap().success());
 }
 
 fn check_fixture(path: &Path) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), reserve_ports());
-    run_tar("--extract --xz --file", path, directory.path());
+    run_tar("--extract --file", path, directory.path());
     let cluster = TestCluster::adopt(directory, ports);
     cluster.start_stopped_nodes().unwrap();
     let expectations: Vec<Expectation> =
@@ -151,7 +154,7 @@ fn write_fixture(path: &Path) {
     );
     cluster.kill_nodes(&nodes).unwrap();
     // The local copy of the archived segment is only a cache, and its hashes do not compress.
-    let options = "--create --xz --numeric-owner --owner=0 --group=0 --exclude=node.log \
+    let options = "--create --numeric-owner --owner=0 --group=0 --exclude=node.log \
                    --exclude=nodes/5/data --exclude=shards/00/log/000000000000.* --file";
     run_tar(options, path, cluster.path());
 }
