@@ -1,5 +1,7 @@
 //! Applying, checkpoints and restarts of one node.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use freshledger_protocol::{ClusterId, ShardId};
 use freshledger_replica::{CommittedEntry, RaftPosition};
 
@@ -119,4 +121,19 @@ fn failed_checkpoint_stops_the_node() {
     std::fs::remove_dir_all(disk.get_path("state")).unwrap();
     node.shards.request_checkpoints();
     assert!(matches!(node.receive_event(), ShardEvent::Failed(ShardError::Storage(_))));
+}
+
+#[test]
+fn rebuild_does_not_copy_an_installed_shard_again_after_a_restart() {
+    let [source_disk, disk] = [Disk::new(), Disk::new()];
+    let mut source = source_disk.start_node(0);
+    let [copied_bytes, resumed_bytes] = [100, 101].map(|index| {
+        source.apply_until(index);
+        let mut node = disk.start_node(0);
+        node.add_peer(&source, Link::Intact);
+        assert!(node.fetch_snapshot(index));
+        assert_eq!(node.version.head, source.version.head);
+        node.shards.get_counters().transfer_received_bytes.load(Relaxed)
+    });
+    assert!(resumed_bytes < copied_bytes / 50, "{resumed_bytes} of {copied_bytes} bytes");
 }
