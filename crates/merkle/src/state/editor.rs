@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::hashing::hash_branch;
 use super::node::Node;
 use super::page::{PAGE_RECORDS_MAX, Page};
-use super::prefix::get_bit;
+use super::prefix::{count_common_bits, get_bit};
 use super::{
     DirtyBytes, EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, PageHandle, StateTree,
     VALUE_BYTES_MAX,
@@ -84,7 +84,8 @@ impl Editor {
             return Ok(0);
         }
         let root = self.tree.root_node.as_mut().expect("a tree with a record has a root");
-        let removed_count = remove_records(root, first, last)?;
+        let removed_count =
+            remove_existing_records(root, first, last, count_common_bits(first, last))?;
         self.tree.record_count -= removed_count;
         self.tree.root_node.take_if(|root| is_empty(root));
         Ok(removed_count)
@@ -154,6 +155,30 @@ fn split_oversized_page(node: &mut Node) {
     }
 }
 
+/// Like [`remove_records`], for a `node` that has a record in the range. The bounds share their
+/// first `common_bit_count` bits, so the branches above that depth need no key comparison.
+fn remove_existing_records(
+    node: &mut Node,
+    first: &Key,
+    last: &Key,
+    common_bit_count: u16,
+) -> Result<u64, PageError> {
+    match node {
+        Node::Branch(branch) if branch.prefix.bit_count() < common_bit_count => {
+            let branch = Arc::make_mut(branch);
+            let side = get_bit(first, branch.prefix.bit_count());
+            branch.is_stale[side] = true;
+            let removed_count =
+                remove_existing_records(&mut branch.children[side], first, last, common_bit_count)?;
+            if let Some(child) = take_only_child(&mut branch.children)? {
+                *node = child;
+            }
+            Ok(removed_count)
+        }
+        _ => remove_records(node, first, last),
+    }
+}
+
 /// Returns the number of records removed. Leaves an empty draft if no record remains.
 fn remove_records(node: &mut Node, first: &Key, last: &Key) -> Result<u64, PageError> {
     let prefix = node.get_prefix();
@@ -179,11 +204,19 @@ fn remove_records(node: &mut Node, first: &Key, last: &Key) -> Result<u64, PageE
         branch.is_stale[side] = true;
         removed_count += remove_records(&mut branch.children[side], first, last)?;
     }
-    merge_small_pages(&mut branch.children)?;
-    if let Some(empty_side) = branch.children.iter().position(is_empty) {
-        *node = mem::replace(&mut branch.children[1 - empty_side], create_empty_node());
+    if let Some(child) = take_only_child(&mut branch.children)? {
+        *node = child;
     }
     Ok(removed_count)
+}
+
+/// Merges small `children`. If one is then empty, returns the other, which replaces their branch.
+fn take_only_child(children: &mut [Node; 2]) -> Result<Option<Node>, PageError> {
+    if children.iter().all(|child| child.as_branch().is_none()) {
+        merge_small_pages(children)?;
+    }
+    let empty_side = children.iter().position(is_empty);
+    Ok(empty_side.map(|side| mem::replace(&mut children[1 - side], create_empty_node())))
 }
 
 /// Moves the right page's records into the left page if they fill at most 3/4 of it together. The
