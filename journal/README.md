@@ -46,4 +46,5 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [simulator](simulator.md): deterministic simulation, and the defects that it found.
 - [fault-test](fault-test.md): an independent check on real processes.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
+- [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.

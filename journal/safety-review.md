@@ -1,6 +1,6 @@
 # Safety review
 
-A reader who had written none of the code looked for stale or wrong answers, lost writes, forks, restored access, leaked
+A model that had written none of the code looked for stale or wrong answers, lost writes, forks, restored access, leaked
 secrets and inputs that crash a node. Each defect below has a test that fails without its fix.
 
 ## Defects

@@ -121,7 +121,7 @@ pub struct ShardReport {
 
 impl NodeReport {
     /// Describes the node's state in a sentence.
-    pub fn describe_state(&self) -> String {
+    pub(crate) fn describe_state(&self) -> String {
         let detail = self.detail.as_ref().map(|detail| format!(" ({detail})")).unwrap_or_default();
         format!("node {} is {}{detail}", self.id, self.state)
     }
@@ -175,7 +175,7 @@ impl ClusterDirectory {
     }
 
     /// Waits until every replica of `nodes` is active.
-    pub fn wait_until_nodes_active(
+    pub(crate) fn wait_until_nodes_active(
         &self,
         nodes: &[NodeId],
         timeout: Duration,

@@ -149,11 +149,6 @@ impl Node {
         self.consensus.flush(outputs);
     }
 
-    /// Returns the number of shards that this node leads.
-    pub fn count_led_shards(&self) -> usize {
-        self.consensus.count_led_shards()
-    }
-
     /// Returns the node's report to operators.
     pub fn status(&self) -> NodeStatus {
         self.consensus.status()

@@ -32,7 +32,7 @@ impl World {
     }
 
     /// Returns the ids of all nodes.
-    pub fn list_nodes(&self) -> Vec<u32> {
+    pub(crate) fn list_nodes(&self) -> Vec<u32> {
         self.hosts.iter().map(|host| host.machine.node.0).collect()
     }
 

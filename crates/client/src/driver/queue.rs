@@ -64,7 +64,7 @@ impl JobQueue {
         queues[job.shard.index()].push_back(job);
     }
 
-    /// Drops the jobs that were cancelled, have expired or were answered through another request.
+    /// Drops the jobs that were canceled, have expired or were answered through another request.
     pub(super) fn remove_finished(&mut self, now: Instant) {
         for (queues, waiting_shards) in self.jobs.iter_mut().zip(&mut self.waiting_shards) {
             for shard in waiting_shards.iter() {

@@ -86,13 +86,13 @@ async fn reissued_grant_does_not_undo_a_later_revocation_of_its_batch() {
 }
 
 #[tokio::test]
-async fn cancelled_or_expired_write_is_neither_retried_nor_reissued() {
-    for is_cancelled in [true, false] {
+async fn canceled_or_expired_write_is_neither_retried_nor_reissued() {
+    for is_canceled in [true, false] {
         let cluster = Cluster::start(1).await;
         let client = cluster.create_client();
         client.fetch_heads().await.unwrap();
         let mut writes = cluster.intercept_requests(|exchange| exchange.get_write().is_some());
-        let late = if is_cancelled {
+        let late = if is_canceled {
             tokio::select! {
                 result = client.write(build_grant(0, 0)) => panic!("unexpected {result:?}"),
                 exchange = writes.recv() => exchange.unwrap(),
@@ -104,7 +104,7 @@ async fn cancelled_or_expired_write_is_neither_retried_nor_reissued() {
         };
         let request_count = client.statistics().request_count;
         cluster.ledger.lock().write(build_revocation());
-        if is_cancelled {
+        if is_canceled {
             late.send_refusal(Refusal::NoQuorum)
         } else {
             late.send_answer()

@@ -202,7 +202,7 @@ impl Consensus {
         self.replicas.get_mut(shard).handle_snapshot_required();
     }
 
-    /// Hands over every leadership and stops campaigning. See [`Self::count_led_shards`].
+    /// Hands over every leadership and stops campaigning.
     pub fn begin_shutdown(&mut self) {
         self.context.is_stopping = true;
     }
@@ -296,7 +296,8 @@ impl Consensus {
     }
 
     /// Returns the number of shards that this node leads.
-    pub fn count_led_shards(&self) -> usize {
+    #[cfg(test)]
+    fn count_led_shards(&self) -> usize {
         self.replicas.iter().filter(|replica| replica.is_leader()).count()
     }
 

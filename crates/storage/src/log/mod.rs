@@ -43,7 +43,7 @@ const SEGMENT_LEVEL: u32 = 16;
 /// The number of leaves in a sealed segment.
 pub const SEGMENT_LEAF_COUNT: u64 = 1 << SEGMENT_LEVEL;
 /// The maximum length of a leaf. It bounds the allocation for a corrupt length prefix.
-pub const LEAF_BYTES_MAX: usize = 16 << 20;
+const LEAF_BYTES_MAX: usize = 16 << 20;
 
 /// A cheaply cloneable handle to a stored log. After a failed append or sync the node must stop.
 #[derive(Clone)]
