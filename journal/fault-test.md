@@ -33,7 +33,7 @@ then returned a revoked grant, and the checker reported 26 violations of P1, 76 
    pages of the manual; random runs are too short to reach it. On one shard with 2.96 million leaves and
    transfers limited to 8 MiB/s, nodes 1 and 2, then 3 and 4, then 5 were wiped, each time after all five
    were active. 37 of 45 segments were then missing on every node, and `audit` failed. Before and after the
-   last wipe, `cluster status` reported two tolerated failures.
+   last wipe, `cluster status` reported two tolerated failures. [Fixed](backfill.md).
 2. **A write beyond its window is rejected without a leaf.** With `--window 100`, the checker reported 2,296
    violations; those it printed were writes with a fixed base that returned `StaleBase`, where the manual
    promised an unknown outcome. The client proves that no copy was applied, so the result is sound. The

@@ -19,7 +19,7 @@ version is gone by then, and a shard is at most 1/21 of a node on 15 machines.
 Review found one way to lose data: a rebuilt node is active before its backfill ends, so replacing
 five members in quick succession could discard the only copies of old segments. A node's status now
 reports its missing segments. The count is an upper bound from the moment a snapshot is installed,
-so it never reads 0 before the backfill has looked.
+so it never reads 0 before the backfill has looked. A metric was not enough: see [backfill](backfill.md).
 
 ## Measurements
 `experiments/rebuild_benchmark.py` with 5 million grants: 6.19 million state records and 1.2 million

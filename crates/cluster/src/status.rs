@@ -45,6 +45,8 @@ pub enum NodeState {
     Recovering,
     /// See [`ReplicaState::CatchingUp`].
     CatchingUp,
+    /// See [`ReplicaState::Backfilling`].
+    Backfilling,
     /// All its replicas are active.
     Active,
 }
@@ -100,9 +102,9 @@ pub struct CellReport {
     pub epoch: u64,
     /// The lowest number of active replicas that any of its shards has.
     pub active_replica_count: usize,
-    /// Whether every shard has a majority of active replicas.
+    /// Whether every shard has a majority of replicas that sign.
     pub available: bool,
-    /// How many more nodes can fail before a shard loses its majority.
+    /// How many more nodes can fail before a shard loses its majority or its last whole log.
     pub tolerated_failure_count: usize,
 }
 
@@ -131,12 +133,13 @@ impl NodeReport {
             None | Some(ReplicaState::Waiting) => NodeState::Waiting,
             Some(ReplicaState::Recovering) => NodeState::Recovering,
             Some(ReplicaState::CatchingUp) => NodeState::CatchingUp,
+            Some(ReplicaState::Backfilling) => NodeState::Backfilling,
             Some(ReplicaState::Active) => NodeState::Active,
         };
         let peers: Vec<_> = status.waiting_for.iter().map(NodeId::to_string).collect();
         self.detail = match self.state {
             NodeState::Active if status.missing_segment_count == 0 => None,
-            NodeState::Active => {
+            NodeState::Active | NodeState::Backfilling => {
                 Some(format!("old log segments to copy: {}", status.missing_segment_count))
             }
             NodeState::Waiting if !peers.is_empty() => Some(format!(
@@ -165,7 +168,7 @@ impl ClusterDirectory {
         let shards: Vec<_> =
             manifest.shards().iter().map(|shard| build_shard_report(shard, &nodes)).collect();
         let cells = manifest.cells.iter().enumerate();
-        let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &shards)).collect();
+        let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &nodes)).collect();
         Ok(ClusterStatus { manifest_version: manifest.version, nodes, cells, shards })
     }
 
@@ -285,14 +288,27 @@ fn build_shard_report(shard: ShardId, nodes: &[NodeReport]) -> ShardReport {
     }
 }
 
-fn build_cell_report(index: usize, cell: &Cell, shards: &[ShardReport]) -> CellReport {
-    let counts = cell.shards.iter().map(|shard| shards[shard.index()].active_replica_count);
-    let active_replica_count = counts.min().expect("a cell has a shard");
+fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellReport {
+    let count_weakest_shard = |is_counted: fn(&NodeReport, ReplicaState) -> bool| {
+        let counts = cell.shards.iter().map(|shard| {
+            let has_replica = |node: &&NodeReport| {
+                node.replicas.iter().any(|it| it.shard == shard && is_counted(node, it.state))
+            };
+            nodes.iter().filter(has_replica).count()
+        });
+        counts.min().expect("a cell has a shard")
+    };
+    let signer_count = count_weakest_shard(|_, state| state >= ReplicaState::Backfilling);
+    let whole_log_count = count_weakest_shard(|node, state| {
+        state == ReplicaState::Active && node.missing_segment_count == Some(0)
+    });
     CellReport {
         cell: index,
         epoch: cell.epoch,
-        active_replica_count,
-        available: active_replica_count >= QUORUM,
-        tolerated_failure_count: active_replica_count.saturating_sub(QUORUM),
+        active_replica_count: count_weakest_shard(|_, state| state == ReplicaState::Active),
+        available: signer_count >= QUORUM,
+        tolerated_failure_count: signer_count
+            .saturating_sub(QUORUM)
+            .min(whole_log_count.saturating_sub(1)),
     }
 }

@@ -17,7 +17,10 @@ pub enum ReplicaState {
     Recovering,
     /// In gate 2, waiting for a ReadIndex and applying up to it.
     CatchingUp,
-    /// Past both gates: it records floors, signs and answers.
+    /// Past both gates, so it records floors, signs and answers. Its disk still counts as bad,
+    /// because it lacks a log segment that fewer than three peers are known to hold.
+    Backfilling,
+    /// Past both gates, and its disk no longer counts as bad.
     Active,
 }
 

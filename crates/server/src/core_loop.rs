@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, NodeStatus, ShardMask, SignedManifest};
+use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ShardMask, SignedManifest};
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::{ClientRequest, Node, NodeMetrics, Output, RequestHandle, Time};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
@@ -173,10 +173,7 @@ impl CoreLoop {
                 self.node.cancel_request(handle);
             }
             Event::GetStatus(reply) => drop(reply.send(CoreStatus {
-                status: NodeStatus {
-                    missing_segment_count: self.context.shards.count_missing_segments(),
-                    ..self.node.status()
-                },
+                status: self.build_status(),
                 metrics: self.node.metrics(),
                 is_stopping: self.stop_deadline.is_some(),
             })),
@@ -207,6 +204,15 @@ impl CoreLoop {
             ShardEvent::Failed(error) => return Err(error.into()),
         }
         Ok(())
+    }
+
+    fn build_status(&self) -> NodeStatus {
+        let (mut status, shards) = (self.node.status(), &self.context.shards);
+        status.missing_segment_count = shards.count_missing_segments();
+        for replica in status.replicas.iter_mut().filter(|it| !shards.is_log_replicated(it.shard)) {
+            replica.state = replica.state.min(ReplicaState::Backfilling);
+        }
+        status
     }
 
     fn execute_output(&mut self, output: Output) {

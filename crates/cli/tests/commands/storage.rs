@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{LeafRead, NodeId, ShardId};
+use freshledger_protocol::{Identifier, LeafRead, NodeId, Principal, ShardId};
+use futures_util::future::join_all;
 
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
@@ -41,6 +42,13 @@ pub(crate) fn get_archived_path(cluster: &TestCluster, node: NodeId) -> PathBuf 
     get_data_directory(cluster, node).join(format!("archive/{cluster_id}/00/000000000000.leaves"))
 }
 
+/// The peers keep running, so that the node needs a snapshot. A restarted peer would load the old
+/// Raft entries from its WAL, and send those.
+fn wipe_node(cluster: &TestCluster, node: NodeId) {
+    cluster.stop_node(node).unwrap();
+    fs::remove_dir_all(get_data_directory(cluster, node)).unwrap();
+}
+
 /// Flips one bit in each 4 KiB block after the first, in place.
 fn corrupt_file(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
@@ -72,9 +80,7 @@ fn wiped_node_refills_its_archive_and_proves_a_head_from_an_archived_segment() {
         wait_until(|| !log_directory.join("000000000000.leaves").exists());
     }
 
-    // After a restart, no peer has the Raft entries below its checkpoint.
-    cluster.stop_all_nodes().unwrap();
-    fs::remove_dir_all(get_data_directory(&cluster, NODE)).unwrap();
+    wipe_node(&cluster, NODE);
     cluster.start_stopped_nodes().unwrap();
     wait_until(|| {
         run_with_client(&cluster, async |client| client.get_node_status(NODE).await.unwrap())
@@ -139,4 +145,35 @@ fn node_stops_and_recovers_after_its_directory_is_restored_while_it_is_paused() 
 
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access(&format!("a user:a --node {NODE}")), "denied");
+}
+
+#[test]
+fn consecutive_wipes_of_active_nodes_lose_no_log_segment() {
+    // The rate limit keeps a backfill in progress while the next nodes are wiped.
+    let cluster = start_cluster("transfer_mib_per_second = 1");
+    run_with_client(&cluster, async |client| {
+        // Few documents keep the state small, so that a snapshot is much shorter than a backfill.
+        let client = &client;
+        let workers = (0..500).map(|worker| async move {
+            let document = Identifier::parse("document", format!("d{worker}")).unwrap();
+            for _ in 0..SEALING_ROW_COUNT / 500 {
+                client.revoke(&document, &Principal::Anyone).await.unwrap();
+            }
+        });
+        join_all(workers).await;
+    });
+    let get_segment_path =
+        |node| get_data_directory(&cluster, NodeId(node)).join("shards/00/log/000000000000.leaves");
+    let expected = fs::read(get_segment_path(NODE.0)).unwrap();
+    let has_segment = |node| fs::read(get_segment_path(node)).is_ok_and(|bytes| bytes == expected);
+
+    for wiped_nodes in [&[1, 2][..], &[3, 4], &[5]] {
+        wiped_nodes.iter().for_each(|&node| wipe_node(&cluster, NodeId(node)));
+        assert!((1..=5).any(has_segment), "wiping nodes {wiped_nodes:?} destroyed the last copy");
+        cluster.start_stopped_nodes().unwrap();
+        let tolerated_failure_count =
+            cluster.get_status().unwrap().cells[0].tolerated_failure_count;
+        assert!(tolerated_failure_count < (1..=5).filter(|&node| has_segment(node)).count());
+    }
+    wait_until(|| (1..=5).all(has_segment));
 }

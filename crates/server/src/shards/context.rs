@@ -37,6 +37,8 @@ pub(super) struct Context {
     pub(super) event_handler: Box<dyn Fn(ShardEvent) + Send + Sync>,
     /// Runs transfer connections and archive requests, away from the core thread and from clients.
     pub(super) runtime: tokio::runtime::Handle,
+    /// Lets a peer detect that this node restarted between two answers.
+    pub(super) process_nonce: u64,
     pub(super) shutdown: CancellationToken,
     pub(super) is_checkpoint_requested: AtomicBool,
     /// The length of the entries applied since the checkpoint thread last looked.

@@ -5,8 +5,10 @@ mod cache_size;
 mod checkpoint_store;
 mod checkpoints;
 mod context;
+mod inventory;
 mod page_scrub;
 mod rate_limit;
+mod replication_check;
 mod segment_maintenance;
 mod settings;
 mod shard;
@@ -32,6 +34,7 @@ use tokio::sync::Semaphore;
 use self::apply_pool::ApplyPool;
 pub(crate) use self::context::StorageCounters;
 use self::context::{Cancelled, Context};
+use self::inventory::Inventory;
 use self::rate_limit::RateLimit;
 use self::settings::convert_mib_to_bytes;
 pub use self::settings::{ArchiveSettings, StorageSettings};
@@ -131,6 +134,7 @@ impl Shards {
             peers,
             event_handler: Box::new(event_handler),
             runtime: runtime.handle().clone(),
+            process_nonce: rand::random(),
             shutdown: Default::default(),
             is_checkpoint_requested: Default::default(),
             recently_applied_bytes: Default::default(),
@@ -156,6 +160,7 @@ impl Shards {
             })?;
         }
         shards.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
+        shards.spawn_thread("replication", replication_check::run_replication_check)?;
         shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
         shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
@@ -209,7 +214,12 @@ impl Shards {
 
     /// Returns an upper bound on the log segments that await a backfill or repair.
     pub(crate) fn count_missing_segments(&self) -> u64 {
-        self.context.shards.iter().map(|shard| shard.count_missing_segments()).sum()
+        self.context.shards.iter().map(|shard| shard.read_inventory(Inventory::count_missing)).sum()
+    }
+
+    /// Returns whether enough peers hold each log segment of `shard` that this node lacks.
+    pub(crate) fn is_log_replicated(&self, shard: ShardId) -> bool {
+        self.context.get_shard(shard).read_inventory(Inventory::is_replicated)
     }
 
     pub(crate) fn get_counters(&self) -> &StorageCounters {

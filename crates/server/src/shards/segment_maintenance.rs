@@ -1,6 +1,5 @@
 //! Background work on log segments: backfill, repair, archiving and the scrub.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -18,8 +17,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Retention also runs whenever a checkpoint releases a segment. The interval is for segments that
 /// reads restored, hashes that left the horizon, and retries after an archive outage.
 const RETENTION_INTERVAL: Duration = Duration::from_secs(30);
-/// The search for missing segments lists the archive, so it is rare, except after a snapshot.
-const INVENTORY_INTERVAL: Duration = Duration::from_secs(600);
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Shards take turns with this many segments, so that all of them get their newest segments first.
 const REPAIR_BATCH_COUNT: usize = 8;
@@ -32,7 +29,6 @@ pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
     loop {
         let mut repaired_count = 0;
         for task in &mut tasks {
-            task.find_missing_segments();
             repaired_count += task.repair_segments()?;
             task.apply_retention();
             context.sleep(Duration::ZERO)?;
@@ -83,14 +79,11 @@ fn scrub_segment(context: &Context, shard: &Shard, segment: u64) -> Result<(), C
 struct Maintenance<'a> {
     context: &'a Context,
     shard: &'a Shard,
-    /// The segments to backfill or repair.
-    pending: BTreeSet<u64>,
-    /// The segments that return to `pending` at `retry_at`.
-    failed: BTreeSet<u64>,
+    /// The repair continues below this segment, so that one which fails does not block the others.
+    segment_end: u64,
     retry_at: Instant,
     /// The source of the last repair, which is asked first because it is known to be reachable.
     last_source: Option<NodeId>,
-    inventory_at: Instant,
     retention_at: Instant,
     first_required_segment: u64,
 }
@@ -101,36 +94,20 @@ impl<'a> Maintenance<'a> {
         Self {
             context,
             shard,
-            pending: BTreeSet::new(),
-            failed: BTreeSet::new(),
+            segment_end: u64::MAX,
             retry_at: now,
             last_source: None,
-            inventory_at: now,
             retention_at: now,
             first_required_segment: 0,
         }
     }
 
-    fn find_missing_segments(&mut self) {
-        let (log, now) = (&self.shard.log, Instant::now());
-        let mut segments = log.take_damaged_segments();
-        let mut count = self.shard.missing_segment_count.lock();
-        let is_count_unknown = count.is_none();
-        count.get_or_insert(log.size() / SEGMENT_LEAF_COUNT);
-        drop(count);
-        if is_count_unknown || now >= self.inventory_at {
-            self.inventory_at = now + INVENTORY_INTERVAL;
-            match log.find_missing_segments(self.context.settings.compute_horizon_unix_seconds()) {
-                Ok(missing) => segments.extend(missing),
-                Err(error) => {
-                    tracing::warn!(shard = self.shard.id.0, %error, "cannot list log segments")
-                }
-            }
-        }
-        self.pending.extend(segments.iter().filter(|segment| !self.failed.contains(segment)));
-        if self.pending.is_empty() {
-            std::mem::swap(&mut self.pending, &mut self.failed);
-        }
+    fn select_next_segment(&mut self) -> Option<u64> {
+        let inventory = self.shard.inventory.lock();
+        let segment = (inventory.find_newest_missing(self.segment_end))
+            .or_else(|| inventory.find_newest_missing(u64::MAX));
+        self.segment_end = segment.unwrap_or(u64::MAX);
+        segment
     }
 
     /// Returns the number of segments that it repaired.
@@ -138,23 +115,20 @@ impl<'a> Maintenance<'a> {
         let mut repaired_count = 0;
         while repaired_count < REPAIR_BATCH_COUNT
             && Instant::now() >= self.retry_at
-            && let Some(segment) = self.pending.pop_last()
+            && let Some(segment) = self.select_next_segment()
         {
             match self.repair_segment(segment) {
                 Ok(()) => {
+                    self.shard.inventory.lock().mark_repaired(segment);
                     repaired_count += 1;
                     self.retention_at = Instant::now();
                 }
                 Err(TransferError::Cancelled(cancelled)) => return Err(cancelled),
                 Err(error) => {
                     tracing::warn!(shard = self.shard.id.0, segment, %error, "cannot fetch a log segment");
-                    self.failed.insert(segment);
                     self.retry_at = Instant::now() + REPAIR_RETRY_DELAY;
                 }
             }
-        }
-        if let Some(count) = &mut *self.shard.missing_segment_count.lock() {
-            *count = (self.pending.len() + self.failed.len()) as u64;
         }
         Ok(repaired_count)
     }

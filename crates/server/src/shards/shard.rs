@@ -17,6 +17,7 @@ use freshledger_storage::state::PageCache;
 use parking_lot::Mutex;
 
 use super::checkpoint_store::{CheckpointStore, ShardLocation};
+use super::inventory::Inventory;
 use super::{ShardError, ShardsConfig};
 
 const SHARDS_DIRECTORY: &str = "shards";
@@ -33,9 +34,7 @@ pub(super) struct Shard {
     /// Holds at least the leaves of `version`.
     pub(super) log: Log,
     pub(super) store: Mutex<CheckpointStore>,
-    /// The segments that await a backfill or repair. `None` from a start or a snapshot until the
-    /// maintenance thread looks for them.
-    pub(super) missing_segment_count: Mutex<Option<u64>>,
+    pub(super) inventory: Mutex<Inventory>,
     config: StateMachineConfig,
     /// `None` while the state is unreadable, or while a transfer replays leaves on it.
     machine: Mutex<Option<StateMachine>>,
@@ -104,7 +103,7 @@ impl Shard {
             id,
             log,
             store: Mutex::new(store),
-            missing_segment_count: Mutex::new(None),
+            inventory: Mutex::default(),
             config,
             version: Mutex::new(machine.version().clone()),
             machine: Mutex::new(Some(machine)),
@@ -126,9 +125,11 @@ impl Shard {
         self.unsaved_bytes.load(Relaxed)
     }
 
-    /// Returns an upper bound, which is exact once the maintenance thread has looked.
-    pub(super) fn count_missing_segments(&self) -> u64 {
-        self.missing_segment_count.lock().unwrap_or(self.log.size() / SEGMENT_LEAF_COUNT)
+    /// Calls `read` with the inventory and the log's number of sealed segments. The lock is taken
+    /// first, so that the number includes no segment that a later snapshot skipped.
+    pub(super) fn read_inventory<T>(&self, read: impl FnOnce(&Inventory, u64) -> T) -> T {
+        let inventory = self.inventory.lock();
+        read(&inventory, self.log.size() / SEGMENT_LEAF_COUNT)
     }
 
     /// Returns the length of the duplicate window in leaves.
@@ -234,7 +235,6 @@ impl Shard {
         self.publish_version(&version);
         drop(store);
         *self.machine.lock() = Some(machine);
-        *self.missing_segment_count.lock() = None;
         Ok(version)
     }
 

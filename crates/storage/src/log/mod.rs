@@ -29,7 +29,7 @@ use self::file_cache::{FileCache, ReadMode};
 use self::format::{FileKind, TileEncoder, scan_leaves};
 use self::memory::{Memory, SealedSegments};
 pub use self::reader::LogReader;
-pub use self::retention::Retention;
+pub use self::retention::{MissingSegments, Retention};
 pub use self::roots::SealedSegment;
 use self::writer::OutputFile;
 pub use self::writer::SegmentWriter;

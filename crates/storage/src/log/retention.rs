@@ -1,5 +1,6 @@
 //! Decides which segment files belong on the local disk, and moves the others to the archive.
 
+use std::cell::{Cell, LazyCell};
 use std::fs;
 
 use super::format::{FileKind, get_sealed_hashes_bytes};
@@ -19,6 +20,15 @@ pub struct Retention {
     pub first_required_index: u64,
     /// The hashes of segments sealed at or after this time stay local.
     pub horizon_unix_seconds: u64,
+}
+
+/// The result of [`Log::find_missing_segments`].
+#[derive(Debug, Default)]
+pub struct MissingSegments {
+    /// In ascending order.
+    pub segments: Vec<u64>,
+    /// False if the archive was unreachable, so that further segments may be missing.
+    pub is_complete: bool,
 }
 
 impl Log {
@@ -48,16 +58,18 @@ impl Log {
 
     /// Returns the sealed segments that need a backfill: those that are neither local nor archived,
     /// and those sealed at or after `horizon_unix_seconds` that have no local hashes.
-    /// While the archive is unreachable, it is assumed to be complete.
     pub fn find_missing_segments(
         &self,
         horizon_unix_seconds: u64,
-    ) -> Result<Vec<u64>, StorageError> {
+    ) -> Result<MissingSegments, StorageError> {
         let sealed_count = self.size() / SEGMENT_LEAF_COUNT;
         let local = self.list_local_segments(FileKind::Leaves)?;
-        let archived = std::cell::LazyCell::new(|| {
-            list_archived_segments(&self.shared.archive)
-                .inspect_err(|error| tracing::warn!(%error, "cannot list the archive"))
+        let is_complete = Cell::new(true);
+        let archived = LazyCell::new(|| {
+            list_archived_segments(&self.shared.archive).inspect_err(|error| {
+                tracing::warn!(%error, "cannot list the archive");
+                is_complete.set(false);
+            })
         });
         let is_missing = |segment: &u64| {
             let metadata = fs::metadata(self.get_path(FileKind::Hashes, *segment));
@@ -69,7 +81,8 @@ impl Log {
             (!has_hashes && self.is_within_horizon(*segment, horizon_unix_seconds))
                 || archived.as_ref().is_ok_and(|archived| !archived.contains(segment))
         };
-        Ok((0..sealed_count).filter(is_missing).collect())
+        let segments = (0..sealed_count).filter(is_missing).collect();
+        Ok(MissingSegments { segments, is_complete: is_complete.get() })
     }
 
     pub(super) fn is_within_horizon(&self, segment: u64, horizon_unix_seconds: u64) -> bool {

@@ -12,7 +12,7 @@ pub(crate) fn assert_round_trip(fixture: &Fixture) {
     assert_eq!(fixture.create_log(SIZE).apply_retention(&MINIMAL_RETENTION).unwrap(), 4);
     assert!(!fixture.get_path(0, "leaves").exists() && !fixture.get_path(1, "hashes").exists());
     let log = fixture.open_log(SIZE).unwrap();
-    assert!(log.find_missing_segments(u64::MAX).unwrap().is_empty());
+    assert!(log.find_missing_segments(u64::MAX).unwrap().segments.is_empty());
     assert_eq!(prove_consistency(&log.cached_reader(), 3, SIZE), Err(ReadError::NotCached));
     assert_readable(&log.blocking_reader(), 0..SIZE);
     assert_eq!(log.apply_retention(&MINIMAL_RETENTION).unwrap(), 4);
@@ -94,10 +94,10 @@ fn longer_horizon_brings_hashes_back_and_a_lost_object_is_noticed() {
     let fixture = Fixture::new();
     let log = fixture.create_log(SIZE);
     log.apply_retention(&MINIMAL_RETENTION).unwrap();
-    assert_eq!(log.find_missing_segments(0).unwrap(), [0, 1]);
+    assert_eq!(log.find_missing_segments(0).unwrap().segments, [0, 1]);
     log.scrub_segment(0, 0).unwrap();
     log.scrub_segment(1, 0).unwrap();
-    assert!(log.find_missing_segments(0).unwrap().is_empty());
+    assert!(log.find_missing_segments(0).unwrap().segments.is_empty());
     fs::remove_file(fixture.get_archived_path(1)).unwrap();
-    assert_eq!(log.find_missing_segments(0).unwrap(), [1]);
+    assert_eq!(log.find_missing_segments(0).unwrap().segments, [1]);
 }

@@ -132,9 +132,9 @@ fn log_advances_over_a_gap_that_is_backfilled_later() {
     let log = fixture.open_log(SIZE).unwrap();
     assert_readable(&log.blocking_reader(), 2 * SEGMENT_LEAF_COUNT..SIZE);
     assert!(is_unavailable(prove_consistency(&log.blocking_reader(), 70_001, SIZE)));
-    assert_eq!(log.find_missing_segments(u64::MAX).unwrap(), [0, 1]);
+    assert_eq!(log.find_missing_segments(u64::MAX).unwrap().segments, [0, 1]);
     write_segment(&log, 1);
     write_segment(&log, 0);
-    assert!(log.find_missing_segments(0).unwrap().is_empty());
+    assert!(log.find_missing_segments(0).unwrap().segments.is_empty());
     assert_readable(&log.blocking_reader(), 0..SIZE);
 }

@@ -2,5 +2,6 @@
 
 mod harness;
 mod page_scrub;
+mod replication_check;
 mod restart;
 mod transfer;

@@ -8,8 +8,8 @@ use super::harness::*;
 use crate::shards::ShardEvent;
 
 /// At this index the log has one sealed segment, which lies outside the duplicate window.
-const LARGE_INDEX: u64 = 680;
-const FIRST_LEAVES_FILE: &str = "log/000000000000.leaves";
+pub(super) const LARGE_INDEX: u64 = 680;
+pub(super) const FIRST_LEAVES_FILE: &str = "log/000000000000.leaves";
 
 fn get_received_bytes(node: &TestNode) -> u64 {
     node.shards.get_counters().transfer_received_bytes.load(Relaxed)

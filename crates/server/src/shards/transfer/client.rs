@@ -37,7 +37,7 @@ pub(in crate::shards) fn try_each_peer<T>(
     peers.retain(|&peer| Some(peer) != preferred_peer);
     rand::seq::SliceRandom::shuffle(&mut peers[..], &mut rand::rng());
     for peer in preferred_peer.into_iter().chain(peers) {
-        match transfer(&mut PeerClient { context, shard, peer, connection: None }) {
+        match transfer(&mut PeerClient::new(context, shard, peer)) {
             result @ (Ok(_) | Err(TransferError::Cancelled(_))) => return result,
             Err(error) => {
                 tracing::info!(shard = shard.id.0, peer = peer.0, %error, "a transfer failed")
@@ -60,7 +60,15 @@ pub(in crate::shards) struct PeerClient<'a> {
     connection: Option<Connection>,
 }
 
-impl PeerClient<'_> {
+impl<'a> PeerClient<'a> {
+    pub(in crate::shards) fn new(context: &'a Context, shard: &'a Shard, peer: NodeId) -> Self {
+        Self { context, shard, peer, connection: None }
+    }
+
+    pub(in crate::shards) fn fetch_held_segments(&mut self) -> Result<HeldSegments, TransferError> {
+        self.send_request(Operation::ListHeldSegments)
+    }
+
     /// Pins the peer's newest version, and verifies that its log extends that of `known`.
     pub(super) fn pin_version(
         &mut self,

@@ -1,5 +1,7 @@
 //! The messages of a transfer connection. Each request gets one [`Response`].
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::Hash;
@@ -30,6 +32,8 @@ pub(super) enum Operation {
     ReadLeaves { start: u64, end: u64, size: u64 },
     /// Reads a prefix of the sealed segments `start..end`. Yields a `Vec<SealedSegment>`.
     ReadSegmentRoots { start: u64, end: u64 },
+    /// Yields [`HeldSegments`].
+    ListHeldSegments,
 }
 
 /// The operation's result, or the reason for a refusal.
@@ -54,4 +58,20 @@ pub(super) struct RecordChunk {
 pub(super) struct LeafChunk {
     pub(super) leaves: Vec<Bytes>,
     pub(super) proof: Vec<Hash>,
+}
+
+/// The sealed segments that a replica holds, locally or in its archive.
+#[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(in crate::shards) struct HeldSegments {
+    pub(super) process_nonce: u64,
+    pub(in crate::shards) sealed_count: u64,
+    /// Ascending and disjoint.
+    pub(super) ranges: Vec<Range<u64>>,
+}
+
+impl HeldSegments {
+    pub(in crate::shards) fn contains(&self, segment: u64) -> bool {
+        let index = self.ranges.partition_point(|range| range.end <= segment);
+        self.ranges.get(index).is_some_and(|range| range.contains(&segment))
+    }
 }

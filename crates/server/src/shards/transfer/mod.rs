@@ -17,6 +17,7 @@ use freshledger_storage::StorageError;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(super) use self::client::{PeerClient, try_each_peer};
+pub(super) use self::messages::HeldSegments;
 pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot};
 pub(super) use self::source::{PinnedVersions, serve_connection};
 use super::context::Cancelled;

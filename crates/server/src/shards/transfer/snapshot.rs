@@ -146,7 +146,10 @@ impl Snapshot<'_, '_> {
         }
         let sealed_count = log.size() / SEGMENT_LEAF_COUNT;
         let segments = self.client.fetch_segment_roots(sealed_count..size / SEGMENT_LEAF_COUNT)?;
-        Ok(log.advance_to(sealed_count, &segments, size, &log_root)?)
+        self.shard.inventory.lock().begin_advance();
+        let result = log.advance_to(sealed_count, &segments, size, &log_root);
+        self.shard.inventory.lock().end_advance();
+        Ok(result?)
     }
 
     fn limit_dirty_pages(&self, tree: &StateTree) -> Result<(), Cancelled> {

@@ -108,6 +108,15 @@ fn answer_request(context: &Context, request: Request) -> Result<Vec<u8>, AnyErr
             let indexes: Vec<u64> = (start..start + leaves.len() as u64).collect();
             Ok(encode_success(LeafChunk { leaves, proof: prove_leaves(&reader, &indexes, size)? }))
         }
+        Operation::ListHeldSegments => shard.read_inventory(|inventory, sealed_count| {
+            let ranges =
+                inventory.list_held(sealed_count).ok_or("the segments are not listed yet")?;
+            Ok(encode_success(HeldSegments {
+                process_nonce: context.process_nonce,
+                sealed_count,
+                ranges,
+            }))
+        }),
         Operation::ReadSegmentRoots { start, end } => {
             let end = end.min(start.saturating_add(CHUNK_SEGMENT_COUNT_MAX));
             Ok(encode_success(shard.log.list_sealed_segments(start..end)))

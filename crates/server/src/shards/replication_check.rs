@@ -1,0 +1,124 @@
+//! Finds missing log segments, and decides whether a replica that lacks some may be active.
+//!
+//! The fault model allows two more disks to fail once all replicas are active, so at most two active
+//! replicas may lack the same segment. A replica therefore reports `backfilling` until three peers
+//! have confirmed that they hold each segment that it lacks.
+//!
+//! A confirmation needs no expiry; it only has to be requested after the loss. Suppose that three
+//! active replicas lack a segment, and take the one that lost it last. When it asked, the other two
+//! already lacked the segment, so at most two peers confirmed. Confirmations are not stored, because
+//! a disk restored from a backup would bring back ones that predate its loss.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::NodeId;
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+
+use super::context::{Cancelled, Context};
+use super::shard::Shard;
+use super::transfer::{HeldSegments, PeerClient, TransferError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// The search for missing segments lists the archive, so it is rare, except after a snapshot.
+const LISTING_INTERVAL: Duration = Duration::from_secs(600);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+pub(super) fn run_replication_check(context: &Context) -> Result<(), Cancelled> {
+    let now = Instant::now();
+    let mut checks: Vec<_> = (context.shards.iter())
+        .map(|shard| Check { context, shard, listed_generation: 0, list_at: now, query_at: now })
+        .collect();
+    let mut previous_peers = Vec::new();
+    loop {
+        let peers = context.peers.list_peers();
+        // An unreachable peer costs one timeout for each pass, not one for each shard.
+        let mut reachable_peers = peers.iter().copied().collect();
+        for check in &mut checks {
+            if peers != previous_peers {
+                // A member may have confirmed after it was retired.
+                check.shard.inventory.lock().clear_confirmations();
+            }
+            check.find_missing_segments();
+            check.confirm_segments(&mut reachable_peers);
+        }
+        previous_peers = peers;
+        context.sleep(POLL_INTERVAL)?;
+    }
+}
+
+struct Check<'a> {
+    context: &'a Context,
+    shard: &'a Shard,
+    listed_generation: u64,
+    list_at: Instant,
+    query_at: Instant,
+}
+
+impl Check<'_> {
+    fn find_missing_segments(&mut self) {
+        let Shard { id, log, inventory, .. } = self.shard;
+        let damaged_segments = log.take_damaged_segments();
+        inventory.lock().add_missing(damaged_segments);
+        let generation = inventory.lock().get_generation();
+        if generation == self.listed_generation && Instant::now() < self.list_at {
+            return;
+        }
+        let missing = log
+            .find_missing_segments(self.context.settings.compute_horizon_unix_seconds())
+            .inspect_err(|error| tracing::warn!(shard = id.0, %error, "cannot list log segments"))
+            .unwrap_or_default();
+        inventory.lock().add_missing(missing.segments);
+        if missing.is_complete {
+            inventory.lock().mark_listed(generation);
+        }
+        self.listed_generation = generation;
+        self.list_at =
+            Instant::now() + if missing.is_complete { LISTING_INTERVAL } else { RETRY_DELAY };
+    }
+
+    fn confirm_segments(&mut self, reachable_peers: &mut BTreeSet<NodeId>) {
+        if Instant::now() < self.query_at {
+            return;
+        }
+        let segments = self.shard.inventory.lock().list_unconfirmed();
+        if segments.is_empty() {
+            return;
+        }
+        let answers = self.query_peers(reachable_peers);
+        let second_answers = std::cell::LazyCell::new(|| self.query_peers(reachable_peers));
+        for segment in segments {
+            if count_copies(&answers, segment) >= QUORUM {
+                self.shard.inventory.lock().mark_confirmed(segment);
+            } else if is_absent_everywhere(&answers, segment) && answers == *second_answers {
+                // One round could miss a copy that moved between two peers. Equal answers from the
+                // same processes prove a moment without any copy, so waiting would never end.
+                tracing::error!(shard = self.shard.id.0, segment, "no member holds a log segment");
+                self.shard.inventory.lock().mark_confirmed(segment);
+            }
+        }
+        drop(second_answers);
+        self.query_at = Instant::now() + RETRY_DELAY;
+    }
+
+    fn query_peers(&self, reachable_peers: &mut BTreeSet<NodeId>) -> Vec<HeldSegments> {
+        let mut answers = Vec::new();
+        reachable_peers.retain(|&peer| {
+            let result = PeerClient::new(self.context, self.shard, peer).fetch_held_segments();
+            let is_reachable = !matches!(result, Err(TransferError::Connection(_)));
+            answers.extend(result);
+            is_reachable
+        });
+        answers
+    }
+}
+
+fn count_copies(answers: &[HeldSegments], segment: u64) -> usize {
+    answers.iter().filter(|answer| answer.contains(segment)).count()
+}
+
+/// A peer that has not sealed `segment` yet may still have its Raft entries.
+fn is_absent_everywhere(answers: &[HeldSegments], segment: u64) -> bool {
+    answers.len() == CELL_SIZE - 1
+        && answers.iter().all(|answer| segment < answer.sealed_count && !answer.contains(segment))
+}

@@ -1,0 +1,56 @@
+//! When a replica that lacks a log segment may be active.
+
+use std::time::Duration;
+
+use super::harness::*;
+use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
+
+/// Longer than the delay between two queries of the peers.
+const QUERY_WAIT: Duration = Duration::from_secs(3);
+
+/// Returns five copies of one disk. Those from `holder_count` on lack the first segment, like a
+/// backup that was taken during a backfill, and cannot store it, so that their backfill never ends.
+fn create_disks(holder_count: usize) -> [Disk; 5] {
+    let disks = [(); 5].map(|()| Disk::new());
+    drop(disks[0].start_node(LARGE_INDEX));
+    for disk in &disks[1..] {
+        for directory in ["log", "state"] {
+            std::fs::create_dir_all(disk.get_path(directory)).unwrap();
+            for entry in disks[0].get_path(directory).read_dir().unwrap().map(Result::unwrap) {
+                std::fs::copy(entry.path(), disk.get_path(directory).join(entry.file_name()))
+                    .unwrap();
+            }
+        }
+    }
+    for disk in &disks[holder_count..] {
+        let hashes_path = disk.get_path(FIRST_LEAVES_FILE).with_extension("hashes");
+        std::fs::remove_file(disk.get_path(FIRST_LEAVES_FILE)).unwrap();
+        std::fs::remove_file(&hashes_path).unwrap();
+        std::fs::create_dir(hashes_path).unwrap();
+    }
+    disks
+}
+
+/// Asserts that node 4 may not be active with the answers of nodes 1 to 3, but may with node 0's too.
+fn assert_all_peers_required(holder_count: usize) {
+    let disks = create_disks(holder_count);
+    let nodes = disks.each_ref().map(|disk| disk.start_node(0));
+    for peer in &nodes[1..4] {
+        nodes[4].add_peer(peer, Link::Intact);
+    }
+    std::thread::sleep(QUERY_WAIT);
+    assert!(!nodes[4].shards.is_log_replicated(SHARD));
+    nodes[4].add_peer(&nodes[0], Link::Intact);
+    wait_until(|| nodes[4].shards.is_log_replicated(SHARD));
+    assert_eq!(nodes[4].shards.count_missing_segments(), 1);
+}
+
+#[test]
+fn missing_segment_needs_three_peers_that_hold_it() {
+    assert_all_peers_required(3);
+}
+
+#[test]
+fn segment_counts_as_lost_only_if_all_peers_lack_it() {
+    assert_all_peers_required(0);
+}
