@@ -180,7 +180,12 @@ impl Dataset {
 
     /// Returns the number of writes that load the data set.
     pub(crate) fn count_objects(&self) -> u64 {
-        self.group_count + self.user_count / DELETED_ACCOUNT_PERIOD + self.document_count
+        self.count_principal_objects() + self.document_count
+    }
+
+    /// Counts the groups and deleted accounts, whose object indexes precede the documents'.
+    pub(crate) fn count_principal_objects(&self) -> u64 {
+        self.group_count + self.user_count / DELETED_ACCOUNT_PERIOD
     }
 
     /// Returns the write that creates the object at `index`, below [`Self::count_objects`].

@@ -254,7 +254,7 @@ pub(crate) struct LocalClusterOptions {
 
 #[derive(Debug, Args)]
 pub(crate) struct GeneratorOptions {
-    /// The client.toml of a running cluster that `load` has filled with the same --records and --seed
+    /// The client.toml of a running cluster for tests only; without --part, a missing data set is loaded into it
     #[arg(long)]
     pub(crate) config: Option<PathBuf>,
     /// Generate only part I of N of the load, counted from 0

@@ -41,6 +41,7 @@ pub(crate) fn run_repeats(plan: Plan, options: &RunOptions) -> Result<Recording>
         eprintln!("freshledger, run {run_number} of {repeats}");
         recording.runs.push(match &generator.config {
             Some(config_path) => {
+                ledger::ensure_dataset(config_path, plan.dataset, part)?;
                 measure_run(&plan, options, ledger::find_endpoints(config_path)?, None)?
             }
             None => {

@@ -114,15 +114,32 @@ fn repeats_report_the_median_and_the_worst_run() {
     assert_eq!([&report["failed_count"], &report["wrong_count"]], [0, 0]);
 }
 
+fn start_cluster() -> TemporaryCluster {
+    let options = InitOptions { shard_count: 4, ..InitOptions::default() };
+    TemporaryCluster::start(PROGRAM, options).unwrap()
+}
+
+#[test]
+fn running_cluster_is_loaded_once() {
+    let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+    let arguments = format!(
+        "herd --config {} {SMALL_RUN} --clients 3 --arrival-window 0s --write-rate 0 --json",
+        cluster.client_config_path().display()
+    );
+    for expects_load in [true, false] {
+        let output = build_command(&directory, &arguments).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stderr).contains("loading"), expects_load);
+        assert_all_completed(&parse_report(output), 3);
+    }
+}
+
 #[test]
 fn parts_load_run_and_merge() {
-    let cluster =
-        TemporaryCluster::start(PROGRAM, InitOptions { shard_count: 4, ..InitOptions::default() })
-            .unwrap();
+    let cluster = start_cluster();
     let directory = TempDir::new().unwrap();
     let config = format!("--config {}", cluster.client_config_path().display());
     assert!(
-        get_error(&directory, &format!("checks {config} {SMALL_RUN}"))
+        get_error(&directory, &format!("checks {config} {SMALL_RUN} --part 0/2"))
             .contains("does not hold this data set")
     );
     for part in ["0/2", "1/2", "1/2"] {

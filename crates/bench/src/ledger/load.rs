@@ -4,8 +4,8 @@ use std::fmt;
 use std::path::Path;
 use std::time::Instant;
 
-use anyhow::{Context, Result};
-use freshledger_client::{Client, ClientOptions, Error};
+use anyhow::{Context, Result, ensure};
+use freshledger_client::{Client, ClientOptions, ClientParts, Error};
 use freshledger_protocol::{DocumentChange, Rejection, WriteBody};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -40,6 +40,39 @@ impl fmt::Display for LoadReport {
     }
 }
 
+/// Checks that a running cluster holds the data set. If it is absent and `part` is the whole run,
+/// loads it.
+pub(crate) fn ensure_dataset(
+    config_path: &Path,
+    options: DatasetOptions,
+    part: Part,
+) -> Result<()> {
+    let (parts, dataset) = (load_client_parts(config_path)?, options.to_dataset());
+    // Another seed changes every id, and another size changes who owns a document.
+    let document = dataset.get_document(0);
+    let owner = document.grantees.get_user(0);
+    let result = tokio::runtime::Runtime::new()?.block_on(async {
+        let (id, principal) = (dataset.format_document(0), dataset.format_user(owner));
+        create_client(parts)?.check(&id, &principal).await
+    })?;
+    let DatasetOptions { record_count, seed, .. } = options;
+    if result.version.is_none() && part.count == 1 {
+        eprintln!("  loading {record_count} records");
+        return load_part(config_path, options, part).map(drop);
+    }
+    ensure!(
+        result.version.is_some() && result.decision == dataset.compute_decision(&document, owner),
+        "the cluster does not hold this data set; \
+         run `load --records {record_count} --seed {seed}` on a new cluster"
+    );
+    Ok(())
+}
+
+fn create_client(parts: ClientParts) -> Result<Client, Error> {
+    let options = ClientOptions { timeout: PREPARATION_TIMEOUT, ..ClientOptions::default() };
+    Client::from_parts(parts, options)
+}
+
 /// Writes `part` of the data set. Repeating it after an interruption gives the same state.
 pub(crate) fn load_part(
     config_path: &Path,
@@ -47,20 +80,20 @@ pub(crate) fn load_part(
     part: Part,
 ) -> Result<LoadReport> {
     let (parts, dataset) = (load_client_parts(config_path)?, options.to_dataset());
-    let client_options = ClientOptions { timeout: PREPARATION_TIMEOUT, ..ClientOptions::default() };
     let start = Instant::now();
     let record_count = tokio::runtime::Runtime::new()?.block_on(async {
         let mut loaders = JoinSet::new();
         for part in part.split_into(CLIENT_COUNT) {
-            loaders.spawn(run_loader(
-                Client::from_parts(parts.clone(), client_options)?,
-                dataset,
-                part,
-            ));
+            loaders.spawn(run_loader(create_client(parts.clone())?, dataset, part));
         }
         let mut record_count = 0;
         while let Some(result) = loaders.join_next().await {
             record_count += result?.context("cannot load the data set")?;
+        }
+        // Document 0 comes last, so that `ensure_dataset` does not accept an interrupted load.
+        if part.index == 0 {
+            let bodies = vec![dataset.build_object_write(dataset.count_principal_objects())];
+            record_count += write_batch(&create_client(parts)?, bodies).await?;
         }
         anyhow::Ok(record_count)
     })?;
@@ -76,13 +109,16 @@ pub(crate) fn load_part(
 
 /// Returns the number of records written.
 async fn run_loader(client: Client, dataset: Dataset, part: Part) -> Result<u64, Error> {
-    stream::iter(part.list_indexes(dataset.count_objects()))
-        .map(|index| dataset.build_object_write(index))
-        .chunks(WRITES_PER_BATCH)
-        .map(|bodies| write_batch(&client, bodies))
-        .buffer_unordered(BATCHES_PER_CLIENT)
-        .try_fold(0, async |total, record_count| Ok(total + record_count))
-        .await
+    let first_document_index = dataset.count_principal_objects();
+    stream::iter(
+        part.list_indexes(dataset.count_objects()).filter(|it| *it != first_document_index),
+    )
+    .map(|index| dataset.build_object_write(index))
+    .chunks(WRITES_PER_BATCH)
+    .map(|bodies| write_batch(&client, bodies))
+    .buffer_unordered(BATCHES_PER_CLIENT)
+    .try_fold(0, async |total, record_count| Ok(total + record_count))
+    .await
 }
 
 async fn write_batch(client: &Client, bodies: Vec<WriteBody>) -> Result<u64, Error> {

@@ -13,7 +13,7 @@ use freshledger_protocol::{SignedCredential, SignedManifest};
 use freshledger_transport::TextFile;
 
 pub(crate) use self::cluster::{LedgerCluster, find_endpoints};
-pub(crate) use self::load::load_part;
+pub(crate) use self::load::{ensure_dataset, load_part};
 pub(crate) use self::session::LedgerSystem;
 
 /// Reads a client's credential and manifest. Its head file is neither read nor written.

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use freshledger_client::{CheckResult, Client, ClientOptions, ClientParts, Error, SavedHeads};
 use freshledger_protocol::{Head, Identifier, Principal, ShardId, ShardMask};
 
@@ -24,21 +24,11 @@ pub(crate) struct LedgerSystem {
 }
 
 impl LedgerSystem {
-    /// Checks that the cluster holds the data set, and obtains the old heads of `part` of a herd.
+    /// Obtains the old heads of `part` of a herd.
     pub(crate) async fn prepare(config_path: &Path, plan: &Plan, part: Part) -> Result<Self> {
         let (mut parts, dataset) = (load_client_parts(config_path)?, plan.dataset.to_dataset());
         let options = ClientOptions { timeout: plan.timeout, ..ClientOptions::default() };
         let client = Client::from_parts(parts.clone(), options)?.with_timeout(PREPARATION_TIMEOUT);
-        // Another seed changes every id, and another size changes who owns a document.
-        let owner = dataset.get_document(0).grantees.get_user(0);
-        let result = client.check(&dataset.format_document(0), &dataset.format_user(owner)).await?;
-        ensure!(
-            result.version.is_some()
-                && result.decision == dataset.compute_decision(&dataset.get_document(0), owner),
-            "the cluster does not hold this data set; run `load --records {} --seed {}` on a new cluster",
-            plan.dataset.record_count,
-            plan.dataset.seed
-        );
         let heads = client.fetch_heads().await?;
         parts.heads = SavedHeads::new(heads.manifest().clone(), []);
         let mut old_heads = HashMap::new();
