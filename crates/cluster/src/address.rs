@@ -41,6 +41,12 @@ impl Address {
         self.to_listen_address().ip().is_loopback()
     }
 
+    /// Returns whether equal ports on the two hosts conflict. Each loopback IP has its own ports.
+    pub(crate) fn shares_ports_with(&self, other: &Self) -> bool {
+        let is_same_ip = self.to_listen_address().ip() == other.to_listen_address().ip();
+        self.host == other.host || (self.is_loopback() && is_same_ip)
+    }
+
     /// Returns the socket address that a node binds in order to be reached at this address.
     ///
     /// A real host binds all interfaces, because behind NAT no interface has the advertised address.

@@ -17,6 +17,7 @@ use crate::directory::{
 };
 use crate::error::WithPath;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
+use crate::ports::probe_address;
 use crate::{ClusterDirectory, ClusterError, CredentialRecord, Topology};
 
 /// Every entry that `init` creates in the directory.
@@ -58,6 +59,28 @@ impl Default for InitOptions {
             window: WINDOW_DEFAULT,
             settings: toml::Table::new(),
         }
+    }
+}
+
+impl InitOptions {
+    /// Fails if a port from `base_port` is in use. After `init`, the manifest fixes the ports.
+    pub fn require_free_ports(&self) -> Result<(), InputError> {
+        if self.topology.is_some() {
+            return Ok(());
+        }
+        let topology = Topology::build_loopback(self.node_count, self.base_port)?;
+        for node in topology.compute_placements()? {
+            for address in
+                [&node.address, &node.peer_address, &node.address.with_port(node.metrics_port)]
+            {
+                probe_address(address.to_listen_address()).map_err(|error| {
+                    let reason =
+                        format!("cannot listen on {address}: {error}; pass another --base-port");
+                    InputError::new("base-port", reason)
+                })?;
+            }
+        }
+        Ok(())
     }
 }
 

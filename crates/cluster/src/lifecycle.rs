@@ -140,6 +140,11 @@ impl ClusterDirectory {
         self.get_process(node).find_pid()
     }
 
+    /// Returns whether `node` has ever run from this directory, rather than from a copy elsewhere.
+    pub fn has_hosted_node(&self, node: NodeId) -> bool {
+        self.get_process(node).has_ever_started()
+    }
+
     /// Stops `node` gracefully if it is running, and waits until it has exited.
     pub fn stop_node(&self, node: NodeId) -> Result<(), ClusterError> {
         stop_processes(&[self.get_process(node)]).map(drop)

@@ -68,6 +68,10 @@ impl NodeProcess {
         Ok(())
     }
 
+    pub(crate) fn has_ever_started(&self) -> bool {
+        self.lock_path.exists()
+    }
+
     pub(crate) fn voucher_path(&self) -> PathBuf {
         self.lock_path.with_extension("voucher")
     }

@@ -123,7 +123,7 @@ impl ClusterDirectory {
         let mut ports = BTreeSet::new();
         for member in manifest.members().chain(replacements.map(|it| &it.retired)) {
             let other: Address = member.address.parse()?;
-            if other.host() == address.host() || (other.is_loopback() && address.is_loopback()) {
+            if other.shares_ports_with(address) {
                 ports.extend([other.port(), member.peer_address.parse::<Address>()?.port()]);
                 ports.extend(
                     self.load_node_config(member.id).map(|it| it.metrics_listen_address.port()),

@@ -104,7 +104,9 @@ pub(crate) struct RenewArguments {
 pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Report> {
     match command {
         ClusterCommand::Init(arguments) => {
-            describe_cluster("Initialized", &init_cluster(&arguments)?)
+            let options = build_init_options(&arguments)?;
+            let cluster = ClusterDirectory::init(&arguments.directory.path, options)?;
+            describe_cluster("Initialized", &cluster)
         }
         ClusterCommand::Up(arguments) => run_up(&arguments),
         ClusterCommand::Status(directory) => {
@@ -126,25 +128,29 @@ pub(crate) fn build_launcher() -> std::io::Result<Launcher> {
     std::env::current_exe().map(Launcher::new)
 }
 
-fn init_cluster(arguments: &InitArguments) -> anyhow::Result<ClusterDirectory> {
+fn build_init_options(arguments: &InitArguments) -> anyhow::Result<InitOptions> {
     let topology = arguments.topology.as_deref().map(Topology::load).transpose()?;
     if let Some(topology) = &topology {
         require_equal("--nodes", arguments.nodes, "the topology", topology.nodes.len())?;
     }
     let defaults = InitOptions::default();
-    let options = InitOptions {
+    Ok(InitOptions {
         node_count: arguments.nodes.unwrap_or(defaults.node_count),
         shard_count: arguments.shards.unwrap_or(defaults.shard_count),
         base_port: arguments.base_port.unwrap_or(defaults.base_port),
         topology,
         ..defaults
-    };
-    Ok(ClusterDirectory::init(&arguments.directory.path, options)?)
+    })
 }
 
 fn run_up(UpArguments { init, timeout }: &UpArguments) -> anyhow::Result<Report> {
-    let is_initialized = ClusterDirectory::is_initialized(&init.directory.path);
-    let cluster = if is_initialized { init.directory.open_cluster()? } else { init_cluster(init)? };
+    let cluster = if ClusterDirectory::is_initialized(&init.directory.path) {
+        init.directory.open_cluster()?
+    } else {
+        let options = build_init_options(init)?;
+        options.require_free_ports()?;
+        ClusterDirectory::init(&init.directory.path, options)?
+    };
     let manifest = cluster.load_manifest()?;
     let source = "the existing cluster";
     require_equal("--nodes", init.nodes, source, manifest.members().count())?;

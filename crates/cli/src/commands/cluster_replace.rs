@@ -40,13 +40,15 @@ pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report>
     let options = SuccessorOptions { address, peer_address, zone };
     let successor = cluster.begin_replacement(retired, &options, timeout)?;
     let Member { id, address, .. } = &successor;
-    let next_step = if address.parse::<Address>()?.is_loopback() {
-        format!("Node {retired} is stopped and its keys are deleted; its data may now be deleted.")
-    } else {
+    if !address.parse::<Address>()?.is_loopback() {
         print_diagnostic(&format!(
             "Waiting for node {id}. Copy {:?} to its host, and start it at {address} with an empty data directory.",
             cluster.node_directory(*id)
         ));
+    }
+    let next_step = if cluster.has_hosted_node(retired) {
+        format!("Node {retired} is stopped and its keys are deleted; its data may now be deleted.")
+    } else {
         format!("On the host of node {retired}: stop it, delete its keys, and only then its data.")
     };
     cluster

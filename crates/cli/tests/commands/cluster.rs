@@ -124,6 +124,16 @@ fn node_waits_for_the_lock_of_its_previous_process() {
 }
 
 #[test]
+fn up_initializes_nothing_on_a_used_port() {
+    let ports = PortReservation::new(15).unwrap();
+    let _listener = TcpListener::bind(("127.0.0.1", ports.base_port() + 14)).unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    run_command(directory.path(), &format!("cluster up --dir . --base-port {}", ports.base_port()))
+        .expect_error(2, "pass another --base-port");
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0);
+}
+
+#[test]
 fn up_names_a_used_port_and_a_node_that_exits() {
     let cluster = TestCluster::create(InitOptions { shard_count: 1, ..InitOptions::default() });
     let address = cluster.load_node_config(NodeId(5)).unwrap().peer_listen_address;

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::Stdio;
 
-use freshledger_cluster::{InitOptions, SuccessorOptions};
+use freshledger_cluster::{InitOptions, SuccessorOptions, Watchdog};
 use freshledger_protocol::NodeId;
 use serde_json::json;
 
@@ -161,4 +161,25 @@ fn client_restores_after_members_certificates_and_credentials_have_rotated() {
     // The old credential overlaps with the new one until the backup horizon has passed.
     cluster.run_successfully("credential revoke writer --dir .");
     cluster.wait_until_unauthorized(&format!("check {check}"));
+}
+
+#[test]
+fn node_that_runs_from_a_copy_moves_to_the_same_port_of_another_loopback_address() {
+    let cluster = TestCluster::create(InitOptions { shard_count: 1, ..InitOptions::default() });
+    // `TestCluster` stops only the nodes of its own directory, so a watchdog ends this one.
+    let host = tempfile::tempdir().unwrap();
+    let watchdog = Watchdog::spawn(host.path(), host.path()).unwrap();
+    copy_directory(&cluster.node_directory(NodeId(1)), &host.path().join("node"));
+    let mut command = build_command(host.path(), "node --config node/node.toml");
+    watchdog.attach_command(&mut command).unwrap();
+    let mut child = command.stderr(Stdio::null()).spawn().unwrap();
+    (2..=5).for_each(|node| cluster.start_node(NodeId(node)).unwrap());
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "state") == ["active"; 5]);
+
+    let port = cluster.load_node_config(NodeId(1)).unwrap().listen_address.port();
+    let arguments = format!("cluster replace --dir . --node 1 --address 127.0.0.2:{port}");
+    let output = cluster.run_command(&format!("{arguments} --timeout 2m")).expect_code(0);
+    assert!(output.stdout.contains("On the host of node 1: stop it"), "{output:?}");
+    cluster.run_successfully("grant plan user:alice editor --node 6");
+    child.kill().and_then(|()| child.wait()).unwrap();
 }
