@@ -12,6 +12,9 @@ use tokio_util::either::Either;
 
 use crate::limits::CONNECTIONS_MAX;
 
+/// Linux's `sun_path`, without the terminating zero.
+const SOCKET_PATH_BYTES_MAX: usize = 107;
+
 /// Why the agent cannot start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -39,6 +42,12 @@ impl Listener {
     /// Listens at `path` with mode 0600, replacing the socket of an agent that was killed.
     pub(crate) fn bind_unix(path: &Path) -> Result<Self, StartError> {
         let bind_socket = || {
+            let length = path.as_os_str().len();
+            if length > SOCKET_PATH_BYTES_MAX {
+                return Err(io::Error::other(format!(
+                    "{length} bytes exceed the limit of {SOCKET_PATH_BYTES_MAX}; pass a shorter --socket"
+                )));
+            }
             let lock = File::create(path.with_added_extension("lock"))?;
             lock.try_lock().map_err(|error| match error {
                 TryLockError::WouldBlock => io::Error::other("another agent is using this socket"),
@@ -111,6 +120,8 @@ fn is_stale_socket(path: &Path) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::error::Error;
+
     use super::*;
 
     #[test]
@@ -118,5 +129,11 @@ mod tests {
         let is_valid = |address: &str| validate_loopback(address.parse().unwrap()).is_ok();
         assert!(is_valid("127.0.0.1:1") && is_valid("[::1]:1"));
         assert!(!is_valid("0.0.0.0:1") && !is_valid("[::]:1") && !is_valid("192.0.2.1:1"));
+    }
+
+    #[test]
+    fn long_socket_path_is_refused_with_the_limit() {
+        let error = Listener::bind_unix(Path::new(&"a".repeat(108))).err().unwrap();
+        assert!(error.source().unwrap().to_string().contains("108 bytes exceed the limit of 107"));
     }
 }

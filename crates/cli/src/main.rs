@@ -33,7 +33,15 @@ fn main() -> ExitCode {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() => {
             // The message may quote an argument that holds control characters.
-            output::print_diagnostic(error.to_string().trim_end());
+            let text = error.to_string();
+            output::print_diagnostic(text.trim_end());
+            if std::env::args_os().take_while(|it| it != "--").any(|it| it == "--json") {
+                let message = text.split("\n\n").next().unwrap_or_default();
+                output::print_json_error(
+                    ExitStatus::BadInput,
+                    message.trim_start_matches("error: "),
+                );
+            }
             return ExitStatus::BadInput.into();
         }
         Err(help_or_version) => help_or_version.exit(),

@@ -47,10 +47,14 @@ pub(crate) fn print_error(error: &anyhow::Error, is_json: bool) -> ExitStatus {
     let (status, message) = (classify_error(error), format!("{error:#}"));
     print_diagnostic(&format!("error: {}", message.trim_end()));
     if is_json {
-        // The error has already been reported on standard error.
-        let _ = print_line(&json!({ "error": status, "message": message }).to_string());
+        print_json_error(status, &message);
     }
     status
+}
+
+/// Repeats an error that is already on standard error, so a failure to print it is ignored.
+pub(crate) fn print_json_error(status: ExitStatus, message: &str) {
+    let _ = print_line(&json!({ "error": status, "message": message }).to_string());
 }
 
 /// Writes a line to standard output, and returns `false` if the reader has closed the pipe.

@@ -12,7 +12,7 @@ use crate::ForkEvidence;
 pub enum VerifyError {
     /// The response proves nothing. Another node may answer correctly.
     #[error("invalid proof: {0}")]
-    InvalidProof(#[from] InvalidProof),
+    InvalidProof(InvalidProof),
     /// The response names another epoch than the manifest, as it may during a membership change.
     /// Retry; if `actual` is higher, fetch the manifest first.
     #[error("shard {shard} answered in epoch {actual}; the manifest has epoch {expected}")]
@@ -27,6 +27,13 @@ pub enum VerifyError {
     /// Quorums signed two heads that break the ledger's promises.
     #[error(transparent)]
     Fork(Arc<ForkEvidence>),
+}
+
+// `#[from]` would also make the check a source, which error chains would print a second time.
+impl From<InvalidProof> for VerifyError {
+    fn from(error: InvalidProof) -> Self {
+        Self::InvalidProof(error)
+    }
 }
 
 /// The check that a response failed.

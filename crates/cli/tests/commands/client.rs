@@ -118,6 +118,9 @@ fn saved_proof_verifies_offline_for_its_nonce_only() {
     ] {
         cluster.run_command(&format!("verify {arguments}")).expect_code(expected_code);
     }
+    let output = cluster.run_command(&format!("verify allowed --nonce {denied}"));
+    assert_eq!(output.stderr.matches("does not cover the nonce").count(), 1, "{output:?}");
+    assert_eq!(cluster.run_json("verify allowed --nonce 12").expect_json(2)["error"], "bad_input");
 }
 
 #[test]
