@@ -138,8 +138,10 @@ fn parts_load_run_and_merge() {
     let cluster = start_cluster();
     let directory = TempDir::new().unwrap();
     let config = format!("--config {}", cluster.client_config_path().display());
+    let start_at = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 120;
+    let part_options = format!("--part 0/2 --start-at {start_at} --output 0.json");
     assert!(
-        get_error(&directory, &format!("checks {config} {SMALL_RUN} --part 0/2"))
+        get_error(&directory, &format!("checks {config} {SMALL_RUN} {part_options}"))
             .contains("does not hold this data set")
     );
     for part in ["0/2", "1/2", "1/2"] {
@@ -184,7 +186,7 @@ fn peer_runs_the_same_calls_or_names_the_missing_program() {
 }
 
 #[test]
-fn interrupt_removes_processes_and_files() {
+fn kill_removes_processes_and_files() {
     let directory = TempDir::new().unwrap();
     let arguments =
         format!("checks {SMALL_RUN} --shards 4 --rate 10 --duration 5m --fault zone-down");
@@ -192,7 +194,8 @@ fn interrupt_removes_processes_and_files() {
     let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
     assert!(lines.any(|line| line.unwrap().contains("measuring")));
     assert!(count_remaining_resources(directory.path()) > 5);
-    kill_process_group(Pid::from_child(&process), Signal::INT).unwrap();
+    // SIGINT would be ignored if the tests run as a background job of a shell script.
+    kill_process_group(Pid::from_child(&process), Signal::KILL).unwrap();
     process.wait().unwrap();
     let deadline = Instant::now() + Duration::from_secs(60);
     while count_remaining_resources(directory.path()) > 0 {
