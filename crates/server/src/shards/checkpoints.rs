@@ -20,6 +20,8 @@ const UNSAVED_BYTES_MAX: u64 = CYCLE_BYTES;
 const BACKGROUND_DIRTY_PERCENT: u64 = 50;
 /// At this share the apply threads write them, which also stops them from creating more.
 const BLOCKING_DIRTY_PERCENT: u64 = 70;
+/// The two shares are of at most this much cache, because a restart reads each dirty page again.
+const DIRTY_BUDGET_BYTES_MAX: u64 = 4 << 30;
 
 pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
     let interval_seconds = f64::from(context.settings.checkpoint_interval_seconds.get());
@@ -61,7 +63,7 @@ fn save_dirtiest_shard(context: &Context) -> bool {
 /// Checkpoints `shard` on the calling apply thread if the checkpoint thread has fallen behind.
 pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
     let shard_count = context.shards.len() as u64;
-    let dirty_bytes_max = context.cache.budget_bytes() * BLOCKING_DIRTY_PERCENT / 100;
+    let dirty_bytes_max = compute_dirty_limit(context, BLOCKING_DIRTY_PERCENT);
     // Each first test is the cheaper one, and skips shards that hold less than their share.
     let has_excess_pages = shard.get_dirty_bytes() > dirty_bytes_max / shard_count
         && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT);
@@ -73,8 +75,11 @@ pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
 }
 
 fn exceeds_dirty_limit(context: &Context, percent: u64) -> bool {
-    let statistics = context.cache.get_statistics();
-    statistics.dirty_bytes > statistics.budget_bytes * percent / 100
+    context.cache.get_statistics().dirty_bytes > compute_dirty_limit(context, percent)
+}
+
+fn compute_dirty_limit(context: &Context, percent: u64) -> u64 {
+    context.cache.budget_bytes().min(DIRTY_BUDGET_BYTES_MAX) * percent / 100
 }
 
 /// Returns whether a new checkpoint was saved.
