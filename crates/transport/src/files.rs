@@ -50,6 +50,7 @@ pub fn write_file_atomically(
     access: FileAccess,
 ) -> Result<(), FileError> {
     let replace_file = || -> io::Result<()> {
+        let path = resolve_regular_file(path)?;
         let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         let directory = parent.unwrap_or(Path::new("."));
         let mode = if access == FileAccess::Private { 0o600 } else { 0o644 };
@@ -58,10 +59,20 @@ pub fn write_file_atomically(
             .tempfile_in(directory)?;
         file.write_all(contents)?;
         file.as_file().sync_all()?;
-        file.persist(path)?;
+        file.persist(&path)?;
         File::open(directory)?.sync_all()
     };
     replace_file().map_err(|error| FileError::new(path, error))
+}
+
+/// A rename onto `path` itself would replace a symbolic link, or a device such as `/dev/null`.
+fn resolve_regular_file(path: &Path) -> io::Result<PathBuf> {
+    match fs::metadata(path) {
+        Ok(metadata) if metadata.is_file() => path.canonicalize(),
+        Ok(_) => Err(io::Error::other("expected a regular file or a new path")),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(path.to_owned()),
+        Err(error) => Err(error),
+    }
 }
 
 /// A value that is stored as one line of text: its label, a format version, and its encoding in hex.

@@ -69,7 +69,18 @@ impl ClientTls {
 
     async fn run_handshake(&self, socket: Socket, node: Option<NodeId>) -> io::Result<TlsStream> {
         let connector = TlsConnector::from(self.0.clone());
-        Ok(connector.connect(build_server_name(node), socket).await?.into())
+        let result = connector.connect(build_server_name(node), socket).await;
+        Ok(result.map_err(explain_handshake_error)?.into())
+    }
+}
+
+fn explain_handshake_error(error: io::Error) -> io::Error {
+    use rustls::CertificateError::{BadSignature, UnknownIssuer};
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(BadSignature | UnknownIssuer)) => {
+            io::Error::new(error.kind(), "this cluster's root key did not sign its certificate")
+        }
+        _ => error,
     }
 }
 

@@ -4,8 +4,8 @@ use std::os::unix::fs::PermissionsExt;
 
 use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_transport::{
-    CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FrameReader, FrameWriter, NodeTls, PrivateKey,
-    TextFile, TlsError, TlsIdentity, TlsStream,
+    CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FileAccess, FrameReader, FrameWriter, NodeTls,
+    PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, write_file_atomically,
 };
 use tokio::net::{TcpListener, TcpStream};
 
@@ -40,7 +40,8 @@ async fn client_accepts_only_the_expected_node_of_its_cluster() {
     assert!(connect_client(&root_key, &server, Some(7)).await.is_ok());
     assert!(connect_client(&root_key, &server, None).await.is_ok());
     assert!(connect_client(&root_key, &server, Some(8)).await.is_err());
-    assert!(connect_client(&PrivateKey::generate(), &server, None).await.is_err());
+    let error = connect_client(&PrivateKey::generate(), &server, None).await.unwrap_err();
+    assert_eq!(error.to_string(), "this cluster's root key did not sign its certificate");
 }
 
 #[tokio::test]
@@ -110,4 +111,18 @@ fn private_files_round_trip_with_mode_0600() {
     let reason = SignedManifest::load(&key_path).unwrap_err().reason;
     assert_eq!(reason, "expected one line of the form `freshledger-manifest v1 HEX`");
     assert!(PrivateKey::from_text(&key.to_text().replace(" v1 ", " v2 ")).is_err());
+}
+
+#[test]
+fn atomic_write_follows_a_symbolic_link_and_refuses_a_special_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let [file, link, socket] = ["file", "link", "socket"].map(|name| directory.path().join(name));
+    write_file_atomically(&file, b"old", FileAccess::Private).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    write_file_atomically(&link, b"new", FileAccess::Private).unwrap();
+    assert_eq!(std::fs::read(&file).unwrap(), b"new");
+
+    std::os::unix::net::UnixListener::bind(&socket).unwrap();
+    let error = write_file_atomically(&socket, b"new", FileAccess::Private).unwrap_err();
+    assert!(error.to_string().contains("expected a regular file"), "{error}");
 }
