@@ -23,6 +23,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [wal](wal.md): one frame for each fsync.
 - [log-segments](log-segments.md): which hashes to store, and the disk budget.
 - [rebuild](rebuild.md): copying a verified replica from peers.
+- [backfill](backfill.md): when a rebuilt replica's disk stops counting as bad.
 
 ## Client
 

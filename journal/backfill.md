@@ -33,6 +33,6 @@ confirmation needs no expiry.
   situation now confirms nothing and is not active.
 - A snapshot extends the log before it is installed, and can still fail afterwards. The inventory is
   invalidated around that step, not at the installation.
-- A segment that is lost everywhere would keep all five `backfilling` for ever, and block replacements.
+- A segment that is lost everywhere would keep all five `backfilling` forever, and block replacements.
   One round of four negative answers does not prove a loss, because a copy can move to a peer that has
   already answered. Two equal rounds from the same processes do.
