@@ -22,6 +22,8 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [wal](wal.md): one frame for each fsync.
 - [log-segments](log-segments.md): which hashes to store, and the disk budget.
+- [restart-time](restart-time.md): bounding the replay after a restart.
+- [node-memory](node-memory.md): the memory beyond the cache, and the default cache size.
 - [rebuild](rebuild.md): copying a verified replica from peers.
 - [backfill](backfill.md): when a rebuilt replica's disk stops counting as bad.
 

@@ -51,10 +51,45 @@ one before. Figures are thread CPU time in us a write, for each run.
   which looked like memory being returned and faulted in again. In `apply_cost node`, system time was
   1.9, 2.3 and 1.8 s without purging, and 1.9, 2.5 and 1.8 s with it.
 
-## What remains
+## The profile after these changes
 Apply CPU itself did not fall, and is about three times the 6 us estimate of
 `state-tree-tuning.md` on this machine. The profile of `apply_cost node` is flat: allocating and
 freeing 17%, descending and searching 15%, SHA-256 11%, copying pages 9%, the duplicate window 4%.
-Most of it follows from copying a 6 KB page for each write. The next design to try is a small delta
-that several versions keep over one shared page, merged at the checkpoint. Every proof would then
-read both, so it needs the herd as its benchmark.
+The guess was that most of it follows from copying a 6 KB page for each write, and that several
+versions should keep a small delta over one shared page.
+
+## Second attempt
+The method is the same, with 64 shards, 8 million records at the start, no LTO and a load average of 50
+to 200. Figures are CPU time of the apply threads in us a write. A burst is a closed loop of batches of 256.
+
+| Build | Burst | 10,000 single writes/s |
+| --- | --- | --- |
+| Before | 17.2, 17.5, 22.0 | 32.8, 28.0, 32.0 |
+| A thread takes at most 32 KiB of a shard's entries | 16.9, 21.0, 18.6 | 31.7, 28.2, 31.7 |
+| Prefetch the paths and pages of 16 writes together | 16.4, 21.7, 20.4 | 30.8, 27.7, 30.7 |
+| Read one record by binary search, without a copy | 16.6, 20.2, 21.5 | 29.2, 27.0, 28.0 |
+| Hash in 16 lanes (removed) | 16.7, 21.4, 19.8 | 34.2, 30.5, 31.7 |
+
+Six further bursts, without changing node ids:
+
+| Build | Each burst | Mean |
+| --- | --- | --- |
+| Before | 27.2, 22.2, 20.2, 20.9, 20.0, 19.2 | 21.6 |
+| Up to the prefetch | 26.6, 21.1, 22.0, 18.9, 20.8, 19.9 | 21.6 |
+| Binary search | 28.4, 22.9, 20.9, 20.1, 19.2, 19.0 | 21.8 |
+| A removal descends without comparing prefixes | 25.2, 20.9, 19.5, 19.1, 20.1, 18.3 | 20.5 |
+| Prefetch the duplicate window's tables (removed) | 25.1, 21.7, 20.3, 18.5, 19.2, 19.0 | 20.6 |
+
+Together that is 5% in a burst, which is close to the noise, and 9% for single writes. The goal needs 33%.
+
+- **The prefetch** gains 2 to 3% for single writes and nothing measurable in a burst. In one run of
+  `apply_cost node`, entries of 16 writes fell from 12.4 to 9.7 us a write. It is kept because it also
+  detects the cold pages that start a [read-ahead](restart-time.md).
+- **Lanes** (`experiments/edit-hash-lanes.patch`) need a queue and a second traversal to store each
+  hash. That costs what they save of SHA-256's 13%, and a single path is a chain that fills no lanes.
+- **The delta was not built.** In a node's burst, all of `memmove` is 10% of the apply threads' time
+  and the allocator about 15%, part of it for branches, which a delta would still copy. The rest is
+  spread over dozens of functions. So it cannot reach the goal, and it would slow every proof.
+
+Not tried: keeping a shard on one thread, so that the thread which allocated a version frees it. That
+needs a machine with idle cores to measure.

@@ -52,6 +52,7 @@ levels, leaf offsets and checksums. No option below was adopted.
 | Clients store their frontier | The server still needs every right child, and there are as many of those as leaves. |
 | Issue heads only at multiples of 16 | A write waits for 15 more, or the log is padded, which adds leaves. |
 | Truncate hashes | Weakens P3. |
+| Drop the upper levels and offsets of old segments | Saves at most 14%, and a proof from an old head would hash up to 65,536 leaf hashes again. |
 | Keep each segment's hashes on three of five nodes | Saves 40%, but with a zone down a single copy may remain, and 40% of a herd's proofs would need a round trip to a peer. |
 
 An operator who restores only newer backups lowers `backup_horizon_days`. Older heads still get
