@@ -21,7 +21,18 @@ With unique values the recovery request is its own query. A peer that knows a hi
 with its vector, and the node takes a higher one. A peer that answers has therefore seen the incarnation as strictly newer, which
 is the required rule. Uniqueness also gives the cold-start argument in `recovery.rs`: an answer from a peer that restarted
 after the nonce was created always carries an incarnation that is new to the asker, and so discards the round.
-The scripts and the random simulator check this; there is no exhaustive model of it.
+
+`recovery_model.rs` checks this exhaustively, within [its bounds](../docs/simulator.md#the-model), and found no defect.
+Removing any one rule gives a counterexample:
+
+| Removed rule | Result | Faults in the run |
+| --- | --- | --- |
+| unique incarnations; the whole vector in every frame; forgetting acknowledgements; dropping outdated frames; counting only peers past gate 1; reaching the target | a quorum lacks the committed entry | at most 2 |
+| discarding answers on a newer incarnation (the slow cold start) | the same | 3 |
+| exceeding a higher incarnation of oneself (the aborted recovery) | peers drop the node's frames for ever | at most 2 |
+
+The first row shows that the suffix is necessary once the query is gone. An incarnation is modelled as its rank, not as
+a counter and a suffix, so the result holds for any scheme whose values are unique and exceed the one that the node knows.
 
 ## A mark that covers only some shards
 

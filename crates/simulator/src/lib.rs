@@ -18,6 +18,7 @@ pub mod model;
 mod network;
 mod observer;
 mod random_run;
+pub mod recovery_model;
 mod statistics;
 mod violation;
 pub mod workload;

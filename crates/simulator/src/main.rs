@@ -1,4 +1,4 @@
-//! Runs ranges of simulation seeds, reproduces one seed, or checks the model of certification.
+//! Runs ranges of simulation seeds, reproduces one seed, or checks a model.
 
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
@@ -10,6 +10,7 @@ use clap::{Parser, Subcommand};
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::membership_model::MembershipModel;
 use freshledger_simulator::model::{CertificationModel, ModelReport};
+use freshledger_simulator::recovery_model::{RecoveryModel, RecoveryRule};
 use freshledger_simulator::{Statistics, run_seed};
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 50_000;
@@ -56,6 +57,18 @@ enum Command {
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
         retired: u8,
     },
+    /// Visits every state of the model of gate 1
+    RecoveryModel {
+        /// The number of reboots and disk losses
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=4))]
+        faults: u8,
+        /// The number of acknowledgements that may be in transit at a time
+        #[arg(long, default_value_t = 0)]
+        delayed: usize,
+        /// Removes one rule from the model
+        #[arg(long)]
+        without: Option<RecoveryRule>,
+    },
 }
 
 #[cfg(feature = "broken-variants")]
@@ -90,6 +103,14 @@ fn main() -> ExitCode {
             result.is_ok()
         }
         Command::Model { writes } => check_model(&arguments, writes),
+        Command::RecoveryModel { faults, delayed, without } => {
+            let model = RecoveryModel {
+                fault_count_max: faults,
+                delayed_count_max: delayed,
+                broken_rule: without,
+            };
+            print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }
         Command::MembershipModel { retired } => {
             let model = MembershipModel { retired_count: retired.into(), broken_rule: None };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
@@ -141,5 +162,5 @@ fn check_model(arguments: &Arguments, size_max: u8) -> bool {
 /// Returns whether the model passed.
 fn print_report(model: &impl std::fmt::Debug, report: &ModelReport) -> bool {
     println!("{model:?}\n{report:#?}");
-    report.counterexample.is_none() && report.is_certificate_reachable
+    report.counterexample.is_none() && report.is_goal_reachable
 }

@@ -21,7 +21,7 @@ use freshledger_replica::BrokenVariant;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 pub(crate) const FRESHNESS: &str = "no quorum signs below a head accepted before the nonce";
-pub(crate) const REACHABILITY: &str = "a quorum signs for the nonce after a write";
+pub(crate) const REACHABILITY: &str = "the goal of the model is reachable";
 
 /// The parameters of the model.
 #[derive(Debug, Clone, Copy)]
@@ -37,10 +37,12 @@ pub struct CertificationModel {
 pub struct ModelReport {
     /// Distinct states visited. States that differ only in the order of replicas count once.
     pub state_count: usize,
-    /// A trace that certifies a stale head. Each action indexes the sorted replicas of its state.
+    /// The name of the property that `counterexample` violates.
+    pub violated_property: Option<&'static str>,
+    /// A trace that violates a property. Each action indexes the sorted replicas of its state.
     pub counterexample: Option<Vec<String>>,
-    /// Whether some trace certifies a head after a write, so that freshness is not vacuous.
-    pub is_certificate_reachable: bool,
+    /// Whether some trace reaches the goal, such as a certificate, so that safety is not vacuous.
+    pub is_goal_reachable: bool,
 }
 
 /// The state of the shard.
@@ -114,13 +116,15 @@ where
 {
     let builder = model.checker().threads(thread_count);
     let checker = builder.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
-    let counterexample = checker
-        .discovery(FRESHNESS)
-        .map(|path| path.into_actions().iter().map(|action| format!("{action:?}")).collect());
+    let violation = checker.discoveries().into_iter().find(|(name, _)| *name != REACHABILITY);
+    let (violated_property, path) = violation.unzip();
+    let counterexample =
+        path.map(|path| path.into_actions().iter().map(|action| format!("{action:?}")).collect());
     ModelReport {
         state_count: checker.unique_state_count(),
+        violated_property,
         counterexample,
-        is_certificate_reachable: checker.discovery(REACHABILITY).is_some(),
+        is_goal_reachable: checker.discovery(REACHABILITY).is_some(),
     }
 }
 

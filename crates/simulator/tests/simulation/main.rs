@@ -9,6 +9,7 @@ mod freshness_races;
 mod late_writes;
 mod membership;
 mod model;
+mod recovery_model;
 mod recovery_traces;
 mod script;
 mod seeds;

@@ -53,7 +53,7 @@ fn assert_serves(world: &mut World, nodes: &[u32]) -> ScriptResult {
 fn the_model_is_fresh_and_its_broken_variants_are_stale() {
     use MembershipRule::{AwaitActivation, CollectStatements, PassGate2, StopSigningOldEpoch};
     let report = MembershipModel { retired_count: 1, broken_rule: None }.check_exhaustively(2);
-    assert!(report.counterexample.is_none() && report.is_certificate_reachable, "{report:?}");
+    assert!(report.counterexample.is_none() && report.is_goal_reachable, "{report:?}");
     for rule in [StopSigningOldEpoch, CollectStatements, AwaitActivation, PassGate2] {
         let model = MembershipModel { retired_count: 1, broken_rule: Some(rule) };
         assert!(model.check_exhaustively(2).counterexample.is_some(), "{rule:?} is not needed");

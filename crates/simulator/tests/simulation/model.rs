@@ -6,7 +6,7 @@ use freshledger_simulator::model::CertificationModel;
 fn no_state_certifies_a_stale_head() {
     let report = CertificationModel { size_max: 1, variant: None }.check_exhaustively(1);
     assert_eq!(report.counterexample, None);
-    assert!(report.is_certificate_reachable);
+    assert!(report.is_goal_reachable);
 }
 
 #[test]
