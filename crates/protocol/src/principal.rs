@@ -36,7 +36,12 @@ impl Principal {
     ///
     /// Never use this for a check. A listed hash is not a secret, so it must not open a document.
     pub fn parse_listed(text: &str) -> Result<Self, InputError> {
-        parse_link_hash(text).map_or_else(|| text.parse(), |hash| Ok(Self::Link(hash)))
+        let Some(digits) = strip_listed_prefix(text) else { return text.parse() };
+        Hash::from_hex(digits).map(Self::Link).map_err(|_| {
+            let reason =
+                format!("expected exactly 64 hexadecimal digits after {LISTED_LINK_PREFIX}");
+            InputError::new("principal", reason)
+        })
     }
 
     /// Returns whether this is a user or a service, which can join groups and be deleted.
@@ -57,8 +62,11 @@ impl Principal {
     }
 }
 
-fn parse_link_hash(text: &str) -> Option<Hash> {
-    Hash::from_hex(text.strip_prefix(LISTED_LINK_PREFIX)?).ok()
+/// The prefix is reserved in any letter case. A mistyped hash that was parsed as a token would name
+/// another link, whose revocation succeeds and changes nothing.
+fn strip_listed_prefix(text: &str) -> Option<&str> {
+    let (prefix, digits) = text.split_at_checked(LISTED_LINK_PREFIX.len())?;
+    prefix.eq_ignore_ascii_case(LISTED_LINK_PREFIX).then_some(digits)
 }
 
 impl FromStr for Principal {
@@ -71,7 +79,7 @@ impl FromStr for Principal {
             Some(("user", id)) => parse_id(id).map(Self::User),
             Some(("service", id)) => parse_id(id).map(Self::Service),
             Some(("group", id)) => parse_id(id).map(Self::Group),
-            Some(("link", _)) if parse_link_hash(text).is_some() => Err(InputError::new(
+            Some(("link", _)) if strip_listed_prefix(text).is_some() => Err(InputError::new(
                 "principal",
                 "expected the link's token, found its listed hash",
             )),

@@ -79,6 +79,19 @@ fn listed_hash_names_a_link_but_does_not_open_it() {
 }
 
 #[test]
+fn malformed_listed_hash_is_not_parsed_as_a_token() {
+    let link: Principal = "link:secret".parse().unwrap();
+    let listed = link.to_string();
+    let truncated = &listed[..listed.len() - 2];
+    for text in [truncated, &format!("{truncated}zz"), &format!("{listed}00"), "link:SHA256:"] {
+        let error = Principal::parse_listed(text).unwrap_err();
+        assert!(error.to_string().contains("64 hexadecimal digits"), "{text}: {error}");
+        assert!(text.parse::<Principal>().is_err(), "{text}");
+    }
+    assert_eq!(Principal::parse_listed(&listed.to_uppercase()), Ok(link));
+}
+
+#[test]
 fn credential_role_cannot_be_raised() {
     let credential = Credential { id: CredentialId(1), role: CredentialRole::Reader };
     let (signed, root_key) = (Signed::new(credential, &build_key(0)), build_key(0).public_key());
