@@ -10,6 +10,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [group-checks](group-checks.md): an allow that rests on two shards.
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
 - [raft-driver](raft-driver.md): the Raft library, and 64 groups on one thread.
+- [single-election](single-election.md): why a failover under load took two elections.
 - [write-path](write-path.md): pacing Raft's frames and syncs.
 - [recovery](recovery.md): rejoining with an old or empty disk.
 - [membership](membership.md): replacing a member while retired nodes keep their keys.

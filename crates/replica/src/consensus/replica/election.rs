@@ -2,12 +2,14 @@
 //!
 //! `Raft::tick` is never called, because it draws its timeouts from the thread's random generator.
 
+use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{NodeId, ReplicaState};
 use raft::eraftpb::{Message, MessageType};
 use raft::{ProgressState, StateRole};
 use rand::RngExt;
 
 use super::{Replica, to_node_id};
+use crate::RaftPosition;
 use crate::consensus::context::Context;
 use crate::consensus::placement::list_succession;
 use crate::consensus::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
@@ -30,6 +32,8 @@ pub(super) struct Timers {
     failed_election_count: u64,
     /// Addition to the election timeout; 0 for the first campaign.
     backoff_ticks: u64,
+    /// Whether a peer's pre-vote has restarted the election timeout since the last campaign.
+    is_campaign_deferred: bool,
     check_quorum_tick: u64,
     transfer_deadline_tick: u64,
     /// The commit index at the previous heartbeat. A follower below it is lagging.
@@ -79,6 +83,38 @@ impl Replica {
             && !context.is_stopping
     }
 
+    /// Abandons or defers this replica's pre-vote if `peer`, whose log ends at `last`, runs one for
+    /// the same `term` and has a longer log, or an equal log and a lower rank. raft-rs lets both
+    /// pre-votes succeed, and with three live nodes two candidates always split the vote.
+    pub(super) fn resolve_pre_vote_conflict(
+        &mut self,
+        context: &Context,
+        peer: NodeId,
+        term: u64,
+        last: RaftPosition,
+    ) {
+        let can_yield = match self.raft.state {
+            StateRole::PreCandidate => true,
+            // Only once for each campaign, because a partition may keep `peer` from winning.
+            StateRole::Follower => {
+                !self.timers.is_campaign_deferred
+                    && (self.leader().is_none() || self.raft.election_elapsed as u64 >= LEASE_TICKS)
+            }
+            StateRole::Candidate | StateRole::Leader => false,
+        };
+        // A peer that only sends, behind a one-way partition, cannot win and must not delay others.
+        if !can_yield || term != self.raft.term + 1 || !context.detector.is_up(peer, context.tick) {
+            return;
+        }
+        let has_lower_rank = list_succession(&context.cell, self.shard())
+            .take_while(|&node| node != context.node)
+            .any(|node| node == peer);
+        if last > self.last_position() || (last == self.last_position() && has_lower_rank) {
+            self.timers.is_campaign_deferred = true;
+            self.step_down();
+        }
+    }
+
     fn tick_election(&mut self, context: &mut Context) {
         // The vote has not left the node yet, and its peers may need as long for their own syncs.
         if self.hard_state_sequence > context.wal.synced_sequence() {
@@ -107,6 +143,7 @@ impl Replica {
         let range_ticks = RANK_TICKS + self.timers.failed_election_count * ELECTION_TICKS;
         self.timers.backoff_ticks =
             context.rng.random_range(0..=range_ticks.min(BACKOFF_TICKS_MAX));
+        self.timers.is_campaign_deferred = false;
         self.step_local(MessageType::MsgHup, context.node);
         // A pre-vote disturbs nobody, so it is repeated sooner than an election.
         self.raft.election_elapsed = (ELECTION_TICKS / 2) as usize;
@@ -134,8 +171,11 @@ impl Replica {
         }
     }
 
-    /// Transfers to the first current peer that precedes this node in the succession, or to any
-    /// current peer if this node cannot continue. Returns whether a transfer is in progress.
+    /// Transfers to the first node of the succession once it is current, or to any current peer if
+    /// this node cannot continue. Returns whether a transfer is in progress.
+    ///
+    /// While that node is down, the winner of the failover keeps the shard whatever its rank: a
+    /// transfer between survivors would interrupt writes a second time, during the reconnections.
     pub(super) fn transfer_leadership(&mut self, context: &mut Context) -> bool {
         if self.raft.lead_transferee.is_some() {
             return true;
@@ -151,7 +191,7 @@ impl Replica {
             })
         };
         let successor = list_succession(&context.cell, shard)
-            .take_while(|&node| must_transfer || node != context.node)
+            .take(if must_transfer { CELL_SIZE } else { 1 })
             .filter(|&node| context.detector.can_lead(node, shard, tick) && is_current(node))
             .find(|&node| must_transfer || context.detector.is_stable(node, tick));
         if let Some(successor) = successor {

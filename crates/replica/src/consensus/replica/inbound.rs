@@ -32,6 +32,9 @@ impl Replica {
                 }
                 self.replicated_index = *replicated_index;
             }
+            RaftBody::VoteRequest { is_pre_vote: true, last, .. } => {
+                self.resolve_pre_vote_conflict(context, from, term, *last);
+            }
             _ => {}
         }
         let was_leader = self.is_leader();

@@ -2,8 +2,9 @@
 
 use freshledger_protocol::NodeId;
 
-use super::cluster::{Cluster, NODES};
+use super::cluster::{Cluster, NODES, Route};
 use crate::consensus::Tuning;
+use crate::consensus::frame::PeerMessage;
 
 fn count_led_shards(cluster: &Cluster, nodes: &[u32]) -> Vec<usize> {
     nodes.iter().map(|&node| cluster.driver(node).count_led_shards()).collect()
@@ -84,4 +85,65 @@ fn a_stopping_node_hands_over_every_shard_and_takes_none_back() {
     assert!(wait_until_led_by(&mut cluster, &[2, 3, 4, 5]) <= 100);
     cluster.run_for_ms(3_000);
     assert_eq!(cluster.driver(1).count_led_shards(), 0);
+}
+
+#[test]
+fn a_failover_takes_one_election_if_the_first_live_successor_lacks_an_entry() {
+    let mut cluster = Cluster::start();
+    let term = cluster.get_term(4);
+    cluster.partition_network(&[3]);
+    cluster.commit_command(1, "grant");
+    cluster.kill_nodes(&[1, 2]);
+    cluster.heal_network();
+    cluster.run_for_ms(5_000);
+    assert!(cluster.is_leader(4) && cluster.has_applied(3, "grant"));
+    assert_eq!(cluster.get_term(4), term + 1);
+}
+
+/// Under load a core thread loses ticks, so two successors can campaign at the same time.
+#[test]
+fn a_failover_takes_one_election_however_long_the_first_live_successor_is_stalled() {
+    for killed_nodes in [&NODES[..1], &NODES[..2]] {
+        let survivors = &NODES[killed_nodes.len()..];
+        for stall_ms in (0..200).step_by(5) {
+            let mut cluster = Cluster::start();
+            cluster.run_for_ms(2_000);
+            let term = cluster.get_term(5);
+            cluster.kill_nodes(killed_nodes);
+            cluster.run_for_ms(50);
+            cluster.host_mut(survivors[0]).is_paused = true;
+            cluster.run_for_ms(stall_ms);
+            cluster.host_mut(survivors[0]).is_paused = false;
+            cluster.run_for_ms(3_000);
+            assert_eq!(count_led_shards(&cluster, survivors).iter().sum::<usize>(), 1);
+            assert_eq!(cluster.get_term(5), term + 1, "{killed_nodes:?}, stall_ms {stall_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_granted_a_pre_vote_does_not_split_the_vote() {
+    let mut cluster = Cluster::start();
+    cluster.run_for_ms(2_000);
+    let term = cluster.get_term(5);
+    cluster.kill_nodes(&[1, 2]);
+    cluster.set_router(|_, to, message| match (to, message) {
+        (5, PeerMessage::Raft(..)) => Route::Delay,
+        _ => Route::Deliver,
+    });
+    cluster.run_for_ms(380);
+    cluster.heal_network();
+    cluster.release_delayed();
+    cluster.wait_until(|cluster| cluster.is_leader(3));
+    assert_eq!(cluster.get_term(3), term + 1);
+}
+
+#[test]
+fn a_successor_without_a_majority_defers_the_next_successor_only_once() {
+    let mut cluster = Cluster::start();
+    cluster.partition_network(&[4, 5]);
+    cluster.commit_command(1, "grant");
+    cluster.kill_nodes(&[1]);
+    cluster.set_filter(|from, to, _| !matches!((from, to), (2, 4 | 5) | (4 | 5, 2)));
+    assert!(cluster.wait_until(|cluster| cluster.is_leader(3)) <= 750);
 }
