@@ -183,3 +183,17 @@ fn read_leaves_stops_at_bytes_max_but_returns_at_least_one_leaf() {
     assert_eq!(log.read_leaves(3, 5, usize::MAX).unwrap().len(), 5);
     assert!(log.read_leaves(SIZE_MAX - 1, 2, usize::MAX).is_err());
 }
+
+#[test]
+fn rebuilt_tree_equals_a_new_one_for_any_size_and_changed_leaf() {
+    let list_hashes = |size: u8| (0..size).map(|index| hash_leaf(&[index])).collect::<Vec<_>>();
+    for old_size in 0..18 {
+        let old_tree = MemoryTree::from_leaf_hashes(list_hashes(old_size));
+        for (size, index) in (1..18).flat_map(|size| (0..size).map(move |index| (size, index))) {
+            let mut leaf_hashes = list_hashes(size);
+            leaf_hashes[usize::from(index)] = hash_leaf(b"changed");
+            let expected = MemoryTree::from_leaf_hashes(leaf_hashes.clone());
+            assert_eq!(old_tree.rebuild_with_leaves(leaf_hashes).root(), expected.root());
+        }
+    }
+}

@@ -42,15 +42,17 @@ impl Head {
     }
 }
 
+/// The leaf hash of a shard without a proposed head. It has no known preimage.
+pub const ABSENT_HEAD_HASH: Hash = [0; 32];
+
 /// Builds the tree whose root is a round's `heads_root`.
 ///
-/// It has `shard_count` leaves. The leaf hash of a shard without a proposed head is all zeros,
-/// which has no known preimage. Every head's shard must be below `shard_count`.
+/// It has `shard_count` leaves. Every head's shard must be below `shard_count`.
 pub fn build_heads_tree<'a>(
     shard_count: u8,
     heads: impl IntoIterator<Item = &'a Head>,
 ) -> MemoryTree {
-    let mut leaf_hashes = vec![[0; 32]; usize::from(shard_count)];
+    let mut leaf_hashes = vec![ABSENT_HEAD_HASH; usize::from(shard_count)];
     for head in heads {
         leaf_hashes[head.shard.index()] = head.hash_leaf();
     }

@@ -26,7 +26,7 @@ pub use credential::{Credential, CredentialRole, SignedCredential};
 pub use encoding::{DecodeError, decode, encode};
 pub use error::InputError;
 pub use freshledger_merkle::Hash;
-pub use head::{Head, build_heads_tree};
+pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
 pub use identifier::Identifier;
 pub use ids::{ClusterId, CredentialId, NodeId, Nonce, RequestId, ShardId, ShardMask};
 pub use leaf::{Command, EpochStatement, Leaf, LeafContent, Outcome, Rejection};

@@ -15,9 +15,24 @@ pub struct MemoryTree {
 impl MemoryTree {
     /// Builds the tree over `leaf_hashes`.
     pub fn from_leaf_hashes(leaf_hashes: Vec<Hash>) -> Self {
+        Self::default().rebuild_with_leaves(leaf_hashes)
+    }
+
+    /// Builds the tree over `leaf_hashes`, reusing the hashes of the subtrees that `self` shares.
+    #[must_use]
+    pub fn rebuild_with_leaves(&self, leaf_hashes: Vec<Hash>) -> Self {
+        let mut old_levels = self.levels.windows(2);
         let levels = std::iter::successors(Some(leaf_hashes), |children| {
-            let (pairs, _) = children.as_chunks();
-            let parents = pairs.iter().map(|[left, right]| hash_children(left, right));
+            let (pairs, _) = children.as_chunks::<2>();
+            let old_level = old_levels.next();
+            let parents = pairs.iter().enumerate().map(|(index, pair)| match old_level {
+                Some([old_children, old_parents])
+                    if old_children.as_chunks().0.get(index) == Some(pair) =>
+                {
+                    old_parents[index]
+                }
+                _ => hash_children(&pair[0], &pair[1]),
+            });
             (!pairs.is_empty()).then(|| parents.collect())
         });
         Self { levels: levels.collect() }

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use freshledger_merkle::log::MemoryTree;
-use freshledger_protocol::{
-    Certificate, Hash, NodeSignature, ShardId, ShardMask, build_heads_tree,
-};
+use freshledger_protocol::{Certificate, Hash, NodeSignature, ShardId, ShardMask};
 
 use super::context::{Context, RaftAccess};
+use super::fast_peers::PeerPair;
 use super::floors::PEER_QUORUM;
 use super::message::{CertificationMessage, CommittedHead, Proposal};
 use crate::{CertifiedRound, ShardVersion};
@@ -34,14 +33,17 @@ pub(super) struct Attempt {
 }
 
 impl Attempt {
-    pub(super) fn new(context: &Context, nonce_tree: Arc<MemoryTree>, proposal: Proposal) -> Self {
-        let heads = proposal.heads.iter().map(|proposed| &proposed.head);
-        let heads_tree = build_heads_tree(context.identity.shard_count, heads.clone());
+    pub(super) fn new(
+        context: &mut Context,
+        nonce_tree: Arc<MemoryTree>,
+        proposal: Proposal,
+    ) -> Self {
+        let heads_tree = context.heads_tree_cache.build_tree(&proposal);
         let mut attempt = Self {
             nonce_tree,
             heads_root: heads_tree.root(),
-            heads_tree: Arc::new(heads_tree),
-            shards: heads.map(|head| head.shard).collect(),
+            heads_tree,
+            shards: proposal.heads.iter().map(|proposed| proposed.head.shard).collect(),
             versions: vec![None; proposal.heads.len()],
             applied_shards: ShardMask::EMPTY,
             signatures: Vec::new(),
@@ -80,18 +82,21 @@ impl Attempt {
     }
 
     /// Sends the proposal to each peer of the round that has not signed all of `pending_shards`.
+    /// `first_peers`, if given, excludes the others.
     pub(super) fn send_proposal(
         &self,
         context: &Context,
         raft: &mut impl RaftAccess,
         pending_shards: ShardMask,
+        first_peers: Option<PeerPair>,
     ) {
         for member_index in 0..raft.cell().members.len() {
             let peer = raft.cell().members[member_index].id;
             let has_signed = self.signatures.iter().any(|signature| {
                 signature.node == peer && (pending_shards - signature.shard_mask).is_empty()
             });
-            let is_asked = self.proposal.closed_quorum.is_none_or(|quorum| quorum.contains(&peer));
+            let is_asked = self.proposal.closed_quorum.is_none_or(|quorum| quorum.contains(&peer))
+                && first_peers.is_none_or(|peers| peers.contains(&peer));
             if peer != context.identity.node && is_asked && !has_signed {
                 raft.send(peer, CertificationMessage::Proposal(self.proposal.clone()));
             }
@@ -105,6 +110,12 @@ impl Attempt {
             None => self.signatures.push(signature),
         }
         self.peer_signed_shards = find_signed_shards(self.shards, &self.signatures);
+    }
+
+    /// Returns the peers that have signed, if they are exactly two and certify every shard.
+    pub(super) fn find_signer_pair(&self) -> Option<PeerPair> {
+        let [first, second] = self.signatures[..] else { return None };
+        (self.certified_shards() == self.shards).then_some([first.node, second.node])
     }
 
     /// Returns the shards that the coordinator can sign and that enough peers have signed.

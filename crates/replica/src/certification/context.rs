@@ -8,6 +8,8 @@ use freshledger_protocol::{
     Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, Signature, SigningKey,
 };
 
+use super::fast_peers::FastPeers;
+use super::heads_tree_cache::HeadsTreeCache;
 use super::history::History;
 use super::message::{CommittedHead, Proposal};
 use super::signed_heads::SignedHeads;
@@ -73,6 +75,8 @@ pub(super) struct Context {
     /// The shards that applied an entry since the last flush.
     pub(super) advanced_shards: ShardMask,
     pub(super) outputs: Vec<Output>,
+    pub(super) fast_peers: FastPeers,
+    pub(super) heads_tree_cache: HeadsTreeCache,
     /// Indexed by shard; `None` for the shards of other cells.
     histories: Vec<Option<History>>,
     /// Indexed by shard; `None` until the active replica first records a floor or signs.
@@ -95,6 +99,8 @@ impl Context {
         Self {
             signed_heads: histories.iter().map(|_| None).collect(),
             reply_delay: Duration::ZERO,
+            fast_peers: FastPeers::default(),
+            heads_tree_cache: HeadsTreeCache::new(identity.shard_count),
             identity,
             tuning,
             now,
@@ -138,6 +144,10 @@ impl Context {
     /// Makes each replica's next floor its commit position.
     pub(super) fn forget_signed_heads(&mut self) {
         self.signed_heads.fill_with(|| None);
+    }
+
+    pub(super) fn reply_delay(&self) -> Duration {
+        self.reply_delay
     }
 
     pub(super) fn record_reply_delay(&mut self, delay: Duration) {

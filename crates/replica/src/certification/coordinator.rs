@@ -109,7 +109,8 @@ impl Coordinator {
         let spacing = match self.rounds.iter().filter(|r| r.is_awaiting_replies()).count() {
             0 => self.spacing,
             count if count >= context.tuning.pipeline_depth => return None,
-            _ => self.spacing.max(context.tuning.pipeline_spacing),
+            _ if requests.has_queued_read() => self.spacing.max(context.tuning.pipeline_spacing),
+            _ => self.spacing.max(context.tuning.write_pipeline_spacing),
         };
         Some(self.started_at + spacing)
     }
@@ -149,6 +150,8 @@ impl Coordinator {
 fn compute_spacing(context: &Context, batch: &[QueuedRequest]) -> Duration {
     let answer_count: usize = batch.iter().map(|request| request.shards.len()).sum();
     let spacing = context.tuning.round_spacing_unit * answer_count.isqrt() as u32;
+    // A longer spacing would dominate the latency, and leave cores idle under closed-loop clients.
+    let spacing = spacing.min(context.reply_delay());
     if batch.len() == 1 || spacing < ROUND_SPACING_MIN {
         return Duration::ZERO;
     }

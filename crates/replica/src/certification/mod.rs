@@ -10,7 +10,9 @@
 mod attempt;
 mod context;
 mod coordinator;
+mod fast_peers;
 mod floors;
+mod heads_tree_cache;
 mod history;
 mod message;
 mod requests;

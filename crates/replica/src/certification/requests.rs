@@ -54,6 +54,8 @@ pub(super) struct Requests {
     live: BTreeMap<RequestHandle, Box<LiveRequest>>,
     /// The shards of each request that will join the next round.
     queue: BTreeMap<RequestHandle, ShardMask>,
+    /// Whether a request without writes has joined `queue` since it was last taken.
+    has_queued_read: bool,
     /// One deadline for each live request.
     timers: BTreeSet<(Duration, RequestHandle)>,
     /// Indexed by shard.
@@ -65,6 +67,7 @@ impl Requests {
         Self {
             live: BTreeMap::new(),
             queue: BTreeMap::new(),
+            has_queued_read: false,
             timers: BTreeSet::new(),
             shard_writes: (0..SHARD_COUNT_MAX).map(|_| ShardWrites::default()).collect(),
         }
@@ -80,6 +83,10 @@ impl Requests {
 
     pub(super) fn has_queued_request(&self) -> bool {
         !self.queue.is_empty()
+    }
+
+    pub(super) fn has_queued_read(&self) -> bool {
+        self.has_queued_read
     }
 
     pub(super) fn next_deadline(&self) -> Option<Duration> {
@@ -161,7 +168,10 @@ impl Requests {
             if *count == 0 {
                 live.undecided_counts.remove(&shard);
                 live.decided_shards.insert(shard);
-                let deadline = context.now + context.tuning.write_batch_timeout;
+                let (age, tuning) = (context.now - live.admitted_at, &context.tuning);
+                let deadline = context.now
+                    + (age * 4)
+                        .clamp(tuning.write_batch_timeout_min, tuning.write_batch_timeout_max);
                 live.decided_deadline = live.decided_deadline.min(deadline);
                 self.release_decided_shards(context, handle);
             }
@@ -238,13 +248,17 @@ impl Requests {
 
     /// Adds `shards` to the next round, if the request is live.
     pub(super) fn enqueue_shards(&mut self, handle: RequestHandle, shards: ShardMask) {
-        if !shards.is_empty() && self.contains(handle) {
+        if !shards.is_empty()
+            && let Some(live) = self.live.get(&handle)
+        {
+            self.has_queued_read |= live.request.writes.is_empty();
             let queued_shards = self.queue.entry(handle).or_default();
             *queued_shards = *queued_shards | shards;
         }
     }
 
     pub(super) fn take_queue(&mut self) -> Vec<QueuedRequest> {
+        self.has_queued_read = false;
         let queued = std::mem::take(&mut self.queue).into_iter().map(|(handle, shards)| {
             let ClientRequest { connection_id, nonce, .. } = self.live[&handle].request;
             QueuedRequest { handle, connection_id, nonce, shards }

@@ -9,6 +9,7 @@ use freshledger_protocol::{Hash, NodeId, NodeSignature, ShardId, ShardMask};
 
 use super::attempt::Attempt;
 use super::context::{Context, RaftAccess};
+use super::fast_peers::PeerPair;
 use super::floors::PeerFloors;
 use super::message::{ClosedQuorum, CommittedHead, Proposal, ProposalSignature, Reply};
 use super::requests::{QueuedRequest, Requests};
@@ -36,6 +37,8 @@ pub(super) struct Round {
     /// Until then, a request waits for one certificate of all its shards, and later requests of
     /// its connection wait for it.
     hold_deadline: Option<Duration>,
+    /// When to ask the other peers, if only two have been asked.
+    hedge_deadline: Option<Duration>,
     has_new_floors: bool,
     /// Whether a waiter may have become answerable.
     has_progress: bool,
@@ -47,7 +50,7 @@ impl Round {
     /// Every shard of `batch` must be active. A write joins a batch only after this node applied
     /// it, so the floors include every write that the round acknowledges.
     pub(super) fn start(
-        context: &Context,
+        context: &mut Context,
         raft: &mut impl RaftAccess,
         mut batch: Vec<QueuedRequest>,
         salt: Hash,
@@ -68,12 +71,18 @@ impl Round {
             replied_at: None,
             proposal_deadline,
             hold_deadline: Some(proposal_deadline),
+            hedge_deadline: None,
             has_new_floors: false,
             has_progress: false,
         };
         round.remove_finished_waiters();
         let floors = round.pending_shards.iter().map(|shard| *context.history(shard).newest());
-        round.propose_heads(context, raft, floors.collect());
+        let floors = floors.collect();
+        let first_peers =
+            context.fast_peers.choose_peers(context.now).filter(|_| round.closed_quorum.is_none());
+        let hedge_delay = context.reply_delay() * 2 + context.tuning.hedge_delay_min;
+        round.hedge_deadline = first_peers.map(|_| context.now + hedge_delay);
+        round.propose_heads(context, raft, floors, first_peers);
         round
     }
 
@@ -102,7 +111,8 @@ impl Round {
     }
 
     pub(super) fn next_deadline(&self) -> Duration {
-        self.hold_deadline.map_or(self.proposal_deadline, |hold| hold.min(self.proposal_deadline))
+        let deadlines = [self.hold_deadline, self.hedge_deadline].into_iter().flatten();
+        deadlines.fold(self.proposal_deadline, Duration::min)
     }
 
     /// Ends the round, and queues its unanswered shards for a new one.
@@ -115,18 +125,23 @@ impl Round {
     pub(super) fn handle_reply(&mut self, context: &mut Context, from: NodeId, reply: Reply) {
         self.peer_floors.record_reply(from, reply.floors, reply.stalled_shards);
         (self.has_new_floors, self.has_progress) = (true, true);
+        let signed_shards = reply.signature.as_ref().map_or(ShardMask::EMPTY, |it| it.shard_mask);
+        if !(self.pending_shards - signed_shards).is_empty() {
+            self.hedge_deadline = self.hedge_deadline.and(Some(context.now));
+        }
+        if let Some(ProposalSignature { heads_root, shard_mask, signature }) = reply.signature {
+            for attempt in self.attempts.iter_mut().filter(|a| a.heads_root == heads_root) {
+                attempt.add_signature(NodeSignature { node: from, shard_mask, signature });
+            }
+        }
         if self.replied_at.is_none() && self.peer_floors.has_quorum() {
+            context.fast_peers.record_round(self.attempts[0].find_signer_pair(), context.now);
             self.replied_at = Some(context.now);
             let delay = context.now - self.started_at;
             context.record_reply_delay(delay);
             // Long enough for a second trip that is twice as slow as the first.
             let hold = delay * 2 + context.tuning.apply_timeout;
             self.hold_deadline = Some(context.now + hold.min(context.tuning.proposal_timeout_min));
-        }
-        if let Some(ProposalSignature { heads_root, shard_mask, signature }) = reply.signature {
-            for attempt in self.attempts.iter_mut().filter(|a| a.heads_root == heads_root) {
-                attempt.add_signature(NodeSignature { node: from, shard_mask, signature });
-            }
         }
     }
 
@@ -140,6 +155,9 @@ impl Round {
     ) {
         for attempt in &mut self.attempts {
             self.has_progress |= attempt.pin_versions(context, context.advanced_shards);
+        }
+        if self.hedge_deadline.take_if(|deadline| *deadline <= context.now).is_some() {
+            self.ask_remaining_peers(context, raft);
         }
         self.has_progress |= self.hold_deadline.take_if(|hold| *hold <= context.now).is_some();
         let is_timed_out = self.proposal_deadline <= context.now;
@@ -158,6 +176,14 @@ impl Round {
         }
     }
 
+    fn ask_remaining_peers(&self, context: &mut Context, raft: &mut impl RaftAccess) {
+        let uncertified_shards = self.find_uncertified_shards();
+        if !uncertified_shards.is_empty() {
+            context.fast_peers.record_round(None, context.now);
+            self.latest_attempt().send_proposal(context, raft, uncertified_shards, None);
+        }
+    }
+
     fn latest_attempt(&self) -> &Attempt {
         self.attempts.last().expect("a round starts with an attempt")
     }
@@ -168,14 +194,15 @@ impl Round {
 
     fn propose_heads(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         raft: &mut impl RaftAccess,
         heads: Vec<CommittedHead>,
+        first_peers: Option<PeerPair>,
     ) {
         let proposal =
             Proposal { nonce_root: self.nonce_root, closed_quorum: self.closed_quorum, heads };
         let attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
-        attempt.send_proposal(context, raft, self.pending_shards);
+        attempt.send_proposal(context, raft, self.pending_shards, first_peers);
         self.attempts.push(attempt);
     }
 
@@ -204,9 +231,9 @@ impl Round {
         let heads = heads.collect();
         if has_changed {
             context.metrics.reproposal_count += 1;
-            self.propose_heads(context, raft, heads);
+            self.propose_heads(context, raft, heads, None);
         } else if is_timed_out {
-            self.latest_attempt().send_proposal(context, raft, uncertified_shards);
+            self.latest_attempt().send_proposal(context, raft, uncertified_shards, None);
         }
         if is_timed_out {
             context.metrics.proposal_timeout_count += 1;

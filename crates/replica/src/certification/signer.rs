@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use freshledger_protocol::{Hash, NodeId, ShardMask, build_heads_tree};
+use freshledger_protocol::{Hash, NodeId, ShardMask};
 
 use super::context::{Context, RaftAccess};
 use super::message::{
@@ -197,8 +197,7 @@ impl PendingProposal {
             return None;
         }
         self.signed_shards = shard_mask;
-        let heads = self.proposal.heads.iter().map(|proposed| &proposed.head);
-        let heads_root = build_heads_tree(context.identity.shard_count, heads).root();
+        let heads_root = context.heads_tree_cache.build_tree(&self.proposal).root();
         let signature = context.sign_proposal(&self.proposal, heads_root, shard_mask);
         Some(ProposalSignature { heads_root, shard_mask, signature })
     }

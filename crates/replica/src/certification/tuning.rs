@@ -8,15 +8,22 @@ pub struct CertificationTuning {
     /// After a round of several nonces and `n` shard answers, the next round starts no sooner than
     /// `sqrt(n)` times this. At `r` answers a second the spacing settles at `r * unit²`.
     pub round_spacing_unit: Duration,
-    /// Upper bound of that spacing.
+    /// Upper bound of that spacing. The recent delay of replies also bounds it.
     pub round_spacing_max: Duration,
     /// Spacing of rounds while an earlier round waits for its first replies.
     pub pipeline_spacing: Duration,
+    /// Replaces `pipeline_spacing` while only writes are queued, whose latency matters less.
+    pub write_pipeline_spacing: Duration,
     /// Rounds that may wait for their first replies at one time. Later nonces accumulate and then
     /// share one round.
     pub pipeline_depth: usize,
-    /// How long a request's applied writes wait for its other writes, to share their round.
-    pub write_batch_timeout: Duration,
+    /// Bounds how long a request's applied writes wait for its other writes, to share their round.
+    /// Within the bounds, they wait four times as long as the first of them took.
+    pub write_batch_timeout_min: Duration,
+    /// See `write_batch_timeout_min`.
+    pub write_batch_timeout_max: Duration,
+    /// A round that asked two peers asks the others after this plus twice the recent reply delay.
+    pub hedge_delay_min: Duration,
     /// How long a signer waits to apply a proposed head before it signs the other shards and
     /// counts that one as lagging. It exceeds the scheduling delays of a busy host.
     pub apply_timeout: Duration,
@@ -43,8 +50,11 @@ impl Default for CertificationTuning {
             round_spacing_unit: Duration::from_micros(200),
             round_spacing_max: Duration::from_millis(3),
             pipeline_spacing: Duration::from_micros(750),
+            write_pipeline_spacing: Duration::from_millis(10),
             pipeline_depth: 4,
-            write_batch_timeout: Duration::from_millis(2),
+            write_batch_timeout_min: Duration::from_millis(2),
+            write_batch_timeout_max: Duration::from_millis(15),
+            hedge_delay_min: Duration::from_millis(3),
             apply_timeout: Duration::from_millis(20),
             proposal_timeout_min: Duration::from_millis(50),
             proposal_timeout_max: Duration::from_millis(300),

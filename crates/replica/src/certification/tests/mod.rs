@@ -1,5 +1,6 @@
 //! Trips, signatures, refusals and limits. Freshness under faults is the simulator's subject.
 
+mod busy_node;
 mod harness;
 
 use std::sync::Arc;
