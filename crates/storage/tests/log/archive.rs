@@ -53,10 +53,13 @@ fn archive_outage_removes_nothing_and_preserves_proofs_within_the_horizon() {
         ..MINIMAL_RETENTION
     };
     assert_eq!(log.apply_retention(&retention).unwrap(), 1);
+    assert!(log.find_missing_segments(0).unwrap().is_complete);
 
     let archive_directory = fixture.directory.path().join("archive");
     fs::remove_dir_all(&archive_directory).unwrap();
     fs::write(&archive_directory, "not a directory").unwrap();
+    let missing = log.find_missing_segments(0).unwrap();
+    assert!(!missing.is_complete, "{missing:?}");
     assert!(log.apply_retention(&MINIMAL_RETENTION).is_err());
     assert!(is_unavailable(log.blocking_reader().read_leaves(3, 1, 0)));
     assert_eq!(
