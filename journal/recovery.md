@@ -31,6 +31,9 @@ Removing any one rule gives a counterexample:
 | discarding answers on a newer incarnation (the slow cold start) | the same | 3 |
 | exceeding a higher incarnation of oneself (the aborted recovery) | peers drop the node's frames for ever | at most 2 |
 
+The search finds all of these but the slow cold start, which is a scripted run of the model. A search without that rule
+was stopped at 13 GB, after 18 minutes of CPU.
+
 The first row shows that the suffix is necessary once the query is gone. An incarnation is modelled as its rank, not as
 a counter and a suffix, so the result holds for any scheme whose values are unique and exceed the one that the node knows.
 
