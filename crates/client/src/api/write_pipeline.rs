@@ -17,16 +17,21 @@ use freshledger_protocol::{
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use tokio::time::{Instant, sleep};
 
 use super::{Receipt, WriteRequest, unwrap_results, unwrap_single};
 use crate::Error;
 use crate::call::Scope;
 use crate::job::{Output, Work, count_bytes};
-use crate::random::generate_seed;
+use crate::random::{compute_backoff, generate_seed};
 
 /// A base is refreshed unless it was certified this recently. On a shard that takes 10,000 writes/s
 /// it has then used 8% of the default window, and the rest outlasts a failover.
 const BASE_AGE_MAX: Duration = Duration::from_secs(1);
+/// A first rejection usually means only that the cached base was old, so it causes no backoff.
+const IMMEDIATE_REISSUE_COUNT: u32 = 1;
+/// Bounds the backoff before jitter. `journal/write-contention.md` has the measurements.
+const REISSUE_DELAY_MAX: Duration = Duration::from_secs(1);
 /// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
 const CHUNK_BYTES: usize = 192 << 10;
 
@@ -80,17 +85,35 @@ impl Scope<'_> {
     ) -> Vec<IndexedResult> {
         let count_max = (self.shared.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         let mut results = Vec::with_capacity(queue.len());
+        // Consecutive chunks of which every write must be reissued.
+        let mut rejection_count = 0;
         while !queue.is_empty() {
             let chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
-            let decisions = self.decide_chunk(shard, &chunk).await;
+            let (started_at, result_count) = (Instant::now(), results.len());
+            // A head from before the backoff would be rejected for any write during it.
+            let has_backed_off = rejection_count > IMMEDIATE_REISSUE_COUNT;
+            let base_age_max = if has_backed_off { Duration::ZERO } else { BASE_AGE_MAX };
+            let decisions = self.decide_chunk(shard, &chunk, base_age_max).await;
             for ((index, request), decision) in chunk.into_iter().zip(decisions).rev() {
                 match build_result(shard, decision, request.identity.is_none()) {
                     Some(result) => results.push((index, result)),
                     None => queue.push_front((index, request)),
                 }
             }
+            rejection_count = if results.len() == result_count { rejection_count + 1 } else { 0 };
+            if rejection_count > IMMEDIATE_REISSUE_COUNT {
+                sleep(self.compute_reissue_delay(started_at.elapsed(), rejection_count)).await;
+            }
         }
         results
+    }
+
+    /// The delay starts at the last attempt's `latency`, because conflicts grow with it. It takes
+    /// at most half of the remaining time, so that the write can still succeed.
+    fn compute_reissue_delay(self, latency: Duration, rejection_count: u32) -> Duration {
+        let backoff_count = rejection_count - IMMEDIATE_REISSUE_COUNT - 1;
+        let delay = compute_backoff(latency, backoff_count, REISSUE_DELAY_MAX);
+        delay.min(self.deadline.saturating_duration_since(Instant::now()) / 2)
     }
 
     /// Sends `chunk`. A decision of `None` is proof that the write was not and cannot be applied.
@@ -98,10 +121,12 @@ impl Scope<'_> {
         self,
         shard: ShardId,
         chunk: &[IndexedRequest],
+        base_age_max: Duration,
     ) -> Vec<Result<Option<Decided>, Error>> {
         let fail_all = |error: Error| chunk.iter().map(|_| Err(error.clone())).collect();
         let needs_base = chunk.iter().any(|(_, request)| request.identity.is_none());
-        let base_size = match if needs_base { self.get_base_size(shard).await } else { Ok(0) } {
+        let base = if needs_base { self.get_base_size(shard, base_age_max).await } else { Ok(0) };
+        let base_size = match base {
             Ok(base_size) => base_size,
             Err(error) => return fail_all(error),
         };
@@ -129,14 +154,14 @@ impl Scope<'_> {
         join_all(searches).await
     }
 
-    async fn get_base_size(self, shard: ShardId) -> Result<u64, Error> {
+    async fn get_base_size(self, shard: ShardId, age_max: Duration) -> Result<u64, Error> {
         {
             let trust = self.shared.trust.lock();
             if let Some(evidence) = trust.find_fork(shard) {
                 return Err(Error::Fork(evidence));
             }
             if let Some(head) = trust.tracker.get_head(shard)
-                && trust.certified_at[shard.index()].is_some_and(|at| at.elapsed() < BASE_AGE_MAX)
+                && trust.certified_at[shard.index()].is_some_and(|at| at.elapsed() < age_max)
             {
                 return Ok(head.size);
             }

@@ -186,6 +186,12 @@ impl Cluster {
         Client::from_parts(self.build_parts(CredentialRole::Admin), OPTIONS).unwrap()
     }
 
+    /// Returns a client that uses only node 1, so it never hedges.
+    pub(crate) fn create_pinned_client(&self) -> Client {
+        let options = ClientOptions { coordinator: Some(NodeId(1)), ..OPTIONS };
+        Client::from_parts(self.build_parts(CredentialRole::Admin), options).unwrap()
+    }
+
     pub(crate) fn write_config(&self, directory: &Path) -> ClientConfig {
         let config = ClientConfig {
             root_key: self.root_key.to_public_key(),

@@ -67,6 +67,40 @@ async fn stale_base_is_reissued_unless_the_caller_chose_the_base() {
 }
 
 #[tokio::test]
+async fn grant_that_always_conflicts_backs_off() {
+    let cluster = Cluster::start(1).await;
+    cluster.set_handler(|exchange| {
+        if exchange.get_write().is_some() {
+            exchange.ledger.lock().write(build_revocation());
+        }
+        exchange.send_answer();
+    });
+    let client = cluster.create_client();
+    assert!(client.with_timeout(SHORT_TIMEOUT).write(build_grant(0, 0)).await.is_err());
+    let attempt_count = client.fetch_head(ShardId(0)).await.unwrap().size / 2;
+    assert!(attempt_count <= 32, "attempt_count is {attempt_count}");
+}
+
+#[tokio::test]
+async fn reissue_after_a_backoff_fetches_a_new_base() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_pinned_client();
+    let mut writes = cluster.intercept_requests(|exchange| exchange.get_write().is_some());
+    let run_node = async {
+        for _ in 0..2 {
+            let rejected = writes.recv().await.unwrap();
+            cluster.ledger.lock().write(build_revocation());
+            rejected.send_answer();
+        }
+        cluster.ledger.lock().write(build_revocation());
+        let third = writes.recv().await.unwrap();
+        assert_eq!(third.get_write().unwrap().base_size, 5);
+        third.send_answer();
+    };
+    assert_eq!(tokio::join!(client.write(build_grant(0, 0)), run_node).0.unwrap().leaf_index, 5);
+}
+
+#[tokio::test]
 async fn reissued_grant_does_not_undo_a_later_revocation_of_its_batch() {
     for has_concurrent_write in [false, true] {
         let cluster = Cluster::start(1).await;
