@@ -34,6 +34,8 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [tls](tls.md): the cost of 36,000 handshakes.
 - [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
 - [hedging](hedging.md): batching calls and repeating late requests.
+- [bulk-pacing](bulk-pacing.md): the latency of checks beside a reconciliation in one client.
+- [write-contention](write-contention.md): backoff for grants to a contended key.
 - [head-tracking](head-tracking.md): linking heads outside the lock.
 - [signature-verification](signature-verification.md): the choice of Ed25519 library.
 - [read-path](read-path.md): the requests, bytes and CPU time of a restore.

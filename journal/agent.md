@@ -68,8 +68,8 @@ Four workers might let bulk requests delay checks. A one-off test with a Python 
 | beside one loop of 200,000-document reconciliations | 1.6 to 2.0, 14 to 19 ms | 2.1 to 2.2, 15 to 24 ms |
 | beside four such loops | 12 to 14, 31 to 43 ms | 9 to 15, 36 to 57 ms |
 
-The agent's peak memory was about 110 MB and 240 MB. The delay beside bulk work is still open: it does not depend on the
-worker count, so the next suspects are the client's one driver task and connection for each cell.
+The agent's peak memory was about 110 MB and 240 MB. The delay beside bulk work does not depend on the
+worker count. It comes from the client's one connection for each cell: see [bulk-pacing](bulk-pacing.md).
 
 ## Do the tests fail without the checks?
 

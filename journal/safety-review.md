@@ -66,9 +66,13 @@ These were checked by reading, not by new tests.
   allow through a group hold, and a saved proof chains its steps' nonces.
 - **Agent.** Authentication precedes routing, a listed link hash opens nothing, and an outage never reads as a decision.
 
+## Fixed after the review
+
+`link:sha256:` with a truncated hash was parsed as a token, so its revocation reported `changed: false` and the link stayed valid.
+The prefix is now reserved in any letter case, and anything but 64 hexadecimal digits after it is an input error.
+
 ## Left as it is
 
 - The head store skips a consistency proof if the smaller head is the one that it last flushed. If the file was deleted and another
   process refilled it from a forked cluster, that flush does not report the fork.
 - 256 connections that never finish a handshake delay new peer connections, so the peer port needs a firewall.
-- `link:sha256:` with a truncated hash is taken for a token, so its revocation reports `changed: false`.

@@ -51,6 +51,7 @@ impl Driver {
                     continue;
                 }
                 while self.pool.coordinators[index].has_capacity(class, self.now, &mut self.timer)
+                    && !self.defer_bulk_read(index, class)
                     && let Some(batch) = self.queue.take_batch(class, shards, self.now)
                 {
                     self.send_batch(self.pool.coordinators[index].node, class, batch);
@@ -77,6 +78,12 @@ impl Driver {
             self.timer.schedule(send_at);
         }
         is_deferred
+    }
+
+    fn defer_bulk_read(&mut self, index: usize, class: Class) -> bool {
+        let attempt_count = self.pool.coordinators[index].attempt_counts[class as usize];
+        let send_at = self.bulk_pacer.find_deferral(class, attempt_count, self.now);
+        send_at.inspect(|&send_at| self.timer.schedule(send_at)).is_some()
     }
 
     fn send_due_probes(&mut self) {
@@ -125,6 +132,7 @@ impl Driver {
         }
         coordinator.attempt_counts[class as usize] += 1;
         coordinator.sent_at[class as usize] = self.now;
+        self.bulk_pacer.record_request(class, item_count, self.now);
         let (sent_at, is_probe) = (self.now, first_work.is_none());
         let delay = self.hedging.compute_delay(class, item_count, coordinator.connect_time);
         let hedge_at = sent_at + delay;

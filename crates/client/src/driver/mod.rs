@@ -3,6 +3,7 @@
 //! An unfinished job is in exactly one of: the queue, the delayed retries, or a [`Part`] that is not
 //! hedged. It may also be in any number of hedged parts, which can complete it but never retry it.
 
+mod bulk_pacing;
 mod delivery;
 mod dispatch;
 mod failure;
@@ -21,6 +22,7 @@ use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use freshledger_verifier::{CertifiedHead, HeadPair, InvalidProof, PendingRequest};
 use tokio::time::{Instant, Sleep, sleep_until};
 
+use self::bulk_pacing::BulkPacer;
 use self::delivery::Deliveries;
 use self::hedging::HedgePolicy;
 use self::pool::Pool;
@@ -95,6 +97,7 @@ struct Driver {
     attempts: BTreeMap<u64, Attempt>,
     last_request_id: u64,
     hedging: HedgePolicy,
+    bulk_pacer: BulkPacer,
     deliveries: Deliveries,
     /// Callers are woken together, so a call whose jobs finish together is woken once.
     wakers: Vec<Waker>,
@@ -114,6 +117,7 @@ pub(crate) async fn run_driver(shared: Arc<Shared>, cell_index: usize) {
         attempts: BTreeMap::new(),
         last_request_id: ResponseFrame::CONNECTION_ID,
         hedging: HedgePolicy::default(),
+        bulk_pacer: BulkPacer::new(now),
         deliveries: Deliveries::default(),
         wakers: Vec::new(),
     };

@@ -5,5 +5,6 @@ mod cluster;
 mod failover;
 mod head_store;
 mod ledger;
+mod scheduling;
 mod verification;
 mod writes;

@@ -1,0 +1,87 @@
+//! Hedging and pacing, on a clock that only the test advances.
+
+use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::limits::SHARD_READS_MAX;
+use freshledger_protocol::{LeafRead, ObjectKey, Read, ShardId};
+use tokio::task::{JoinSet, spawn_blocking, yield_now};
+use tokio::time::{advance, pause};
+
+use crate::cluster::{Cluster, OPTIONS, build_grant, build_id, check_access};
+
+/// Stops the clock. Tokio does not advance it automatically while a blocking task runs, which is
+/// until the returned sender is dropped.
+fn freeze_clock() -> Sender<()> {
+    pause();
+    let (sender, receiver) = channel();
+    spawn_blocking(move || receiver.recv_timeout(OPTIONS.timeout));
+    sender
+}
+
+#[tokio::test]
+async fn late_read_leaves_a_responsive_node_only_when_a_later_request_overtakes_it() {
+    const READ_COUNT: usize = 12;
+    /// Below half of the minimum hedge delay, so the node never counts as silent.
+    const ANSWER_INTERVAL: Duration = Duration::from_millis(3);
+    let cluster = Cluster::start(1).await;
+    cluster.ledger.lock().write(build_grant(0, 0));
+    let (client, started_at) = (cluster.create_client(), Instant::now());
+    while client.statistics().connection_count < 5 {
+        assert!(started_at.elapsed() < OPTIONS.timeout, "probes did not connect to every node");
+        check_access(&client).await.unwrap();
+    }
+    let _clock_guard = freeze_clock();
+    // These answers fill the hedge budget and bring the latency estimate to zero.
+    for _ in 0..200 {
+        check_access(&client).await.unwrap();
+    }
+    let hedge_count = client.statistics().hedge_count;
+    let mut exchanges = cluster.intercept_requests(|exchange| {
+        exchange.get_certified().is_some_and(|request| request.shards[0].leaf_read.is_some())
+    });
+    let (mut reads, mut queued) = (JoinSet::new(), Vec::new());
+    for client in vec![client.clone(); READ_COUNT] {
+        let read = LeafRead::Range { start: 0, count: 1 };
+        reads.spawn(async move { client.read_leaves(ShardId(0), read).await.unwrap() });
+    }
+    while queued.len() < READ_COUNT {
+        exchanges.recv_many(&mut queued, READ_COUNT).await;
+    }
+    let stalled = queued.pop().unwrap();
+    for exchange in queued {
+        advance(ANSWER_INTERVAL).await;
+        exchange.send_answer();
+        reads.join_next().await.unwrap().unwrap();
+        assert_eq!(client.statistics().hedge_count, hedge_count);
+    }
+    for _ in 0..5 {
+        advance(ANSWER_INTERVAL).await;
+        check_access(&client).await.unwrap();
+    }
+    assert_eq!(client.statistics().hedge_count, hedge_count + 1);
+    assert_ne!(exchanges.recv().await.unwrap().node, stalled.node);
+}
+
+#[tokio::test]
+async fn bulk_reads_are_paced_only_after_a_check_and_continue_without_answers() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_pinned_client();
+    client.fetch_heads().await.unwrap();
+    let _clock_guard = freeze_clock();
+    let bulk_requests = cluster.intercept_requests(|it| it.get_certified().unwrap().is_bulk);
+    check_access(&client).await.unwrap();
+    let reads =
+        vec![Read::Header { object: ObjectKey::for_document(&build_id(0)) }; 16 * SHARD_READS_MAX];
+    let bulk_client = client.with_bulk_priority();
+    tokio::spawn(async move { bulk_client.read_many(&reads).await });
+    for (step_ms, expected_count) in [(0, 1), (20, 2), (20, 3), (100, 16)] {
+        advance(Duration::from_millis(step_ms)).await;
+        yield_now().await;
+        // The second round trip follows every bulk request that left together with the first.
+        for _ in 0..2 {
+            client.fetch_heads().await.unwrap();
+        }
+        assert_eq!(bulk_requests.len(), expected_count);
+    }
+}
