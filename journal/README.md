@@ -39,6 +39,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [head-tracking](head-tracking.md): linking heads outside the lock.
 - [signature-verification](signature-verification.md): the choice of Ed25519 library.
 - [read-path](read-path.md): the requests, bytes and CPU time of a restore.
+- [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
 
 ## Commands
 
