@@ -3,7 +3,7 @@
 //! They are complete because the object's proven header names its newest leaf, and each proven leaf
 //! names the one before it.
 
-use freshledger_client::{Client, Error};
+use freshledger_client::{Client, Error, ProvenRead, SavedHistory};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
 use freshledger_protocol::{LeafRead, ObjectKey, ObjectStatus, Read, ShardId, Version};
 use serde::Serialize;
@@ -26,6 +26,27 @@ pub struct History {
     pub size: u64,
 }
 
+impl History {
+    /// Decodes the history that `saved` proves.
+    pub fn from_saved(saved: &SavedHistory) -> Result<Self, Error> {
+        let shard = saved.header_read.shard();
+        let entries = saved.leaves.iter().map(|leaf| Change::decode(shard, leaf));
+        Ok(Self::new(&saved.header_read, entries.collect::<Result<_, _>>()?))
+    }
+
+    /// `entries` are newest first.
+    fn new(header_read: &ProvenRead, mut entries: Vec<Change>) -> Self {
+        entries.reverse();
+        Self {
+            entries,
+            status: header_read.status(),
+            version: header_read.version(),
+            shard: header_read.shard(),
+            size: header_read.size(),
+        }
+    }
+}
+
 /// Reads the history of a document, group or account, and no leaf of another object.
 pub async fn read_history(client: &Client, object: ObjectKey) -> Result<History, Error> {
     let read = client.read(Read::Header { object }).await?;
@@ -35,9 +56,7 @@ pub async fn read_history(client: &Client, object: ObjectKey) -> Result<History,
         entries.extend(read_history_page(&client, shard, start, LEAF_READ_COUNT_MAX).await?);
         next_index = entries.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
     }
-    entries.reverse();
-    let (status, version, size) = (read.status(), read.version(), read.size());
-    Ok(History { entries, status, version, shard, size })
+    Ok(History::new(&read, entries))
 }
 
 /// Returns the leaf at `start` and up to `count - 1` of its predecessors, newest first.

@@ -1,5 +1,6 @@
 //! The `freshledger` command.
 
+mod change_row;
 mod client_arguments;
 mod commands;
 mod exit;

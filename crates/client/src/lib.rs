@@ -29,7 +29,7 @@ pub use error::Error;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
     CertifiedHead, CheckResult, Decision, ForkEvidence, ForkKind, InvalidProof, ProvenLeaf,
-    ProvenRead, SavedCheck, SavedHeads, TrustedManifest,
+    ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedManifest,
 };
 pub use statistics::Statistics;
 

@@ -24,7 +24,10 @@ pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use certified_head::CertifiedHead;
 pub use check::{Check, CheckResult, Decision};
 pub use error::{InvalidProof, VerifyError};
-pub use file::{CheckRecorder, FileError, SavedCheck, SavedHeads, VerifiedFile, verify_file};
+pub use file::{
+    CheckRecorder, FileError, HistoryRecorder, Recorder, SavedCheck, SavedHeads, SavedHistory,
+    VerifiedFile, verify_file,
+};
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
 pub use leaves::{ProvenLeaf, WriteReceipt};
 pub use manifest::TrustedManifest;

@@ -1,26 +1,21 @@
-//! `changes` and `history`, which print leaves of the log.
+//! `changes`, which prints the log from a cursor on.
 
-use std::fmt::Write;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Args;
-use freshledger_audit::{Change, ChangeFeed, ChangeFilter, read_history};
+use freshledger_audit::{Change, ChangeFeed, ChangeFilter};
 use freshledger_client::{Client, Error, save_cursor};
-use freshledger_protocol::{
-    DocumentChange, GroupChange, LeafContent, ObjectKey, Outcome, WriteBody,
-};
 use serde_json::{Value, json};
 
+use crate::change_row::format_change_row;
 use crate::client_arguments::ClientArguments;
-use crate::output::{Report, format_table, format_value, print_diagnostic, print_line};
-use crate::values::{parse_document, parse_duration};
+use crate::output::{Report, print_diagnostic, print_line};
+use crate::values::parse_duration;
 
 /// The shortest time between two printed cursors while the feed catches up.
 const CURSOR_INTERVAL: Duration = Duration::from_secs(1);
-/// The end of the year 9999, after which a time has no RFC 3339 form.
-const TIMESTAMP_MS_MAX: u64 = 253_402_300_799_999;
 
 #[derive(Debug, Args)]
 pub(crate) struct ChangesArguments {
@@ -42,14 +37,6 @@ pub(crate) struct ChangesArguments {
     /// Also print rejected and unchanged writes, and membership changes
     #[arg(long)]
     all: bool,
-    #[command(flatten)]
-    client: ClientArguments,
-}
-
-#[derive(Debug, Args)]
-pub(crate) struct HistoryArguments {
-    /// The document's id
-    document: String,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -124,7 +111,7 @@ impl FeedPrinter<'_> {
         if self.is_json {
             return serde_json::to_string(change).expect("every key is a string");
         }
-        format!("{}\t{}", change.shard, format_row(change))
+        format!("{}\t{}", change.shard, format_change_row(change))
     }
 
     fn print_cursor(&mut self) -> anyhow::Result<bool> {
@@ -135,70 +122,5 @@ impl FeedPrinter<'_> {
         }
         let file: Value = serde_json::from_str(&cursor.to_json())?;
         print_line(&json!({ "cursor": file }).to_string())
-    }
-}
-
-pub(crate) fn run_history(arguments: &HistoryArguments, is_json: bool) -> anyhow::Result<Report> {
-    let object = ObjectKey::for_document(&parse_document(&arguments.document)?);
-    let history =
-        arguments.client.run_operation(async |client| Ok(read_history(client, object).await?))?;
-    // A report holds both formats, which would multiply the memory of a long history.
-    let text = if is_json {
-        serde_json::to_string(&history)?
-    } else {
-        let header = "INDEX\tTIME\tCREDENTIAL\tOUTCOME\tDOCUMENT\tCHANGES";
-        format_table(header, history.entries.iter().map(format_row))
-    };
-    print_line(&text).map(|_| Report::empty())
-}
-
-/// Returns the tab-separated index, time, credential, outcome, object and changes.
-fn format_row(Change { index, leaf, .. }: &Change) -> String {
-    let time = UNIX_EPOCH + Duration::from_millis(leaf.timestamp_ms.min(TIMESTAMP_MS_MAX));
-    let mut row = format!("{index}\t{}\t", humantime::format_rfc3339_millis(time));
-    let result = match &leaf.content {
-        LeafContent::Write { credential, write, outcome, .. } => {
-            write!(row, "{credential}\t{}\t{}", format_outcome(*outcome), format_body(&write.body))
-        }
-        LeafContent::Epoch(_) => write!(row, "none\tchanged\tmembership\tbegin an epoch"),
-        LeafContent::Activation(epoch, _) => {
-            write!(row, "none\tchanged\tmembership\tactivate epoch {epoch}")
-        }
-    };
-    result.expect("writing to a String cannot fail");
-    row
-}
-
-fn format_outcome(outcome: Outcome) -> String {
-    match outcome {
-        Outcome::Changed => "changed".to_owned(),
-        Outcome::Unchanged => "unchanged".to_owned(),
-        Outcome::Rejected(rejection) => format!("rejected: {}", format_value(rejection)),
-    }
-}
-
-fn format_body(body: &WriteBody) -> String {
-    match body {
-        WriteBody::Document { document, changes } => {
-            let changes = changes.iter().map(|change| match change {
-                DocumentChange::Grant(principal, role) => format!("grant {principal} {role}"),
-                DocumentChange::Revoke(principal) => format!("revoke {principal}"),
-                DocumentChange::Trash => "trash".to_owned(),
-                DocumentChange::Untrash => "untrash".to_owned(),
-                DocumentChange::Delete => "delete".to_owned(),
-            });
-            format!("{document}\t{}", Vec::from_iter(changes).join(", "))
-        }
-        WriteBody::Group { group, changes } => {
-            let changes = changes.iter().map(|change| match change {
-                GroupChange::Add(member) => format!("add {member}"),
-                GroupChange::Remove(member) => format!("remove {member}"),
-            });
-            format!("group:{group}\t{}", Vec::from_iter(changes).join(", "))
-        }
-        WriteBody::DeleteAccount(account) => format!("{account}\tdelete-account"),
-        WriteBody::RevokeCredential { credential, .. } => {
-            format!("credential {credential}\trevoke-credential")
-        }
     }
 }

@@ -1,14 +1,11 @@
-//! `check`, and `verify` for the proofs that it saves.
+//! `check`, which decides on one access.
 
 use std::path::PathBuf;
 
-use anyhow::Context;
 use clap::Args;
 use freshledger_client::{CheckResult, Decision};
-use freshledger_protocol::{Identifier, Nonce, Principal, PublicKey, Role};
+use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_transport::{FileAccess, write_file_atomically};
-use freshledger_verifier::{VerifiedFile, verify_file};
-use hex::FromHex;
 use serde_json::{Value, json};
 
 use crate::client_arguments::ClientArguments;
@@ -30,24 +27,6 @@ pub(crate) struct CheckArguments {
     save_proof: Option<PathBuf>,
     #[command(flatten)]
     client: ClientArguments,
-}
-
-#[derive(Debug, Args)]
-pub(crate) struct VerifyArguments {
-    /// A proof from `check --save-proof`, or fork evidence
-    file: PathBuf,
-    /// The nonce that the proof must be fresh for; fork evidence needs none
-    #[arg(long, value_name = "HEX", value_parser = parse_hex)]
-    nonce: Option<[u8; 32]>,
-    /// The cluster's root public key, instead of a configuration
-    #[arg(long, value_name = "HEX", value_parser = parse_hex)]
-    root_key: Option<[u8; 32]>,
-    #[command(flatten)]
-    client: ClientArguments,
-}
-
-fn parse_hex(text: &str) -> Result<[u8; 32], &'static str> {
-    FromHex::from_hex(text.trim()).map_err(|_| "expected 64 hex digits")
 }
 
 pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<Report> {
@@ -80,34 +59,6 @@ pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<Report> {
     Ok(Report::new(text, json).with_status(status))
 }
 
-pub(crate) fn run_verify(arguments: &VerifyArguments) -> anyhow::Result<Report> {
-    let root_key = match arguments.root_key {
-        Some(bytes) => PublicKey(bytes),
-        None => arguments.client.load_config()?.root_key,
-    };
-    let path = &arguments.file;
-    let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
-    // Invalid UTF-8 is one more way to tamper with a proof, so the verifier must reject it.
-    let verified =
-        verify_file(&String::from_utf8_lossy(&bytes), &root_key, arguments.nonce.map(Nonce))
-            .with_context(|| format!("cannot verify {path:?}"))?;
-    let (kind, evidence) = match verified {
-        VerifiedFile::Check(saved) => {
-            let mut json = build_check_json(&saved.document, &saved.principal, &saved.result);
-            json["valid"] = true.into();
-            let decision = describe_decision(saved.result.decision);
-            let text = format!("valid: {} on {}: {decision}", saved.principal, saved.document);
-            return Ok(Report::new(text, json));
-        }
-        VerifiedFile::Fork(evidence) => ("fork", evidence),
-        VerifiedFile::ReportedRollback(evidence) => ("reported_rollback", evidence),
-    };
-    let heads = [evidence.heads().smaller().head(), evidence.heads().larger().head()];
-    // Exit code 0 would let evidence pass for a proof that is fresh for `--nonce`.
-    Ok(Report::new(format!("{kind}: {evidence}"), json!({ "evidence": kind, "heads": heads }))
-        .with_status(ExitStatus::VerificationFailed))
-}
-
 pub(crate) fn describe_decision(decision: Decision) -> String {
     match decision {
         Decision::Allowed(role) => format!("allowed as {role}"),
@@ -115,7 +66,11 @@ pub(crate) fn describe_decision(decision: Decision) -> String {
     }
 }
 
-fn build_check_json(document: &Identifier, principal: &Principal, result: &CheckResult) -> Value {
+pub(crate) fn build_check_json(
+    document: &Identifier,
+    principal: &Principal,
+    result: &CheckResult,
+) -> Value {
     json!({
         "decision": result.decision.as_str(),
         "role": result.decision.role(),

@@ -10,11 +10,13 @@ mod cluster_status;
 mod credential;
 mod demo;
 mod group;
+mod history;
 mod import;
 mod node;
 mod read;
 mod reconcile;
 mod reconcile_input;
+mod verify;
 mod write;
 
 use clap::Subcommand;
@@ -61,7 +63,7 @@ pub(crate) enum Command {
     /// Fetch a certified head for every shard
     Heads(read::HeadsArguments),
     /// Verify a saved proof, or fork evidence, offline
-    Verify(check::VerifyArguments),
+    Verify(verify::VerifyArguments),
     /// Load grants from CSV or JSON Lines; repeat the command to resume
     Import(import::ImportArguments),
     /// List which documents of a restored backup are now deleted, trashed or changed
@@ -69,7 +71,7 @@ pub(crate) enum Command {
     /// Print every change after a cursor, one on each line
     Changes(changes::ChangesArguments),
     /// List every write to a document: who changed what, and when
-    History(changes::HistoryArguments),
+    History(history::HistoryArguments),
     /// Replay every shard's log, and compare both roots with a certified head
     Audit(audit::AuditArguments),
     /// Serve verified reads and writes to local programs over HTTP/JSON and AuthZEN
@@ -96,11 +98,11 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::DocumentStatus(arguments) => read::run_document_status(&arguments),
         Command::AccountStatus(arguments) => read::run_account_status(&arguments),
         Command::Heads(arguments) => read::run_heads(&arguments),
-        Command::Verify(arguments) => check::run_verify(&arguments),
+        Command::Verify(arguments) => verify::run_verify(&arguments),
         Command::Import(arguments) => import::run_import(&arguments),
         Command::Reconcile(arguments) => reconcile::run_reconcile(&arguments, is_json),
         Command::Changes(arguments) => changes::run_changes(&arguments, is_json),
-        Command::History(arguments) => changes::run_history(&arguments, is_json),
+        Command::History(arguments) => history::run_history(&arguments, is_json),
         Command::Audit(arguments) => audit::run_audit(&arguments),
     }
 }

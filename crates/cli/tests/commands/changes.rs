@@ -101,6 +101,22 @@ fn history_lists_every_write_to_the_document_and_no_other() {
 }
 
 #[test]
+fn saved_history_verifies_offline_only_for_its_nonce() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a editor; trash b; revoke a user:a");
+    let mut expected = cluster.run_successfully("history a --save-proof proof");
+    assert_eq!(expected["entries"], cluster.run_successfully("history a")["entries"]);
+    assert_eq!(list_field(&expected["entries"], "index"), [0, 2]);
+
+    cluster.kill_nodes(&[1, 2, 3, 4, 5].map(NodeId)).unwrap();
+    expected["valid"] = true.into();
+    let nonce = expected["nonce"].as_str().unwrap();
+    assert_eq!(cluster.run_successfully(&format!("verify proof --nonce {nonce}")), expected);
+    cluster.run_json(&format!("verify proof --nonce {}", "0".repeat(64))).expect_code(4);
+    cluster.run_json("verify proof").expect_code(2);
+}
+
+#[test]
 fn node_cannot_omit_a_leaf() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("grant a user:a editor; revoke a user:a; trash a");
@@ -118,8 +134,9 @@ fn node_cannot_omit_a_leaf() {
     };
     shorten_pages(|start| start);
     assert_eq!(list_field(&read_changes(&cluster, "--node 1"), "index"), [0, 1, 2]);
-    let history = cluster.run_successfully("history a --node 1");
-    assert_eq!(list_field(&history["entries"], "index"), [0, 1, 2]);
+    for command in ["history a --node 1", "history a --node 1 --save-proof proof"] {
+        assert_eq!(list_field(&cluster.run_successfully(command)["entries"], "index"), [0, 1, 2]);
+    }
 
     // The node replaces the revocation with another proven leaf, or with none.
     let replacements: [fn(u64) -> u64; 2] =
@@ -129,5 +146,7 @@ fn node_cannot_omit_a_leaf() {
         assert!(!expect_invalid_proof(&cluster, "changes --save cursor").stdout.contains("trash"));
         assert!(!cluster.path().join("cursor").exists());
         assert_eq!(expect_invalid_proof(&cluster, "history a").stdout, "");
+        expect_invalid_proof(&cluster, "history a --save-proof incomplete");
+        assert!(!cluster.path().join("incomplete").exists());
     }
 }

@@ -1,16 +1,12 @@
 //! Access checks. The verifier's [`Check`] decides; this module performs the reads that it asks for.
 
-use std::sync::Arc;
-
-use freshledger_protocol::wire::CertifiedResponse;
-use freshledger_protocol::{Identifier, Nonce, Principal};
-use freshledger_verifier::{Check, CheckRecorder, CheckResult, ProvenRead, SavedCheck, SavedHeads};
+use freshledger_protocol::{Identifier, Principal};
+use freshledger_verifier::{Check, CheckResult, ProvenRead, SavedHeads};
 
 use super::reads::ReadCall;
 use super::{unwrap_results, unwrap_single};
-use crate::call::{Call, Scope};
-use crate::job::{JobItems, Output, Work};
-use crate::random::generate_seed;
+use crate::call::Scope;
+use crate::job::JobItems;
 use crate::{Client, Error};
 
 /// The result of [`Client::restore`].
@@ -77,30 +73,6 @@ impl Scope<'_> {
         }
         unwrap_results(results)
     }
-
-    /// Performs the recorder's next step under `nonce`, and returns the verified responses.
-    async fn record_step(
-        self,
-        recorder: &CheckRecorder,
-        nonce: Nonce,
-    ) -> Result<Vec<CertifiedResponse>, Error> {
-        // Every request begins before the nonce is sent to any node.
-        let mut requests = Vec::new();
-        for request in recorder.build_requests() {
-            let tracker = &self.shared.trust.lock().tracker;
-            requests
-                .push((request.shard, tracker.begin_request(nonce, self.is_bulk, vec![request])));
-        }
-        let mut call = Call::new(self);
-        for (shard, request) in requests {
-            call.add_job(shard, Work::Recorded(Arc::new(request)), ());
-        }
-        let responses = call.collect_outputs().await?.into_iter().map(|output| match output {
-            Output::Recorded(response) => *response,
-            _ => unreachable!("the output matches the work"),
-        });
-        Ok(responses.collect())
-    }
 }
 
 impl Client {
@@ -133,30 +105,5 @@ impl Client {
         let (checks, heads) =
             tokio::join!(biased; self.check_many(working_set), self.fetch_heads());
         Restored { heads, checks }
-    }
-
-    /// Performs a check and keeps its proof, which can be verified offline for the result's nonce.
-    pub async fn check_with_proof(
-        &self,
-        document: &Identifier,
-        principal: &Principal,
-    ) -> Result<SavedCheck, Error> {
-        let scope = self.begin_call();
-        loop {
-            let manifest = self.manifest();
-            let version = manifest.version;
-            let mut recorder = CheckRecorder::new(manifest, document.clone(), principal.clone());
-            loop {
-                let seed = generate_seed();
-                let responses = scope.record_step(&recorder, recorder.derive_nonce(seed)).await;
-                if self.manifest().version != version {
-                    // A proof holds one manifest, so the check starts again under the new one.
-                    break;
-                }
-                if let Some(saved) = recorder.handle_responses(seed, responses?)? {
-                    return Ok(saved);
-                }
-            }
-        }
     }
 }

@@ -4,6 +4,7 @@ mod checks;
 mod heads;
 mod listings;
 mod nodes;
+mod proofs;
 mod reads;
 mod write_pipeline;
 mod writes;

@@ -1,19 +1,23 @@
-//! Versioned JSON files: saved heads, saved checks and fork evidence.
+//! Versioned JSON files: saved heads, saved checks, saved histories and fork evidence.
 //!
 //! Signed and hashed structures appear as the hex of their canonical encoding.
 
 mod check;
 mod evidence;
 mod heads;
+mod history;
+mod transcript;
 
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use check::{CheckRecorder, SavedCheck};
-use freshledger_protocol::{Nonce, PublicKey, decode, encode};
+use freshledger_protocol::{InputError, Nonce, PublicKey, decode, encode};
 pub use heads::SavedHeads;
+pub use history::{HistoryRecorder, SavedHistory};
 use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+pub use transcript::Recorder;
 
 use crate::{ForkEvidence, ForkKind, InvalidProof, VerifyError};
 
@@ -25,8 +29,8 @@ pub enum FileError {
     /// The text is not a file of the expected format and version.
     #[error("malformed file: {}", .0.escape_debug())]
     Malformed(String),
-    /// The file is a saved check, which means nothing without the verifier's own nonce.
-    #[error("a saved check can only be verified for a nonce")]
+    /// The file is a saved check or history, which means nothing without the verifier's own nonce.
+    #[error("a saved proof can only be verified for a nonce")]
     MissingNonce,
     /// The file is well formed, but its proofs fail.
     #[error(transparent)]
@@ -36,6 +40,12 @@ pub enum FileError {
 impl From<InvalidProof> for FileError {
     fn from(error: InvalidProof) -> Self {
         Self::Verify(error.into())
+    }
+}
+
+impl From<InputError> for FileError {
+    fn from(error: InputError) -> Self {
+        Self::Malformed(error.to_string())
     }
 }
 
@@ -50,13 +60,15 @@ impl From<serde_json::Error> for FileError {
 pub enum VerifiedFile {
     /// A decision that is fresh for the given nonce.
     Check(Box<SavedCheck>),
+    /// A history that is complete as of the given nonce.
+    History(Box<SavedHistory>),
     /// Quorums signed two heads that cannot belong to one log.
     Fork(Arc<ForkEvidence>),
     /// Quorums signed both heads. That the smaller came later is only the claim of the file's author.
     ReportedRollback(Arc<ForkEvidence>),
 }
 
-/// Verifies a saved check for `nonce`, or fork evidence, offline. It trusts only `root_key`.
+/// Verifies a saved check or history for `nonce`, or fork evidence, offline. It trusts only `root_key`.
 pub fn verify_file(
     text: &str,
     root_key: &PublicKey,
@@ -69,6 +81,12 @@ pub fn verify_file(
             ForkKind::Rollback => VerifiedFile::ReportedRollback(evidence),
             _ => VerifiedFile::Fork(evidence),
         });
+    }
+    if envelope.format == history::FORMAT {
+        let file = envelope.into_body(history::FORMAT)?;
+        let saved =
+            history::verify_history(&file, root_key, nonce.ok_or(FileError::MissingNonce)?)?;
+        return Ok(VerifiedFile::History(Box::new(saved)));
     }
     let file = envelope.into_body(check::FORMAT)?;
     let saved = check::verify_check(&file, root_key, nonce.ok_or(FileError::MissingNonce)?)?;

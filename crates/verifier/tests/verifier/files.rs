@@ -1,13 +1,15 @@
-//! Saved checks and saved heads.
+//! Saved checks, histories and heads.
 
-use freshledger_protocol::wire::CertifiedResponse;
-use freshledger_protocol::{Nonce, Role};
+use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
+use freshledger_protocol::{LeafRead, Nonce, Role};
 use freshledger_verifier::*;
 use serde_json::{Value, json};
 
 use crate::ledger::*;
 
 const GROUP_SCRIPT: &str = "grant d group:g editor; add g user:u; grant d user:v owner";
+const HISTORY_SCRIPT: &str = "grant d user:u editor; trash other; revoke d user:u; trash d";
+const HISTORY_PAGE_LEAF_COUNT: u32 = 2;
 const NONCE: Nonce = Nonce([1; 32]);
 
 fn create_recorder(ledger: &TestLedger, principal: &str) -> CheckRecorder {
@@ -17,10 +19,13 @@ fn create_recorder(ledger: &TestLedger, principal: &str) -> CheckRecorder {
 /// Answers each shard separately, with a link and a signature that the file does not need.
 fn answer_step(
     ledger: &mut TestLedger,
-    recorder: &CheckRecorder,
+    recorder: &impl Recorder,
     nonce: Nonce,
 ) -> Vec<CertifiedResponse> {
-    let answer_shard = |request| {
+    let answer_shard = |mut request: ShardRequest| {
+        if let Some(LeafRead::History { count, .. }) = &mut request.leaf_read {
+            *count = HISTORY_PAGE_LEAF_COUNT;
+        }
         let answer = ledger.prove_request(&request, 1);
         let mut response = ledger.certify_answers(nonce, vec![answer]);
         response.certificate.signatures.push(sign_round(&response.certificate, 99, SHARD.into()));
@@ -29,15 +34,25 @@ fn answer_step(
     recorder.build_requests().into_iter().map(answer_shard).collect()
 }
 
-/// Records a check whose first nonce is [`NONCE`].
-fn record_check(script: &str, principal: &str) -> SavedCheck {
-    let mut ledger = TestLedger::new(4, script);
-    let mut recorder = create_recorder(&ledger, principal);
+/// Runs `recorder` with [`NONCE`] as its first nonce.
+fn run_recorder<R: Recorder>(ledger: &mut TestLedger, mut recorder: R) -> R::Saved {
     let run_step = |seed| {
-        let responses = answer_step(&mut ledger, &recorder, recorder.derive_nonce(seed));
+        let responses = answer_step(ledger, &recorder, recorder.derive_nonce(seed));
         recorder.handle_responses(seed, responses).unwrap()
     };
     (1..=4).map(|byte| [byte; 32]).find_map(run_step).unwrap()
+}
+
+fn record_check(script: &str, principal: &str) -> SavedCheck {
+    let mut ledger = TestLedger::new(4, script);
+    let recorder = create_recorder(&ledger, principal);
+    run_recorder(&mut ledger, recorder)
+}
+
+fn record_history(script: &str) -> SavedHistory {
+    let mut ledger = TestLedger::new(1, script);
+    let recorder = HistoryRecorder::new(ledger.manifest.clone(), build_id("d"));
+    run_recorder(&mut ledger, recorder)
 }
 
 fn save_heads() -> SavedHeads {
@@ -136,6 +151,43 @@ fn membership_certified_before_the_first_step_is_rejected() {
 }
 
 #[test]
+fn saved_history_verifies_only_for_its_nonce() {
+    for (script, expected_indexes) in [(HISTORY_SCRIPT, &[3, 2, 0][..]), ("trash other", &[])] {
+        let saved = record_history(script);
+        let text = saved.to_json();
+        assert_eq!(Vec::from_iter(saved.leaves.iter().map(|leaf| leaf.index)), expected_indexes);
+        let verify_for = |nonce| verify_file(&text, &get_root_key(), nonce);
+        assert_eq!(verify_for(Some(NONCE)), Ok(VerifiedFile::History(saved.into())));
+        assert_eq!(verify_for(None), Err(FileError::MissingNonce));
+        assert!(matches!(verify_for(Some(generate_nonce())), Err(FileError::Verify(_))));
+    }
+}
+
+#[test]
+fn corrupt_or_incomplete_saved_history_is_rejected() {
+    let text = record_history(HISTORY_SCRIPT).to_json();
+    let file: Value = serde_json::from_str(&text).unwrap();
+    let [header, newer, older] = &file["steps"].as_array().unwrap()[..] else {
+        panic!("expected a header and two pages")
+    };
+    let edits = [
+        ("document", json!("other")),
+        ("steps", json!([header])),
+        ("steps", json!([header, newer])),
+        ("steps", json!([header, older])),
+        ("steps", json!([header, newer, older, older])),
+    ];
+    let edited_texts = edits.map(|(field, value)| {
+        let mut edited = file.clone();
+        edited[field] = value;
+        edited.to_string()
+    });
+    for text in list_corruptions(&text, 2).chain(edited_texts) {
+        assert!(verify_file(&text, &get_root_key(), Some(NONCE)).is_err(), "{text}");
+    }
+}
+
+#[test]
 fn saved_heads_restore_the_tracker_and_detect_corruption() {
     let (saved, root_key) = (save_heads(), get_root_key());
     let text = saved.to_json();
@@ -173,6 +225,9 @@ fn heads_without_a_certificate_convince_no_third_party() {
 fn files_of_format_version_1_still_verify() {
     let text = include_str!("../fixtures/check-v1.json");
     let expected = VerifiedFile::Check(record_check(GROUP_SCRIPT, "user:u").into());
+    assert_eq!(verify_file(text, &get_root_key(), Some(NONCE)), Ok(expected));
+    let text = include_str!("../fixtures/history-v1.json");
+    let expected = VerifiedFile::History(record_history(HISTORY_SCRIPT).into());
     assert_eq!(verify_file(text, &get_root_key(), Some(NONCE)), Ok(expected));
     let text = include_str!("../fixtures/heads-v1.json");
     assert_eq!(SavedHeads::from_json(text, &get_root_key()).unwrap().to_json(), text);

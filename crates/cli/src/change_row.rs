@@ -1,0 +1,63 @@
+//! The text form of a log leaf.
+
+use std::fmt::Write;
+use std::time::{Duration, UNIX_EPOCH};
+
+use freshledger_audit::Change;
+use freshledger_protocol::{DocumentChange, GroupChange, LeafContent, Outcome, WriteBody};
+
+use crate::output::format_value;
+
+/// The end of the year 9999, after which a time has no RFC 3339 form.
+const TIMESTAMP_MS_MAX: u64 = 253_402_300_799_999;
+
+/// Returns the tab-separated index, time, credential, outcome, object and changes.
+pub(crate) fn format_change_row(Change { index, leaf, .. }: &Change) -> String {
+    let time = UNIX_EPOCH + Duration::from_millis(leaf.timestamp_ms.min(TIMESTAMP_MS_MAX));
+    let mut row = format!("{index}\t{}\t", humantime::format_rfc3339_millis(time));
+    let result = match &leaf.content {
+        LeafContent::Write { credential, write, outcome, .. } => {
+            write!(row, "{credential}\t{}\t{}", format_outcome(*outcome), format_body(&write.body))
+        }
+        LeafContent::Epoch(_) => write!(row, "none\tchanged\tmembership\tbegin an epoch"),
+        LeafContent::Activation(epoch, _) => {
+            write!(row, "none\tchanged\tmembership\tactivate epoch {epoch}")
+        }
+    };
+    result.expect("writing to a String cannot fail");
+    row
+}
+
+fn format_outcome(outcome: Outcome) -> String {
+    match outcome {
+        Outcome::Changed => "changed".to_owned(),
+        Outcome::Unchanged => "unchanged".to_owned(),
+        Outcome::Rejected(rejection) => format!("rejected: {}", format_value(rejection)),
+    }
+}
+
+fn format_body(body: &WriteBody) -> String {
+    match body {
+        WriteBody::Document { document, changes } => {
+            let changes = changes.iter().map(|change| match change {
+                DocumentChange::Grant(principal, role) => format!("grant {principal} {role}"),
+                DocumentChange::Revoke(principal) => format!("revoke {principal}"),
+                DocumentChange::Trash => "trash".to_owned(),
+                DocumentChange::Untrash => "untrash".to_owned(),
+                DocumentChange::Delete => "delete".to_owned(),
+            });
+            format!("{document}\t{}", Vec::from_iter(changes).join(", "))
+        }
+        WriteBody::Group { group, changes } => {
+            let changes = changes.iter().map(|change| match change {
+                GroupChange::Add(member) => format!("add {member}"),
+                GroupChange::Remove(member) => format!("remove {member}"),
+            });
+            format!("group:{group}\t{}", Vec::from_iter(changes).join(", "))
+        }
+        WriteBody::DeleteAccount(account) => format!("{account}\tdelete-account"),
+        WriteBody::RevokeCredential { credential, .. } => {
+            format!("credential {credential}\trevoke-credential")
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! `history`, which prints every write to one document.
+
+use std::path::PathBuf;
+
+use clap::Args;
+use freshledger_audit::{History, read_history};
+use freshledger_client::SavedHistory;
+use freshledger_protocol::ObjectKey;
+use freshledger_transport::{FileAccess, write_file_atomically};
+use serde_json::json;
+
+use crate::change_row::format_change_row;
+use crate::client_arguments::ClientArguments;
+use crate::output::{Report, format_table, print_line};
+use crate::values::parse_document;
+
+#[derive(Debug, Args)]
+pub(crate) struct HistoryArguments {
+    /// The document's id
+    document: String,
+    /// Write the proofs of inclusion and completeness to FILE, for `verify`
+    #[arg(long, value_name = "FILE")]
+    save_proof: Option<PathBuf>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub(crate) fn run_history(arguments: &HistoryArguments, is_json: bool) -> anyhow::Result<Report> {
+    let document = parse_document(&arguments.document)?;
+    if let Some(path) = &arguments.save_proof {
+        arguments.client.validate_output_path(Some(path))?;
+        let saved = arguments.client.run_operation(async |client| {
+            Ok(client.with_bulk_priority().read_history_with_proof(&document).await?)
+        })?;
+        write_file_atomically(path, saved.to_json().as_bytes(), FileAccess::Private)?;
+        let (text, json) = describe_saved_history(&saved)?;
+        return Ok(Report::new(text, json));
+    }
+    let object = ObjectKey::for_document(&document);
+    let history =
+        arguments.client.run_operation(async |client| Ok(read_history(client, object).await?))?;
+    // A report holds both formats, which would multiply the memory of a long history.
+    let text = if is_json { serde_json::to_string(&history)? } else { format_history(&history) };
+    print_line(&text).map(|_| Report::empty())
+}
+
+/// Returns the text and the JSON of `saved`, each with the nonce that verifies it.
+pub(crate) fn describe_saved_history(
+    saved: &SavedHistory,
+) -> anyhow::Result<(String, serde_json::Value)> {
+    let history = History::from_saved(saved)?;
+    let (document, nonce) = (&saved.document, hex::encode(saved.header_read.nonce().0));
+    let History { shard, size, .. } = history;
+    let text = format!(
+        "history of {document} (shard {shard}, size {size}, nonce {nonce})\n{}",
+        format_history(&history)
+    );
+    let mut json = json!(history);
+    (json["document"], json["nonce"]) = (document.as_str().into(), nonce.into());
+    Ok((text, json))
+}
+
+fn format_history(history: &History) -> String {
+    let header = "INDEX\tTIME\tCREDENTIAL\tOUTCOME\tDOCUMENT\tCHANGES";
+    format_table(header, history.entries.iter().map(format_change_row))
+}

@@ -1,0 +1,67 @@
+//! `verify`, which checks a saved proof or fork evidence offline.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use freshledger_protocol::{Nonce, PublicKey};
+use freshledger_verifier::{VerifiedFile, verify_file};
+use hex::FromHex;
+use serde_json::json;
+
+use super::check::{build_check_json, describe_decision};
+use super::history::describe_saved_history;
+use crate::client_arguments::ClientArguments;
+use crate::exit::ExitStatus;
+use crate::output::Report;
+
+#[derive(Debug, Args)]
+pub(crate) struct VerifyArguments {
+    /// A proof from `check --save-proof` or `history --save-proof`, or fork evidence
+    file: PathBuf,
+    /// The nonce that the proof must be fresh for; fork evidence needs none
+    #[arg(long, value_name = "HEX", value_parser = parse_hex)]
+    nonce: Option<[u8; 32]>,
+    /// The cluster's root public key, instead of a configuration
+    #[arg(long, value_name = "HEX", value_parser = parse_hex)]
+    root_key: Option<[u8; 32]>,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+fn parse_hex(text: &str) -> Result<[u8; 32], &'static str> {
+    FromHex::from_hex(text.trim()).map_err(|_| "expected 64 hex digits")
+}
+
+pub(crate) fn run_verify(arguments: &VerifyArguments) -> anyhow::Result<Report> {
+    let root_key = match arguments.root_key {
+        Some(bytes) => PublicKey(bytes),
+        None => arguments.client.load_config()?.root_key,
+    };
+    let path = &arguments.file;
+    let bytes = std::fs::read(path).with_context(|| format!("cannot read {path:?}"))?;
+    // Invalid UTF-8 is one more way to tamper with a proof, so the verifier must reject it.
+    let verified =
+        verify_file(&String::from_utf8_lossy(&bytes), &root_key, arguments.nonce.map(Nonce))
+            .with_context(|| format!("cannot verify {path:?}"))?;
+    let (kind, evidence) = match verified {
+        VerifiedFile::Check(saved) => {
+            let mut json = build_check_json(&saved.document, &saved.principal, &saved.result);
+            json["valid"] = true.into();
+            let decision = describe_decision(saved.result.decision);
+            let text = format!("valid: {} on {}: {decision}", saved.principal, saved.document);
+            return Ok(Report::new(text, json));
+        }
+        VerifiedFile::History(saved) => {
+            let (text, mut json) = describe_saved_history(&saved)?;
+            json["valid"] = true.into();
+            return Ok(Report::new(format!("valid: {text}"), json));
+        }
+        VerifiedFile::Fork(evidence) => ("fork", evidence),
+        VerifiedFile::ReportedRollback(evidence) => ("reported_rollback", evidence),
+    };
+    let heads = [evidence.heads().smaller().head(), evidence.heads().larger().head()];
+    // Exit code 0 would let evidence pass for a proof that is fresh for `--nonce`.
+    Ok(Report::new(format!("{kind}: {evidence}"), json!({ "evidence": kind, "heads": heads }))
+        .with_status(ExitStatus::VerificationFailed))
+}

@@ -1,0 +1,86 @@
+//! Reads that keep their responses, so that they can be verified offline.
+
+use std::sync::Arc;
+
+use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
+use freshledger_protocol::{Identifier, Nonce, Principal};
+use freshledger_verifier::{
+    CheckRecorder, HistoryRecorder, Recorder, SavedCheck, SavedHistory, TrustedManifest,
+};
+
+use crate::call::{Call, Scope};
+use crate::job::{Output, Work};
+use crate::random::generate_seed;
+use crate::{Client, Error};
+
+impl Scope<'_> {
+    /// Sends `requests` under `nonce`, and returns the verified responses.
+    async fn record_step(
+        self,
+        requests: Vec<ShardRequest>,
+        nonce: Nonce,
+    ) -> Result<Vec<CertifiedResponse>, Error> {
+        // Every request begins before the nonce is sent to any node: jobs start at the first wait.
+        let mut call = Call::new(self);
+        for request in requests {
+            let shard = request.shard;
+            let pending =
+                self.shared.trust.lock().tracker.begin_request(nonce, self.is_bulk, vec![request]);
+            call.add_job(shard, Work::Recorded(Arc::new(pending)), ());
+        }
+        let responses = call.collect_outputs().await?.into_iter().map(|output| match output {
+            Output::Recorded(response) => *response,
+            _ => unreachable!("the output matches the work"),
+        });
+        Ok(responses.collect())
+    }
+}
+
+impl Client {
+    /// Performs a check and keeps its proof, which can be verified offline for the result's nonce.
+    pub async fn check_with_proof(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+    ) -> Result<SavedCheck, Error> {
+        let scope = self.begin_call();
+        let create_recorder =
+            |manifest| CheckRecorder::new(manifest, document.clone(), principal.clone());
+        self.run_recorder(create_recorder, || scope).await
+    }
+
+    /// Reads every write to `document` and keeps the proofs, which can be verified offline for the
+    /// nonce of the result's `header_read`. The timeout applies to each page of leaves.
+    pub async fn read_history_with_proof(
+        &self,
+        document: &Identifier,
+    ) -> Result<SavedHistory, Error> {
+        let create_recorder = |manifest| HistoryRecorder::new(manifest, document.clone());
+        self.run_recorder(create_recorder, || self.begin_call()).await
+    }
+
+    /// Performs the steps of a recorder. `get_scope` supplies the deadline of each step.
+    async fn run_recorder<'a, R: Recorder>(
+        &self,
+        create_recorder: impl Fn(TrustedManifest) -> R,
+        get_scope: impl Fn() -> Scope<'a>,
+    ) -> Result<R::Saved, Error> {
+        loop {
+            let manifest = self.manifest();
+            let version = manifest.version;
+            let mut recorder = create_recorder(manifest);
+            loop {
+                let seed = generate_seed();
+                let (requests, nonce) = (recorder.build_requests(), recorder.derive_nonce(seed));
+                let responses = get_scope().record_step(requests, nonce).await;
+                if self.manifest().version != version {
+                    // A proof holds one manifest, so the recording starts again under the new one.
+                    break;
+                }
+                if let Some(saved) = recorder.handle_responses(seed, responses?)? {
+                    return Ok(saved);
+                }
+            }
+        }
+    }
+}
