@@ -40,9 +40,8 @@ use crate::report::Report;
 const EXIT_ERROR: u8 = 2;
 const EXIT_WRONG_ANSWER: u8 = 4;
 
-/// Versions are allocated on one thread and freed on another, which is slow in glibc.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: freshledger_allocator::Allocator = freshledger_allocator::Allocator;
 
 fn main() -> ExitCode {
     run_command(Command::parse()).unwrap_or_else(|error| {

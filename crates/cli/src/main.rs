@@ -25,9 +25,8 @@ struct Arguments {
     json: bool,
 }
 
-/// Versions are allocated on one thread and freed on another, which is slow in glibc.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: freshledger_allocator::Allocator = freshledger_allocator::Allocator;
 
 fn main() -> ExitCode {
     let arguments = match Arguments::try_parse() {

@@ -16,6 +16,7 @@ mod prefix;
 mod proof_codec;
 mod prove;
 mod query;
+mod reclaim;
 mod tree;
 mod verify;
 
@@ -28,6 +29,7 @@ pub use prefetch::prefetch_paths;
 pub use prefix::Prefix;
 pub use proof_codec::ProofError;
 pub use query::Query;
+pub use reclaim::drop_trees;
 pub use tree::StateTree;
 pub use verify::{ProofInput, ProvenRecords, Record, verify_proof, verify_proofs};
 

@@ -169,6 +169,13 @@ impl PageHandle {
         prefetch_line(&self.location);
     }
 
+    /// Prefetches the lines after the first, which dropping the handle and reusing its block access.
+    pub(super) fn prefetch_for_drop(&self) {
+        prefetch_line(&self.location);
+        prefetch_line(&self.summary.prefix);
+        prefetch_line(&self.summary.hash);
+    }
+
     /// Prefetches the summary and the whole page. Returns whether the page is resident.
     pub(super) fn prefetch_contents(&self) -> bool {
         prefetch_slice(self.summary.prefix.first_key());

@@ -14,7 +14,7 @@ use freshledger_replica::CommittedEntry;
 use parking_lot::{Condvar, Mutex};
 
 use super::context::Context;
-use super::shard::ApplyError;
+use super::shard::{ApplyError, free_retired_versions};
 use super::{ShardEvent, checkpoints};
 
 /// A thread takes shards until their entries reach this size. Waking another thread costs about as
@@ -153,9 +153,7 @@ fn apply_batch(context: &Context, batch: &mut Batch) {
             ApplyError::Storage(error) => context.report_failure(error.into()),
         }
     }
-    for (shard, _) in batch {
-        let shard = context.get_shard(*shard);
-        shard.free_retired_versions();
-        checkpoints::limit_unsaved_changes(context, shard);
-    }
+    let shards = batch.iter().map(|(shard, _)| context.get_shard(*shard));
+    free_retired_versions(shards.clone());
+    shards.for_each(|shard| checkpoints::limit_unsaved_changes(context, shard));
 }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use super::ShardEvent;
 use super::context::{Cancelled, Context};
-use super::shard::Shard;
+use super::shard::{Shard, free_retired_versions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Every shard is checkpointed once while the node applies this many bytes of entries. That bounds
@@ -45,7 +45,7 @@ pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
         };
         due_turn_count = shard_count.min(due_turn_count + cycle_share * shard_count);
         for shard in turns.by_ref().take(due_turn_count as usize) {
-            shard.free_retired_versions();
+            free_retired_versions([shard]);
             save_checkpoint(context, shard);
             shard.store.lock().state.release_free_space();
         }

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
+use freshledger_merkle::state::drop_trees;
 use freshledger_protocol::ShardId;
 use freshledger_replica::state_machine::{RestoreError, StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
@@ -62,6 +63,17 @@ pub(super) fn open_shards(
     })?;
     sync_parent_directory(&config.data_directory.join(SHARDS_DIRECTORY))?;
     Ok(shards)
+}
+
+/// Frees the replaced versions of `shards` that are no longer in use.
+pub(super) fn free_retired_versions<'a>(shards: impl IntoIterator<Item = &'a Shard>) {
+    let mut trees = Vec::new();
+    for shard in shards {
+        let mut retired = shard.retired_versions.lock();
+        let unused = retired.extract_if(.., |version| Arc::strong_count(version) == 1);
+        trees.extend(unused.filter_map(Arc::into_inner).map(|version| version.state));
+    }
+    drop_trees(trees);
 }
 
 impl Shard {
@@ -236,11 +248,6 @@ impl Shard {
         drop(store);
         *self.machine.lock() = Some(machine);
         Ok(version)
-    }
-
-    /// Frees the replaced versions that are no longer in use.
-    pub(super) fn free_retired_versions(&self) {
-        self.retired_versions.lock().retain(|version| Arc::strong_count(version) > 1);
     }
 
     fn publish_version(&self, version: &Arc<ShardVersion>) {

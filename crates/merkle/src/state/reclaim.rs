@@ -1,0 +1,45 @@
+//! Frees replaced versions together.
+//!
+//! Dropping one version follows its path, and waits for a cache miss at each reference count. In
+//! breadth-first order over several versions, each node is prefetched while others are dropped.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::StateTree;
+use super::node::Node;
+use super::prefetch::prefetch_line;
+
+/// Drops `trees`. This has the effect of dropping each, in less time.
+pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
+    let (mut queue, mut unused_pages) = (VecDeque::with_capacity(64), Vec::with_capacity(32));
+    queue.extend(trees.into_iter().filter_map(|tree| tree.root_node).inspect(prefetch_node));
+    while let Some(node) = queue.pop_front() {
+        match node {
+            Node::Branch(branch) => {
+                // The block is about to be reused for the copy of another branch.
+                prefetch_line(&branch.prefix.first_key()[super::KEY_BYTES - 1]);
+                if let Some(branch) = Arc::into_inner(branch) {
+                    queue.extend(branch.children.into_iter().inspect(prefetch_node));
+                }
+            }
+            Node::Page(handle) if Arc::strong_count(&handle) == 1 => {
+                handle.prefetch_for_drop();
+                unused_pages.push(handle);
+            }
+            Node::Page(_) | Node::Draft(_) => {}
+        }
+    }
+}
+
+/// Prefetches the reference count, which shares a line with the first field, and any children.
+fn prefetch_node(node: &Node) {
+    match node {
+        Node::Branch(branch) => {
+            prefetch_line(&**branch);
+            prefetch_line(&branch.children);
+        }
+        Node::Page(handle) => prefetch_line(&**handle),
+        Node::Draft(_) => {}
+    }
+}
