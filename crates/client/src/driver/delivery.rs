@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshledger_merkle::Hash;
 use freshledger_protocol::wire::CertifiedResponse;
-use freshledger_protocol::{NodeId, ShardId};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadPair, InvalidProof, PendingRequest, SignatureCache,
     UnlinkedAnswer, VerifiedAnswer, VerifyError,
@@ -28,8 +28,6 @@ use crate::job::{Output, Work};
 /// Beyond this many bytes, about half a millisecond of work, another task takes over.
 const TASK_BYTES: usize = 128 << 10;
 const LINK_TIMEOUT: Duration = Duration::from_secs(5);
-/// Limits the proofs requested for heads that are never delivered, which only detect forks.
-const BACKGROUND_LINKS_MAX: usize = 256;
 
 /// A response with the parts that it claims to answer.
 struct Reply {
@@ -53,8 +51,8 @@ struct Recipient {
     recorded: Option<Box<CertifiedResponse>>,
 }
 
-/// A proof, and the answer that waits for it unless it only detects a fork.
-type LinkResult = (Result<Vec<Hash>, Error>, Option<(Recipient, UnlinkedAnswer)>);
+/// A shard's proof, and the answer that waits for it unless it only detects a fork.
+type LinkResult = (ShardId, Result<Vec<Hash>, Error>, Option<(Recipient, UnlinkedAnswer)>);
 
 #[derive(Default)]
 pub(super) struct Deliveries {
@@ -62,11 +60,18 @@ pub(super) struct Deliveries {
     unverified_bytes: usize,
     verifications: VecDeque<JoinHandle<Vec<VerifiedReply>>>,
     links: FuturesUnordered<BoxFuture<'static, LinkResult>>,
+    /// The shards with a link that only detects a fork. One at a time is enough: the heads that
+    /// cross in a burst come from one connection, and each is linked to the one before.
+    background_link_shards: ShardMask,
     /// Answers behind one that waits for a link. Each is linked to the one before on its connection.
     blocked: BTreeMap<(NodeId, ShardId), Vec<(Recipient, VerifiedAnswer)>>,
 }
 
 impl Deliveries {
+    pub(super) fn is_verifying(&self) -> bool {
+        !self.verifications.is_empty()
+    }
+
     fn take_unverified(&mut self) -> Vec<Reply> {
         self.unverified_bytes = 0;
         std::mem::take(&mut self.unverified)
@@ -177,24 +182,30 @@ impl Driver {
 
     /// Requests the proof as a job of this same driver, so it is retried and hedged like any other.
     fn start_link(&mut self, heads: HeadPair, waiting: Option<(Recipient, UnlinkedAnswer)>) {
-        if waiting.is_none() && self.deliveries.links.len() >= BACKGROUND_LINKS_MAX {
-            return;
+        let shard = heads.smaller().shard;
+        if waiting.is_none() {
+            if self.deliveries.background_link_shards.contains(shard) {
+                return;
+            }
+            self.deliveries.background_link_shards.insert(shard);
         }
         let (shared, deadline) = (Arc::clone(&self.shared), self.now + LINK_TIMEOUT);
         self.deliveries.links.push(Box::pin(async move {
             let scope = Scope { shared: &shared, deadline, is_bulk: false };
-            let output = scope.run_job(heads.smaller().shard, Work::Link(heads)).await;
+            let output = scope.run_job(shard, Work::Link(heads)).await;
             let proof = output.map(|output| match output {
                 Output::Link(proof) => proof,
                 _ => unreachable!("the output matches the work"),
             });
-            (proof, waiting)
+            (shard, proof, waiting)
         }));
     }
 
-    fn handle_link(&mut self, (proof, waiting): LinkResult) {
-        let Some((recipient, answer)) = waiting else { return };
-        let blocked = self.deliveries.blocked.remove(&(recipient.node, recipient.part.shard));
+    fn handle_link(&mut self, (shard, proof, waiting): LinkResult) {
+        let Some((recipient, answer)) = waiting else {
+            return self.deliveries.background_link_shards.remove(shard);
+        };
+        let blocked = self.deliveries.blocked.remove(&(recipient.node, shard));
         match proof.and_then(|proof| Ok(answer.verify_link(&proof)?)) {
             Ok(answer) => self.accept_answer(recipient, answer),
             Err(error) => self.retry_parts(vec![recipient.part], error, Duration::ZERO),

@@ -35,7 +35,7 @@ impl Driver {
     }
 
     pub(super) fn send_batches(&mut self) {
-        if self.queue.is_empty() {
+        if self.queue.is_empty() || self.defer_for_handover() {
             return;
         }
         let previous_request_id = self.last_request_id;
@@ -64,6 +64,22 @@ impl Driver {
         if self.last_request_id != previous_request_id {
             self.send_due_probes();
         }
+    }
+
+    /// Returns whether all jobs wait, because a faster coordinator takes over once the requests in
+    /// progress end. Its first answers would otherwise supersede theirs, and all would be repeated.
+    fn defer_for_handover(&mut self) -> bool {
+        let Some((node, won_at)) = self.pool.probe_winner else { return false };
+        let deadline = won_at + self.hedging.compute_delay(Class::Read, 0, Duration::ZERO);
+        let is_busy = self.deliveries.is_verifying()
+            || self.attempts.values().any(|attempt| !attempt.is_probe);
+        if is_busy && self.now < deadline {
+            self.timer.schedule(deadline);
+            return true;
+        }
+        self.pool.probe_winner = None;
+        self.pool.prefer_coordinator(node);
+        false
     }
 
     /// Returns whether the jobs of `class` for the coordinator at `index` wait for more to join them.

@@ -123,6 +123,8 @@ pub(super) struct Pool {
     fixed_coordinator: Option<NodeId>,
     /// In order of preference.
     pub(super) coordinators: Vec<Coordinator>,
+    /// The node that won the probes and when, until it becomes the preferred coordinator.
+    pub(super) probe_winner: Option<(NodeId, Instant)>,
     connector: Option<Connector>,
     /// Nodes whose connection failed, the most recent last. New connections try them last.
     failed_nodes: Vec<NodeId>,
@@ -142,6 +144,7 @@ impl Pool {
             cell_index,
             manifest,
             coordinators: Vec::new(),
+            probe_winner: None,
             connector: None,
             failed_nodes: Vec::new(),
             probe_at: now + add_jitter(PROBE_INTERVAL_MIN),
@@ -309,14 +312,14 @@ impl Pool {
         self.probe_at =
             now + compute_backoff(PROBE_INTERVAL_MIN, doubling_count, PROBE_INTERVAL_MAX);
         (self.probe_count, self.dispatch_count) = (self.probe_count + 1, 0);
-        self.prefer_fastest();
+        self.compare_probes(now);
         self.request_connection(now, timer);
         let has_choice = self.coordinators.len() > 1;
         let probed = self.coordinators.iter().filter(|it| has_choice && !it.is_silent);
         probed.map(|coordinator| coordinator.node).collect()
     }
 
-    fn prefer_fastest(&mut self) {
+    fn compare_probes(&mut self, now: Instant) {
         let Some(preferred_latency) = self.coordinators.first().map(|it| it.probe_latency) else {
             return;
         };
@@ -327,10 +330,13 @@ impl Pool {
             });
             coordinator.probe_win_count = if has_won { coordinator.probe_win_count + 1 } else { 0 };
         }
-        let winner = self.coordinators.iter().position(|it| it.probe_win_count >= PROBE_WIN_COUNT);
-        if let Some(index) = winner {
-            self.coordinators.swap(0, index);
-            self.coordinators.iter_mut().for_each(|coordinator| coordinator.probe_win_count = 0);
-        }
+        let winner = self.coordinators.iter().find(|it| it.probe_win_count >= PROBE_WIN_COUNT);
+        self.probe_winner = winner.map(|winner| (winner.node, now));
+    }
+
+    /// Makes `node` the preferred coordinator, if it is still connected.
+    pub(super) fn prefer_coordinator(&mut self, node: NodeId) {
+        self.coordinators.sort_by_key(|coordinator| coordinator.node != node);
+        self.coordinators.iter_mut().for_each(|coordinator| coordinator.probe_win_count = 0);
     }
 }

@@ -64,6 +64,48 @@ async fn late_read_leaves_a_responsive_node_only_when_a_later_request_overtakes_
 }
 
 #[tokio::test]
+async fn move_to_a_faster_coordinator_repeats_no_request() {
+    const STEP: Duration = Duration::from_millis(2);
+    let cluster = Cluster::start(1).await;
+    let (client, started_at) = (cluster.create_client(), Instant::now());
+    let mut exchanges = cluster.intercept_next_node();
+    let _clock_guard = freeze_clock();
+    for round_index in 0.. {
+        assert!(started_at.elapsed() < OPTIONS.timeout, "the client never left the slow node");
+        // The first node answers each request late, at the head of its arrival. The second check
+        // therefore supersedes the first if it goes to another node.
+        let (mut checks, mut held) = (JoinSet::new(), Vec::new());
+        for (check_index, client) in [client.clone(), client.clone()].into_iter().enumerate() {
+            cluster.ledger.lock().write(build_grant(round_index, check_index));
+            checks.spawn(async move { check_access(&client).await.unwrap() });
+            spawn_blocking(|| std::thread::sleep(STEP)).await.unwrap();
+            while let Ok(exchange) = exchanges.try_recv() {
+                held.push((exchange.build_response(), exchange));
+            }
+            advance(STEP).await;
+        }
+        let mut has_used_first_node = !held.is_empty();
+        held.into_iter().for_each(|(response, exchange)| exchange.send_response(response));
+        while !checks.is_empty() {
+            tokio::select! {
+                Some(result) = checks.join_next() => result.map(drop).unwrap(),
+                Some(exchange) = exchanges.recv() => {
+                    has_used_first_node = true;
+                    exchange.send_answer();
+                }
+                _ = spawn_blocking(|| std::thread::sleep(100 * STEP)) => advance(STEP).await,
+            }
+        }
+        if !has_used_first_node {
+            break;
+        }
+    }
+    let statistics = client.statistics();
+    // Only a stalled machine lets a request become late, and a hedge does cross replies.
+    assert!(statistics.retry_count == 0 || statistics.hedge_count > 0, "{statistics:?}");
+}
+
+#[tokio::test]
 async fn bulk_reads_are_paced_only_after_a_check_and_continue_without_answers() {
     let cluster = Cluster::start(1).await;
     let client = cluster.create_pinned_client();
