@@ -34,6 +34,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [tls](tls.md): the cost of 36,000 handshakes.
 - [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
 - [hedging](hedging.md): batching calls and repeating late requests.
+- [coordinator-handover](coordinator-handover.md): moving to a faster node without repeating requests.
 - [bulk-pacing](bulk-pacing.md): the latency of checks beside a reconciliation in one client.
 - [write-contention](write-contention.md): backoff for grants to a contended key.
 - [head-tracking](head-tracking.md): linking heads outside the lock.
@@ -54,4 +55,5 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [fault-test](fault-test.md): an independent check on real processes.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
+- [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.
