@@ -201,6 +201,17 @@ def test_included_proof_verifies_offline(cluster, agent, document, tmp_path):
     run_program("verify", path, "--nonce", nonce.hex(), "--config", cluster.config_path)
 
 
+def test_included_history_proof_verifies_offline(cluster, agent, document, tmp_path):
+    agent.post("/v1/grant", document=document, principal="user:ann", role="owner")
+    agent.post("/v1/trash", document=document)
+    result = agent.post("/v1/history", document=document, include_proof=True)
+    path = tmp_path / "proof.json"
+    path.write_text(json.dumps(result["proof"]))
+    verified = cluster.run_client("verify", path, "--nonce", result["nonce"])
+    assert len(verified["entries"]) == 2
+    assert verified["entries"] == result["entries"]
+
+
 def test_cursors_are_those_of_the_command_line(cluster, agent, tmp_path):
     path = tmp_path / "cursor.json"
     cluster.run_client("heads", "--save", path)

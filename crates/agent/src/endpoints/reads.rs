@@ -1,9 +1,10 @@
 //! The reads of one object: listings, statuses, membership and history.
 
-use freshledger_audit::read_history;
+use freshledger_audit::{History, read_history};
 use freshledger_protocol::{InputError, ObjectKey};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
+use serde_json::value::RawValue;
 
 use super::State;
 use crate::input::{Account, Document, Group};
@@ -40,6 +41,17 @@ pub(crate) struct HistoryInput {
     document: Option<Document>,
     group: Option<Group>,
     account: Option<Account>,
+    #[serde(default)]
+    include_proof: bool,
+}
+
+#[derive(Serialize)]
+struct ProvenHistoryOutput {
+    #[serde(flatten)]
+    history: History,
+    #[serde(with = "hex")]
+    nonce: [u8; 32],
+    proof: Box<RawValue>,
 }
 
 pub(crate) async fn handle_acl(state: &State, input: DocumentInput) -> ApiResult {
@@ -69,6 +81,18 @@ async fn read_status(state: &State, object: ObjectKey) -> ApiResult {
 
 pub(crate) async fn handle_history(state: &State, input: HistoryInput) -> ApiResult {
     let object = match (input.document, input.group, input.account) {
+        (Some(document), None, None) if input.include_proof => {
+            let saved =
+                state.client.with_bulk_priority().read_history_with_proof(&document.0).await?;
+            return Ok(build_success(&ProvenHistoryOutput {
+                history: History::from_saved(&saved)?,
+                nonce: saved.header_read.nonce().0,
+                proof: RawValue::from_string(saved.to_json()).expect("a proof is JSON"),
+            }));
+        }
+        _ if input.include_proof => {
+            Err(InputError::new("include_proof", "expected a document, and no group or account"))?
+        }
         (Some(document), None, None) => ObjectKey::for_document(&document.0),
         (None, Some(group), None) => ObjectKey::for_group(&group.0),
         (None, None, Some(account)) => ObjectKey::for_account(&account.0),
