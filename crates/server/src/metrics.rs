@@ -15,6 +15,33 @@ fn build_latency_histogram() -> Histogram {
     Histogram::new(exponential_buckets(0.025 / 256.0, 2.0, 18))
 }
 
+fn get_reason(refusal: &Refusal) -> &'static str {
+    match refusal {
+        Refusal::Overloaded { .. } => "overloaded",
+        Refusal::NotActive => "not_active",
+        Refusal::Lagging => "lagging",
+        Refusal::NoQuorum => "no_quorum",
+        Refusal::Storage(_) => "storage",
+        Refusal::ManifestOutdated(_) => "manifest_outdated",
+        Refusal::Unauthorized(_) => "unauthorized",
+        Refusal::Invalid(_) => "invalid",
+    }
+}
+
+/// Starts the series that an alert uses at 0, because `rate` ignores a series' first sample.
+fn build_refusal_counters() -> Family<Label, Counter> {
+    let counters = Family::default();
+    let alerted = [
+        Refusal::Overloaded { retry_after_ms: 0 },
+        Refusal::NoQuorum,
+        Refusal::Storage(String::new()),
+    ];
+    for refusal in &alerted {
+        drop(counters.get_or_create(&[("reason", get_reason(refusal))]));
+    }
+    counters
+}
+
 /// Clones update the same values.
 #[derive(Clone)]
 pub(crate) struct Metrics {
@@ -43,7 +70,7 @@ impl Metrics {
             tls_expiry_unix_seconds: Gauge::default(),
             dropped_log_lines: Counter::default(),
             response_bytes: Counter::default(),
-            refusals: Family::default(),
+            refusals: build_refusal_counters(),
             request_seconds: Family::new_with_constructor(build_latency_histogram),
         }
     }
@@ -60,17 +87,7 @@ impl Metrics {
     }
 
     pub(crate) fn count_refusal(&self, refusal: &Refusal) {
-        let reason = match refusal {
-            Refusal::Overloaded { .. } => "overloaded",
-            Refusal::NotActive => "not_active",
-            Refusal::Lagging => "lagging",
-            Refusal::NoQuorum => "no_quorum",
-            Refusal::Storage(_) => "storage",
-            Refusal::ManifestOutdated(_) => "manifest_outdated",
-            Refusal::Unauthorized(_) => "unauthorized",
-            Refusal::Invalid(_) => "invalid",
-        };
-        self.refusals.get_or_create(&[("reason", reason)]).inc();
+        self.refusals.get_or_create(&[("reason", get_reason(refusal))]).inc();
     }
 
     pub(crate) fn register_in(self, registry: &mut Registry) {

@@ -9,8 +9,6 @@ use crate::support::{TestCluster, wait_until};
 fn alerts_and_dashboard_use_only_exported_metrics() {
     let cluster = TestCluster::start();
     cluster.run_successfully("grant plan user:alice editor --node 1");
-    cluster.run_successfully("credential revoke writer --dir .");
-    cluster.wait_until_unauthorized("heads --node 1");
     let mut metrics = String::new();
     let mut scrape_metrics = || {
         metrics += &fetch_endpoint(&cluster, NodeId(1), "/metrics").ok()?.1;
