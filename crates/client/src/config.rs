@@ -41,6 +41,14 @@ impl ClientConfig {
 
     fn parse(text: &str) -> Result<Self, String> {
         let config: Self = toml::from_str(text).map_err(|error| describe_error(text, &error))?;
+        let files = [
+            ("credential_file", &config.credential_file),
+            ("manifest_file", &config.manifest_file),
+            ("head_file", &config.head_file),
+        ];
+        if let Some((field, _)) = files.iter().find(|(_, path)| path.file_name().is_none()) {
+            return Err(format!("invalid {field}: expected the path of a file"));
+        }
         let is_address = |seed: &str| {
             seed.rsplit_once(':')
                 .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
@@ -107,6 +115,7 @@ mod tests {
             (text.replace("head_file", "heads"), "unknown field `heads`"),
             (text.replace("head_file = 'c/d'", ""), "missing field `head_file`"),
             (text.replace("'c/d'", "7"), "line 4: invalid head_file"),
+            (text.replace("'c/d'", "''"), "invalid head_file: expected the path"),
             (text.replacen("ab", "", 1), "line 1: invalid root_key"),
             (text + "seeds = ['localhost']", "invalid seeds: \"localhost\""),
             ("freshledger-credential v1 secret".to_owned(), "line 1"),
