@@ -2,6 +2,7 @@
 
 mod change_row;
 mod client_arguments;
+mod cluster_arguments;
 mod commands;
 mod exit;
 mod output;

@@ -10,8 +10,8 @@ use freshledger_protocol::{CredentialId, CredentialRole, ObjectStatus};
 use futures_util::future::try_join_all;
 use serde_json::json;
 
-use super::cluster::DirectoryArgument;
 use crate::client_arguments::ClientArguments;
+use crate::cluster_arguments::DirectoryArgument;
 use crate::output::{Report, format_table};
 use crate::values::{parse_duration, parse_keyword};
 

@@ -5,8 +5,6 @@ mod audit;
 mod changes;
 mod check;
 mod cluster;
-mod cluster_replace;
-mod cluster_status;
 mod credential;
 mod demo;
 mod group;

@@ -81,6 +81,15 @@ fn failed_init_names_the_cause_and_leaves_nothing() {
 }
 
 #[test]
+fn restart_of_real_hosts_needs_a_command() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    fs::write(path.join("topology.toml"), TOPOLOGY).unwrap();
+    run_command(path, "cluster init --dir . --topology topology.toml").expect_code(0);
+    run_command(path, "cluster restart --dir .").expect_error(2, "pass --command");
+}
+
+#[test]
 fn topology_yields_relocatable_node_directories() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();

@@ -8,7 +8,7 @@ use freshledger_cluster::{Address, SuccessorOptions};
 use freshledger_protocol::{Member, NodeId};
 use serde_json::json;
 
-use super::cluster::{DirectoryArgument, build_launcher};
+use crate::cluster_arguments::{DirectoryArgument, build_launcher};
 use crate::output::{Report, print_diagnostic};
 use crate::values::{parse_duration, parse_node_id};
 

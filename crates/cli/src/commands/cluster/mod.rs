@@ -1,0 +1,52 @@
+//! The `cluster` commands.
+
+mod certificates;
+mod replace;
+mod restart;
+mod start;
+mod status;
+
+use clap::Subcommand;
+use serde_json::json;
+
+use crate::cluster_arguments::DirectoryArgument;
+use crate::output::Report;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum ClusterCommand {
+    /// Write the keys, manifest, configurations and data directories of a new cluster
+    Init(start::InitArguments),
+    /// Initialize DIR if it is new, start its nodes, and wait until every replica is active
+    Up(start::UpArguments),
+    /// Show an unverified view of the nodes, cells and shards
+    Status(DirectoryArgument),
+    /// Replace a member with one that has a new key, online; repeat the command to resume
+    Replace(replace::ReplaceArguments),
+    /// Restart the nodes one at a time
+    Restart(restart::RestartArguments),
+    /// Give nodes new TLS keys and certificates, which they reload without a restart
+    RenewCertificates(certificates::RenewArguments),
+    /// Stop the nodes and keep the data
+    Down(DirectoryArgument),
+}
+
+pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Report> {
+    match command {
+        ClusterCommand::Init(arguments) => start::run_init(&arguments),
+        ClusterCommand::Up(arguments) => start::run_up(&arguments),
+        ClusterCommand::Status(directory) => {
+            let status = directory.open_cluster()?.get_status()?;
+            Ok(Report::new(status::format_status(&status), status))
+        }
+        ClusterCommand::Replace(arguments) => replace::run_replace(arguments),
+        ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),
+        ClusterCommand::RenewCertificates(arguments) => {
+            certificates::renew_certificates(&arguments)
+        }
+        ClusterCommand::Down(directory) => {
+            let stopped_count = directory.open_cluster()?.stop_all_nodes()?;
+            let text = format!("Nodes stopped: {stopped_count}. The data is kept.");
+            Ok(Report::new(text, json!({ "stopped_count": stopped_count })))
+        }
+    }
+}
