@@ -37,9 +37,17 @@ unsafe impl GlobalAlloc for Allocator {
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let layout = SizeClass::for_layout(layout).map_or(layout, SizeClass::get_layout);
-        // SAFETY: the size is not zero.
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        let class = SizeClass::for_layout(layout);
+        // SAFETY: a cached block holds `layout.size()` bytes, and neither layout's size is zero.
+        unsafe {
+            match class.and_then(pop_block) {
+                Some(block) => {
+                    block.write_bytes(0, layout.size());
+                    block
+                }
+                None => MiMalloc.alloc_zeroed(class.map_or(layout, SizeClass::get_layout)),
+            }
+        }
     }
 
     #[inline]
