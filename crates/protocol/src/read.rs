@@ -79,16 +79,14 @@ impl Read {
         object
     }
 
-    /// Lists the keys at which this read starts: the header's, and any entry's.
+    /// Returns the key at which this read's last query starts.
     #[inline]
-    pub fn list_keys(&self) -> impl Iterator<Item = Key> {
-        let position = match self {
-            Self::Header { .. } => None,
-            Self::Entry { position, .. } | Self::Access { position, .. } => Some(position),
-            Self::List { start, .. } => Some(start),
-        };
-        let positions = std::iter::once(&EntryPosition::HEADER).chain(position);
-        positions.map(|position| self.object().to_entry_key(position))
+    pub fn to_start_key(&self) -> Key {
+        self.object().to_entry_key(match self {
+            Self::Header { .. } => &EntryPosition::HEADER,
+            Self::Entry { position, .. } | Self::Access { position, .. } => position,
+            Self::List { start, .. } => start,
+        })
     }
 
     /// Appends the state tree queries that answer this read.

@@ -11,10 +11,13 @@ use super::{Key, StateTree};
 /// Enough descents that a node has arrived when its turn comes again.
 const LANE_COUNT: usize = 48;
 const CACHE_LINE_BYTES: usize = 64;
+/// Keys are digests, so a branch that extends its parent's prefix by more is the root of an object.
+const OBJECT_EXTENSION_BITS_MIN: u16 = 64;
 
 type Lane<'a> = (&'a Node, Key);
 
-/// Prefetches the resident nodes that a proof of each key in its tree reads. It never blocks.
+/// Prefetches the resident nodes that a proof of each key in its tree reads, and the first record of
+/// the object that holds the key. It never blocks.
 pub fn prefetch_paths<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>) {
     let mut lanes = Vec::with_capacity(LANE_COUNT);
     // Unlike a `for` loop, `for_each` compiles nested iterators to nested loops.
@@ -106,15 +109,22 @@ fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
 }
 
 fn prefetch_records(page: &Page, key: &Key) {
-    let mut subtree = page.get_root();
+    let prefetch_record = |index| {
+        prefetch_slice(page.get_key(index));
+        prefetch_slice(page.get_value(index));
+    };
+    let (mut subtree, mut depth) = (page.get_root(), 0);
     while !subtree.is_leaf() {
-        let side = get_bit(key, page.get_bit_count(subtree));
+        let bit_count = page.get_bit_count(subtree);
+        if bit_count > depth + OBJECT_EXTENSION_BITS_MIN {
+            prefetch_record(subtree.start);
+        }
+        let side = get_bit(key, bit_count);
         prefetch_slice(page.get_hash(page.get_child(subtree, 1 - side)));
-        subtree = page.get_child(subtree, side);
+        (subtree, depth) = (page.get_child(subtree, side), bit_count);
         prefetch_line(page.get_key(subtree.start));
     }
-    prefetch_slice(page.get_key(subtree.start));
-    prefetch_slice(page.get_value(subtree.start));
+    prefetch_record(subtree.start);
 }
 
 /// Prefetches every cache line of `items`, whose elements are smaller than a line.

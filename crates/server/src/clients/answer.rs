@@ -5,7 +5,7 @@ use std::sync::Arc;
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess, prefetch_paths};
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
-use freshledger_protocol::{Credential, Read, ShardId, ShardMask};
+use freshledger_protocol::{Credential, ShardId, ShardMask};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::{ProveError, prove_shard};
 
@@ -14,6 +14,8 @@ use super::ClientService;
 /// A response ends with the answer that reaches this size. The limits on a request bound only one
 /// shard's answer, so the answers of many shards could exceed the limit on a frame.
 const RESPONSE_SPLIT_BYTES: usize = 1 << 20;
+/// The reads that are prefetched together. Their paths stay in the L1 cache until they are proven.
+const PREFETCH_READ_COUNT: usize = 32;
 
 /// Everything needed to prove one shard's answer at a certified head.
 pub(super) struct AnswerJob {
@@ -29,7 +31,7 @@ pub(crate) type Answer = Result<ShardAnswer, Refusal>;
 
 impl AnswerJob {
     /// Returns `None` if the answer needs a disk read.
-    pub(super) fn prove_cached(&self, service: &ClientService) -> Option<Answer> {
+    fn prove_cached(&self, service: &ClientService) -> Option<Answer> {
         match self.prove(service, PageAccess::CachedOnly) {
             Err(error) if error.is_not_cached() => None,
             result => {
@@ -63,15 +65,38 @@ impl AnswerJob {
     }
 }
 
-/// Overlaps the cache misses of all `shards` of a request, each of which has only a few reads.
-pub(super) fn prefetch_reads<'a>(
-    shards: impl Iterator<Item = (&'a ShardRequest, &'a Arc<ShardVersion>)>,
-    credential_key: &Key,
-) {
-    prefetch_paths(shards.flat_map(|(request, version)| {
-        let keys = request.reads.iter().flat_map(Read::list_keys).chain([*credential_key]);
-        keys.map(|key| (&version.state, key))
+/// Returns the answers of `jobs` that need no disk read, and the other jobs.
+pub(super) fn prove_cached_jobs(
+    service: &ClientService,
+    jobs: Vec<AnswerJob>,
+) -> (Vec<(ShardId, Answer)>, Vec<AnswerJob>) {
+    let (mut answers, mut disk_jobs) = (Vec::with_capacity(jobs.len()), Vec::new());
+    let mut jobs = jobs.into_iter();
+    while jobs.len() > 0 {
+        let job_count = prefetch_first_jobs(jobs.as_slice());
+        for job in jobs.by_ref().take(job_count) {
+            match job.prove_cached(service) {
+                Some(answer) => answers.push((job.request.shard, answer)),
+                None => disk_jobs.push(job),
+            }
+        }
+    }
+    (answers, disk_jobs)
+}
+
+/// Overlaps the cache misses of several shards, each of which has only a few reads. Returns the
+/// number of those `jobs`.
+fn prefetch_first_jobs(jobs: &[AnswerJob]) -> usize {
+    let mut read_count = 0;
+    let last_index = jobs.iter().position(|job| {
+        read_count += job.request.reads.len();
+        read_count >= PREFETCH_READ_COUNT
+    });
+    let jobs = last_index.map_or(jobs, |index| &jobs[..=index]);
+    prefetch_paths(jobs.iter().flat_map(|AnswerJob { request, version, .. }| {
+        request.reads.iter().map(|read| (&version.state, read.to_start_key()))
     }));
+    jobs.len()
 }
 
 /// Yields the answers of each response.

@@ -22,7 +22,9 @@ use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use super::admission::{Class, ConnectionCosts, Permit, REQUEST_COST, estimate_cost};
-use super::answer::{Answer, AnswerJob, build_consistency_response, prefetch_reads, split_answers};
+use super::answer::{
+    Answer, AnswerJob, build_consistency_response, prove_cached_jobs, split_answers,
+};
 use super::answer_queue::AnswerQueue;
 use super::{ClientService, Completion, CompletionSender};
 use crate::core_loop::Event;
@@ -284,10 +286,8 @@ impl Session {
             certified;
         let shards = versions.iter().map(|version| version.head.shard).collect();
         let mut pending = self.take_shards(handle, shards);
-        let requests = pending.shards.iter().map(|shard| &shard.request);
-        prefetch_reads(requests.zip(&versions), &self.credential_key);
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
-        let (mut answers, mut disk_jobs) = (Vec::with_capacity(versions.len()), Vec::new());
+        let mut jobs = Vec::with_capacity(versions.len());
         for (mut shard, version) in std::mem::take(&mut pending.shards).into_iter().zip(versions) {
             let undecided_count = shard.request.writes.len() - shard.write_leaf_indexes.len();
             shard.write_leaf_indexes.extend(write_leaf_indexes.by_ref().take(undecided_count));
@@ -303,19 +303,16 @@ impl Session {
                 self.service.certified_sizes[index].fetch_max(size, Ordering::Relaxed);
             }
             let PendingShard { request, write_leaf_indexes } = shard;
-            let job = AnswerJob {
+            jobs.push(AnswerJob {
                 credential: self.credential,
                 credential_key: self.credential_key,
                 request,
                 version,
                 write_leaf_indexes,
                 linked_size,
-            };
-            match job.prove_cached(&self.service) {
-                Some(answer) => answers.push((job.request.shard, answer)),
-                None => disk_jobs.push(job),
-            }
+            });
         }
+        let (answers, disk_jobs) = prove_cached_jobs(&self.service, jobs);
         let (id, permit) = (pending.id, Arc::clone(&pending.permit));
         self.start_batch(ResponseContext { id, round, nonce_index, permit }, answers, disk_jobs);
         if !pending.shards.is_empty() {

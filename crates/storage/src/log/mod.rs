@@ -124,13 +124,13 @@ impl Log {
     }
 
     /// Returns a reader that may wait for the disk or the archive. It must not run in an async task.
-    pub fn blocking_reader(&self) -> LogReader {
-        LogReader { log: self.clone(), mode: ReadMode::Blocking }
+    pub fn blocking_reader(&self) -> LogReader<'_> {
+        LogReader { log: self, mode: ReadMode::Blocking }
     }
 
     /// Returns a reader that fails with `ReadError::NotCached` instead of waiting for the disk.
-    pub fn cached_reader(&self) -> LogReader {
-        LogReader { log: self.clone(), mode: ReadMode::CachedOnly }
+    pub fn cached_reader(&self) -> LogReader<'_> {
+        LogReader { log: self, mode: ReadMode::CachedOnly }
     }
 
     /// Appends a leaf, whose hash must be `leaf_hash`. Readers see it at once; it is written in a

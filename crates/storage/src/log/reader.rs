@@ -19,12 +19,12 @@ const RESTORE_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A cheaply cloneable reader. It sees every leaf whose [`Log::append`] has returned.
 #[derive(Clone)]
-pub struct LogReader {
-    pub(super) log: Log,
+pub struct LogReader<'a> {
+    pub(super) log: &'a Log,
     pub(super) mode: ReadMode,
 }
 
-impl HashReader for LogReader {
+impl HashReader for LogReader<'_> {
     fn read_hashes(&self, subtrees: &[Subtree]) -> Result<Vec<Hash>, ReadError> {
         let mut hashes = Vec::with_capacity(subtrees.len());
         let mut missing_indexes = Vec::new();
@@ -55,7 +55,7 @@ impl HashReader for LogReader {
     }
 }
 
-impl LeafReader for LogReader {
+impl LeafReader for LogReader<'_> {
     fn read_leaves(
         &self,
         start: u64,
@@ -102,7 +102,7 @@ impl LeafBatch {
     }
 }
 
-impl LogReader {
+impl LogReader<'_> {
     fn read_file(
         &self,
         kind: FileKind,

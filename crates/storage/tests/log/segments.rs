@@ -47,7 +47,8 @@ fn reads_syncs_and_scrubs_run_during_appends() {
 #[test]
 fn cached_reader_serves_recent_leaves_without_files() {
     let fixture = Fixture::new();
-    let reader = fixture.create_log(SIZE).cached_reader();
+    let log = fixture.create_log(SIZE);
+    let reader = log.cached_reader();
     fs::remove_dir_all(fixture.directory.path().join("log")).unwrap();
     assert_readable(&reader, SIZE - 1000..SIZE);
     assert_eq!(prove_consistency(&reader, 5, SIZE), Err(ReadError::NotCached));
