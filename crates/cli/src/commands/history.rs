@@ -7,7 +7,7 @@ use freshledger_audit::{History, read_history};
 use freshledger_client::SavedHistory;
 use freshledger_protocol::ObjectKey;
 use freshledger_transport::{FileAccess, write_file_atomically};
-use serde_json::json;
+use serde::Serialize;
 
 use crate::change_row::format_change_row;
 use crate::client_arguments::ClientArguments;
@@ -33,8 +33,7 @@ pub(crate) fn run_history(arguments: &HistoryArguments, is_json: bool) -> anyhow
             Ok(client.with_bulk_priority().read_history_with_proof(&document).await?)
         })?;
         write_file_atomically(path, saved.to_json().as_bytes(), FileAccess::Private)?;
-        let (text, json) = describe_saved_history(&saved)?;
-        return Ok(Report::new(text, json));
+        return print_saved_history(&saved, is_json);
     }
     let object = ObjectKey::for_document(&document);
     let history =
@@ -44,20 +43,25 @@ pub(crate) fn run_history(arguments: &HistoryArguments, is_json: bool) -> anyhow
     print_line(&text).map(|_| Report::empty())
 }
 
-/// Returns the text and the JSON of `saved`, each with the nonce that verifies it.
-pub(crate) fn describe_saved_history(
-    saved: &SavedHistory,
-) -> anyhow::Result<(String, serde_json::Value)> {
-    let history = History::from_saved(saved)?;
-    let (document, nonce) = (&saved.document, hex::encode(saved.header_read.nonce().0));
-    let History { shard, size, .. } = history;
-    let text = format!(
-        "history of {document} (shard {shard}, size {size}, nonce {nonce})\n{}",
-        format_history(&history)
-    );
-    let mut json = json!(history);
-    (json["document"], json["nonce"]) = (document.as_str().into(), nonce.into());
-    Ok((text, json))
+/// Prints what `saved` proves, with the nonce for which it is valid.
+pub(crate) fn print_saved_history(saved: &SavedHistory, is_json: bool) -> anyhow::Result<Report> {
+    #[derive(Serialize)]
+    struct Output<'a> {
+        valid: bool,
+        document: &'a str,
+        nonce: &'a str,
+        #[serde(flatten)]
+        history: &'a History,
+    }
+    let history = &History::from_saved(saved)?;
+    let (document, nonce) = (saved.document.as_str(), &hex::encode(saved.header_read.nonce().0));
+    let text = if is_json {
+        serde_json::to_string(&Output { valid: true, document, nonce, history })?
+    } else {
+        let (shard, size, table) = (history.shard, history.size, format_history(history));
+        format!("valid: history of {document} (shard {shard}, size {size}, nonce {nonce})\n{table}")
+    };
+    print_line(&text).map(|_| Report::empty())
 }
 
 fn format_history(history: &History) -> String {

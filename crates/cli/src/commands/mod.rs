@@ -96,7 +96,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::DocumentStatus(arguments) => read::run_document_status(&arguments),
         Command::AccountStatus(arguments) => read::run_account_status(&arguments),
         Command::Heads(arguments) => read::run_heads(&arguments),
-        Command::Verify(arguments) => verify::run_verify(&arguments),
+        Command::Verify(arguments) => verify::run_verify(&arguments, is_json),
         Command::Import(arguments) => import::run_import(&arguments),
         Command::Reconcile(arguments) => reconcile::run_reconcile(&arguments, is_json),
         Command::Changes(arguments) => changes::run_changes(&arguments, is_json),

@@ -10,7 +10,7 @@ use hex::FromHex;
 use serde_json::json;
 
 use super::check::{build_check_json, describe_decision};
-use super::history::describe_saved_history;
+use super::history::print_saved_history;
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
@@ -33,7 +33,7 @@ fn parse_hex(text: &str) -> Result<[u8; 32], &'static str> {
     FromHex::from_hex(text.trim()).map_err(|_| "expected 64 hex digits")
 }
 
-pub(crate) fn run_verify(arguments: &VerifyArguments) -> anyhow::Result<Report> {
+pub(crate) fn run_verify(arguments: &VerifyArguments, is_json: bool) -> anyhow::Result<Report> {
     let root_key = match arguments.root_key {
         Some(bytes) => PublicKey(bytes),
         None => arguments.client.load_config()?.root_key,
@@ -52,11 +52,7 @@ pub(crate) fn run_verify(arguments: &VerifyArguments) -> anyhow::Result<Report> 
             let text = format!("valid: {} on {}: {decision}", saved.principal, saved.document);
             return Ok(Report::new(text, json));
         }
-        VerifiedFile::History(saved) => {
-            let (text, mut json) = describe_saved_history(&saved)?;
-            json["valid"] = true.into();
-            return Ok(Report::new(format!("valid: {text}"), json));
-        }
+        VerifiedFile::History(saved) => return print_saved_history(&saved, is_json),
         VerifiedFile::Fork(evidence) => ("fork", evidence),
         VerifiedFile::ReportedRollback(evidence) => ("reported_rollback", evidence),
     };

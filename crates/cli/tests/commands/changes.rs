@@ -104,12 +104,12 @@ fn history_lists_every_write_to_the_document_and_no_other() {
 fn saved_history_verifies_offline_only_for_its_nonce() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("grant a user:a editor; trash b; revoke a user:a");
-    let mut expected = cluster.run_successfully("history a --save-proof proof");
+    let expected = cluster.run_successfully("history a --save-proof proof");
     assert_eq!(expected["entries"], cluster.run_successfully("history a")["entries"]);
     assert_eq!(list_field(&expected["entries"], "index"), [0, 2]);
 
     cluster.kill_nodes(&[1, 2, 3, 4, 5].map(NodeId)).unwrap();
-    expected["valid"] = true.into();
+    assert_eq!(expected["valid"], true);
     let nonce = expected["nonce"].as_str().unwrap();
     assert_eq!(cluster.run_successfully(&format!("verify proof --nonce {nonce}")), expected);
     cluster.run_json(&format!("verify proof --nonce {}", "0".repeat(64))).expect_code(4);
