@@ -92,6 +92,7 @@ mod tests {
 
     #[test]
     fn block_of_another_thread_is_reused_first() {
+        (0..2).for_each(|_| drop(std::hint::black_box(vec![1_u8; 6_000])));
         let block = thread::spawn(|| vec![1_u8; 6_000]).join().unwrap();
         let address = block.as_ptr().addr();
         drop(block);
@@ -101,7 +102,7 @@ mod tests {
 
     #[test]
     fn zeroed_block_holds_no_earlier_contents() {
-        for size in (1..20_000).step_by(7) {
+        for size in (1..20_000).step_by(3) {
             drop(std::hint::black_box(vec![1_u8; size]));
             assert!(vec![0_u8; size].iter().all(|&byte| byte == 0), "size {size}");
         }
