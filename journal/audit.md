@@ -35,6 +35,17 @@ not share it.
 Printing cost more than verifying. Escaping control characters by copying runs instead of single characters took
 2.07 million JSON lines from 7.7, 6.9 and 6.4 s of CPU to 5.8, 5.7 and 4.8 s, in alternating runs.
 
+## History: saving the proofs
+`history` verified each leaf's inclusion and then discarded the proof, so its output convinced nobody else.
+
+| option | verdict |
+| --- | --- |
+| an RFC 6962 path beside each entry | nodes send multi-leaf proofs; about 20 hashes for each entry; shows nothing about completeness or freshness |
+| **the certified responses, as in a saved check** | chosen; the header's proof makes the list complete, and checks and histories share one recorder |
+
+The file takes 300 bytes for each of 50,005 adjacent leaves, as hex. Building the text and the JSON of the output together
+cost 1.6 s of CPU and 247 MiB for that history; building only the requested one costs 0.26 s and 117 MiB.
+
 ## A fork from a power of two
 RFC 6962 omits the old root from a consistency proof when the old size is a power of two. A client on another branch
 then saw only a proof that failed, which shows nothing to a third party.

@@ -22,7 +22,7 @@ Only the chosen options were built, so the others have no numbers.
 
 ## Can it fail?
 
-The checker's 18 tests use histories written by hand, with planted defects. To test the whole tool, the
+The checker's 18 tests use scripted histories, with planted defects. To test the whole tool, the
 library was changed once so that a slow disk's WAL sync returned without syncing. `power-loss-at-write`
 then returned a revoked grant, and the checker reported 26 violations of P1, 76 of P2 and 1,109 of P3.
 
