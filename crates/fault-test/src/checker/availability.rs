@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use freshledger_client::ClientOptions;
 use rayon::prelude::*;
 
 use super::{FaultSummary, Property, Shard, Violations};
@@ -71,11 +72,17 @@ pub(super) fn measure_gaps(
 }
 
 /// Lists 0, the times of the shard's answers, and the start of its last call if that is later.
+///
+/// A restore returns its partial results only at its timeout, long after the shard answered. So
+/// the `end_ns` of a call that took as long as the default timeout does not end a gap.
 fn list_answer_times(shard: &Shard<'_>, is_write: bool) -> Vec<u64> {
     let operations =
         shard.operations.iter().filter(|it| matches!(it.call, Call::Write(_)) == is_write);
     let last_start_ns = operations.clone().map(|operation| operation.start_ns).max();
-    let answers = operations.filter(|operation| operation.reply.is_answer());
+    let timeout = ClientOptions::default().timeout;
+    let answers = operations.filter(|it| {
+        it.reply.is_answer() && Duration::from_nanos(it.end_ns - it.start_ns) < timeout
+    });
     let mut times: Vec<_> = answers.map(|it| it.end_ns).chain([0]).collect();
     times.sort_unstable();
     times.extend(last_start_ns.filter(|start_ns| Some(start_ns) > times.last()));

@@ -241,3 +241,17 @@ fn report_has_the_longest_gap_that_overlaps_each_fault() {
     assert_eq!(faults["pause"].read_gap_max, Duration::from_nanos(30));
     assert_eq!(faults["pause"].fault_count, 2);
 }
+
+#[test]
+fn answer_returned_at_the_timeout_does_not_end_a_gap() {
+    // Reads are answered at 25 ns and at 7 s. One that began in between returns after 5 s.
+    let mut script = build_revoked();
+    for _ in 0..3 {
+        script = script.add_check(2, Some(1), None);
+    }
+    let [.., late, last] = &mut script.history.operations[..] else { unreachable!() };
+    late.end_ns = late.start_ns + 5_000_000_000;
+    (last.start_ns, last.end_ns) = (7_000_000_000, 7_000_000_025);
+    script.history.faults.push(Fault { name: "kill".into(), start_ns: 30, end_ns: 6_000_000_000 });
+    assert_eq!(script.build_report().faults["kill"].read_gap_max, Duration::from_secs(7));
+}
