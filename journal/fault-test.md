@@ -71,7 +71,7 @@ check of a restoring client as one operation.
 | 10 | 2 | 400 | damaged disks and `mixed` | 237,788 | 89 |
 
 These are the longest gaps of one shard in the run with seed 2. They mostly measure the machine:
-`tampering-proxy` fails no node.
+`tampering-proxy` fails no node. Read gaps above 5 s may be too low; see the end of this page.
 
 | Fault | Reads, ms | Writes, ms |
 | --- | --- | --- |
@@ -85,3 +85,68 @@ These are the longest gaps of one shard in the run with seed 2. They mostly meas
 | `kill-all` (over 1 s without a majority) | 2,342 | 4,467 |
 | `full-disks`, the longest write gap | 2,295 | 8,519 |
 | `vouch`, the longest read gap (over 2 s without a majority) | 5,278 | 5,312 |
+
+## Runs on separate machines
+
+One machine cannot show a real loss of the page cache, TCP's behavior after a partition, clients that reach only some
+nodes, or clock jumps. These runs used five 4-core AMD EPYC VMs in zones of 2, 2 and 1, two spares, and an 8-core VM for
+`record`: release build `eba1c86`, 64 shards, ext4, and the default 10,000 writes/s, 10,000 reads/s and 20 restores/s.
+The network is tunneled and uses the nodes' cores; no delay was added between zones.
+
+A power loss killed the process without closing its connections and dropped the unsynced writes, below the file system.
+The runtime directory was then deleted. A no-majority interval was timed on the recording machine, after its fault was
+in force and before the repair began. `audit` replayed the final log of each run, and found it valid.
+
+| Run | Duration | Faults | Operations | Acknowledged writes | Unknown outcomes | Begun without a majority | Result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 530 s | 23 of the 25 below, one of them in part | 11,192,796 | 3,896,481 | 82,238 | | invalid; see below |
+| 2 | 530 s | the 25 below | 10,930,196 | 3,779,107 | 95,930 | 148,302 | no violation |
+| 3 | 250 s | 12 power losses of all five and 8 of one, at random; two disks at 1,000 IOPS | 4,811,759 | 1,685,209 | 48,931 | not marked | no violation |
+
+No node panicked or exited by itself. In run 3 power returned after 1 to 1.5 s, and the longest gaps were 6.0 s for reads
+and 8.0 s for writes. These are the longest gaps of one shard in run 2, which injected each fault once:
+
+| Fault | Reads, ms | Writes, ms |
+| --- | --- | --- |
+| None | 102 | 164 |
+| The first zone cut off from its peers, 8 s | 96 | 398 |
+| The second zone | 111 | 414 |
+| The one-node zone, from the clients too | 75 | 434 |
+| What a zone sends to its peers is lost, 8 s | 112 | 454 |
+| What a zone receives from its peers is lost, 8 s | 112 | 499 |
+| Clients cut off from three nodes, 8 s | 124 | 214 |
+| 3% loss, 20 to 40 ms of delay, 2% reordering and 2% duplication on every node, 8 s | 210 | 475 |
+| Two nodes paused, 6 s | 119 | 384 |
+| Two killed, 5 s | 110 | 304 |
+| Power loss of one, 3 s | 81 | 332 |
+| Power loss of two, 3 s | 86 | 352 |
+| One disk emptied; ready again after 9 s | 93 | 313 |
+| Two disks limited to 50 IOPS and 2 MiB/s, 10 s | 82 | 177 |
+| All five clocks jump, by -1 day to +1 year, and back after 8 s | 73 | 151 |
+| Rolling restart by `SIGTERM`, 24 s in all | 76 | 308 |
+| A replacement, which took 12 s; the retired node keeps running | 341 | 376 |
+| **With an interval without a majority** | | |
+| All three zones separated, 6 s | 6,533 | 7,008 |
+| Clients and one zone cut off from the rest, 6 s | 6,076 | 6,719 |
+| Three paused, 5 s | 5,146 | 5,618 |
+| All five killed, 3 s | 5,980 | 6,142 |
+| Power loss of all five; the fifth restarts after 6 s | 10,329 | 10,597 |
+| Power loss of a third node while a zone is cut off, 6 s | 6,826 | 7,126 |
+| A zone returns on disk copies 133 s old and reaches only a lagging node, 10 s in all | 10,768 | 11,026 |
+| A replacement with the retiring node cut off, a member killed as it adopts the manifest, and a power loss of another; it took 11 s | 3,448 | 4,276 |
+| Power loss of all seven, 1.5 s; both retired nodes return on disks and manifests of the first epoch | 6,859 | 6,995 |
+
+The last two were not marked as no-majority intervals. A restarted node took 2 to 3 s to open its ports, and about 2 s
+more to be ready. `cluster restart` and `vouch` were not used, and there was one cell.
+
+These runs found no defect in the system, and two in the test:
+
+1. Run 1 reported 112,708 violations of P5, all in the interval of the old disks. The script restores a disk only if the other
+   members are ready, and asked that of the node which it had just cut off. So it restored nothing, and three current nodes
+   were rightly a majority. The same history passed without that interval. The schedule had also drifted by 36 s, which put the
+   last fault after the recording, and two of the five rolling restarts were skipped. Run 2 has the corrected script, with the
+   same seed and workload.
+2. Read gaps were too low: 5,001 ms in a partition of 6 s. A restore that began just before a fault returns its partial
+   results at its 5 s timeout, and they counted as answers at that time. The gaps now ignore calls that took that long. The
+   read gaps of run 2 were recomputed from its history, which changed four of them; those of run 3 and the write gaps were not.
+   The verdict does not use gaps.
