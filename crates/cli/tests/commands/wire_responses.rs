@@ -8,14 +8,14 @@ use freshledger_cluster::InitOptions;
 use freshledger_merkle::log::verify_prefix;
 use freshledger_protocol::wire::{Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
-    EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask,
+    EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask, encode,
 };
 use freshledger_verifier::{Acceptance, HeadTracker, SignatureCache};
 use rustix::fs::{Advice, fadvise};
 
 use crate::raw_connection::{
-    NODE, RawConnection, SHARD_COUNT, build_grants, build_request, fetch_metric, find_document,
-    is_timeout,
+    NODE, RawConnection, SHARD_COUNT, build_grants, build_request, fetch_endpoint, fetch_metric,
+    find_document, is_timeout,
 };
 use crate::support::{TestCluster, wait_until};
 
@@ -110,6 +110,33 @@ async fn consistency_proof_ends_at_a_size_that_the_node_saw_certified() {
     let response = connection.run_request(build_proof_request(2)).await;
     let Response::ConsistencyProof(proof) = response else { panic!("{response:?}") };
     assert_eq!(verify_prefix(1, 2, &second.log_root, &proof).unwrap().0, first.log_root);
+}
+
+#[tokio::test]
+async fn node_without_a_majority_reveals_no_applied_record_or_root() {
+    let cluster = TestCluster::start();
+    let mut writer = RawConnection::open(&cluster, NodeId(2), "writer").await;
+    let head = writer.fetch_answer(build_grants(SHARD, 1)).await.head;
+    wait_until(|| fetch_metric(&cluster, "replica_size{shard=\"0\"}") == Some(1));
+    cluster.kill_nodes(&[2, 3, 4].map(NodeId)).unwrap();
+
+    let mut connection = RawConnection::open(&cluster, NODE, "admin").await;
+    let mut request = ShardRequest::new(SHARD, 0);
+    request.reads.push(Read::Header { object: ObjectKey::for_document(&find_document(SHARD)) });
+    request.leaf_read = Some(LeafRead::Range { start: 0, count: 1 });
+    let proof_request = Request::GetConsistencyProof { shard: SHARD, from: 1, to: 1 };
+    for request in [build_request(vec![request]), proof_request] {
+        connection.send_request(request).await;
+        let response = connection.read_response().await.unwrap().response;
+        assert!(matches!(response, Response::Refused(..)), "{response:?}");
+    }
+    let status = connection.run_request(Request::GetStatus).await;
+    assert!(matches!(status, Response::Status(_)), "{status:?}");
+    let (_, metrics) = fetch_endpoint(&cluster, NODE, "/metrics").unwrap();
+    let text = hex::encode(encode(&status)) + &metrics;
+    for root in [head.log_root, head.state_root] {
+        assert!(!text.contains(&hex::encode(encode(&root))));
+    }
 }
 
 #[tokio::test]

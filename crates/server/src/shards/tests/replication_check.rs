@@ -54,3 +54,25 @@ fn missing_segment_needs_three_peers_that_hold_it() {
 fn segment_counts_as_lost_only_if_all_peers_lack_it() {
     assert_all_peers_required(0);
 }
+
+#[test]
+fn start_during_an_archive_outage_waits_for_the_archive() {
+    let mut disk = Disk::new();
+    disk.settings.local_leaves_mib = 0;
+    let node = disk.start_node(LARGE_INDEX);
+    wait_until(|| !disk.get_path(FIRST_LEAVES_FILE).exists());
+    drop(node);
+    let mut archive_entries = disk.get_path("../../archive").read_dir().unwrap();
+    let cluster_path = archive_entries.next().unwrap().unwrap().path();
+    let moved_path = cluster_path.with_extension("moved");
+    std::fs::rename(&cluster_path, &moved_path).unwrap();
+    std::fs::write(&cluster_path, "not a directory").unwrap();
+
+    let node = disk.start_node(0);
+    std::thread::sleep(QUERY_WAIT);
+    assert!(!node.shards.is_log_replicated(SHARD));
+    std::fs::remove_file(&cluster_path).unwrap();
+    std::fs::rename(&moved_path, &cluster_path).unwrap();
+    wait_until(|| node.shards.is_log_replicated(SHARD));
+    assert_eq!(node.shards.count_missing_segments(), 0);
+}
