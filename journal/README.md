@@ -41,6 +41,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [signature-verification](signature-verification.md): the choice of Ed25519 library.
 - [read-path](read-path.md): the requests, bytes and CPU time of a restore.
 - [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
+- [check-cost](check-cost.md): prefetching, and overlapping the stages of a batch of checks.
 
 ## Commands
 

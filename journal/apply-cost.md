@@ -93,3 +93,45 @@ Together that is 5% in a burst, which is close to the noise, and 9% for single w
 
 Not tried: keeping a shard on one thread, so that the thread which allocated a version frees it. That
 needs a machine with idle cores to measure.
+
+## Third attempt: reusing freed blocks
+The method is the same, with five nodes on 8 cores, 64 shards, 1 million records and 1,000 concurrent single
+writes. The load average was 25 to 50, yet replicas with the same build agreed within 2%. Allocating and
+freeing were 30% of the apply threads' time, nearly all of it in cache misses. Mimalloc returns a block
+to the linked list of the thread that allocated it, and walks that list much later.
+
+| Build | Apply threads, us a write |
+| --- | --- |
+| Before | 19.7, 18.3, 17.7 |
+| A: each thread keeps the blocks that it frees, in LIFO order (`crates/allocator`) | 17.0, 15.8, 15.2 |
+| B: the versions of a batch are dropped together, breadth first, with prefetches | 18.7, 17.4, 16.5 |
+| **A and B** | **15.8, 14.6, 14.0** |
+
+Two later changes, each against the build before it:
+
+| Change | Before | After |
+| --- | --- | --- |
+| A stack grows with its reuse up to 1 MiB, instead of holding 128 KiB | 14.8, 14.7 | 14.4, 14.4 |
+| The same in a burst, with 21 shards and 3 million records | 13.1, 13.2 | 12.4, 12.4 |
+| `codegen-units = 1` | 16.7, 15.0, 15.3 | 16.1, 14.4, 14.8 |
+
+A costs the workspace's only pointer arithmetic. A node's RSS was about 45 MB higher in the benchmark, partly
+because it had applied more writes. One code generation unit adds about half to the time of a release build.
+
+Tried without a gain, in one or two runs each:
+
+| Option | Result |
+| --- | --- |
+| jemalloc, which has such a cache | No gain with `thp:always` alone. With huge pages for its metadata, no purging and less cache collection, it was within 3% of A. It would then never return memory. |
+| The thread that replaced a version frees it, or frees before it applies | Within 2%. The core still holds the version while it is in that thread's CPU cache. |
+| `prefetchw` for reference counts | None |
+| One descent for the writes of all shards in a batch | None, with batches of 1 or 4 KiB |
+| Batches of 2 to 32 KiB, for fewer wake-ups | None in the apply threads |
+| `triomphe::Arc` for branches, a bit mask of stale records, and trimming keys by words | Together 3% slower |
+| Fat LTO | Up to 2% beyond one code generation unit, for twice its build time |
+
+The guess that wake-ups and shard affinity mattered was wrong, at least with five nodes on the same cores.
+
+What remains is flat: SHA-256 is a fifth, and copying and searching the page about as much. In a burst at 16 million
+records on 21 shards, a write took about 18 us: the duplicate window 10%, and blocks beyond the cache 10% (before its stacks
+grew). At that cost 200,000 writes/s in a cell need 3.6 cores of each node. No burst ran on separate machines.
