@@ -86,6 +86,53 @@ These are the longest gaps of one shard in the run with seed 2. They mostly meas
 | `full-disks`, the longest write gap | 2,295 | 8,519 |
 | `vouch`, the longest read gap (over 2 s without a majority) | 5,278 | 5,312 |
 
+## The long runs
+
+Release build `66544a6`, seeds 100 to 103, 20 minutes each at the default load. The four ran at once, each on 8 cores of one
+32-core VM, and shared one disk. Together they had 78,004,233 operations and 539 faults, with no violation and no failed scenario.
+
+| Scenario | Faults | Longest read gap, ms | Longest write gap, ms |
+| --- | --- | --- | --- |
+| `bit-flipped-disks` | 17 | 1,709 | 2,837 |
+| `delayed-grant` | 16 | 13,867 | 14,076 |
+| `empty-disks` | 16 | 321 | 1,329 |
+| `failing-fsync` | 18 | 13,387 | 13,561 |
+| `full-disks` | 18 | 8,328 | 8,372 |
+| `herd` | 16 | 203 | 535 |
+| `herd-in-election` | 18 | 4,140 | 5,555 |
+| `herd-lag-pause` | 16 | 280 | 2,304 |
+| `isolated-leader` | 16 | 249 | 476 |
+| `kill-all` | 16 | 8,720 | 8,872 |
+| `kill-leader` | 18 | 1,385 | 2,437 |
+| `kill-two` | 17 | 4,167 | 4,993 |
+| `lagging-replica` | 16 | 167 | 2,322 |
+| `mixed` | 18 | 27,249 | 28,247 |
+| `old-disks` | 16 | 2,757 | 3,437 |
+| `old-majority` | 17 | 10,402 | 10,635 |
+| `one-way-partition` | 17 | 344 | 2,406 |
+| `overload` | 16 | 260 | 1,113 |
+| `pause-leader` | 17 | 129 | 448 |
+| `pause-majority` | 16 | 1,291 | 2,012 |
+| `power-loss-all` | 17 | 16,507 | 16,989 |
+| `power-loss-at-write` | 16 | 11,661 | 12,132 |
+| `power-loss-in-checkpoint` | 17 | 8,900 | 9,387 |
+| `power-loss-two` | 17 | 3,673 | 4,363 |
+| `replace-with-crash` | 18 | 13,165 | 13,388 |
+| `replace-with-partition` | 17 | 1,488 | 1,816 |
+| `replace-with-power-loss` | 19 | 6,350 | 7,060 |
+| `stalled-fsync` | 16 | 11,957 | 12,679 |
+| `tampering-proxy` | 17 | 128 | 453 |
+| `three-way-partition` | 16 | 2,079 | 2,832 |
+| `truncated-disks` | 17 | 1,449 | 1,743 |
+| `vouch` | 17 | 10,438 | 10,449 |
+
+Every scenario that restarts a node has gaps of seconds, even with three current replicas: `kill-two` had 1.9 to 4.2 s in each
+run, against 0.11 s on separate machines. The likely cause is that a starting node opens its 64 shards on 64 threads, which starves
+the other nodes and the recorder on the same 8 cores. That was not traced.
+
+With `--check-timing`, 30,000 writes/s and a herd of 5,000 on one 8-core VM, the six scenarios of scale passed too: 3.6 million
+operations, with read gaps of at most 405 ms. An earlier build had failed that run; see [single-election](single-election.md).
+
 ## Runs on separate machines
 
 One machine cannot show a real loss of the page cache, TCP's behavior after a partition, clients that reach only some
