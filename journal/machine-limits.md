@@ -44,3 +44,9 @@ None was built.
 
 Its first version listened with the runtime's default backlog. An instant herd then took up to 49 s, which measured
 retransmitted SYNs and would have flattered the product. It now uses the node's backlog.
+
+## The instant herd
+
+It moves 3.3 GB from ten nodes. The bare program needs 2.4 to 2.9 s for that, and the product 2.6 to 3.2 s, with the nodes'
+client threads using 1.2 to 1.5 of their 8 cores on average. Both have a median of 1 to 1.5 s, and the monitored nodes retransmitted
+1,300 to 3,800 segments in each of the product's runs.

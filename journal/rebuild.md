@@ -43,3 +43,6 @@ CPU time is the stable figure: 3.5 us a record on the receiver, including the le
 of the checks. SHA-256 is the largest item, 21% of the samples, because each record is hashed once
 to verify its chunk and once more to build the tree. Checking only the final root would save about
 half of that, but would find a bad source only after a whole shard.
+
+With all five nodes on 9 shared cores and one disk, a rebuild of 2 million records raised the p99 of the same load by a factor of 2.1 to
+3.0: from 23, 20 and 32 ms to 48, 42 and 96 ms. On separate machines it rose from 43 to 46 ms, so that was contention for the cores.
