@@ -149,6 +149,7 @@ in force and before the repair began. `audit` replayed the final log of each run
 | 1 | 530 s | 23 of the 25 below, one of them in part | 11,192,796 | 3,896,481 | 82,238 | | invalid; see below |
 | 2 | 530 s | the 25 below | 10,930,196 | 3,779,107 | 95,930 | 148,302 | no violation |
 | 3 | 250 s | 12 power losses of all five and 8 of one, at random; two disks at 1,000 IOPS | 4,811,759 | 1,685,209 | 48,931 | not marked | no violation |
+| 4, build `66544a6` | 530 s | as run 2 | 10,919,324 | 3,769,547 | 100,944 | 151,551 | no violation |
 
 No node panicked or exited by itself. In run 3 power returned after 1 to 1.5 s, and the longest gaps were 6.0 s for reads
 and 8.0 s for writes. These are the longest gaps of one shard in run 2, which injected each fault once:
@@ -185,6 +186,9 @@ and 8.0 s for writes. These are the longest gaps of one shard in run 2, which in
 
 The last two were not marked as no-majority intervals. A restarted node took 2 to 3 s to open its ports, and about 2 s
 more to be ready. `cluster restart` and `vouch` were not used, and there was one cell.
+
+Run 4 repeated run 2 on the tuned code. Its gaps were alike, except for 392 ms for reads when the second zone was cut off, and 113 and
+200 ms for the plain replacement.
 
 These runs found no defect in the system, and two in the test:
 
