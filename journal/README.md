@@ -11,6 +11,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
 - [raft-driver](raft-driver.md): the Raft library, and 64 groups on one thread.
 - [single-election](single-election.md): why a failover under load took two elections.
+- [slow-disk](slow-disk.md): flow control for a slow disk or a small cache, and the cost of a restart to its neighbors.
 - [write-path](write-path.md): pacing Raft's frames and syncs.
 - [recovery](recovery.md): rejoining with an old or empty disk.
 - [membership](membership.md): replacing a member while retired nodes keep their keys.
