@@ -56,12 +56,12 @@ impl ClientArguments {
 
     /// Fails if writing to `output_path` would replace one of the client's own files.
     pub(crate) fn validate_output_path(&self, output_path: Option<&Path>) -> anyhow::Result<()> {
-        let Some(Ok(output_path)) = output_path.map(Path::canonicalize) else { return Ok(()) };
+        let Some(output_path) = output_path.and_then(resolve_path) else { return Ok(()) };
         let ClientConfig { credential_file, manifest_file, head_file, .. } = self.load_config()?;
         let mut own_files =
             [credential_file, manifest_file, head_file].into_iter().chain(self.config.clone());
         let is_own_file =
-            own_files.any(|file| file.canonicalize().is_ok_and(|file| file == output_path));
+            own_files.any(|file| resolve_path(&file).is_some_and(|file| file == output_path));
         ensure!(
             !is_own_file,
             "{output_path:?} is one of the client's own files; choose another path"
@@ -110,6 +110,14 @@ impl ClientArguments {
             }
         })
     }
+}
+
+/// Canonicalizes `path`, whose file may be missing, as a head file is until the first command ends.
+fn resolve_path(path: &Path) -> Option<PathBuf> {
+    path.canonicalize().ok().or_else(|| {
+        let path = std::path::absolute(path).ok()?;
+        Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
+    })
 }
 
 fn find_fork_evidence(error: &Error) -> Option<&ForkEvidence> {

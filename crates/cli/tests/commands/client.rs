@@ -154,6 +154,16 @@ fn heads_are_stored_before_any_output() {
 }
 
 #[test]
+fn output_cannot_replace_a_head_file_that_does_not_exist_yet() {
+    let cluster = TestCluster::start_one_shard();
+    for command in ["heads --save", "check plan user:alice --save-proof"] {
+        let output = cluster.run_json(&format!("{command} clients/writer/heads"));
+        output.expect_error(2, "client's own files");
+    }
+    assert!(!cluster.load_client_config().head_file.exists());
+}
+
+#[test]
 fn minority_refuses_reads_and_writes() {
     let cluster = TestCluster::start();
     cluster.run_successfully("grant plan user:alice editor");
