@@ -23,7 +23,7 @@ use freshledger_protocol::ShardId;
 use tokio::task::{JoinSet, spawn_blocking};
 
 pub use crate::error::ImportError;
-pub use crate::input::{LineReader, decode_text};
+pub use crate::input::{LineReader, open_text};
 pub use crate::progress::{Progress, Summary};
 pub use crate::shard::ShardClient;
 use crate::shard::ShardImport;
@@ -34,7 +34,7 @@ use crate::validate::validate_file;
 /// What to import.
 #[derive(Debug, Clone)]
 pub struct ImportOptions {
-    /// The CSV or JSON Lines file. It is read once, so it may be a pipe.
+    /// The CSV or JSON Lines file, or `-` for standard input. It is read once, so it may be a pipe.
     pub path: PathBuf,
     /// What to do with rows that give one principal different roles on one document.
     pub conflict_policy: ConflictPolicy,

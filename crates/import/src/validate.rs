@@ -1,6 +1,5 @@
 //! Reads the whole input into one sorted run of distinct rows for each shard.
 
-use std::fs::File;
 use std::io::BufRead;
 use std::path::Path;
 use std::sync::atomic::Ordering;
@@ -12,7 +11,7 @@ use freshledger_transport::FileError;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::input::{Row, RowReader, decode_text};
+use crate::input::{Row, RowReader, open_text};
 use crate::record::{GrantKey, Record};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::{ImportError, Progress};
@@ -39,8 +38,8 @@ pub(crate) fn validate_file(
     policy: ConflictPolicy,
     progress: &Progress,
 ) -> Result<Vec<Run>, ImportError> {
-    let file = File::open(path).map_err(|error| FileError::new(path, error))?;
-    let reader = Mutex::new(Some(RowReader::new(decode_text(file))?));
+    let input = open_text(path).map_err(|error| FileError::new(path, error))?;
+    let reader = Mutex::new(Some(RowReader::new(input)?));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
     map_in_parallel(0..thread_count, |_| {

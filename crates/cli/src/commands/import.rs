@@ -36,7 +36,7 @@ pub(crate) struct ImportArguments {
 pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> {
     let file = &arguments.file;
     let options = ImportOptions {
-        path: if file.as_os_str() == "-" { "/dev/stdin".into() } else { file.clone() },
+        path: file.clone(),
         conflict_policy: arguments.on_conflict,
         since: arguments.client.load_cursor(arguments.since.as_deref())?,
     };

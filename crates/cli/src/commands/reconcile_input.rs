@@ -4,14 +4,13 @@
 //! would count as active, and a deleted document would survive. The ledger resolves the ambiguity:
 //! it proves which readings of a line name a document that was ever written.
 
-use std::fs::File;
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use freshledger_audit::Reconciliation;
 use freshledger_client::Client;
-use freshledger_import::{LineReader, decode_text};
+use freshledger_import::{LineReader, open_text};
 use freshledger_protocol::{Identifier, ObjectKey, Read};
 
 use crate::values::parse_document;
@@ -21,7 +20,7 @@ const QUOTES: [char; 2] = ['"', '\''];
 
 pub(super) struct DocumentReader {
     path: PathBuf,
-    lines: LineReader<Box<dyn BufRead>>,
+    lines: LineReader<Box<dyn BufRead + Send>>,
 }
 
 /// Another reading of a line than the id in the batch.
@@ -35,13 +34,7 @@ struct Alternative {
 
 impl DocumentReader {
     pub(super) fn open(path: &Path) -> anyhow::Result<Self> {
-        let input: Box<dyn BufRead> = if path.as_os_str() == "-" {
-            Box::new(decode_text(std::io::stdin()))
-        } else {
-            Box::new(decode_text(
-                File::open(path).with_context(|| format!("cannot read {path:?}"))?,
-            ))
-        };
+        let input = open_text(path).with_context(|| format!("cannot read {path:?}"))?;
         Ok(Self { path: path.to_owned(), lines: LineReader::new(input, 1) })
     }
 

@@ -1,6 +1,9 @@
 //! `import`: the command, and the library with forced races.
 
 use std::fs::File;
+use std::io::Write as _;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -69,6 +72,18 @@ fn invalid_file_names_the_line_and_writes_nothing() {
         cluster.run_successfully(&format!("import grants.csv --on-conflict {policy}"));
         assert_eq!(cluster.check_access("d1 anyone"), expected);
     }
+}
+
+/// Node.js connects a child's standard input to a socket pair, not to a pipe.
+#[test]
+fn standard_input_may_be_a_socket() {
+    let cluster = TestCluster::start_one_shard();
+    let (mut sender, receiver) = UnixStream::pair().unwrap();
+    sender.write_all(build_table(2).as_bytes()).unwrap();
+    sender.shutdown(std::net::Shutdown::Write).unwrap();
+    let mut command = build_command(cluster.path(), "import - --json --timeout 2m");
+    let output = collect_output(command.stdin(OwnedFd::from(receiver)));
+    assert_eq!(output.expect_json(0)["imported_count"], 2);
 }
 
 #[test]
@@ -167,7 +182,7 @@ fn revocation_during_validation_wins() {
         load_cursor(&config.head_file, &config.root_key).is_ok_and(|it| it.heads().len() == 4)
     });
     cluster.run_successfully("revoke d0 anyone");
-    std::io::Write::write_all(child.stdin.as_mut().unwrap(), build_table(2).as_bytes()).unwrap();
+    child.stdin.as_mut().unwrap().write_all(build_table(2).as_bytes()).unwrap();
     assert!(child.wait().unwrap().success());
     assert_eq!(["d0 anyone", "d1 anyone"].map(|it| cluster.check_access(it)), ["denied", "editor"]);
 }

@@ -6,7 +6,9 @@ mod lines;
 mod tests;
 
 use std::borrow::Cow;
-use std::io::{BufRead, BufReader, Cursor, Read};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Cursor, Read};
+use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use freshledger_protocol::{Identifier, InputError, Principal, Role};
@@ -95,8 +97,17 @@ impl<R: BufRead> RowReader<R> {
     }
 }
 
+/// Opens the file at `path`, or standard input for `-`, and decodes it to UTF-8.
+pub fn open_text(path: &Path) -> io::Result<Box<dyn BufRead + Send>> {
+    // Opening `/dev/stdin` fails for a socket, and for a pipe or file of another user.
+    if path.as_os_str() == "-" {
+        return Ok(Box::new(decode_text(io::stdin())));
+    }
+    Ok(Box::new(decode_text(File::open(path)?)))
+}
+
 /// Decodes UTF-8, or UTF-16 with a byte order mark.
-pub fn decode_text(input: impl Read) -> impl BufRead {
+fn decode_text(input: impl Read) -> impl BufRead {
     let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
     BufReader::with_capacity(READ_BUFFER_BYTES, decoder)
 }
