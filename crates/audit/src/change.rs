@@ -25,7 +25,7 @@ impl Change {
     }
 
     /// Returns the body of the write, if the leaf is a write that changed its object.
-    pub fn get_effective_write(&self) -> Option<&WriteBody> {
+    pub(crate) fn get_effective_write(&self) -> Option<&WriteBody> {
         match &self.leaf.content {
             LeafContent::Write { write, outcome: Outcome::Changed, .. } => Some(&write.body),
             _ => None,

@@ -90,6 +90,11 @@ impl ChangeFeed {
         Ok(Some(changes))
     }
 
+    /// Returns whether the last pass has ended and the next one has not begun.
+    pub(crate) fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
     /// Returns a cursor that covers only changes which were returned. Save it after handling them.
     ///
     /// It holds certified heads, so it advances when a pass finishes a shard. A feed that resumes

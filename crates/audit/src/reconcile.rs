@@ -109,7 +109,10 @@ impl Reconciliation {
 
     /// Reads the next part of the log after the cursor, or returns `None` at its end.
     pub async fn read_principal_changes(&mut self) -> Result<Option<PrincipalChanges>, Error> {
-        let Some(since) = &self.since else { return Ok(None) };
+        // Another pass would move the cursor past document changes that were never reported.
+        let Some(since) = self.since.as_ref().filter(|_| !self.feed.is_caught_up()) else {
+            return Ok(None);
+        };
         let Some(page) = self.feed.read_changes().await? else { return Ok(None) };
         let mut changes = PrincipalChanges::default();
         for Change { shard, index, leaf } in page {

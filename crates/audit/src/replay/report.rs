@@ -39,7 +39,7 @@ pub struct Finding {
     pub index: u64,
     /// What is wrong there.
     pub kind: FindingKind,
-    /// The same in words.
+    /// A description of the defect.
     pub message: String,
 }
 

@@ -1,6 +1,7 @@
 //! `reconcile`.
 
-use freshledger_protocol::{Identifier, LeafRead, ObjectKey};
+use freshledger_audit::Reconciliation;
+use freshledger_protocol::{Identifier, LeafRead, ObjectKey, Principal};
 use serde_json::{Value, json};
 
 use crate::proxy::{Proxy, expect_invalid_proof};
@@ -44,6 +45,20 @@ fn reconcile_reports_exactly_what_the_backup_missed() {
     let head_file = cluster.load_client_config().head_file;
     let output = cluster.run_json(&format!("reconcile ids --since {}", head_file.display()));
     output.expect_error(2, "the client's head file");
+}
+
+#[tokio::test]
+async fn cursor_of_a_finished_reconciliation_never_advances() {
+    let cluster = TestCluster::start_one_shard();
+    let client = cluster.open_client().await;
+    let since = client.fetch_heads().await.unwrap();
+    let mut reconciliation = Reconciliation::begin(&client, Some(&since)).await.unwrap();
+    assert_eq!(reconciliation.read_principal_changes().await.unwrap(), None);
+
+    let document = Identifier::parse("document", "plan").unwrap();
+    client.revoke(&document, &Principal::Anyone).await.unwrap();
+    assert_eq!(reconciliation.read_principal_changes().await.unwrap(), None);
+    assert_eq!(reconciliation.cursor().heads()[0].size, 0);
 }
 
 #[test]
