@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
@@ -14,7 +14,7 @@ use freshledger_transport::{PrivateKey, TextFile, TlsIdentity};
 use serde_json::{Value, json};
 
 use crate::support::{
-    TestCluster, build_command, collect_output, list_field, run_command, wait_until,
+    PROGRAM, TestCluster, build_command, collect_output, list_field, run_command, wait_until,
 };
 
 /// Ends a cluster that the command itself has initialized.
@@ -182,6 +182,25 @@ fn voucher_needs_confirmation_and_applies_to_one_start() {
     assert_eq!(cluster.check_access("plan user:alice"), "editor");
     simulate_reboot();
     vouch(1, &confirmations[0]).expect_error(2, "not confirmed");
+}
+
+#[test]
+fn voucher_is_readable_by_the_nodes_user_under_a_restrictive_umask() {
+    let cluster = TestCluster::start_one_shard();
+    // A paused node does not delete its voucher.
+    cluster.pause_node(NodeId(1)).unwrap();
+    let pid = cluster.find_pid(NodeId(1)).unwrap().unwrap();
+    let script = format!(
+        "umask 077; exec \"$0\" vouch --config node.toml --confirm node-1-pid-{pid}-disk-is-current"
+    );
+    let directory = cluster.node_directory(NodeId(1));
+    let mut command = Command::new("/bin/sh");
+    command.args(["-c", &script, PROGRAM]).current_dir(&directory);
+    let vouch = std::thread::spawn(move || collect_output(&mut command));
+    let voucher_path = directory.join("node-1.voucher");
+    wait_until(|| voucher_path.metadata().is_ok_and(|metadata| metadata.mode() & 0o777 == 0o644));
+    cluster.resume_node(NodeId(1)).unwrap();
+    vouch.join().unwrap().expect_code(0);
 }
 
 #[tokio::test]
