@@ -34,14 +34,8 @@ define_field!(
     Grantee(Principal),
     |text| Principal::parse_listed(&text)
 );
-define_field!(Account(Principal), |text| {
-    let account = Some(text.parse()?).filter(Principal::is_account);
-    account.ok_or_else(|| InputError::new("principal", "expected user:ID or service:ID"))
-});
-define_field!(Group(Identifier), |text| match text.strip_prefix("group:") {
-    Some(id) => Identifier::parse("group", id),
-    None => Err(InputError::new("group", "expected group:ID")),
-});
+define_field!(Account(Principal), |text| Principal::parse_account(&text));
+define_field!(Group(Identifier), |text| Identifier::parse_group(&text));
 
 /// A write's condition. A missing field sets none. `null` is the version that a read reports for an
 /// object that never changed, so it is a condition like any other version.

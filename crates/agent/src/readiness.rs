@@ -59,7 +59,7 @@ impl Readiness {
         self.uncertified_shards.lock().remove(&shard);
     }
 
-    /// Makes the agent unready for the rest of its life if `error` proves a fork or rollback.
+    /// Makes the agent unready until it exits, if `error` proves a fork or rollback.
     pub(crate) fn record_error(&self, error: &ApiError) {
         let Some(evidence) = &error.fork else { return };
         // The lock is held so that nobody learns of the fork before its evidence is stored.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{Identifier, InputError, NodeId, Principal};
+use freshledger_protocol::{Identifier, InputError, NodeId};
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
     match humantime::parse_duration(text) {
@@ -24,17 +24,4 @@ pub(crate) fn parse_node_id(text: &str) -> Result<NodeId, std::num::ParseIntErro
 
 pub(crate) fn parse_document(text: &str) -> Result<Identifier, InputError> {
     Identifier::parse("document", text)
-}
-
-/// Parses `group:ID`, and returns the id.
-pub(crate) fn parse_group(text: &str) -> Result<Identifier, InputError> {
-    let id =
-        text.strip_prefix("group:").ok_or_else(|| InputError::new("group", "expected group:ID"));
-    Identifier::parse("group", id?)
-}
-
-pub(crate) fn parse_account(text: &str) -> Result<Principal, InputError> {
-    Some(text.parse()?)
-        .filter(Principal::is_account)
-        .ok_or_else(|| InputError::new("principal", "expected user:ID or service:ID"))
 }

@@ -29,6 +29,14 @@ impl Identifier {
         Ok(Self(text))
     }
 
+    /// Parses `group:ID`, and returns the id.
+    pub fn parse_group(text: &str) -> Result<Self, InputError> {
+        match text.strip_prefix("group:") {
+            Some(id) => Self::parse("group", id),
+            None => Err(InputError::new("group", "expected group:ID")),
+        }
+    }
+
     /// Returns the id's text.
     pub fn as_str(&self) -> &str {
         &self.0

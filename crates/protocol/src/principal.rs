@@ -44,6 +44,12 @@ impl Principal {
         })
     }
 
+    /// Parses `user:ID` or `service:ID`.
+    pub fn parse_account(text: &str) -> Result<Self, InputError> {
+        let account = Some(text.parse()?).filter(Self::is_account);
+        account.ok_or_else(|| InputError::new("principal", "expected user:ID or service:ID"))
+    }
+
     /// Returns whether this is a user or a service, which can join groups and be deleted.
     pub fn is_account(&self) -> bool {
         matches!(self, Self::User(_) | Self::Service(_))

@@ -1,7 +1,7 @@
 //! The `group` commands.
 
 use clap::{Args, Subcommand};
-use freshledger_protocol::{GroupChange, Principal, WriteBody};
+use freshledger_protocol::{GroupChange, Identifier, Principal, WriteBody};
 use serde_json::json;
 
 use super::read::build_listing_report;
@@ -9,7 +9,6 @@ use super::write::{WriteCondition, submit_write};
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
-use crate::values::{parse_account, parse_group};
 
 #[derive(Debug, Args)]
 pub(crate) struct GroupArguments {
@@ -57,7 +56,7 @@ pub(crate) fn run_group_command(
         GroupCommand::Add(arguments) => change_group(&client, &arguments, GroupChange::Add),
         GroupCommand::Remove(arguments) => change_group(&client, &arguments, GroupChange::Remove),
         GroupCommand::List { group } => {
-            let group = parse_group(&group)?;
+            let group = Identifier::parse_group(&group)?;
             let listing =
                 client.run_operation(async |client| Ok(client.list_members(&group).await?))?;
             Ok(build_listing_report(&listing))
@@ -71,8 +70,8 @@ fn change_group(
     ChangeArguments { member, condition }: &ChangeArguments,
     build_change: fn(Principal) -> GroupChange,
 ) -> anyhow::Result<Report> {
-    let group = parse_group(&member.group)?;
-    let changes = vec![build_change(parse_account(&member.principal)?)];
+    let group = Identifier::parse_group(&member.group)?;
+    let changes = vec![build_change(Principal::parse_account(&member.principal)?)];
     submit_write(client, condition, WriteBody::Group { group, changes })
 }
 
@@ -80,7 +79,10 @@ fn check_membership(
     client: &ClientArguments,
     arguments: &MemberArguments,
 ) -> anyhow::Result<Report> {
-    let (group, account) = (parse_group(&arguments.group)?, parse_account(&arguments.principal)?);
+    let (group, account) = (
+        Identifier::parse_group(&arguments.group)?,
+        Principal::parse_account(&arguments.principal)?,
+    );
     let is_member =
         client.run_operation(async |client| Ok(client.is_member(&group, &account).await?))?;
     let (text, status) = if is_member {

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use clap::Args;
 use freshledger_client::{Listing, save_cursor};
-use freshledger_protocol::{Head, ObjectKey, Role};
+use freshledger_protocol::{Head, ObjectKey, Principal, Role};
 use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, format_value};
-use crate::values::{parse_account, parse_document};
+use crate::values::parse_document;
 
 #[derive(Debug, Args)]
 pub(crate) struct DocumentArguments {
@@ -64,7 +64,8 @@ pub(crate) fn run_document_status(arguments: &DocumentArguments) -> anyhow::Resu
 }
 
 pub(crate) fn run_account_status(arguments: &AccountArguments) -> anyhow::Result<Report> {
-    read_status(&arguments.client, ObjectKey::for_account(&parse_account(&arguments.principal)?))
+    let account = Principal::parse_account(&arguments.principal)?;
+    read_status(&arguments.client, ObjectKey::for_account(&account))
 }
 
 fn read_status(client: &ClientArguments, object: ObjectKey) -> anyhow::Result<Report> {

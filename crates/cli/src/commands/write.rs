@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
 use crate::output::Report;
-use crate::values::{parse_account, parse_document};
+use crate::values::parse_document;
 
 #[derive(Debug, Args)]
 pub(crate) struct DocumentWriteArguments {
@@ -82,7 +82,7 @@ pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> 
 }
 
 pub(crate) fn run_delete_account(arguments: &DeleteAccountArguments) -> anyhow::Result<Report> {
-    let body = WriteBody::DeleteAccount(parse_account(&arguments.principal)?);
+    let body = WriteBody::DeleteAccount(Principal::parse_account(&arguments.principal)?);
     submit_write(&arguments.client, &arguments.condition, body)
 }
 
