@@ -11,35 +11,11 @@ use anyhow::{Context, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{Head, NodeId, ObjectStatus, Rejection, Role, ShardId, Version};
 
-use crate::model::{Change, ObjectId, ObjectState};
+use crate::model::{ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
 
 /// The magic bytes and the format version.
 pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 1);
-
-/// An atomic write.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct WriteCall {
-    /// The written object.
-    pub object: ObjectId,
-    /// One or two changes, to different keys.
-    pub changes: (Change, Option<Change>),
-    /// The version that the write demands.
-    pub if_version: Option<Version>,
-    /// If set, the write is sent with this base and never reissued.
-    pub base_size: Option<u64>,
-}
-
-impl WriteCall {
-    /// Creates an unconditional write of one `change`.
-    pub fn new(object: ObjectId, change: Change) -> Self {
-        Self { object, changes: (change, None), if_version: None, base_size: None }
-    }
-
-    pub(crate) fn iter_changes(&self) -> impl Iterator<Item = Change> + use<> {
-        std::iter::once(self.changes.0).chain(self.changes.1)
-    }
-}
 
 /// What a client was asked to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

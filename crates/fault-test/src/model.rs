@@ -4,7 +4,7 @@
 //! accounts, then the groups, `anyone` and one link. So an object's whole state takes nine bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{ObjectStatus, Role};
+use freshledger_protocol::{ObjectStatus, Role, Version};
 
 pub(crate) const DOCUMENT_COUNT: u8 = 4;
 pub(crate) const ACCOUNT_COUNT: u8 = 4;
@@ -52,6 +52,30 @@ pub enum Change {
     Revoke(u8),
     /// Trashes, untrashes or deletes the object.
     SetStatus(ObjectStatus),
+}
+
+/// An atomic write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WriteCall {
+    /// The written object.
+    pub object: ObjectId,
+    /// One or two changes, to different keys.
+    pub changes: (Change, Option<Change>),
+    /// The version that the write demands.
+    pub if_version: Option<Version>,
+    /// If set, the write is sent with this base and never reissued.
+    pub base_size: Option<u64>,
+}
+
+impl WriteCall {
+    /// Creates an unconditional write of one `change`.
+    pub fn new(object: ObjectId, change: Change) -> Self {
+        Self { object, changes: (change, None), if_version: None, base_size: None }
+    }
+
+    pub(crate) fn iter_changes(&self) -> impl Iterator<Item = Change> + use<> {
+        std::iter::once(self.changes.0).chain(self.changes.1)
+    }
 }
 
 /// The role that stands for membership of a group.

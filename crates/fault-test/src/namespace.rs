@@ -11,8 +11,9 @@ use freshledger_protocol::{
     WriteBody,
 };
 
-use crate::history::WriteCall;
-use crate::model::{ACCOUNT_COUNT, ANYONE_SLOT, Change, FIRST_GROUP_SLOT, Kind, ObjectId};
+use crate::model::{
+    ACCOUNT_COUNT, ANYONE_SLOT, Change, FIRST_GROUP_SLOT, Kind, ObjectId, WriteCall,
+};
 
 /// A random prefix of all identifiers of one recording, which lets recordings share a cluster.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

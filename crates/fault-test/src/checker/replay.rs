@@ -10,8 +10,8 @@ use freshledger_protocol::{
 
 use super::hashing::{StateRecord, compute_state_root};
 use super::{Property, ShardLog, Violations};
-use crate::history::{Call, History, Operation, WriteCall};
-use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT};
+use crate::history::{Call, History, Operation};
+use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
 use crate::namespace::Namespace;
 
 const STALE_BASE: Outcome = Outcome::Rejected(Rejection::StaleBase);

@@ -3,7 +3,8 @@
 use freshledger_protocol::{Outcome, Rejection};
 
 use super::{Property, Shard, Violations};
-use crate::history::{Call, Operation, Reply, WriteCall};
+use crate::history::{Call, Operation, Reply};
+use crate::model::WriteCall;
 
 pub(super) fn check_writes(shard: &Shard<'_>, window: u64, violations: &Violations) {
     for operation in shard.operations.iter().filter(|it| matches!(it.call, Call::Write(_))) {

@@ -10,8 +10,9 @@ use rand::RngExt;
 use super::harness::Harness;
 use super::probes::REVOCATION;
 use super::process::expect_recovery;
-use crate::history::{Call, WriteCall};
+use crate::history::Call;
 use crate::injection::{Damage, DiskMode};
+use crate::model::WriteCall;
 
 /// Two disks are damaged under load, with or without a reboot, and heal from their peers.
 pub(super) fn damage_two_disks(harness: &mut Harness, damage: Damage) -> Result<()> {

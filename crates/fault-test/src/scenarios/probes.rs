@@ -7,8 +7,8 @@ use freshledger_client::ClientOptions;
 use freshledger_protocol::{NodeId, NodeStatus, ObjectStatus, Role, ShardId};
 
 use super::harness::{Harness, wait_until};
-use crate::history::{Call, ReadValue, Reply, WriteCall};
-use crate::model::{Change, Kind, ObjectId};
+use crate::history::{Call, ReadValue, Reply};
+use crate::model::{Change, Kind, ObjectId, WriteCall};
 use crate::workload::RecordingClient;
 
 /// The slot of the user whose access a scenario grants and revokes.

@@ -9,8 +9,9 @@ use freshledger_protocol::{Leaf, LeafContent, NodeId, Outcome, Rejection, decode
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use super::probes::{ALLOWED, DENIED, GRANT, REVOCATION, USER_SLOT};
-use crate::history::{Call, Effect, Reply, WriteCall};
+use crate::history::{Call, Effect, Reply};
 use crate::injection::{RawConnection, Tampering, TamperingProxy};
+use crate::model::WriteCall;
 use crate::workload::RecordingClient;
 
 /// The first timeout of a call that is expected to fail. It doubles until the proxy sees the call.

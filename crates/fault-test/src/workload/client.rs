@@ -12,8 +12,8 @@ use freshledger_protocol::{NodeId, ObjectStatus, Read, SignedCredential, SignedM
 use freshledger_transport::TextFile;
 
 use super::Recorder;
-use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply, WriteCall};
-use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, SLOT_COUNT};
+use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply};
+use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
 use crate::namespace::Namespace;
 
 /// Reads the credential and manifest that the `client.toml` at `path` names, but not its heads.

@@ -4,10 +4,10 @@ use freshledger_protocol::{ObjectStatus, Role};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 
-use crate::history::{Call, WriteCall};
+use crate::history::Call;
 use crate::model::{
     ACCOUNT_COUNT, ANYONE_SLOT, Change, DOCUMENT_COUNT, GROUP_COUNT, Kind, MEMBER_ROLE, ObjectId,
-    SLOT_COUNT,
+    SLOT_COUNT, WriteCall,
 };
 
 /// Tenants from this one on get no random calls, so scenarios can predict their state.

@@ -5,11 +5,9 @@ mod script;
 use std::time::Duration;
 
 use freshledger_fault_test::checker::Property::{Linearizability, P1, P2, P3, P4, P5};
-use freshledger_fault_test::history::{
-    Call, Condition, Effect, Failure, Fault, ReadValue, Reply, WriteCall,
-};
+use freshledger_fault_test::history::{Call, Condition, Effect, Failure, Fault, ReadValue, Reply};
 use freshledger_fault_test::model::{
-    Change, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, ObjectState,
+    Change, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall,
 };
 use freshledger_protocol::{Head, NodeId, ObjectStatus, Outcome, Rejection, Role};
 use script::{DOCUMENT, Script, WINDOW};

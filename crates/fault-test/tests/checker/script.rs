@@ -2,10 +2,8 @@
 
 use ct_merkle::mem_backed_tree::MemoryBackedTree;
 use freshledger_fault_test::checker::{Property, Report, ShardLog, check_history};
-use freshledger_fault_test::history::{
-    Call, History, HistoryHeader, Operation, ReadValue, Reply, WriteCall,
-};
-use freshledger_fault_test::model::{Change, Kind, ObjectId};
+use freshledger_fault_test::history::{Call, History, HistoryHeader, Operation, ReadValue, Reply};
+use freshledger_fault_test::model::{Change, Kind, ObjectId, WriteCall};
 use freshledger_fault_test::namespace::Namespace;
 use freshledger_protocol::{
     CredentialId, Head, Leaf, LeafContent, ObjectStatus, Outcome, Role, ShardId, Version, Write,

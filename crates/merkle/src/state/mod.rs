@@ -4,6 +4,7 @@
 //! page, which a [`PageSource`] can store and evict. Roots and proofs depend only on the records,
 //! never on the page boundaries. `docs/state-tree.md` defines the hashes and the proof bytes.
 
+mod cache_line;
 mod editor;
 mod hash_queue;
 mod hashing;

@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
+use super::cache_line::prefetch_slice;
 use super::hashing::{hash_branch, hash_leaf};
-use super::prefetch::prefetch_slice;
 use super::prefix::{KEY_BITS, compare_keys, count_common_bits};
 use super::{KEY_BYTES, KEY_MIN, Key, Prefix, VALUE_BYTES_MAX};
 use crate::Hash;

@@ -6,8 +6,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 
+use super::cache_line::{prefetch_line, prefetch_slice};
 use super::page::Page;
-use super::prefetch::{prefetch_line, prefetch_slice};
 use super::{Key, PAGE_BYTES, Prefix};
 use crate::Hash;
 

@@ -3,6 +3,7 @@
 //! One descent is a chain of dependent cache misses. Advancing several descents in turn lets the CPU
 //! overlap their misses. This only reads memory, so it changes no result.
 
+use super::cache_line::{prefetch_line, prefetch_slice};
 use super::node::Node;
 use super::page::Page;
 use super::prefix::get_bit;
@@ -10,7 +11,6 @@ use super::{Key, StateTree};
 
 /// Enough descents that a node has arrived when its turn comes again.
 const LANE_COUNT: usize = 48;
-const CACHE_LINE_BYTES: usize = 64;
 /// Keys are digests, so a branch that extends its parent's prefix by more is the root of an object.
 const OBJECT_EXTENSION_BITS_MIN: u16 = 64;
 
@@ -125,17 +125,4 @@ fn prefetch_records(page: &Page, key: &Key) {
         prefetch_line(page.get_key(subtree.start));
     }
     prefetch_record(subtree.start);
-}
-
-/// Prefetches every cache line of `items`, whose elements are smaller than a line.
-#[inline]
-pub(super) fn prefetch_slice<T>(items: &[T]) {
-    items.iter().step_by(CACHE_LINE_BYTES / size_of::<T>()).for_each(prefetch_line);
-    items.last().into_iter().for_each(prefetch_line);
-}
-
-/// Starts loading the first cache line of `value`. Unlike a load, it retires without waiting.
-#[inline(always)]
-pub(super) fn prefetch_line<T>(value: &T) {
-    prefetch_index::prefetch_index(std::slice::from_ref(value), 0);
 }

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::StateTree;
+use super::cache_line::prefetch_line;
 use super::node::Node;
-use super::prefetch::prefetch_line;
 
 /// Drops `trees`. This has the effect of dropping each, in less time.
 pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
