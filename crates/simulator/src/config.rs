@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::Tuning;
 
-use crate::environment::Random;
+use crate::random::Random;
 
 /// The parameters of one run. The default is one shard on a fast network without background faults.
 #[derive(Debug, Clone, Copy)]

@@ -2,64 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::{Deref, DerefMut};
 use std::time::Duration;
 
 use freshledger_protocol::NodeId;
 use freshledger_verifier::TrustedManifest;
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{RngExt, SeedableRng};
+use rand::RngExt;
 
-use crate::client::ClientEvent;
 use crate::deployment::build_manifest;
-use crate::host::HostEvent;
-use crate::network::Network;
+use crate::event::{Event, HostEvent};
+use crate::network::{MESSAGE_DELAY_MAX, Network};
 use crate::observer::Observer;
-use crate::{Config, Counter, Fault};
-
-/// The only source of randomness. The algorithm is named, so a seed is portable.
-pub(crate) struct Random(Xoshiro256PlusPlus);
-
-impl Random {
-    pub(crate) fn new(seed: u64) -> Self {
-        Self(Xoshiro256PlusPlus::seed_from_u64(seed))
-    }
-
-    pub(crate) fn choose_from<T: Copy>(&mut self, values: &[T]) -> T {
-        values[self.random_range(0..values.len())]
-    }
-
-    /// Returns between half and one and a half times `mean`.
-    pub(crate) fn add_jitter(&mut self, mean: Duration) -> Duration {
-        mean * self.random_range(512..1_536) / 1_024
-    }
-
-    /// Returns between 100 microseconds and `max`, log-uniformly, since races occur at every scale.
-    pub(crate) fn draw_duration(&mut self, max: Duration) -> Duration {
-        let halving_count = self.random_range(0..(max.as_micros() / 100).ilog2());
-        max / (1 << halving_count) * self.random_range(512..=1_024) / 1_024
-    }
-}
-
-impl Deref for Random {
-    type Target = Xoshiro256PlusPlus;
-
-    fn deref(&self) -> &Self::Target {
-        &self.0
-    }
-}
-
-impl DerefMut for Random {
-    fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.0
-    }
-}
-
-pub(crate) enum Event {
-    Host(NodeId, HostEvent),
-    Client(usize, ClientEvent),
-    Fault(Fault),
-}
+use crate::random::Random;
+use crate::{Config, Counter, LinkState};
 
 pub(crate) struct Environment {
     pub(crate) config: Config,
@@ -96,6 +50,30 @@ impl Environment {
     pub(crate) fn schedule_event(&mut self, delay: Duration, event: Event) {
         let key = ((self.now + delay).as_nanos() as u64, self.allocate_id());
         self.events.insert(key, Box::new(event));
+    }
+
+    pub(crate) fn send_message(&mut self, event: Event) {
+        if self.random.random_bool(self.config.loss_probability) {
+            return;
+        }
+        let mut delay = self.random.add_jitter(self.config.network_delay);
+        if self.random.random_bool(self.config.delay_probability) {
+            delay += self.random.draw_duration(MESSAGE_DELAY_MAX);
+        }
+        self.schedule_event(delay, event);
+    }
+
+    pub(crate) fn send_frame(&mut self, from: NodeId, to: NodeId, frame: Vec<u8>) {
+        let event = Event::Host(to, HostEvent::Frame { from, frame, sent_at: self.now });
+        if let Some(event) = self.network.route_frame(from, to, event) {
+            self.send_message(event);
+        }
+    }
+
+    pub(crate) fn set_link_state(&mut self, from: NodeId, to: NodeId, state: LinkState) {
+        for event in self.network.set_link_state(from, to, state) {
+            self.schedule_event(Duration::ZERO, event);
+        }
     }
 
     /// Advances time to the next event and returns it, or to `deadline` if that comes first.

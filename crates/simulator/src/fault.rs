@@ -2,13 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, ShardId};
-
-use crate::host::{HostEvent, Hosts};
-use crate::{Counter, LinkState, Violation, World};
-
-/// The fault model tolerates this many bad disks at a time.
-pub(crate) const BAD_DISK_COUNT_MAX: usize = 2;
+use freshledger_protocol::ShardId;
 
 /// How a process ends. Either way, any suffix of its unsynced WAL records is lost.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,6 +67,18 @@ pub enum DiskFault {
     CorruptCheckpoint(ShardId),
 }
 
+/// What one direction of a peer link does with the frames sent on it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum LinkState {
+    /// Delivers them.
+    #[default]
+    Open,
+    /// Drops them.
+    Cut,
+    /// Queues them until the link is opened.
+    Held,
+}
+
 /// A fault, or the end of one. It has no effect where it does not apply, such as on a stopped node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Fault {
@@ -114,90 +120,4 @@ pub enum Fault {
     BackUpClient(usize),
     /// Restarts that client from its backup, abandoning its calls.
     RestoreClient(usize),
-}
-
-fn may_damage_disk(hosts: &Hosts, node: u32) -> bool {
-    let others = hosts.iter().filter(|host| host.machine.node != NodeId(node));
-    others.filter(|host| host.machine.is_disk_bad).count() < BAD_DISK_COUNT_MAX
-}
-
-impl World {
-    /// Injects `fault` now.
-    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
-        let Self { environment, hosts, clients } = self;
-        environment.trace_line(format_args!("{fault:?}"));
-        environment.increment_counter(Counter::Fault);
-        match fault {
-            Fault::Crash(node, kind) => hosts[node].crash_process(environment, kind),
-            Fault::CrashAtStep(node, kind, step) => {
-                hosts[node].machine.crash_trigger = Some((step, kind));
-            }
-            Fault::Start(node) => hosts[node].start_process(environment)?,
-            Fault::Pause(node) => hosts[node].pause_process(),
-            Fault::Resume(node) => hosts[node].resume_process(environment),
-            Fault::SwitchHost(node) => hosts[node].switch_host(environment)?,
-            Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
-            Fault::DamageDisk(node, fault) => {
-                if may_damage_disk(hosts, node) {
-                    hosts[node].damage_disk(environment, fault);
-                    if hosts.iter().filter(|host| host.machine.is_disk_bad).count() > 1 {
-                        environment.increment_counter(Counter::SecondBadDisk);
-                    }
-                }
-            }
-            Fault::FailStateReads(node, shard) => {
-                if may_damage_disk(hosts, node) && hosts[node].is_running() {
-                    hosts[node].machine.is_disk_bad = true;
-                    hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
-                }
-            }
-            Fault::CorruptLogRoots(node) => {
-                hosts[node].handle_event(environment, HostEvent::LogRootsCorrupted)?;
-            }
-            Fault::SetLinks(senders, receivers, state) => {
-                for from in senders {
-                    for to in &receivers {
-                        environment.set_link_state(NodeId(from), NodeId(*to), state);
-                    }
-                }
-            }
-            Fault::ResetConnection(node, peer) => {
-                hosts[node].handle_event(environment, HostEvent::PeerDisconnected(NodeId(peer)))?;
-            }
-            Fault::DelaySyncs(node, delay) => hosts[node].machine.extra_sync_delay = delay,
-            Fault::DelayApplies(node, delay) => hosts[node].machine.extra_apply_delay = delay,
-            Fault::JumpClock(node, jump, unix_ms) => {
-                hosts[node].machine.clock.jump_forward(environment.now, jump, unix_ms);
-            }
-            Fault::SetClockRate(node, rate) => {
-                hosts[node].machine.clock.set_rate(environment.now, rate);
-            }
-            Fault::BackUpClient(client) => clients[client].back_up_heads(),
-            Fault::RestoreClient(client) => clients[client].restore_backup(environment),
-        }
-        Ok(())
-    }
-
-    /// Opens the links inside each of `groups`, and cuts all others.
-    pub fn partition_network(&mut self, groups: &[&[u32]]) -> Result<(), Violation> {
-        self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Cut))?;
-        groups.iter().try_for_each(|group| {
-            self.inject_fault(Fault::SetLinks(group.to_vec(), group.to_vec(), LinkState::Open))
-        })
-    }
-
-    /// Ends every fault, scheduled and background ones included, and starts every stopped node.
-    pub fn heal_faults(&mut self) -> Result<(), Violation> {
-        self.environment.cancel_scheduled_faults();
-        self.environment.config.disable_faults();
-        self.environment.end_frame_delays();
-        self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Open))?;
-        for node in self.list_nodes() {
-            let host = &mut self.hosts[node];
-            host.machine.clear_faults(self.environment.now);
-            host.resume_process(&mut self.environment);
-            host.start_process(&mut self.environment)?;
-        }
-        Ok(())
-    }
 }

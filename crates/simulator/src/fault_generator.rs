@@ -6,7 +6,8 @@ use freshledger_protocol::{ReplicaState, ShardId};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use crate::environment::{Event, Random};
+use crate::event::Event;
+use crate::random::Random;
 use crate::{CrashKind, DiskFault, Fault, LinkState, StorageStep, World};
 
 /// About five election timeouts.

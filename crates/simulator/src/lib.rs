@@ -1,22 +1,25 @@
-//! Deterministic simulation of a cell, and an exhaustive model of certification.
+//! Deterministic simulation of a cell, and exhaustive models of its protocols.
 //!
 //! A [`World`] runs the production node, state machine, prover, verifier and head tracker on a
 //! simulated network, disks and clocks. An observer outside the system keeps the true history and
 //! checks every step against it. [`run_seed`] draws a configuration, a workload and faults from one
-//! seed; scripted tests call the same methods by hand. See `docs/simulator.md`.
+//! seed; scripted tests call the same methods directly. See `docs/simulator.md`.
 
 mod client;
 mod config;
 mod deployment;
 mod environment;
+mod event;
 mod fault;
 mod fault_generator;
+mod fault_injection;
 mod host;
 mod membership;
 pub mod membership_model;
 pub mod model;
 mod network;
 mod observer;
+mod random;
 mod random_run;
 pub mod recovery_model;
 mod statistics;
@@ -24,11 +27,11 @@ mod violation;
 pub mod workload;
 mod world;
 
-pub use client::{Call, CallId, CallResult};
+pub use client::{Call, CallResult};
 pub use config::Config;
-pub use fault::{CrashKind, DiskFault, Fault, StorageStep};
+pub use event::CallId;
+pub use fault::{CrashKind, DiskFault, Fault, LinkState, StorageStep};
 pub use membership::FIRST_MEMBERSHIP_SEED;
-pub use network::LinkState;
 pub use random_run::run_seed;
 pub use statistics::{Counter, Statistics};
 pub use violation::{Property, Violation};

@@ -5,9 +5,8 @@ use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
 use crate::deployment::{build_member, derive_key};
-use crate::environment::Event;
-use crate::fault::BAD_DISK_COUNT_MAX;
-use crate::host::HostEvent;
+use crate::event::{Event, HostEvent};
+use crate::fault_injection::BAD_DISK_COUNT_MAX;
 use crate::network::MESSAGE_DELAY_MAX;
 use crate::{Counter, Fault, Violation, World};
 

@@ -6,25 +6,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::NodeId;
-use rand::RngExt;
 
-use crate::environment::{Environment, Event};
-use crate::host::HostEvent;
+use crate::LinkState;
+use crate::event::Event;
 
 /// Long enough for a message to outlive several elections and a recovery.
 pub(crate) const MESSAGE_DELAY_MAX: Duration = Duration::from_secs(3);
-
-/// What one direction of a peer link does with the frames sent on it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum LinkState {
-    /// Delivers them.
-    #[default]
-    Open,
-    /// Drops them.
-    Cut,
-    /// Queues them until the link is opened.
-    Held,
-}
 
 #[derive(Default)]
 struct Link {
@@ -41,37 +28,27 @@ impl Network {
     pub(crate) fn is_open(&self, from: NodeId, to: NodeId) -> bool {
         self.links.get(&(from, to)).is_none_or(|link| link.state == LinkState::Open)
     }
-}
 
-impl Environment {
-    pub(crate) fn set_link_state(&mut self, from: NodeId, to: NodeId, state: LinkState) {
-        let link = self.network.links.entry((from, to)).or_default();
+    /// Returns the held frames that this releases.
+    pub(crate) fn set_link_state(
+        &mut self,
+        from: NodeId,
+        to: NodeId,
+        state: LinkState,
+    ) -> Vec<Event> {
+        let link = self.links.entry((from, to)).or_default();
         link.state = state;
-        if state == LinkState::Open {
-            for event in std::mem::take(&mut link.held_events) {
-                self.schedule_event(Duration::ZERO, event);
-            }
-        }
+        if state == LinkState::Open { std::mem::take(&mut link.held_events) } else { Vec::new() }
     }
 
-    pub(crate) fn send_frame(&mut self, from: NodeId, to: NodeId, frame: Vec<u8>) {
-        let event = Event::Host(to, HostEvent::Frame { from, frame, sent_at: self.now });
-        let link = self.network.links.entry((from, to)).or_default();
+    /// Returns `frame`, unless its link drops or holds it.
+    pub(crate) fn route_frame(&mut self, from: NodeId, to: NodeId, frame: Event) -> Option<Event> {
+        let link = self.links.entry((from, to)).or_default();
         match link.state {
-            LinkState::Open => self.send_message(event),
+            LinkState::Open => return Some(frame),
             LinkState::Cut => {}
-            LinkState::Held => link.held_events.push(event),
+            LinkState::Held => link.held_events.push(frame),
         }
-    }
-
-    pub(crate) fn send_message(&mut self, event: Event) {
-        if self.random.random_bool(self.config.loss_probability) {
-            return;
-        }
-        let mut delay = self.random.add_jitter(self.config.network_delay);
-        if self.random.random_bool(self.config.delay_probability) {
-            delay += self.random.draw_duration(MESSAGE_DELAY_MAX);
-        }
-        self.schedule_event(delay, event);
+        None
     }
 }

@@ -6,8 +6,8 @@ use std::time::Duration;
 use freshledger_protocol::limits::QUORUM;
 use rand::RngExt;
 
-use crate::environment::Random;
 use crate::fault_generator::FaultGenerator;
+use crate::random::Random;
 use crate::violation::build_violation;
 use crate::workload::{build_write_to_all_shards, generate_call, generate_read};
 use crate::{

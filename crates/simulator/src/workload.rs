@@ -6,7 +6,7 @@ use freshledger_protocol::{
 use rand::RngExt;
 
 use crate::Call;
-use crate::environment::Random;
+use crate::random::Random;
 
 const DOCUMENT_COUNT: u32 = 3;
 const USER_COUNT: u32 = 2;

@@ -5,8 +5,10 @@ use std::time::Duration;
 use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ReplicaStatus};
 
 use crate::client::Client;
-use crate::environment::{Environment, Event, Random};
+use crate::environment::Environment;
+use crate::event::Event;
 use crate::host::Hosts;
+use crate::random::Random;
 use crate::violation::check_property;
 use crate::{Call, CallId, CallResult, Config, Counter, Statistics, Violation};
 

@@ -22,13 +22,6 @@ pub enum Call {
     Write(Vec<WriteBody>),
 }
 
-/// Names a call.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CallId {
-    pub(crate) client: usize,
-    pub(super) number: u64,
-}
-
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CallResult {

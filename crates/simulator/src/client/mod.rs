@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-pub use call::{Call, CallId, CallResult};
+pub use call::{Call, CallResult};
 use freshledger_protocol::wire::{
     CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
@@ -18,8 +18,8 @@ use freshledger_verifier::{
 use rand::RngExt;
 
 use self::call::CallState;
-use crate::environment::{Environment, Event};
-use crate::host::HostEvent;
+use crate::environment::Environment;
+use crate::event::{CallId, ClientEvent, Event, HostEvent};
 use crate::network::MESSAGE_DELAY_MAX;
 use crate::observer::Timestamp;
 use crate::violation::{build_violation, check_property};
@@ -27,11 +27,6 @@ use crate::{Counter, Violation};
 
 /// Mean time after which an unanswered call sends another request. Earlier ones stay valid.
 const RETRY_DELAY: Duration = Duration::from_millis(150);
-
-pub(crate) enum ClientEvent {
-    Response(NodeId, Box<ResponseFrame>),
-    Retry(CallId),
-}
 
 struct SentRequest {
     pending: PendingRequest,

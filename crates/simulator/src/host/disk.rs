@@ -4,14 +4,13 @@
 //! A file that fails its checksums reaches the node as a missing file.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use freshledger_protocol::ShardId;
-use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::WalReplay;
 
 use crate::DiskFault;
+use crate::event::Checkpoint;
 
 #[derive(Clone)]
 pub(super) struct WalRecord {
@@ -19,13 +18,6 @@ pub(super) struct WalRecord {
     /// Unique in the run, like the value of the real WAL's hash chain.
     pub(super) chain_value: u64,
     pub(super) bytes: Bytes,
-}
-
-/// A shard's state and log, on disk or in transfer.
-#[derive(Clone)]
-pub(crate) struct Checkpoint {
-    pub(super) version: Arc<ShardVersion>,
-    pub(super) leaves: Arc<[Bytes]>,
 }
 
 #[derive(Clone, Default)]

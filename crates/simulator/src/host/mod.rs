@@ -2,6 +2,7 @@
 
 mod clock;
 mod disk;
+mod machine;
 mod process;
 mod sessions;
 mod shard;
@@ -10,102 +11,21 @@ mod wal_writer;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
-use freshledger_protocol::wire::RequestFrame;
-use freshledger_protocol::{NodeId, NodeStatus, ShardId, SigningKey};
-use freshledger_replica::Mark;
+use freshledger_protocol::{NodeId, NodeStatus, ShardId};
 use freshledger_replica::consensus::format_record;
-use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
 use self::clock::Clock;
-use self::disk::{Checkpoint, Disk, WalRecord};
-use self::process::{Process, Task};
+use self::disk::{Disk, WalRecord};
+use self::machine::{Interruption, Machine};
+use self::process::Process;
+use self::shard::TRANSFER_DELAY_MAX;
 use crate::deployment::derive_key;
-use crate::environment::{Environment, Event};
-use crate::{Counter, CrashKind, DiskFault, Fault, StorageStep, Violation};
+use crate::environment::Environment;
+use crate::event::{Checkpoint, Event, HostEvent, Task};
+use crate::{Counter, CrashKind, DiskFault, Fault, Violation};
 
 const RESTART_DELAY_MAX: Duration = Duration::from_millis(500);
-/// The longest duration of a checkpoint or a snapshot transfer.
-const TRANSFER_DELAY_MAX: Duration = Duration::from_millis(500);
-
-pub(crate) enum HostEvent {
-    Frame {
-        from: NodeId,
-        frame: Vec<u8>,
-        sent_at: Duration,
-    },
-    PeerDisconnected(NodeId),
-    Request {
-        client: usize,
-        frame: RequestFrame,
-    },
-    ClientDisconnected(usize),
-    StateUnreadable(ShardId),
-    LogRootsCorrupted,
-    /// The operator installs a manifest.
-    Manifest(TrustedManifest),
-    /// The process `process_id` asks its peers for a snapshot, `from` first.
-    SnapshotRequested {
-        process_id: u64,
-        shard: ShardId,
-        from: NodeId,
-        index_min: u64,
-    },
-    /// Background work of the process `process_id`. It ends with that process.
-    Task {
-        process_id: u64,
-        task: Task,
-    },
-}
-
-/// Why a process does not finish handling an event.
-enum Interruption {
-    Crash(CrashKind),
-    Violation(Violation),
-}
-
-impl From<Violation> for Interruption {
-    fn from(violation: Violation) -> Self {
-        Self::Violation(violation)
-    }
-}
-
-/// What outlives a process.
-pub(crate) struct Machine {
-    pub(crate) node: NodeId,
-    pub(crate) clock: Clock,
-    pub(crate) extra_sync_delay: Duration,
-    pub(crate) extra_apply_delay: Duration,
-    pub(crate) crash_trigger: Option<(StorageStep, CrashKind)>,
-    pub(crate) is_disk_bad: bool,
-    signing_key: SigningKey,
-    /// The manifest file. It is never updated, as if every save of a newer one were lost.
-    manifest: TrustedManifest,
-    disk: Disk,
-    /// The runtime mark, with the chain value of the last WAL record that it covers.
-    mark: Option<(Mark, u64)>,
-    /// The id of the current or the last process.
-    process_id: u64,
-}
-
-impl Machine {
-    pub(crate) fn clear_faults(&mut self, now: Duration) {
-        (self.extra_sync_delay, self.extra_apply_delay) = (Duration::ZERO, Duration::ZERO);
-        self.crash_trigger = None;
-        self.clock.set_rate(now, 1);
-    }
-
-    /// Interrupts the process if a crash is due at `step`.
-    fn pass_step(&mut self, step: StorageStep) -> Result<(), Interruption> {
-        let trigger = self.crash_trigger.take_if(|(trigger_step, _)| *trigger_step == step);
-        trigger.map_or(Ok(()), |(_, kind)| Err(Interruption::Crash(kind)))
-    }
-
-    fn schedule_task(&self, environment: &mut Environment, delay: Duration, task: Task) {
-        let event = HostEvent::Task { process_id: self.process_id, task };
-        environment.schedule_event(delay, Event::Host(self.node, event));
-    }
-}
 
 pub(crate) struct Host {
     pub(crate) machine: Machine,

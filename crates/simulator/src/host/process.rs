@@ -2,30 +2,22 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{NodeStatus, ReplicaState, ShardId};
+use freshledger_protocol::{NodeStatus, ReplicaState};
 use freshledger_replica::consensus::Startup;
 use freshledger_replica::{Node, Output};
 use rand::RngExt;
 
-use super::disk::{Checkpoint, WalRecord};
+use super::disk::WalRecord;
+use super::machine::{Interruption, Machine};
 use super::sessions::Sessions;
 use super::shard::ShardRuntime;
 use super::wal_writer::{WalWriter, truncate_wal};
-use super::{HostEvent, Interruption, Machine};
-use crate::environment::{Environment, Event};
+use crate::environment::Environment;
+use crate::event::{Event, HostEvent, Task};
 use crate::{Counter, StorageStep, Violation};
 
 /// How long an input may wait for others to share its flush.
 const BATCH_DELAY: Duration = Duration::from_micros(200);
-
-/// Background work that is due.
-pub(crate) enum Task {
-    Wake,
-    FinishSync { record_count: usize },
-    Apply { shard: ShardId, index_max: u64 },
-    FinishCheckpoint(Checkpoint),
-    FinishSnapshot(ShardId, Option<Checkpoint>),
-}
 
 pub(super) struct Process {
     node: Node,

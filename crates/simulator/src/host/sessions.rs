@@ -14,8 +14,8 @@ use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::{CertifiedShards, ClientRequest, EncodedWrite, Node, RequestHandle};
 
 use super::shard::ShardRuntime;
-use crate::client::ClientEvent;
-use crate::environment::{Environment, Event};
+use crate::environment::Environment;
+use crate::event::{ClientEvent, Event};
 use crate::violation::{build_violation, check_property};
 use crate::{Counter, Violation};
 

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshledger_merkle::log::MemoryLog;
@@ -11,11 +12,13 @@ use freshledger_replica::{BrokenVariant, CommittedEntry, Node, ShardVersion};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
-use super::disk::Checkpoint;
-use super::process::Task;
-use super::{Interruption, Machine, TRANSFER_DELAY_MAX};
+use super::machine::{Interruption, Machine};
 use crate::environment::Environment;
+use crate::event::{Checkpoint, Task};
 use crate::{Counter, StorageStep, Violation};
+
+/// The longest duration of a checkpoint or a snapshot transfer.
+pub(super) const TRANSFER_DELAY_MAX: Duration = Duration::from_millis(500);
 
 pub(super) struct ShardRuntime {
     config: StateMachineConfig,

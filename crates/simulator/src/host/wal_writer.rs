@@ -6,9 +6,9 @@ use freshledger_replica::Mark;
 use rand::RngExt;
 
 use super::disk::WalRecord;
-use super::process::Task;
-use super::{Interruption, Machine};
+use super::machine::{Interruption, Machine};
 use crate::environment::Environment;
+use crate::event::Task;
 use crate::{Counter, StorageStep};
 
 /// A sync is in progress exactly while there are unsynced records.

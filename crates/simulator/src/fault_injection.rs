@@ -1,0 +1,96 @@
+//! Applies faults to a world, and ends them.
+
+use freshledger_protocol::NodeId;
+
+use crate::event::HostEvent;
+use crate::host::Hosts;
+use crate::{Counter, Fault, LinkState, Violation, World};
+
+/// The fault model tolerates this many bad disks at a time.
+pub(crate) const BAD_DISK_COUNT_MAX: usize = 2;
+
+fn may_damage_disk(hosts: &Hosts, node: u32) -> bool {
+    let others = hosts.iter().filter(|host| host.machine.node != NodeId(node));
+    others.filter(|host| host.machine.is_disk_bad).count() < BAD_DISK_COUNT_MAX
+}
+
+impl World {
+    /// Injects `fault` now.
+    pub fn inject_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        let Self { environment, hosts, clients } = self;
+        environment.trace_line(format_args!("{fault:?}"));
+        environment.increment_counter(Counter::Fault);
+        match fault {
+            Fault::Crash(node, kind) => hosts[node].crash_process(environment, kind),
+            Fault::CrashAtStep(node, kind, step) => {
+                hosts[node].machine.crash_trigger = Some((step, kind));
+            }
+            Fault::Start(node) => hosts[node].start_process(environment)?,
+            Fault::Pause(node) => hosts[node].pause_process(),
+            Fault::Resume(node) => hosts[node].resume_process(environment),
+            Fault::SwitchHost(node) => hosts[node].switch_host(environment)?,
+            Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
+            Fault::DamageDisk(node, fault) => {
+                if may_damage_disk(hosts, node) {
+                    hosts[node].damage_disk(environment, fault);
+                    if hosts.iter().filter(|host| host.machine.is_disk_bad).count() > 1 {
+                        environment.increment_counter(Counter::SecondBadDisk);
+                    }
+                }
+            }
+            Fault::FailStateReads(node, shard) => {
+                if may_damage_disk(hosts, node) && hosts[node].is_running() {
+                    hosts[node].machine.is_disk_bad = true;
+                    hosts[node].handle_event(environment, HostEvent::StateUnreadable(shard))?;
+                }
+            }
+            Fault::CorruptLogRoots(node) => {
+                hosts[node].handle_event(environment, HostEvent::LogRootsCorrupted)?;
+            }
+            Fault::SetLinks(senders, receivers, state) => {
+                for from in senders {
+                    for to in &receivers {
+                        environment.set_link_state(NodeId(from), NodeId(*to), state);
+                    }
+                }
+            }
+            Fault::ResetConnection(node, peer) => {
+                hosts[node].handle_event(environment, HostEvent::PeerDisconnected(NodeId(peer)))?;
+            }
+            Fault::DelaySyncs(node, delay) => hosts[node].machine.extra_sync_delay = delay,
+            Fault::DelayApplies(node, delay) => hosts[node].machine.extra_apply_delay = delay,
+            Fault::JumpClock(node, jump, unix_ms) => {
+                hosts[node].machine.clock.jump_forward(environment.now, jump, unix_ms);
+            }
+            Fault::SetClockRate(node, rate) => {
+                hosts[node].machine.clock.set_rate(environment.now, rate);
+            }
+            Fault::BackUpClient(client) => clients[client].back_up_heads(),
+            Fault::RestoreClient(client) => clients[client].restore_backup(environment),
+        }
+        Ok(())
+    }
+
+    /// Opens the links inside each of `groups`, and cuts all others.
+    pub fn partition_network(&mut self, groups: &[&[u32]]) -> Result<(), Violation> {
+        self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Cut))?;
+        groups.iter().try_for_each(|group| {
+            self.inject_fault(Fault::SetLinks(group.to_vec(), group.to_vec(), LinkState::Open))
+        })
+    }
+
+    /// Ends every fault, scheduled and background ones included, and starts every stopped node.
+    pub fn heal_faults(&mut self) -> Result<(), Violation> {
+        self.environment.cancel_scheduled_faults();
+        self.environment.config.disable_faults();
+        self.environment.end_frame_delays();
+        self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Open))?;
+        for node in self.list_nodes() {
+            let host = &mut self.hosts[node];
+            host.machine.clear_faults(self.environment.now);
+            host.resume_process(&mut self.environment);
+            host.start_process(&mut self.environment)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,62 @@
+//! A host's disk, clock and injected faults, which outlive its process.
+
+use std::time::Duration;
+
+use freshledger_protocol::{NodeId, SigningKey};
+use freshledger_replica::Mark;
+use freshledger_verifier::TrustedManifest;
+
+use super::clock::Clock;
+use super::disk::Disk;
+use crate::environment::Environment;
+use crate::event::{Event, HostEvent, Task};
+use crate::{CrashKind, StorageStep, Violation};
+
+/// Why a process does not finish handling an event.
+pub(super) enum Interruption {
+    Crash(CrashKind),
+    Violation(Violation),
+}
+
+impl From<Violation> for Interruption {
+    fn from(violation: Violation) -> Self {
+        Self::Violation(violation)
+    }
+}
+
+/// What outlives a process.
+pub(crate) struct Machine {
+    pub(crate) node: NodeId,
+    pub(crate) clock: Clock,
+    pub(crate) extra_sync_delay: Duration,
+    pub(crate) extra_apply_delay: Duration,
+    pub(crate) crash_trigger: Option<(StorageStep, CrashKind)>,
+    pub(crate) is_disk_bad: bool,
+    pub(super) signing_key: SigningKey,
+    /// The manifest file. It is never updated, as if every save of a newer one were lost.
+    pub(super) manifest: TrustedManifest,
+    pub(super) disk: Disk,
+    /// The runtime mark, with the chain value of the last WAL record that it covers.
+    pub(super) mark: Option<(Mark, u64)>,
+    /// The id of the current or the last process.
+    pub(super) process_id: u64,
+}
+
+impl Machine {
+    pub(crate) fn clear_faults(&mut self, now: Duration) {
+        (self.extra_sync_delay, self.extra_apply_delay) = (Duration::ZERO, Duration::ZERO);
+        self.crash_trigger = None;
+        self.clock.set_rate(now, 1);
+    }
+
+    /// Interrupts the process if a crash is due at `step`.
+    pub(super) fn pass_step(&mut self, step: StorageStep) -> Result<(), Interruption> {
+        let trigger = self.crash_trigger.take_if(|(trigger_step, _)| *trigger_step == step);
+        trigger.map_or(Ok(()), |(_, kind)| Err(Interruption::Crash(kind)))
+    }
+
+    pub(super) fn schedule_task(&self, environment: &mut Environment, delay: Duration, task: Task) {
+        let event = HostEvent::Task { process_id: self.process_id, task };
+        environment.schedule_event(delay, Event::Host(self.node, event));
+    }
+}
