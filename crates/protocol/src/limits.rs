@@ -19,6 +19,9 @@ pub const IDENTIFIER_BYTES_MAX: usize = 256;
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Group grants on one document. Every check of the document proves all of them.
 pub const DOCUMENT_GROUPS_MAX: usize = 256;
+/// The limit of the range query of a [`Read::Access`](crate::Read::Access). It is one more than the
+/// header, `anyone` and the groups, so a valid result is below it and proves the whole range.
+pub const ACCESS_RECORD_LIMIT: u32 = DOCUMENT_GROUPS_MAX as u32 + 3;
 
 /// Reads of one shard in one request.
 pub const SHARD_READS_MAX: usize = 512;

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
 use freshledger_merkle::state::{Key, Query};
 
-use crate::limits::DOCUMENT_GROUPS_MAX;
+use crate::limits::ACCESS_RECORD_LIMIT;
 use crate::{ObjectKey, Principal};
 
 /// The position of a record inside its object: the last 33 bytes of its state key.
@@ -105,9 +105,8 @@ impl Read {
                 queries.extend([build_point(header), build_point(position)])
             }
             Self::Access { position, .. } => {
-                // One more than the header, `anyone` and the groups, so the range is proven whole.
-                let limit = DOCUMENT_GROUPS_MAX as u32 + 3;
-                queries.push(build_range(header, &EntryPosition::LAST_INDIRECT, limit));
+                let last = &EntryPosition::LAST_INDIRECT;
+                queries.push(build_range(header, last, ACCESS_RECORD_LIMIT));
                 queries.push(build_point(position));
             }
             Self::List { start, limit, .. } => {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_merkle::{log, state};
+use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
 use freshledger_protocol::{DecodeError, ManifestError, NodeId, ShardId};
 
 use crate::ForkEvidence;
@@ -70,6 +71,9 @@ pub enum InvalidProof {
     /// The state proof does not answer the reads at the head.
     #[error("state proof of shard {0}: {1}")]
     State(ShardId, state::ProofError),
+    /// The result of an `Access` read reaches its record limit, so it may omit group grants.
+    #[error("an Access result of shard {0} reaches the limit of {ACCESS_RECORD_LIMIT} records")]
+    IncompleteAccess(ShardId),
     /// The leaves are not in the head's log.
     #[error("inclusion proof of shard {0}: {1}")]
     Leaves(ShardId, log::ProofError),

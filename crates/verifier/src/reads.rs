@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_merkle::state::{self, ProofInput, ProvenRecords, Record};
+use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
 use freshledger_protocol::{
     Entry, EntryPosition, Header, Nonce, ObjectStatus, Read, ShardId, Version, decode,
 };
@@ -138,6 +139,9 @@ fn decode_reads(
     let mut proven_reads = Vec::with_capacity(reads.len());
     for &read in reads {
         let first = take_result();
+        if matches!(read, Read::Access { .. }) && first.len() >= ACCESS_RECORD_LIMIT as usize {
+            return Err(InvalidProof::IncompleteAccess(shard));
+        }
         let second = if matches!(read, Read::Header { .. }) { &[] } else { take_result() };
         let (header, entries) = decode_records(&read, first, second)?;
         let start = Arc::clone(start);

@@ -1,7 +1,11 @@
 //! Altered, replayed and spliced responses are rejected.
 
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{EntryPosition, LeafRead, Read, ShardId, Write, decode, encode};
+use freshledger_protocol::{Entry, EntryPosition, LeafRead, Read, ShardId, Write, decode, encode};
+use freshledger_replica::ShardVersion;
+use freshledger_replica::prover::prove_shard;
 use freshledger_verifier::{InvalidProof, SignatureCache, VerifyError};
 
 use crate::ledger::*;
@@ -177,4 +181,29 @@ fn leaf_read_cannot_omit_a_leaf() {
             freshledger_merkle::log::prove_leaves(&ledger.shards[0].1, indexes, 3).unwrap();
         assert_eq!(expect_invalid(&pending, response), expected);
     }
+}
+
+#[test]
+fn access_result_that_reaches_the_record_limit_is_rejected() {
+    let grants = (0..DOCUMENT_GROUPS_MAX).map(|index| format!("grant d group:{index} viewer;"));
+    let mut ledger = TestLedger::new(1, &(String::from_iter(grants) + "grant d anyone viewer"));
+    let read = build_access("d", "user:a");
+    let proven = ledger.run_read(&mut ledger.create_tracker(), read);
+    assert_eq!(proven.entries().len(), DOCUMENT_GROUPS_MAX + 1);
+
+    // The state machine rejects one more group, so the test inserts it into the state directly.
+    let (machine, log) = &ledger.shards[0];
+    let mut version = ShardVersion::clone(machine.version());
+    let entry = Entry { principal: "group:extra".parse().unwrap(), ..proven.entries()[0] };
+    let key = read.object().to_entry_key(&EntryPosition::for_principal(&entry.principal));
+    let mut editor = version.state.edit();
+    editor.insert(key, &encode(&entry)).unwrap();
+    version.state = editor.finish();
+    version.head.state_root = version.state.root();
+
+    let request = build_read_request(SHARD, read);
+    let answer = prove_shard(&request, &version, &[], 0, log, PageAccess::Load).unwrap();
+    let pending = ledger.create_tracker().begin_request(generate_nonce(), false, vec![request]);
+    let response = ledger.certify_answers(pending.request().nonce, vec![answer]);
+    assert_eq!(expect_invalid(&pending, response), InvalidProof::IncompleteAccess(SHARD));
 }
