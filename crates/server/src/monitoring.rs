@@ -110,7 +110,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             status.replicas.iter().map(|replica| (replica.shard.0.into(), get_value(replica)));
         registry.register(name, help, build_gauge_family("shard", values));
     };
-    register_by_shard("replica_active", "1 past both gates", &|replica| {
+    register_by_shard("replica_active", "1 past both gates and not backfilling", &|replica| {
         (replica.state == ReplicaState::Active).into()
     });
     register_by_shard("replica_leader", "1 on the leader", &|replica| {
