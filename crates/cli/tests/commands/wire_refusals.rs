@@ -168,3 +168,49 @@ async fn revocation_of_a_credential_applies_to_its_open_connections() {
         }
     }
 }
+
+#[tokio::test]
+async fn revoked_credential_is_refused_before_any_certified_request() {
+    let cluster = TestCluster::start();
+    let requests = [
+        Request::GetStatus,
+        Request::GetManifest,
+        Request::GetConsistencyProof { shard: SHARD, from: 1, to: 1 },
+        Request::InstallManifest(cluster.load_manifest().unwrap().signed().clone()),
+    ];
+    // The node remembers a refused credential, so each request has its own.
+    for index in 0..requests.len() {
+        let arguments = format!("credential issue app-{index} --role admin --dir .");
+        cluster.run_command(&arguments).expect_code(0);
+        cluster.run_successfully(&format!("credential revoke app-{index} --dir ."));
+    }
+    for _ in 0..2 {
+        // This answer shows that the node has applied the revocations on `SHARD`.
+        let mut valid_connection = RawConnection::open(&cluster, NODE, "admin").await;
+        valid_connection.fetch_answer(ShardRequest::new(SHARD, 0)).await;
+        for (index, request) in requests.iter().enumerate() {
+            let mut connection = RawConnection::open(&cluster, NODE, &format!("app-{index}")).await;
+            expect_refusal(connection.run_request(request.clone()).await, "is revoked");
+            let response = valid_connection.run_request(request.clone()).await;
+            assert!(!matches!(response, Response::Refused(..)), "{response:?}");
+        }
+        cluster.kill_node(NODE).unwrap();
+        cluster.start_stopped_nodes().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
+    let cluster = crate::storage::start_cluster("");
+    cluster.run_successfully("credential revoke reader --dir .");
+    // The revocation is the only record, so the first stored page holds it.
+    wait_until(|| fetch_metric(&cluster, "cache_resident_bytes") > Some(0));
+    cluster.stop_node(NODE).unwrap();
+    cluster.kill_nodes(&[2, 3, 4, 5].map(NodeId)).unwrap();
+    cluster.start_node(NODE).unwrap();
+    wait_until(|| fetch_metric(&cluster, "cache_resident_bytes") == Some(0));
+
+    let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
+    expect_refusal(connection.run_request(Request::GetStatus).await, "credential 3 is revoked");
+    assert!(fetch_metric(&cluster, "cache_resident_bytes") > Some(0), "the page was not read");
+}

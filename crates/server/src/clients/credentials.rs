@@ -15,8 +15,8 @@ pub(super) struct Credentials {
     root_key: PublicKey,
     /// A herd shares few credentials, so this saves a signature check on most connections.
     verified: RwLock<HashMap<SignedCredential, Credential>>,
-    /// Only a shortcut: each answer is checked against its own certified state, and the state
-    /// machine rejects a revoked credential's writes.
+    /// Only a shortcut: each answer is checked against its own certified state, every other response
+    /// against the applied state, and the state machine rejects a revoked credential's writes.
     revoked: RwLock<HashSet<CredentialId>>,
 }
 
@@ -53,7 +53,7 @@ impl Credentials {
         Ok(())
     }
 
-    /// Refuses `credential` if the certified `state` holds a revocation at its header's `key`.
+    /// Refuses `credential` if the committed `state` holds a revocation at its header's `key`.
     pub(super) fn authorize_in_state(
         &self,
         credential: Credential,

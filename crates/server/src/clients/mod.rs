@@ -10,11 +10,13 @@ mod session;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, ResponseFrame};
-use freshledger_protocol::{PublicKey, ShardId, ShardMask};
+use freshledger_protocol::{Credential, ObjectKey, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{CertifiedShards, RequestHandle};
 use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
+use tokio::task::spawn_blocking;
 
 use self::admission::{Admission, Permit};
 use self::answer::Answer;
@@ -62,6 +64,43 @@ impl ClientService {
             next_id: AtomicU64::new(0),
             context,
         })
+    }
+
+    /// Refuses `credential` if this node has applied its revocation on any of `shards`, which must
+    /// be hosted. A disk reader checks the shards whose pages are not cached.
+    async fn authorize_in_applied_state(
+        self: Arc<Self>,
+        credential: Credential,
+        shards: ShardMask,
+    ) -> Result<(), Refusal> {
+        let cold_shards = self.authorize_in_shards(credential, shards, PageAccess::CachedOnly)?;
+        if !cold_shards.is_empty() {
+            let authorize =
+                move || self.authorize_in_shards(credential, cold_shards, PageAccess::Load);
+            // A corrupt page is skipped, so that a damaged node still reports its status. The task
+            // fails only while the process stops.
+            spawn_blocking(authorize).await.map_err(|_| Refusal::NotActive)??;
+        }
+        Ok(())
+    }
+
+    /// Returns the `shards` that cannot be read with `access`, unless another holds a revocation.
+    fn authorize_in_shards(
+        &self,
+        credential: Credential,
+        shards: ShardMask,
+        access: PageAccess,
+    ) -> Result<ShardMask, Refusal> {
+        let key = ObjectKey::for_credential(credential.id).to_header_key();
+        let mut unread_shards = ShardMask::EMPTY;
+        for shard in shards.iter() {
+            let version = self.context.shards.get_version(shard);
+            match self.credentials.authorize_in_state(credential, &key, &version.state, access) {
+                Ok(result) => result?,
+                Err(_) => unread_shards.insert(shard),
+            }
+        }
+        Ok(unread_shards)
     }
 
     pub(crate) async fn accept_clients(

@@ -108,13 +108,7 @@ impl Session {
             }
             Request::GetStatus => self.start_status(id),
             Request::InstallManifest(manifest) => self.start_manifest_install(id, manifest),
-            Request::GetManifest => {
-                self.admit(CredentialRole::Reader, Class::Status, REQUEST_COST).map(|_| {
-                    let manifest = self.service.context.manifests.get_newest().signed.clone();
-                    self.responses
-                        .push(ResponseFrame { id, response: Response::Manifest(manifest) });
-                })
-            }
+            Request::GetManifest => self.start_manifest_read(id),
         };
         if let Err(refusal) = result {
             self.responses.push(ResponseFrame { id, response: Response::Refused(shards, refusal) });
@@ -204,25 +198,35 @@ impl Session {
             return Err(Refusal::Lagging);
         }
         let service = Arc::clone(&self.service);
-        let proof = spawn_blocking(move || build_consistency_response(&service, shard, from, to));
-        self.defer_response(id, permit, async { proof.await.ok() });
+        let prove = move || build_consistency_response(&service, shard, from, to);
+        self.defer_response(id, shard.into(), permit, async { spawn_blocking(prove).await.ok() });
         Ok(())
     }
 
     fn start_status(&self, id: u64) -> Result<(), Refusal> {
         let permit = self.admit(CredentialRole::Reader, Class::Status, REQUEST_COST)?;
         let core = self.service.context.core.clone();
-        self.defer_response(id, permit, async move {
+        self.defer_response(id, self.service.context.hosted_shards, permit, async move {
             Some(Response::Status(core.get_status().await?.status))
+        });
+        Ok(())
+    }
+
+    fn start_manifest_read(&self, id: u64) -> Result<(), Refusal> {
+        let permit = self.admit(CredentialRole::Reader, Class::Status, REQUEST_COST)?;
+        let context = Arc::clone(&self.service.context);
+        self.defer_response(id, context.hosted_shards, permit, async move {
+            Some(Response::Manifest(context.manifests.get_newest().signed.clone()))
         });
         Ok(())
     }
 
     fn start_manifest_install(&self, id: u64, manifest: SignedManifest) -> Result<(), Refusal> {
         let permit = self.admit(CredentialRole::Admin, Class::Status, REQUEST_COST)?;
-        let (reply, result) = oneshot::channel();
-        self.service.context.core.send(Event::InstallManifest(Box::new(manifest), reply));
-        self.defer_response(id, permit, async move {
+        let core = self.service.context.core.clone();
+        self.defer_response(id, self.service.context.hosted_shards, permit, async move {
+            let (reply, result) = oneshot::channel();
+            core.send(Event::InstallManifest(Box::new(manifest), reply));
             let refusal = match result.await.ok()? {
                 Ok(newest) => return Some(Response::Manifest(newest)),
                 Err(MembershipError::TooFewActiveMembers(_)) => Refusal::NoQuorum,
@@ -233,16 +237,24 @@ impl Session {
         Ok(())
     }
 
-    /// Sends the output of `response`, which is `None` only while the process stops.
+    /// Sends the output of `response`, which is `None` only while the process stops. If any of
+    /// `shards` has applied the credential's revocation, sends a refusal and never polls `response`.
     fn defer_response(
         &self,
         id: u64,
+        shards: ShardMask,
         permit: Arc<Permit>,
         response: impl Future<Output = Option<Response>> + Send + 'static,
     ) {
         let completions = self.completions.clone();
+        let authorization =
+            Arc::clone(&self.service).authorize_in_applied_state(self.credential, shards);
         tokio::spawn(async move {
-            if let Some(response) = response.await {
+            let response = match authorization.await {
+                Ok(()) => response.await,
+                Err(refusal) => Some(Response::Refused(ShardMask::EMPTY, refusal)),
+            };
+            if let Some(response) = response {
                 drop(completions.send(Completion::Built(ResponseFrame { id, response }, permit)));
             }
         });

@@ -212,6 +212,11 @@ impl Shards {
         &self.context.get_shard(shard).log
     }
 
+    /// Returns the newest applied version of `shard`, which must be on this node.
+    pub(crate) fn get_version(&self, shard: ShardId) -> Arc<ShardVersion> {
+        self.context.get_shard(shard).get_version()
+    }
+
     /// Returns an upper bound on the log segments that await a backfill or repair.
     pub(crate) fn count_missing_segments(&self) -> u64 {
         self.context.shards.iter().map(|shard| shard.read_inventory(Inventory::count_missing)).sum()
