@@ -1,7 +1,9 @@
 //! The seeded data set. Every record is a function of the seed and an index, so none is stored.
 
+use clap::{Args, value_parser};
 use freshledger_protocol::{DocumentChange, GroupChange, Identifier, Principal, Role, WriteBody};
 use freshledger_verifier::Decision;
+use serde::{Deserialize, Serialize};
 
 /// Upper limit of the long tail. A whole ACL or group then fits in one write.
 const TAIL_COUNT_MAX: u64 = 900;
@@ -15,6 +17,22 @@ const GROUP_MEMBERS_MEAN: u64 = 20;
 /// One document in this many has a group grant: the last of each run of indexes.
 pub(crate) const GROUP_DOCUMENT_PERIOD: u64 = 10;
 const DELETED_ACCOUNT_PERIOD: u64 = 200;
+
+#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
+pub(crate) struct DatasetOptions {
+    /// Grants and group memberships in the data set
+    #[arg(long = "records", default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..=1 << 40))]
+    pub(crate) record_count: u64,
+    /// Determines the data set, the keys and the arrival times
+    #[arg(long, default_value_t = 1)]
+    pub(crate) seed: u64,
+}
+
+impl DatasetOptions {
+    pub(crate) fn to_dataset(self) -> Dataset {
+        Dataset::new(self.seed, self.record_count)
+    }
+}
 
 /// Separates the pseudorandom values that derive from one index.
 #[derive(Clone, Copy)]

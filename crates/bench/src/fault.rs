@@ -6,7 +6,7 @@ use std::time::Duration;
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
 
-use crate::options::parse_duration;
+use crate::parsers::parse_duration;
 
 /// Length of a [`FaultKind::NodePause`].
 pub(crate) const PAUSE_DURATION: Duration = Duration::from_secs(2);

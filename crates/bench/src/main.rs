@@ -13,6 +13,7 @@ mod ledger;
 mod measurement;
 mod metrics;
 mod options;
+mod parsers;
 mod plan;
 mod recording;
 mod report;

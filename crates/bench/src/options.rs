@@ -5,14 +5,12 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use clap::{Args, Parser, ValueEnum, value_parser};
-use serde::{Deserialize, Serialize};
 
 use crate::affinity::CpuList;
-use crate::dataset::Dataset;
+use crate::dataset::DatasetOptions;
 use crate::fault::Fault;
-use crate::plan::{Benchmark, Herd, Pacing, Part, Plan, Stream};
-
-const DURATION_MAX: Duration = Duration::from_secs(24 * 3600);
+use crate::parsers::{parse_duration, parse_positive_duration, parse_unix_time};
+use crate::plan::{Benchmark, Herd, KeyOptions, Pacing, Part, Plan, Stream};
 
 /// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
 #[derive(Debug, Parser)]
@@ -192,41 +190,6 @@ impl RunOptions {
     }
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
-pub(crate) struct DatasetOptions {
-    /// Grants and group memberships in the data set
-    #[arg(long = "records", default_value_t = 2_000_000, value_parser = value_parser!(u64).range(1..=1 << 40))]
-    pub(crate) record_count: u64,
-    /// Determines the data set, the keys and the arrival times
-    #[arg(long, default_value_t = 1)]
-    pub(crate) seed: u64,
-}
-
-impl DatasetOptions {
-    pub(crate) fn to_dataset(self) -> Dataset {
-        Dataset::new(self.seed, self.record_count)
-    }
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
-pub(crate) struct KeyOptions {
-    /// Zipf exponent of the documents' popularity; 0 is uniform
-    #[arg(long, default_value_t = 0.9, value_parser = parse_number::<4>)]
-    pub(crate) zipf: f64,
-    /// Share of checks redirected to one document
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
-    pub(crate) hot_document_share: f64,
-    /// Share of writes redirected to one shard
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
-    pub(crate) hot_shard_share: f64,
-    /// Share of checks redirected to a document with a group grant, whose members then ask
-    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
-    pub(crate) group_share: f64,
-    /// Share of checks that target a grant or revocation that was just acknowledged
-    #[arg(long, value_name = "SHARE", default_value_t = 0.02, value_parser = parse_number::<1>)]
-    pub(crate) probe_share: f64,
-}
-
 #[derive(Debug, Args)]
 #[group(multiple = true, conflicts_with = "config")]
 pub(crate) struct LocalClusterOptions {
@@ -269,27 +232,4 @@ pub(crate) struct GeneratorOptions {
     /// CPUs for the load generator, such as 8-15,24-31
     #[arg(long, value_name = "LIST")]
     pub(crate) client_cpus: Option<CpuList>,
-}
-
-pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
-    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
-    if duration > DURATION_MAX { Err("the limit is 24h".to_owned()) } else { Ok(duration) }
-}
-
-fn parse_positive_duration(text: &str) -> Result<Duration, String> {
-    let duration = parse_duration(text)?;
-    if duration.is_zero() { Err("expected more than 0s".to_owned()) } else { Ok(duration) }
-}
-
-fn parse_number<const MAX: u8>(text: &str) -> Result<f64, String> {
-    let number = text.parse().ok().filter(|number| (0.0..=f64::from(MAX)).contains(number));
-    number.ok_or_else(|| format!("expected a number from 0 to {MAX}"))
-}
-
-fn parse_unix_time(text: &str) -> Result<SystemTime, &'static str> {
-    let offset = text.parse().ok().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok());
-    let (time, now) =
-        (offset.and_then(|offset| SystemTime::UNIX_EPOCH.checked_add(offset)), SystemTime::now());
-    time.filter(|time| (now..now + DURATION_MAX).contains(time))
-        .ok_or("expected seconds since the Unix epoch, within the next 24h")
 }

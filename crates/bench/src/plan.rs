@@ -3,9 +3,11 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use clap::Args;
 use serde::{Deserialize, Serialize};
 
-use crate::options::{DatasetOptions, KeyOptions};
+use crate::dataset::DatasetOptions;
+use crate::parsers::parse_number;
 
 /// One of `count` equal shares. Part `index` owns the items whose index is `index` modulo `count`.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,25 @@ impl Benchmark {
             Self::Checks(stream) | Self::Writes(stream) => stream.client_count,
         }
     }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Args, Serialize, Deserialize)]
+pub(crate) struct KeyOptions {
+    /// Zipf exponent of the documents' popularity; 0 is uniform
+    #[arg(long, default_value_t = 0.9, value_parser = parse_number::<4>)]
+    pub(crate) zipf: f64,
+    /// Share of checks redirected to one document
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    pub(crate) hot_document_share: f64,
+    /// Share of writes redirected to one shard
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    pub(crate) hot_shard_share: f64,
+    /// Share of checks redirected to a document with a group grant, whose members then ask
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    pub(crate) group_share: f64,
+    /// Share of checks that target a grant or revocation that was just acknowledged
+    #[arg(long, value_name = "SHARE", default_value_t = 0.02, value_parser = parse_number::<1>)]
+    pub(crate) probe_share: f64,
 }
 
 /// The load of a whole run. Counts and rates are totals over all parts.

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand_distr::Zipf;
 
 use crate::dataset::{Dataset, GROUP_DOCUMENT_PERIOD};
-use crate::options::KeyOptions;
+use crate::plan::KeyOptions;
 
 const DENIAL_SHARE: f64 = 0.2;
 /// Acknowledged grants that a process keeps before it revokes the oldest.

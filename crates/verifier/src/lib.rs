@@ -18,6 +18,7 @@ mod manifest;
 mod quorum;
 mod reads;
 mod request;
+mod request_start;
 mod tracker;
 
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};

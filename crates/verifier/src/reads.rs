@@ -8,7 +8,7 @@ use freshledger_protocol::{
     Entry, EntryPosition, Header, Nonce, ObjectStatus, Read, ShardId, Version, decode,
 };
 
-use crate::request::RequestStart;
+use crate::request_start::RequestStart;
 use crate::{CertifiedHead, InvalidProof};
 
 /// The proven result of one [`Read`].

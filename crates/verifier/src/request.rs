@@ -4,28 +4,18 @@ use std::iter::zip;
 use std::sync::Arc;
 
 use freshledger_merkle::log;
-use freshledger_protocol::limits::SHARD_COUNT_MAX;
+use freshledger_protocol::ShardId;
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer};
-use freshledger_protocol::{Nonce, ShardId};
 
 use crate::answer::Link;
 use crate::certified_head::Certification;
 use crate::leaves::verify_leaves;
 use crate::reads::{ShardReads, verify_reads};
+use crate::request_start::RequestStart;
 use crate::{
     CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults, SignatureCache,
     TrustedManifest, VerifiedAnswer, VerifyError,
 };
-
-/// The size of the newest accepted head of every shard, indexed by shard.
-pub(crate) type KnownSizes = [u64; SHARD_COUNT_MAX as usize];
-
-/// A nonce, and what the client knew of all shards before it sent that nonce.
-#[derive(Debug, PartialEq, Eq)]
-pub(crate) struct RequestStart {
-    pub(crate) nonce: Nonce,
-    pub(crate) known_sizes: KnownSizes,
-}
 
 /// A request with the manifest and the heads that its responses are checked against.
 #[derive(Debug, Clone)]

@@ -8,7 +8,7 @@ use freshledger_protocol::{Nonce, ShardId};
 
 use crate::answer::Link;
 use crate::fork::check_conflict;
-use crate::request::{KnownSizes, RequestStart};
+use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
     CertifiedAnswer, CertifiedHead, HeadPair, PendingRequest, SavedHeads, TrustedManifest,
     VerifiedAnswer, VerifyError,

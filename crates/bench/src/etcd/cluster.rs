@@ -12,10 +12,11 @@ use tokio::runtime::Runtime;
 
 use super::api::{Connection, RangeRequest};
 use super::session::load_grants;
+use crate::dataset::DatasetOptions;
 use crate::deployment::{Endpoints, LocalCluster, evict_files};
 use crate::fault::{Fault, FaultKind, PAUSE_DURATION};
 use crate::metrics::{fetch_metrics, sum_samples};
-use crate::options::{DatasetOptions, LocalClusterOptions};
+use crate::options::LocalClusterOptions;
 use crate::system::PREPARATION_TIMEOUT;
 use crate::worker::Target;
 

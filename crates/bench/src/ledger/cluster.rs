@@ -9,9 +9,10 @@ use freshledger_cluster::{ClusterDirectory, InitOptions, TemporaryCluster};
 use freshledger_protocol::NodeId;
 
 use super::{load_client_parts, load_part};
+use crate::dataset::DatasetOptions;
 use crate::deployment::{Endpoints, LocalCluster, evict_files};
 use crate::fault::{Fault, FaultKind, PAUSE_DURATION};
-use crate::options::{DatasetOptions, LocalClusterOptions};
+use crate::options::LocalClusterOptions;
 use crate::plan::Part;
 use crate::worker::Target;
 

@@ -12,8 +12,7 @@ use serde::Serialize;
 use tokio::task::JoinSet;
 
 use super::load_client_parts;
-use crate::dataset::Dataset;
-use crate::options::DatasetOptions;
+use crate::dataset::{Dataset, DatasetOptions};
 use crate::plan::Part;
 use crate::system::PREPARATION_TIMEOUT;
 
