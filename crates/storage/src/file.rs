@@ -92,6 +92,16 @@ pub(crate) fn sync_path(path: &Path) -> Result<(), StorageError> {
     File::open(path).and_then(|file| file.sync_all()).with_path(path)
 }
 
+/// Stops reads of `file` from updating its access time. The update joins a transaction of the file
+/// system's journal, so on a busy disk even a read from the page cache would wait for a commit.
+pub(crate) fn disable_access_time(file: &File) {
+    // Only the file's owner may set the flag. Without it, reads are correct but may wait.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::NOATIME);
+    #[cfg(not(target_os = "linux"))]
+    let _ = file;
+}
+
 /// Opens or creates a file for positioned writes, and keeps its contents.
 pub(crate) fn open_for_writing(path: &Path) -> Result<File, StorageError> {
     File::options().write(true).create(true).truncate(false).open(path).with_path(path)

@@ -6,10 +6,11 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::nonblocking;
 use parking_lot::RwLock;
 
 use super::format::FileKind;
+use crate::file::disable_access_time;
+use crate::nonblocking;
 
 /// The slots are direct-mapped by segment number. A miss costs an `open` and a `close`.
 const HASHES_SLOT_COUNT: usize = 16;
@@ -56,6 +57,7 @@ impl FileCache {
             ReadMode::Blocking => File::open(path)?,
             ReadMode::CachedOnly => nonblocking::open_file(&path)?,
         });
+        disable_access_time(&file);
         // The binding closes the previous file after the lock is released.
         let _previous = slot.write().replace((segment, file.clone()));
         Ok(file)

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::{PageCache, sync_file};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{FileFormat, HEADER_BYTES, remove_file_if_present};
+use crate::file::{FileFormat, HEADER_BYTES, disable_access_time, remove_file_if_present};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTPAGE", version: 1 };
 
@@ -79,6 +79,7 @@ impl PageFile {
         is_slot_used: &[bool],
     ) -> Result<Arc<Self>, StorageError> {
         let file = File::options().read(true).write(true).open(&path).with_required_path(&path)?;
+        disable_access_time(&file);
         // Adjacent slots hold unrelated pages, so readahead would only waste bandwidth.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)

@@ -22,7 +22,8 @@ pub use self::replay::{WalRecord, WalReplay};
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{
-    format_file_name, list_numbered_files, open_for_writing, sync_parent_directory, sync_path,
+    disable_access_time, format_file_name, list_numbered_files, open_for_writing,
+    sync_parent_directory, sync_path,
 };
 
 /// The preallocated size of a segment. A segment grows beyond it if a frame is larger, or if the
@@ -81,6 +82,7 @@ impl OpenSegment {
         frames: impl IntoIterator<Item = &'a FrameStart>,
     ) -> Result<(), StorageError> {
         let file = File::open(&self.path).with_path(&self.path)?;
+        disable_access_time(&file);
         let mut sector = [0; ALIGNMENT_BYTES];
         for (offset, expected) in frames {
             file.read_exact_at(&mut sector, *offset).with_path(&self.path)?;
