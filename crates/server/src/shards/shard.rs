@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::state::drop_trees;
-use freshledger_protocol::ShardId;
+use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::state_machine::{RestoreError, StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
@@ -22,6 +22,10 @@ use super::inventory::Inventory;
 use super::{ShardError, ShardsConfig};
 
 const SHARDS_DIRECTORY: &str = "shards";
+/// Added to the niceness of the threads that open shards. Rebuilding 64 duplicate windows takes up
+/// to 20 CPU seconds, which would starve the nodes that share the host and form the quorum. At this
+/// value 64 threads weigh as much as 7 ordinary ones; see `journal/slow-disk.md`.
+const OPEN_THREAD_NICENESS: i32 = 10;
 
 pub(super) enum ApplyError {
     /// The state is unreadable, and only a snapshot can replace it.
@@ -47,22 +51,35 @@ pub(super) struct Shard {
     unsaved_bytes: AtomicU64,
 }
 
-/// Opens the shards of `config`, and returns them in ascending order. Each gets a thread, because
-/// opening mostly waits for fsyncs, which the file system can then commit together.
+/// Opens the shards of `config`, and returns them in ascending order.
 pub(super) fn open_shards(
     config: &ShardsConfig,
     archive: &Archive,
     cache: &Arc<PageCache>,
 ) -> Result<Vec<Shard>, ShardError> {
-    let shards = std::thread::scope(|scope| {
-        let spawn_thread = |id| scope.spawn(move || Shard::open(id, config, archive, cache));
-        let threads: Vec<_> = config.shards.iter().map(spawn_thread).collect();
-        let results =
-            threads.into_iter().map(|thread| thread.join().expect("opening a shard panicked"));
-        results.collect::<Result<Vec<Shard>, ShardError>>()
-    })?;
+    let results = map_at_low_priority(config.shards, |id| Shard::open(id, config, archive, cache));
+    let shards = results.into_iter().collect::<Result<Vec<Shard>, ShardError>>()?;
     sync_parent_directory(&config.data_directory.join(SHARDS_DIRECTORY))?;
     Ok(shards)
+}
+
+/// Calls `open` for each of `shards` on a thread of its own, so that their reads overlap and the
+/// file system commits their fsyncs together. Returns the results in ascending order of shard.
+pub(super) fn map_at_low_priority<T: Send>(
+    shards: ShardMask,
+    open: impl Fn(ShardId) -> T + Sync,
+) -> Vec<T> {
+    let run_thread = |id| {
+        // Only Linux has a niceness for each thread. Raising it needs no privilege.
+        if cfg!(target_os = "linux") {
+            _ = rustix::process::nice(OPEN_THREAD_NICENESS);
+        }
+        open(id)
+    };
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(shards.iter().map(|id| scope.spawn(move || run_thread(id))));
+        threads.into_iter().map(|thread| thread.join().expect("opening a shard panicked")).collect()
+    })
 }
 
 /// Frees the replaced versions of `shards` that are no longer in use.

@@ -8,6 +8,20 @@ use freshledger_replica::{CommittedEntry, RaftPosition};
 use super::harness::*;
 use crate::shards::{ShardError, ShardEvent};
 
+#[cfg(target_os = "linux")]
+#[test]
+fn shards_open_concurrently_and_below_the_priority_of_the_caller() {
+    let get_niceness = || rustix::process::getpriority_process(None).unwrap();
+    let (caller_niceness, barrier) = (get_niceness(), std::sync::Barrier::new(64));
+    let results = crate::shards::shard::map_at_low_priority((0..64).map(ShardId).collect(), |id| {
+        barrier.wait();
+        (id.0, get_niceness())
+    });
+    let expected_niceness = (caller_niceness + 10).min(19);
+    assert_eq!(results, Vec::from_iter((0..64).map(|shard| (shard, expected_niceness))));
+    assert_eq!(get_niceness(), caller_niceness);
+}
+
 #[test]
 fn each_shard_reports_its_entries_in_order() {
     let mut disk = Disk::new();
