@@ -334,6 +334,7 @@ impl Consensus {
         let shards = record.updates.iter().map(|update| update.shard);
         self.context.wal.push(UnsyncedRecord {
             byte_count: bytes.len() as u64,
+            tick: self.context.tick,
             positions: shards
                 .map(|shard| (shard, self.replicas.get(shard).last_position()))
                 .collect(),

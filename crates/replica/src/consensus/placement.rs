@@ -11,6 +11,8 @@ use super::tuning::ELECTION_TICKS;
 const PONG_TIMEOUT_TICKS: u64 = ELECTION_TICKS - 2;
 /// A peer receives leaderships only after it has been up this long, in case it is flapping.
 const STABLE_TICKS: u64 = 4 * ELECTION_TICKS;
+/// A peer counts as having lagged recently for this many ticks.
+const RECENT_LAG_TICKS: u64 = 10 * ELECTION_TICKS;
 
 /// Returns the cell's members in the order in which they should lead `shard`.
 ///
@@ -28,6 +30,10 @@ struct PeerHealth {
     up_since_tick: u64,
     expiry_tick: u64,
     eligible_shards: ShardMask,
+    /// The shards that ceased to be eligible while the peer was up. A replica that is still
+    /// starting is not among them.
+    lagging_shards: ShardMask,
+    recent_lag_expiry_tick: u64,
 }
 
 impl Default for PeerHealth {
@@ -37,6 +43,8 @@ impl Default for PeerHealth {
             up_since_tick: 0,
             expiry_tick: PONG_TIMEOUT_TICKS,
             eligible_shards: ShardMask::EMPTY,
+            lagging_shards: ShardMask::EMPTY,
+            recent_lag_expiry_tick: 0,
         }
     }
 }
@@ -57,7 +65,11 @@ impl FailureDetector {
     ) {
         let health = self.peers.entry(peer).or_default();
         if tick >= health.expiry_tick {
-            health.up_since_tick = tick;
+            *health = PeerHealth { up_since_tick: tick, expiry_tick: 0, ..PeerHealth::default() };
+        }
+        health.lagging_shards = (health.lagging_shards | health.eligible_shards) - shards;
+        if !health.lagging_shards.is_empty() {
+            health.recent_lag_expiry_tick = tick + RECENT_LAG_TICKS;
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
         health.eligible_shards = shards;
@@ -73,6 +85,15 @@ impl FailureDetector {
 
     pub(super) fn can_lead(&self, peer: NodeId, shard: ShardId, tick: u64) -> bool {
         self.is_up(peer, tick) && self.get_health(peer).eligible_shards.contains(shard)
+    }
+
+    pub(super) fn is_lagging(&self, peer: NodeId, shard: ShardId, tick: u64) -> bool {
+        self.is_up(peer, tick) && self.get_health(peer).lagging_shards.contains(shard)
+    }
+
+    /// Returns whether any replica of `peer` lagged within the last [`RECENT_LAG_TICKS`].
+    pub(super) fn has_lagged_recently(&self, peer: NodeId, tick: u64) -> bool {
+        tick < self.get_health(peer).recent_lag_expiry_tick
     }
 
     pub(super) fn is_stable(&self, peer: NodeId, tick: u64) -> bool {

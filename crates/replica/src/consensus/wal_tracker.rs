@@ -11,6 +11,8 @@ use crate::RaftPosition;
 #[derive(Debug)]
 pub(super) struct UnsyncedRecord {
     pub(super) byte_count: u64,
+    /// The tick at which it was emitted.
+    pub(super) tick: u64,
     /// The last position of each log that the record changes.
     pub(super) positions: Vec<(ShardId, RaftPosition)>,
     /// For a base record, the first record that is needed once it is durable.
@@ -42,6 +44,11 @@ impl WalTracker {
 
     pub(super) fn unsynced_bytes(&self) -> u64 {
         self.unsynced_bytes
+    }
+
+    /// Returns the tick at which the oldest unsynced record was emitted.
+    pub(super) fn find_oldest_unsynced_tick(&self) -> Option<u64> {
+        self.unsynced.front().map(|record| record.tick)
     }
 
     pub(super) fn push(&mut self, record: UnsyncedRecord) {

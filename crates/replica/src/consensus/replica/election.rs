@@ -25,6 +25,9 @@ const CHECK_QUORUM_TICKS: u64 = 3 * ELECTION_TICKS;
 const BACKOFF_TICKS_MAX: u64 = 16 * ELECTION_TICKS;
 /// A leader hands over once a backlog has kept it from appending for this many ticks.
 const BACKLOG_TICKS_MAX: u64 = 3 * ELECTION_TICKS;
+/// Until a backlog has lasted this many ticks, only a peer that has not lagged recently takes over.
+/// If every disk is slow, a transfer only moves the backlog.
+const LAGGING_SUCCESSOR_DELAY_TICKS: u64 = 10 * ELECTION_TICKS;
 
 #[derive(Debug, Default)]
 pub(super) struct Timers {
@@ -56,6 +59,7 @@ impl Replica {
             self.tick_election(context);
             self.count_leaderless_tick();
         }
+        self.tick_flow_control(context);
         self.compact_log(self.replicated_index, u64::MAX);
     }
 
@@ -73,6 +77,7 @@ impl Replica {
         self.state() == ReplicaState::Active
             && self.can_campaign(context)
             && !self.is_backlogged(context)
+            && !self.is_lagging(context)
     }
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
@@ -181,9 +186,10 @@ impl Replica {
             return true;
         }
         let (shard, tick) = (self.shard(), context.tick);
-        let must_transfer = context.is_retired
+        let is_urgent = context.is_retired
             || !self.can_campaign(context)
-            || self.timers.backlog_ticks > BACKLOG_TICKS_MAX;
+            || self.timers.backlog_ticks > LAGGING_SUCCESSOR_DELAY_TICKS;
+        let must_transfer = is_urgent || self.timers.backlog_ticks > BACKLOG_TICKS_MAX;
         let is_current = |node: NodeId| {
             self.raft.prs().get(node.0.into()).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
@@ -193,6 +199,7 @@ impl Replica {
         let successor = list_succession(&context.cell, shard)
             .take(if must_transfer { CELL_SIZE } else { 1 })
             .filter(|&node| context.detector.can_lead(node, shard, tick) && is_current(node))
+            .filter(|&node| is_urgent || !context.detector.has_lagged_recently(node, tick))
             .find(|&node| must_transfer || context.detector.is_stable(node, tick));
         if let Some(successor) = successor {
             context.counters.transfer_count += 1;

@@ -5,6 +5,7 @@
 
 mod election;
 mod epoch;
+mod flow_control;
 mod gates;
 mod inbound;
 mod outbound;
@@ -19,6 +20,7 @@ use raft::{Config, INVALID_ID, Raft, StateRole};
 
 use self::election::{LEASE_TICKS, Timers};
 use self::epoch::EpochProgress;
+use self::flow_control::{AppendLimiter, CommitHistory};
 use self::gates::Gate;
 use self::snapshot::SnapshotFetch;
 use super::configuration::Configuration;
@@ -45,8 +47,10 @@ pub(super) struct Replica {
     epoch: EpochProgress,
     /// Whether the commit index must be written even without new entries.
     is_commit_dirty: bool,
-    /// Commands that wait to be appended or forwarded.
-    commands: VecDeque<Vec<u8>>,
+    /// Commands that wait to be appended or forwarded, each with the tick of its arrival.
+    commands: VecDeque<(u64, Vec<u8>)>,
+    commit_history: CommitHistory,
+    limiter: AppendLimiter,
     /// The last index handed to the state machine.
     dispatched_index: u64,
     /// The commit index that this replica, as a leader, last told its followers.
@@ -105,6 +109,8 @@ impl Replica {
             epoch: EpochProgress::default(),
             is_commit_dirty: false,
             commands: VecDeque::new(),
+            commit_history: CommitHistory::default(),
+            limiter: AppendLimiter::default(),
             dispatched_index: applied.index,
             announced_index: 0,
             replicated_index: 0,

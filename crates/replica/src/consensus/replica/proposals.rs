@@ -24,7 +24,15 @@ impl Replica {
         }
         context.queued_bytes += command.len() as u64;
         context.pacer.count_command();
-        self.commands.push_back(command);
+        self.commands.push_back((context.tick, command));
+    }
+
+    /// Drops the commands that were queued before `tick`.
+    pub(super) fn drop_commands_before(&mut self, context: &mut Context, tick: u64) {
+        while let Some((_, command)) = self.commands.pop_front_if(|(queued, _)| *queued < tick) {
+            context.queued_bytes -= command.len() as u64;
+            context.counters.dropped_command_count += 1;
+        }
     }
 
     pub(super) fn flush_commands(&mut self, context: &mut Context) {
@@ -47,13 +55,16 @@ impl Replica {
         self.raft.lead_transferee.is_none()
             && self.raft.raft_log.last_index() - self.commit_index() < UNCOMMITTED_ENTRIES_MAX
             && !self.is_backlogged(context)
+            && self.limiter.get_credit_bytes() > 0
             && context.pacer.admit_append(self.shard(), context.now.monotonic)
     }
 
     fn take_batch(&mut self, context: &mut Context) -> Vec<Vec<u8>> {
+        let credit_bytes =
+            if self.is_leader() { self.limiter.get_credit_bytes() } else { u64::MAX };
         let (mut batch, mut byte_count) = (Vec::new(), 0);
-        while byte_count < BATCH_BYTES_TARGET
-            && let Some(command) = self.commands.pop_front()
+        while byte_count < BATCH_BYTES_TARGET.min(credit_bytes)
+            && let Some((_, command)) = self.commands.pop_front()
         {
             byte_count += command.len() as u64;
             batch.push(command);
@@ -68,6 +79,7 @@ impl Replica {
         commands: Vec<Vec<u8>>,
         epoch: Option<u64>,
     ) {
+        self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
         let data = encode(&EntryData { timestamp_ms: context.now.unix_ms, commands }).into();
         let entry = LogEntry { term: self.raft.term, epoch, data };
         let index = self.raft.raft_log.last_index() + 1;

@@ -270,6 +270,8 @@ impl Cluster {
 
     fn step_node(&mut self, node: u32, arrivals: Vec<(u32, u32, Frame)>) {
         let now = self.get_time();
+        self.host_mut(node).wal_bandwidth.add_credit(STEP_MS);
+        self.host_mut(node).apply_bandwidth.add_credit(STEP_MS);
         let Some(driver) = &mut self.host_mut(node).driver else { return };
         driver.handle_time(now);
         for (from, _, frame) in arrivals {

@@ -54,6 +54,39 @@ impl Disk {
     }
 }
 
+/// The rate at which a host completes queued work. The default is unlimited.
+#[derive(Default)]
+pub(super) struct Bandwidth {
+    bytes_per_second: Option<u64>,
+    credit_bytes: u64,
+}
+
+impl Bandwidth {
+    pub(super) fn set_limit(&mut self, bytes_per_second: u64) {
+        self.bytes_per_second = Some(bytes_per_second);
+    }
+
+    pub(super) fn add_credit(&mut self, elapsed_ms: u64) {
+        self.credit_bytes += self.bytes_per_second.unwrap_or(0) * elapsed_ms / 1_000;
+    }
+
+    /// Removes the first items of `queue` that the credit covers. An empty queue keeps no credit.
+    fn take_completed<T>(&mut self, queue: &mut Vec<T>, get_size: impl Fn(&T) -> usize) -> Vec<T> {
+        if self.bytes_per_second.is_none() {
+            return std::mem::take(queue);
+        }
+        let spend_credit = |item: &&T| {
+            let remainder = self.credit_bytes.checked_sub(get_size(item) as u64);
+            remainder.map(|remainder| self.credit_bytes = remainder).is_some()
+        };
+        let completed_count = queue.iter().take_while(spend_credit).count();
+        if completed_count == queue.len() {
+            self.credit_bytes = 0;
+        }
+        queue.drain(..completed_count).collect()
+    }
+}
+
 pub(super) struct Host {
     pub(super) driver: Option<Consensus>,
     pub(super) disk: Disk,
@@ -62,6 +95,8 @@ pub(super) struct Host {
     pub(super) unsynced: Vec<(u64, Vec<u8>, Mark)>,
     pub(super) unapplied: Vec<(ShardId, CommittedEntry)>,
     pub(super) fetches: Vec<(ShardId, NodeId, u64)>,
+    pub(super) wal_bandwidth: Bandwidth,
+    pub(super) apply_bandwidth: Bandwidth,
     pub(super) is_paused: bool,
     pub(super) is_sync_stalled: bool,
     pub(super) is_apply_stalled: bool,
@@ -78,6 +113,8 @@ impl Host {
             unsynced: Vec::new(),
             unapplied: Vec::new(),
             fetches: Vec::new(),
+            wal_bandwidth: Bandwidth::default(),
+            apply_bandwidth: Bandwidth::default(),
             is_paused: false,
             is_sync_stalled: false,
             is_apply_stalled: false,
@@ -127,13 +164,21 @@ impl Host {
     fn complete_pending_work(&mut self) -> usize {
         let driver = self.driver.as_mut().unwrap();
         let mut completed_count = 0;
-        for (sequence, record, mark) in self.unsynced.extract_if(.., |_| !self.is_sync_stalled) {
+        let records = match self.is_sync_stalled {
+            true => Vec::new(),
+            false => self.wal_bandwidth.take_completed(&mut self.unsynced, |it| it.1.len()),
+        };
+        for (sequence, record, mark) in records {
             self.disk.records.push_back((sequence, record));
             self.mark = Some(mark);
             driver.handle_wal_synced(sequence);
             completed_count += 1;
         }
-        for (shard, entry) in self.unapplied.extract_if(.., |_| !self.is_apply_stalled) {
+        let entries = match self.is_apply_stalled {
+            true => Vec::new(),
+            false => self.apply_bandwidth.take_completed(&mut self.unapplied, |it| it.1.data.len()),
+        };
+        for (shard, entry) in entries {
             self.machines[shard.index()].apply_entry(&entry);
             driver.handle_applied(&self.machines[shard.index()].to_version(shard));
             completed_count += 1;

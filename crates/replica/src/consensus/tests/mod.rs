@@ -2,6 +2,7 @@
 
 mod broken_variants;
 mod cluster;
+mod flow_control;
 mod formats;
 mod host;
 mod incarnations;
