@@ -128,7 +128,7 @@ Release build `66544a6`, seeds 100 to 103, 20 minutes each at the default load. 
 
 Every scenario that restarts a node has gaps of seconds, even with three current replicas: `kill-two` had 1.9 to 4.2 s in each
 run, against 0.11 s on separate machines. The likely cause is that a starting node opens its 64 shards on 64 threads, which starves
-the other nodes and the recorder on the same 8 cores. That was not traced.
+the other nodes and the recorder on the same 8 cores. That was [confirmed and fixed](slow-disk.md#a-restart-on-shared-cores) later.
 
 With `--check-timing`, 30,000 writes/s and a herd of 5,000 on one 8-core VM, the six scenarios of scale passed too: 3.6 million
 operations, with read gaps of at most 405 ms. An earlier build had failed that run; see [single-election](single-election.md).
