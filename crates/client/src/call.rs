@@ -10,6 +10,7 @@ use crate::Error;
 use crate::job::{Class, Completion, Job, Output, Work};
 use crate::mailbox::Mailbox;
 use crate::shared::Shared;
+use crate::throttle::describe_backlog;
 
 /// What all steps of one public call have in common.
 #[derive(Clone, Copy)]
@@ -46,6 +47,8 @@ pub(crate) struct Call<'a, Tag> {
     pending_count: usize,
     completions: Arc<Mailbox<Completion>>,
     received: Vec<Completion>,
+    /// The class whose throttle has the jobs. Their first decides it.
+    throttled_class: Option<Class>,
 }
 
 impl<'a, Tag> Call<'a, Tag> {
@@ -58,6 +61,7 @@ impl<'a, Tag> Call<'a, Tag> {
             pending_count: 0,
             completions,
             received: Vec::new(),
+            throttled_class: None,
         }
     }
 
@@ -83,23 +87,47 @@ impl<'a, Tag> Call<'a, Tag> {
 
     /// Waits until a job has a result. Returns `false` if none is left, or at `deadline`.
     pub(crate) async fn wait_for_result(&mut self, deadline: Instant) -> bool {
-        let first_index = std::mem::replace(&mut self.submitted_count, self.jobs.len());
-        self.scope
-            .shared
-            .submit_jobs(self.jobs[first_index..].iter().flatten().map(|(job, _)| job));
+        self.submit_jobs();
         if self.received.is_empty() && self.pending_count > 0 {
             let completions = &self.completions;
             _ = timeout_at(deadline, poll_fn(|context| completions.poll_ready(context))).await;
-            self.completions.swap_items(&mut self.received);
+            self.take_completions();
         }
         self.has_result()
+    }
+
+    fn submit_jobs(&mut self) {
+        let first_index = std::mem::replace(&mut self.submitted_count, self.jobs.len());
+        let jobs = self.jobs[first_index..].iter().flatten().map(|(job, _)| job);
+        let Some(first_job) = jobs.clone().next() else { return };
+        if first_index == 0 && first_job.work.count_items() > 0 && !self.scope.is_bulk {
+            self.throttled_class = Some(first_job.class);
+        }
+        let shared = self.scope.shared;
+        let Some(class) = self.throttled_class else { return shared.submit_jobs(jobs) };
+        let jobs: Vec<_> = jobs.cloned().collect();
+        shared.update_throttle(class, |throttle, now| match first_index {
+            0 => throttle.admit_call(jobs, now),
+            _ => jobs.into_iter().for_each(|job| throttle.start_job(job, now)),
+        });
+    }
+
+    fn take_completions(&mut self) {
+        self.completions.swap_items(&mut self.received);
+        let Some(class) = self.throttled_class.filter(|_| self.has_result()) else { return };
+        self.scope.shared.update_throttle(class, |throttle, now| {
+            for (index, result) in &self.received {
+                let (job, _) = self.jobs[*index].as_ref().expect("a job finishes once");
+                throttle.finish_job(job, result.is_ok(), now);
+            }
+        });
     }
 
     /// Returns the result of any job, or `None` if none is left. At the deadline all jobs fail.
     pub(crate) async fn receive_result(&mut self) -> Option<(Tag, Result<Output, Error>)> {
         if !self.wait_for_result(self.scope.deadline).await && self.pending_count > 0 {
             self.expire_jobs();
-            self.completions.swap_items(&mut self.received);
+            self.take_completions();
         }
         let (index, result) = self.received.pop()?;
         self.pending_count -= 1;
@@ -122,7 +150,11 @@ impl<'a, Tag> Call<'a, Tag> {
 
     fn expire_jobs(&self) {
         for (job, _) in self.jobs.iter().flatten() {
-            let describe_timeout = || self.scope.shared.describe_timeout(job.shard);
+            let is_waiting = self.throttled_class.is_some() && !job.has_started();
+            let describe_timeout = || match is_waiting {
+                true => describe_backlog(job.shard),
+                false => self.scope.shared.describe_timeout(job.shard),
+            };
             drop(job.finish(Err(job.get_failure().unwrap_or_else(describe_timeout))));
         }
     }
@@ -130,6 +162,14 @@ impl<'a, Tag> Call<'a, Tag> {
 
 impl<Tag> Drop for Call<'_, Tag> {
     fn drop(&mut self) {
-        self.jobs.iter().flatten().for_each(|(job, _)| job.cancel());
+        // The throttle has already seen these finish.
+        self.received.iter().for_each(|(index, _)| self.jobs[*index] = None);
+        let jobs = self.jobs[..self.submitted_count].iter().flatten().map(|(job, _)| job);
+        jobs.clone().for_each(|job| job.cancel());
+        if let Some(class) = self.throttled_class.filter(|_| self.pending_count > 0) {
+            self.scope.shared.update_throttle(class, |throttle, now| {
+                jobs.for_each(|job| throttle.finish_job(job, false, now));
+            });
+        }
     }
 }

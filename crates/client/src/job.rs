@@ -32,6 +32,17 @@ pub(crate) enum Work {
     LogRoot(CertifiedHead, u64),
 }
 
+impl Work {
+    /// Returns the number of reads of records, or of writes.
+    pub(crate) fn count_items(&self) -> usize {
+        match self {
+            Self::Reads(reads) => reads.len(),
+            Self::Writes(writes) => writes.len(),
+            _ => 0,
+        }
+    }
+}
+
 /// Returns the sum of the limits of the listings among `reads`.
 pub(crate) fn count_list_entries(reads: &[Read]) -> usize {
     let get_limit = |read: &Read| if let Read::List { limit, .. } = read { *limit } else { 0 };
@@ -115,6 +126,8 @@ pub(crate) struct Job {
 #[derive(Default)]
 pub(crate) struct JobState {
     is_finished: bool,
+    /// Whether a throttle counts the job as in progress, or did so until it finished.
+    has_started: bool,
     was_sent: bool,
     failure_count: u32,
     /// The failure to report if the job does not succeed.
@@ -125,6 +138,17 @@ impl Job {
     /// Returns whether the caller still waits for this job.
     pub(crate) fn is_awaited(&self, now: Instant) -> bool {
         now < self.deadline && !self.state.lock().is_finished
+    }
+
+    /// Records that the job leaves its throttle. Returns `false` if it has finished meanwhile.
+    pub(crate) fn mark_started(&self) -> bool {
+        let mut state = self.state.lock();
+        state.has_started = !state.is_finished;
+        state.has_started
+    }
+
+    pub(crate) fn has_started(&self) -> bool {
+        self.state.lock().has_started
     }
 
     /// Records that the job is being sent. Returns `false` if it must not be sent any more.

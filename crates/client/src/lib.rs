@@ -18,6 +18,7 @@ mod mailbox;
 mod random;
 mod shared;
 mod statistics;
+mod throttle;
 
 pub use api::{
     LeafPage, ListedEntry, Listing, ObjectSummary, Receipt, Restored, WriteRequest, load_cursor,

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Once, OnceLock};
+use std::time::Duration;
 
 use freshledger_protocol::{
     CredentialRole, NodeId, ShardId, ShardMask, SignedCredential, SignedManifest,
@@ -16,9 +17,16 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::driver::run_driver;
-use crate::job::Job;
+use crate::job::{Class, Job};
 use crate::mailbox::Mailbox;
+use crate::throttle::Throttle;
 use crate::{ClientParts, Error, Statistics};
+
+/// What an idle client may start at once on each cell. Either is about 15 ms of one node's core.
+const READ_ALLOWANCE: usize = 4_096;
+const WRITE_ALLOWANCE: usize = 512;
+/// How often a throttle with waiting calls looks for stalled shards.
+const THROTTLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Shared {
     pub(crate) shard_count: u8,
@@ -29,6 +37,8 @@ pub(crate) struct Shared {
     /// The only coordinator to use in its cell.
     pub(crate) fixed_coordinator: Option<NodeId>,
     pub(crate) cells: Vec<CellState>,
+    read_throttle: Mutex<PolledThrottle>,
+    write_throttle: Mutex<PolledThrottle>,
     pub(crate) trust: Mutex<Trust>,
     /// The version of the tracker's manifest, readable without the lock.
     pub(crate) manifest_version: AtomicU64,
@@ -47,6 +57,11 @@ pub(crate) struct CellState {
     /// The last failure to connect, while the cell has no connection.
     pub(crate) connect_failure: Mutex<Option<String>>,
     driver_start: Once,
+}
+
+struct PolledThrottle {
+    throttle: Throttle,
+    is_poll_scheduled: bool,
 }
 
 /// What the client has verified.
@@ -97,6 +112,11 @@ impl Shared {
             certified_at: vec![None; manifest.shard_count.into()],
             forks: Vec::new(),
         };
+        let cell_shards: Vec<_> = manifest.cells.iter().map(|cell| cell.shards).collect();
+        let build_throttle = |allowance| {
+            let throttle = Throttle::new(allowance, &cell_shards, Instant::now());
+            Mutex::new(PolledThrottle { throttle, is_poll_scheduled: false })
+        };
         Self {
             shard_count: manifest.shard_count,
             window: manifest.window,
@@ -105,6 +125,8 @@ impl Shared {
             seeds: parts.seeds,
             fixed_coordinator,
             cells: cells.collect(),
+            read_throttle: build_throttle(READ_ALLOWANCE),
+            write_throttle: build_throttle(WRITE_ALLOWANCE),
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
             is_discovering: AtomicBool::new(false),
@@ -149,6 +171,38 @@ impl Shared {
             cell.driver_start
                 .call_once(|| self.spawn_task(run_driver(Arc::clone(self), cell_index)));
         }
+    }
+
+    fn get_throttle(&self, class: Class) -> &Mutex<PolledThrottle> {
+        if class == Class::Write { &self.write_throttle } else { &self.read_throttle }
+    }
+
+    /// Applies `update` to the throttle of the interactive `class`, and submits the jobs that start.
+    pub(crate) fn update_throttle(
+        self: &Arc<Self>,
+        class: Class,
+        update: impl FnOnce(&mut Throttle, Instant),
+    ) {
+        let now = Instant::now();
+        let mut polled = self.get_throttle(class).lock();
+        update(&mut polled.throttle, now);
+        let started_jobs = polled.throttle.release_jobs(now);
+        let needs_poll = polled.throttle.has_waiting_job()
+            && !std::mem::replace(&mut polled.is_poll_scheduled, true);
+        drop(polled);
+        self.submit_jobs(started_jobs.iter());
+        if needs_poll {
+            self.schedule_throttle_poll(class);
+        }
+    }
+
+    fn schedule_throttle_poll(self: &Arc<Self>, class: Class) {
+        let shared = Arc::clone(self);
+        self.spawn_task(async move {
+            tokio::time::sleep(THROTTLE_POLL_INTERVAL).await;
+            shared.get_throttle(class).lock().is_poll_scheduled = false;
+            shared.update_throttle(class, |_, _| ());
+        });
     }
 
     pub(crate) fn describe_timeout(&self, shard: ShardId) -> Error {

@@ -15,6 +15,7 @@ use crate::Error;
 use crate::discovery::start_discovery;
 use crate::job::{Job, Work};
 use crate::random::{add_jitter, compute_backoff};
+use crate::throttle::Throttle;
 
 /// The first retry is immediate. The delay of later ones doubles from the first value to the second.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(2);
@@ -33,6 +34,10 @@ impl Driver {
             (Refusal::Overloaded { .. }, _) => {
                 let blocked_until = Some(self.now + retry_after);
                 self.pool.get_coordinator(node).blocked_until[class as usize] = blocked_until;
+                if !class.is_bulk() {
+                    let record = |it: &mut Throttle, now| it.record_refusal(self.cell_index, now);
+                    self.shared.update_throttle(class, record);
+                }
                 // A herd overloads all nodes alike, and moving to another costs a handshake.
                 let mut jobs = parts.iter().flat_map(|part| &part.jobs);
                 !class.is_bulk() && jobs.any(|job| job.get_failure_count() >= SAME_NODE_RETRIES_MAX)

@@ -1,0 +1,261 @@
+//! Bounds the work that a client has in progress, so that an overload delays whole calls.
+//!
+//! A call needs many shards and often two steps. If its jobs competed one by one, nearly every call
+//! would lose a part. Instead, a new call waits here while a cell that it needs has more items in
+//! progress than it answers in [`BACKLOG_DURATION`]. The later steps of a call never wait.
+//! `journal/overload.md` has the measurements.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::{ShardId, ShardMask};
+use tokio::time::Instant;
+
+use crate::Error;
+use crate::job::Job;
+
+/// The latency at which an overloaded cell settles. It is far above that of a healthy cell, which
+/// therefore never limits a steady load.
+const BACKLOG_DURATION: Duration = Duration::from_millis(250);
+/// A shard that has not answered for this long is stalled. Its items then delay only its own jobs.
+const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// For this long after a node's refusal, a cell has no allowance and only a share of its backlog.
+const REFUSAL_DURATION: Duration = Duration::from_secs(1);
+const REFUSED_BACKLOG_SHARE: f64 = 0.75;
+/// Beyond this many jobs in either queue, the oldest fail.
+const QUEUED_JOBS_MAX: usize = 262_144;
+
+/// The limits of one class of jobs. An item is one read or one write.
+pub(crate) struct Throttle {
+    /// The items that a cell may have in progress beyond what it has recently answered.
+    allowance: usize,
+    cells: Vec<CellLoad>,
+    /// Indexed by shard.
+    shards: Vec<ShardLoad>,
+    waiting_calls: VecDeque<WaitingCall>,
+    waiting_job_count: usize,
+    /// The shards with `held_jobs`.
+    held_shards: ShardMask,
+    held_job_count: usize,
+    /// The jobs that have started and are not yet passed to their drivers.
+    started_jobs: Vec<Arc<Job>>,
+}
+
+struct CellLoad {
+    shards: ShardMask,
+    item_count: usize,
+    /// Answered items, each weighted by `exp(-age / BACKLOG_DURATION)` at `decayed_at`.
+    answered_count: f64,
+    decayed_at: Instant,
+    /// When a node last refused a request as overloaded.
+    refused_at: Option<Instant>,
+}
+
+struct ShardLoad {
+    cell_index: usize,
+    item_count: usize,
+    /// Since when an answer is due. Only an answer resets it.
+    awaited_since: Option<Instant>,
+    /// Jobs of started calls, which wait until the shard answers again.
+    held_jobs: VecDeque<Arc<Job>>,
+}
+
+struct WaitingCall {
+    jobs: Vec<Arc<Job>>,
+    shards: ShardMask,
+    /// When half of the call's remaining time has passed.
+    late_at: Instant,
+}
+
+impl Throttle {
+    /// Creates the throttle for cells that host `cell_shards`.
+    pub(crate) fn new(allowance: usize, cell_shards: &[ShardMask], now: Instant) -> Self {
+        let build_cell = |&shards| CellLoad {
+            shards,
+            item_count: 0,
+            answered_count: 0.0,
+            decayed_at: now,
+            refused_at: None,
+        };
+        let all_shards = cell_shards.iter().fold(ShardMask::EMPTY, |all, shards| all | *shards);
+        let shards = all_shards.iter().map(|shard| {
+            let cell_index = cell_shards.iter().position(|shards| shards.contains(shard));
+            let cell_index = cell_index.expect("the shard is from `cell_shards`");
+            ShardLoad { cell_index, item_count: 0, awaited_since: None, held_jobs: VecDeque::new() }
+        });
+        Self {
+            allowance,
+            cells: cell_shards.iter().map(build_cell).collect(),
+            shards: shards.collect(),
+            waiting_calls: VecDeque::new(),
+            waiting_job_count: 0,
+            held_shards: ShardMask::EMPTY,
+            held_job_count: 0,
+            started_jobs: Vec::new(),
+        }
+    }
+
+    /// Returns whether any job waits. Time alone can then give [`Self::release_jobs`] a result.
+    pub(crate) fn has_waiting_job(&self) -> bool {
+        self.waiting_job_count + self.held_job_count > 0
+    }
+
+    /// Takes the first `jobs` of a call.
+    pub(crate) fn admit_call(&mut self, jobs: Vec<Arc<Job>>, now: Instant) {
+        let shards = jobs.iter().map(|job| job.shard).collect();
+        if self.has_capacity(shards, now) {
+            return self.start_call(jobs, now);
+        }
+        let late_at = now + (jobs[0].deadline - now) / 2;
+        self.waiting_job_count += jobs.len();
+        self.waiting_calls.push_back(WaitingCall { jobs, shards, late_at });
+        while self.waiting_job_count > QUEUED_JOBS_MAX && self.waiting_calls.len() > 1 {
+            self.remove_call(0).iter().for_each(|job| fail_job(job));
+        }
+    }
+
+    /// Counts `job` as in progress until [`Self::finish_job`], whatever the limits.
+    pub(crate) fn start_job(&mut self, job: Arc<Job>, now: Instant) {
+        if job.mark_started() {
+            let shard = &mut self.shards[job.shard.index()];
+            shard.awaited_since.get_or_insert(now);
+            shard.item_count += job.work.count_items();
+            self.cells[shard.cell_index].item_count += job.work.count_items();
+            self.started_jobs.push(job);
+        }
+    }
+
+    /// Stops counting `job`, which has finished or was canceled.
+    pub(crate) fn finish_job(&mut self, job: &Job, is_answered: bool, now: Instant) {
+        if !job.has_started() {
+            return;
+        }
+        let shard = &mut self.shards[job.shard.index()];
+        let cell = &mut self.cells[shard.cell_index];
+        shard.item_count -= job.work.count_items();
+        cell.item_count -= job.work.count_items();
+        if is_answered {
+            shard.awaited_since = (shard.item_count > 0).then_some(now);
+            cell.decay_answers(now);
+            cell.answered_count += job.work.count_items() as f64;
+        }
+    }
+
+    /// Records that a node of the cell at `cell_index` has refused a request as overloaded.
+    pub(crate) fn record_refusal(&mut self, cell_index: usize, now: Instant) {
+        self.cells[cell_index].refused_at = Some(now);
+    }
+
+    /// Starts the waiting jobs that have capacity now. Returns all that have started since the
+    /// previous call.
+    ///
+    /// A burst is served in order. Once the oldest call is late the overload is lasting, and the
+    /// newest go first, because the capacity would be wasted on calls that are about to time out.
+    pub(crate) fn release_jobs(&mut self, now: Instant) -> Vec<Arc<Job>> {
+        self.held_shards.iter().for_each(|shard| self.release_held_jobs(shard, now));
+        while let Some(oldest) = self.waiting_calls.front() {
+            if !oldest.jobs[0].is_awaited(now) {
+                self.remove_call(0);
+                continue;
+            }
+            let index = if now < oldest.late_at { 0 } else { self.waiting_calls.len() - 1 };
+            if !self.has_capacity(self.waiting_calls[index].shards, now) {
+                break;
+            }
+            let jobs = self.remove_call(index);
+            self.start_call(jobs, now);
+        }
+        std::mem::take(&mut self.started_jobs)
+    }
+
+    fn release_held_jobs(&mut self, shard: ShardId, now: Instant) {
+        while let Some(oldest) = self.shards[shard.index()].held_jobs.front() {
+            let is_awaited = oldest.is_awaited(now);
+            if is_awaited && (self.must_hold(shard, now) || !self.has_capacity(shard.into(), now)) {
+                return;
+            }
+            let job = self.shards[shard.index()].held_jobs.pop_front().expect("it has a front");
+            self.held_job_count -= 1;
+            if is_awaited {
+                self.start_job(job, now);
+            }
+        }
+        self.held_shards.remove(shard);
+    }
+
+    fn start_call(&mut self, mut jobs: Vec<Arc<Job>>, now: Instant) {
+        let held_jobs: Vec<_> = jobs.extract_if(.., |job| self.must_hold(job.shard, now)).collect();
+        jobs.into_iter().for_each(|job| self.start_job(job, now));
+        for job in held_jobs {
+            self.held_shards.insert(job.shard);
+            let queue = &mut self.shards[job.shard.index()].held_jobs;
+            queue.push_back(job);
+            if self.held_job_count < QUEUED_JOBS_MAX {
+                self.held_job_count += 1;
+            } else {
+                fail_job(&queue.pop_front().expect("a job was just added"));
+            }
+        }
+    }
+
+    fn remove_call(&mut self, index: usize) -> Vec<Arc<Job>> {
+        let call = self.waiting_calls.remove(index).expect("the index is in range");
+        self.waiting_job_count -= call.jobs.len();
+        call.jobs
+    }
+
+    /// Returns whether every cell of `shards` is below its limit, apart from its stalled shards.
+    fn has_capacity(&mut self, shards: ShardMask, now: Instant) -> bool {
+        self.cells.iter_mut().filter(|cell| !(cell.shards & shards).is_empty()).all(|cell| {
+            let limit = cell.compute_limit(self.allowance, now);
+            let loads = cell.shards.iter().map(|shard| &self.shards[shard.index()]);
+            let active_counts = loads.filter(|load| !load.is_stalled(now)).map(|it| it.item_count);
+            cell.item_count < limit || active_counts.sum::<usize>() < limit
+        })
+    }
+
+    /// Returns whether a further job would only add to the backlog of a stalled `shard`.
+    fn must_hold(&mut self, shard: ShardId, now: Instant) -> bool {
+        let load = &self.shards[shard.index()];
+        let cell = &mut self.cells[load.cell_index];
+        load.is_stalled(now)
+            && load.item_count > 0
+            && cell.item_count >= cell.compute_limit(self.allowance, now)
+    }
+}
+
+impl CellLoad {
+    fn decay_answers(&mut self, now: Instant) {
+        if now > self.decayed_at {
+            let elapsed = now - std::mem::replace(&mut self.decayed_at, now);
+            self.answered_count *= (-elapsed.div_duration_f64(BACKLOG_DURATION)).exp();
+        }
+    }
+
+    /// Returns the number of items in progress at which new calls wait. It is at least 1.
+    fn compute_limit(&mut self, allowance: usize, now: Instant) -> usize {
+        self.decay_answers(now);
+        match self.refused_at.is_some_and(|refused_at| now < refused_at + REFUSAL_DURATION) {
+            true => 1 + (REFUSED_BACKLOG_SHARE * self.answered_count) as usize,
+            false => allowance + self.answered_count as usize,
+        }
+    }
+}
+
+impl ShardLoad {
+    fn is_stalled(&self, now: Instant) -> bool {
+        self.awaited_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
+    }
+}
+
+fn fail_job(job: &Job) {
+    if let Some(waker) = job.finish(Err(describe_backlog(job.shard))) {
+        waker.wake();
+    }
+}
+
+/// Returns the error of a job for `shard` that never left its throttle.
+pub(crate) fn describe_backlog(shard: ShardId) -> Error {
+    Error::Unavailable(format!("not sent to shard {shard}: earlier calls are still unanswered"))
+}
