@@ -1,7 +1,7 @@
 //! Bounds the work that a node has accepted and not yet answered.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Instant;
 
 use freshledger_protocol::limits::{IDENTIFIER_BYTES_MAX, LEAF_READ_BYTES_MAX, WRITE_CHANGES_MAX};
@@ -9,6 +9,7 @@ use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
 use freshledger_protocol::{CredentialRole, LeafRead, Read};
 use prometheus_client::metrics::histogram::Histogram;
 
+use super::queue_limit::QueueLimit;
 use crate::metrics::Metrics;
 
 /// The unit of cost is one point read, which takes a few microseconds to prove. This budget is
@@ -25,7 +26,6 @@ const WRITE_BUDGET: usize = 131_072;
 const BULK_WRITE_BUDGET: usize = 196_608;
 const WRITE_BASE_BUDGET: usize = 65_536;
 const STATUS_BUDGET: usize = 8_192;
-const RETRY_AFTER_MS: u32 = 20;
 
 /// Each class has a budget of its own, so a herd of reads cannot displace a revocation, and an
 /// import cannot either.
@@ -50,6 +50,7 @@ pub(super) type ConnectionCosts = Arc<[AtomicUsize; CLASS_COUNT]>;
 struct Budget {
     limit: usize,
     used: AtomicUsize,
+    queue_limit: QueueLimit,
     latency_seconds: Histogram,
 }
 
@@ -64,6 +65,19 @@ pub(crate) struct Permit {
     class: Class,
     cost: usize,
     admitted_at: Instant,
+    /// The budget's use at that time, with this request.
+    queued_cost: usize,
+    has_answer: AtomicBool,
+}
+
+impl Permit {
+    /// Records that a certified response to the request is queued.
+    pub(super) fn record_answer(&self) {
+        if !self.has_answer.swap(true, Ordering::Relaxed) {
+            let now = Instant::now();
+            self.budget.queue_limit.record_answer(self.queued_cost, now - self.admitted_at, now);
+        }
+    }
 }
 
 impl Drop for Permit {
@@ -87,7 +101,8 @@ impl Admission {
         ];
         let budgets = limits.map(|(label, limit)| {
             let latency_seconds = metrics.get_latency_histogram(label);
-            Arc::new(Budget { limit, used: AtomicUsize::new(0), latency_seconds })
+            let (used, queue_limit) = Default::default();
+            Arc::new(Budget { limit, used, queue_limit, latency_seconds })
         });
         Self { budgets }
     }
@@ -110,17 +125,32 @@ impl Admission {
         let must_yield = matches!(class, Class::BulkRead | Class::BulkWrite)
             && reads.used.load(Ordering::Relaxed) > reads.limit / 64;
         // Bulk work that yields keeps one request at a time, so it still makes progress.
-        let limit = if must_yield { 1 } else { budget.limit };
-        let reserve = |used| (used < limit).then_some(used + cost);
+        let admitted_at = Instant::now();
+        let limit = match class {
+            _ if must_yield => 1,
+            Class::Read | Class::Write => {
+                budget.limit.min(budget.queue_limit.compute_limit(admitted_at))
+            }
+            _ => budget.limit,
+        };
         let connection_cost = &connection_costs[class as usize];
-        if connection_cost.load(Ordering::Relaxed) > budget.limit / 2
-            || budget.used.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve).is_err()
-        {
-            return Err(Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS });
-        }
+        let has_share = connection_cost.load(Ordering::Relaxed) <= budget.limit / 2;
+        let reserve = |used| (has_share && used < limit).then_some(used + cost);
+        let Ok(used) = budget.used.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve)
+        else {
+            let retry_after_ms = budget.queue_limit.compute_retry_after().as_millis() as u32;
+            return Err(Refusal::Overloaded { retry_after_ms });
+        };
         connection_cost.fetch_add(cost, Ordering::Relaxed);
-        let (budget, connection_costs) = (Arc::clone(budget), Arc::clone(connection_costs));
-        Ok(Arc::new(Permit { budget, connection_costs, class, cost, admitted_at: Instant::now() }))
+        Ok(Arc::new(Permit {
+            budget: Arc::clone(budget),
+            connection_costs: Arc::clone(connection_costs),
+            class,
+            cost,
+            admitted_at,
+            queued_cost: used + cost,
+            has_answer: AtomicBool::new(false),
+        }))
     }
 }
 
@@ -232,7 +262,7 @@ mod tests {
         let admission = build_admission();
         let admit = |cost| admission.admit(Class::Read, cost, &Arc::default());
         let _permit = admit(2 * READ_BUDGET_PER_THREAD).unwrap();
-        assert_eq!(admit(1).err(), Some(Refusal::Overloaded { retry_after_ms: RETRY_AFTER_MS }));
+        assert_eq!(admit(1).err(), Some(Refusal::Overloaded { retry_after_ms: 20 }));
     }
 
     #[test]

@@ -5,6 +5,7 @@ mod answer;
 mod answer_queue;
 mod connection;
 mod credentials;
+mod queue_limit;
 mod session;
 
 use std::sync::Arc;

@@ -366,6 +366,7 @@ impl Session {
 
     fn release_answers(&mut self) {
         self.answers.release_answers(|context, results| {
+            context.permit.record_answer();
             let mut send =
                 |response| self.responses.push(ResponseFrame { id: context.id, response });
             let mut answers = Vec::with_capacity(results.len());
