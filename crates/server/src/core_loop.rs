@@ -124,7 +124,7 @@ impl CoreLoop {
             self.node.handle_time(self.clock.read_time());
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
-            outputs.drain(..).for_each(|output| self.execute_output(output));
+            self.execute_outputs(&mut outputs);
             let deadline = self.clock.0 + self.node.next_deadline();
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
@@ -213,6 +213,12 @@ impl CoreLoop {
             replica.state = replica.state.min(ReplicaState::Backfilling);
         }
         status
+    }
+
+    fn execute_outputs(&mut self, outputs: &mut Vec<Output>) {
+        let has_entries = outputs.iter().any(|output| matches!(output, Output::Apply { .. }));
+        let _deferral = has_entries.then(|| self.context.shards.defer_wakeup());
+        outputs.drain(..).for_each(|output| self.execute_output(output));
     }
 
     fn execute_output(&mut self, output: Output) {

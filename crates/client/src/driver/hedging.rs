@@ -130,6 +130,14 @@ impl Driver {
         self.attempts = attempts;
     }
 
+    /// Makes the requests to `node` late now, instead of after the slow delay.
+    pub(super) fn hedge_unreachable_node(&mut self, node: NodeId) {
+        for attempt in self.attempts.values_mut().filter(|attempt| attempt.node == node) {
+            attempt.hedge_at = attempt.hedge_at.min(self.now);
+        }
+        self.hedge_late_attempts();
+    }
+
     /// Queues the jobs of a late `attempt` for other nodes. Returns whether none is left to hedge.
     fn hedge_attempt(&mut self, attempt: &mut Attempt) -> bool {
         let Attempt { node, class, sent_at, hedge_at, .. } = *attempt;

@@ -10,6 +10,7 @@ mod failure;
 mod hedging;
 mod pool;
 mod queue;
+mod reachability;
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
@@ -153,6 +154,8 @@ impl Driver {
                 self.handle_timer();
             } else if self.pool.poll_connector(context) {
                 self.hedge_late_attempts();
+            } else if let Some(node) = self.pool.poll_unreachable_node(context) {
+                self.hedge_unreachable_node(node);
             } else if !self.write_requests(context) {
                 return;
             }

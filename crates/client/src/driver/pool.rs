@@ -12,10 +12,12 @@ use std::time::Duration;
 use freshledger_protocol::{Member, NodeId, ShardId};
 use freshledger_transport::TlsStream;
 use freshledger_verifier::TrustedManifest;
+use futures_util::future::BoxFuture;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::Timer;
+use super::reachability::wait_until_unreachable;
 use crate::connection::{Connection, ReadResult};
 use crate::connector::connect_to_any;
 use crate::discovery::start_discovery;
@@ -60,6 +62,8 @@ pub(super) struct Coordinator {
     /// The latency of the last probe, once it is answered.
     pub(super) probe_latency: Option<Duration>,
     probe_win_count: u32,
+    /// Only the cell's first connection has it, until its first response.
+    reachability_check: Option<BoxFuture<'static, ()>>,
 }
 
 /// A shard whose requests prefer other nodes.
@@ -264,10 +268,14 @@ impl Pool {
         let Poll::Ready((node, stream)) = connector.future.as_mut().poll(context) else {
             return false;
         };
+        let connect_time = connector.started_at.elapsed();
+        let member = self.manifest.cells[self.cell_index].find_member(node);
+        let reachability_check = (member.filter(|_| self.coordinators.is_empty()))
+            .map(|member| wait_until_unreachable(member.address.clone(), connect_time));
         self.coordinators.push(Coordinator {
             node,
             connection: Connection::new(stream, &self.shared.credential),
-            connect_time: connector.started_at.elapsed(),
+            connect_time,
             received_at: Instant::now(),
             is_silent: false,
             attempt_counts: PerClass::default(),
@@ -277,11 +285,20 @@ impl Pool {
             avoidances: Vec::new(),
             probe_latency: None,
             probe_win_count: 0,
+            reachability_check,
         });
         self.connector = None;
         *self.shared.cells[self.cell_index].connect_failure.lock() = None;
         self.shared.statistics.lock().connection_count += 1;
         true
+    }
+
+    /// Returns a node that has not answered yet and has just failed its reachability check.
+    pub(super) fn poll_unreachable_node(&mut self, context: &mut Context<'_>) -> Option<NodeId> {
+        self.coordinators.iter_mut().find_map(|coordinator| {
+            let check = &mut coordinator.reachability_check;
+            check.take_if(|check| check.as_mut().poll(context).is_ready()).map(|_| coordinator.node)
+        })
     }
 
     /// Returns the next response, with its length, on any connection.
@@ -293,6 +310,7 @@ impl Pool {
         for coordinator in &mut self.coordinators {
             if let Poll::Ready(result) = coordinator.connection.poll_response(context) {
                 (coordinator.received_at, coordinator.is_silent) = (now, false);
+                coordinator.reachability_check = None;
                 return Poll::Ready((coordinator.node, result));
             }
         }

@@ -23,6 +23,7 @@ use freshledger_transport::{
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
+use tokio::task::JoinHandle;
 
 use crate::ledger::{Ledger, derive_node_key};
 
@@ -84,6 +85,7 @@ pub(crate) struct Cluster {
     /// The manifest that new clients start with.
     manifest: TrustedManifest,
     handler: Handler,
+    accept_tasks: Mutex<Vec<(NodeId, JoinHandle<()>)>>,
 }
 
 impl Cluster {
@@ -105,7 +107,7 @@ impl Cluster {
         let manifest = sign_manifest(&root_key, manifest);
         let ledger = Arc::new(Mutex::new(Ledger::new(manifest.clone())));
         let handler: Handler = Arc::new(Mutex::new(Box::new(|exchange| exchange.send_answer())));
-        let cluster = Self { root_key, ledger, manifest, handler };
+        let cluster = Self { root_key, ledger, manifest, handler, accept_tasks: Mutex::default() };
         cluster.spawn_nodes(listeners);
         cluster
     }
@@ -138,12 +140,21 @@ impl Cluster {
             let tls = NodeTls::new(&self.root_key.to_public_key(), &identity).unwrap();
             let (ledger, handler) = (self.ledger.clone(), self.handler.clone());
             let server = Server { node, tls, ledger, handler };
-            tokio::spawn(async move {
+            let task = tokio::spawn(async move {
                 while let Ok((stream, _)) = listener.accept().await {
                     tokio::spawn(server.clone().serve_connection(stream));
                 }
             });
+            self.accept_tasks.lock().push((node, task));
         }
+    }
+
+    /// Makes new connects to `node` fail. Its connections stay open.
+    pub(crate) async fn close_listener(&self, node: NodeId) {
+        let task = self.accept_tasks.lock().extract_if(.., |(other, _)| *other == node).next();
+        let (_, task) = task.unwrap();
+        task.abort();
+        assert!(task.await.unwrap_err().is_cancelled());
     }
 
     pub(crate) fn set_handler(&self, handler: impl FnMut(Exchange) + Send + 'static) {

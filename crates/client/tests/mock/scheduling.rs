@@ -127,3 +127,53 @@ async fn bulk_reads_are_paced_only_after_a_check_and_continue_without_answers() 
         assert_eq!(bulk_requests.len(), expected_count);
     }
 }
+
+#[tokio::test]
+async fn new_call_waits_for_a_backlog_which_an_answer_or_a_cancellation_ends() {
+    const BACKLOG_READ_COUNT: usize = 16 * SHARD_READS_MAX;
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_pinned_client();
+    client.fetch_heads().await.unwrap();
+    let _clock_guard = freeze_clock();
+    let reads =
+        vec![Read::Header { object: ObjectKey::for_document(&build_id(0)) }; BACKLOG_READ_COUNT];
+    for is_canceled in [true, false] {
+        // Each step of the clock ends the spacing of requests.
+        advance(Duration::from_millis(5)).await;
+        let mut backlog = cluster.intercept_requests(|exchange| {
+            exchange.get_certified().unwrap().shards[0].reads.len() == SHARD_READS_MAX
+        });
+        let (backlog_client, check_client, reads) = (client.clone(), client.clone(), reads.clone());
+        let backlog_call = tokio::spawn(async move { backlog_client.read_many(&reads).await });
+        let mut exchanges = Vec::new();
+        while exchanges.len() < BACKLOG_READ_COUNT / SHARD_READS_MAX {
+            exchanges.push(backlog.recv().await.unwrap());
+        }
+        let check = tokio::spawn(async move { check_access(&check_client).await });
+        advance(Duration::from_millis(5)).await;
+        // Heads and writes are not behind the reads. A check that was sent would end before them.
+        client.write(build_grant(1, 1)).await.unwrap();
+        advance(Duration::from_millis(5)).await;
+        client.fetch_heads().await.unwrap();
+        assert!(!check.is_finished());
+        match is_canceled {
+            true => backlog_call.abort(),
+            false => exchanges.iter().for_each(|exchange| exchange.send_answer()),
+        }
+        advance(Duration::from_millis(5)).await;
+        check.await.unwrap().unwrap();
+    }
+}
+
+#[tokio::test]
+async fn first_request_leaves_an_unreachable_node_without_the_slow_delay() {
+    let cluster = Cluster::start(1).await;
+    let (client, mut exchanges) = (cluster.create_client(), cluster.intercept_next_node());
+    let _clock_guard = freeze_clock();
+    let started_at = tokio::time::Instant::now();
+    let check = tokio::spawn(async move { check_access(&client).await });
+    cluster.close_listener(exchanges.recv().await.unwrap().node).await;
+    advance(Duration::from_millis(110)).await;
+    check.await.unwrap().unwrap();
+    assert!(started_at.elapsed() < Duration::from_secs(1));
+}

@@ -197,6 +197,8 @@ fn estimate_read_cost(request: &ShardRequest) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use freshledger_protocol::{
         CredentialId, Nonce, ObjectKey, Principal, RequestId, ShardId, Write, WriteBody,
     };
@@ -231,6 +233,18 @@ mod tests {
         for (class, limit) in [(Class::Write, WRITE_BUDGET), (Class::WriteBase, WRITE_BASE_BUDGET)]
         {
             assert_eq!(exhaust_budget(&admission, class).len(), limit.div_ceil(COST));
+        }
+    }
+
+    #[test]
+    fn slow_answers_lower_the_budgets_of_reads_and_writes() {
+        for class in [Class::Read, Class::Write] {
+            let admission = build_admission();
+            let queue_limit = &admission.budgets[class as usize].queue_limit;
+            // The limit outlasts any delay of this test.
+            let now = Instant::now() + Duration::from_secs(3_600);
+            (0..200).for_each(|_| queue_limit.record_answer(20_100, Duration::from_secs(1), now));
+            assert_eq!(exhaust_budget(&admission, class).len(), 10_050_usize.div_ceil(COST));
         }
     }
 

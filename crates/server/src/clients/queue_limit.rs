@@ -59,3 +59,32 @@ impl QueueLimit {
         (self.0.lock().latency.min(LATENCY_MAX) / 2).max(RETRY_AFTER_MIN)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn record_answers(limit: &QueueLimit, queued_cost: usize, latency_ms: u64, now: Instant) {
+        let latency = Duration::from_millis(latency_ms);
+        (0..200).for_each(|_| limit.record_answer(queued_cost, latency, now));
+    }
+
+    #[test]
+    fn slow_node_admits_half_a_second_of_work_until_it_is_fast_again() {
+        let (limit, now) = (QueueLimit::default(), Instant::now());
+        record_answers(&limit, 100, 5, now);
+        assert_eq!(limit.compute_limit(now), usize::MAX);
+        assert_eq!(limit.compute_retry_after(), RETRY_AFTER_MIN);
+        record_answers(&limit, 40_000, 2_000, now);
+        assert!(limit.compute_limit(now).abs_diff(10_000) < 10);
+        assert_eq!(limit.compute_retry_after(), LATENCY_MAX / 2);
+        assert_eq!(limit.compute_limit(now + ACTIVE_DURATION), usize::MAX);
+    }
+
+    #[test]
+    fn slow_answers_without_a_queue_leave_the_least_limit() {
+        let (limit, now) = (QueueLimit::default(), Instant::now());
+        record_answers(&limit, 10, 2_000, now);
+        assert_eq!(limit.compute_limit(now), COST_MIN);
+    }
+}

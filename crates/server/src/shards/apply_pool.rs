@@ -38,11 +38,27 @@ struct Queue {
     idle_threads: Vec<Arc<Condvar>>,
     /// A thread has been notified and has not run yet, so it will see any shard added now.
     is_wakeup_pending: bool,
+    /// Whether a [`WakeupDeferral`] exists.
+    is_wakeup_deferred: bool,
     is_closed: bool,
 }
 
 pub(super) struct ApplyPool {
     queue: Mutex<Queue>,
+}
+
+/// Until it is dropped, queued entries wake no thread.
+///
+/// On a busy host a woken thread preempts its waker. With a wake-up for each shard, the core thread
+/// would lose a time slice for each, and its heartbeats would be late enough to cause elections.
+pub(crate) struct WakeupDeferral(Arc<ApplyPool>);
+
+impl Drop for WakeupDeferral {
+    fn drop(&mut self) {
+        let mut queue = self.0.queue.lock();
+        queue.is_wakeup_deferred = false;
+        self.0.wake_thread(&mut queue);
+    }
 }
 
 impl ApplyPool {
@@ -53,6 +69,7 @@ impl ApplyPool {
             busy_shards: ShardMask::EMPTY,
             idle_threads: Vec::new(),
             is_wakeup_pending: false,
+            is_wakeup_deferred: false,
             is_closed: false,
         };
         Self { queue: Mutex::new(queue) }
@@ -64,8 +81,15 @@ impl ApplyPool {
         if !queue.busy_shards.contains(shard) {
             queue.busy_shards.insert(shard);
             queue.ready_shards.push_back(shard);
-            self.wake_thread(&mut queue);
+            if !queue.is_wakeup_deferred {
+                self.wake_thread(&mut queue);
+            }
         }
+    }
+
+    pub(super) fn defer_wakeup(self: &Arc<Self>) -> WakeupDeferral {
+        self.queue.lock().is_wakeup_deferred = true;
+        WakeupDeferral(Arc::clone(self))
     }
 
     /// Returns whether any entry of `shard` is queued, or its result not yet reported.
@@ -156,4 +180,26 @@ fn apply_batch(context: &Context, batch: &mut Batch) {
     let shards = batch.iter().map(|(shard, _)| context.get_shard(*shard));
     free_retired_versions(shards.clone());
     shards.for_each(|shard| checkpoints::limit_unsaved_changes(context, shard));
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_replica::RaftPosition;
+
+    use super::*;
+
+    #[test]
+    fn entries_of_many_shards_wake_one_thread_when_the_deferral_ends() {
+        let pool = Arc::new(ApplyPool::new());
+        pool.queue.lock().idle_threads.resize_with(4, Arc::default);
+        let deferral = pool.defer_wakeup();
+        for shard in (0..3).map(ShardId) {
+            let position = RaftPosition { term: 1, index: 1 };
+            let entry = CommittedEntry { position, data: Default::default() };
+            pool.enqueue_entries(shard, vec![entry]);
+        }
+        assert_eq!(pool.queue.lock().idle_threads.len(), 4);
+        drop(deferral);
+        assert_eq!(pool.queue.lock().idle_threads.len(), 3);
+    }
 }

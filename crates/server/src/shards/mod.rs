@@ -172,6 +172,11 @@ impl Shards {
         self.pool.enqueue_entries(shard, entries);
     }
 
+    /// Lets several calls of [`Self::apply`] share one wake-up, when the result is dropped.
+    pub(crate) fn defer_wakeup(&self) -> apply_pool::WakeupDeferral {
+        self.pool.defer_wakeup()
+    }
+
     /// Copies a version at Raft index `index_min` or later, from the peer `from` if possible. The
     /// caller queues no entry and no other fetch for `shard` until it has received the result.
     pub(crate) fn fetch_snapshot(&self, shard: ShardId, from: NodeId, index_min: u64) {

@@ -259,3 +259,6 @@ fn fail_job(job: &Job) {
 pub(crate) fn describe_backlog(shard: ShardId) -> Error {
     Error::Unavailable(format!("not sent to shard {shard}: earlier calls are still unanswered"))
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,32 @@
+//! Tells a lost node from a busy one while a client's first request is unanswered.
+//!
+//! That request has no latency measurement, so it is hedged only after a second. A busy node still
+//! completes TCP connects, at almost no cost, and a node in a failed zone does not.
+
+use std::time::Duration;
+
+use freshledger_transport::connect_client_socket;
+use futures_util::future::BoxFuture;
+use tokio::time::{sleep, timeout};
+
+/// Each of these grows by [`CONNECT_TIME_FACTOR`] times the duration of the handshakes, so a herd
+/// that saturates the network adds few connects to it.
+const CHECK_DELAY_MIN: Duration = Duration::from_millis(100);
+const CONNECT_TIMEOUT_MIN: Duration = Duration::from_millis(50);
+const CONNECT_TIME_FACTOR: u32 = 6;
+
+/// Returns a future that ends only if a later connect to `address` fails.
+pub(super) fn wait_until_unreachable(
+    address: String,
+    connect_time: Duration,
+) -> BoxFuture<'static, ()> {
+    let extra_delay = CONNECT_TIME_FACTOR * connect_time;
+    let delay = sleep(CHECK_DELAY_MIN + extra_delay);
+    Box::pin(async move {
+        delay.await;
+        let connect = timeout(CONNECT_TIMEOUT_MIN + extra_delay, connect_client_socket(&address));
+        if matches!(connect.await.map(|result| result.is_ok()), Ok(true)) {
+            std::future::pending().await
+        }
+    })
+}
