@@ -128,6 +128,9 @@ pub(crate) struct JobState {
     is_finished: bool,
     /// Whether a throttle counts the job as in progress, or did so until it finished.
     has_started: bool,
+    /// Whether a throttle counts the job now.
+    is_counted: bool,
+    is_answered: bool,
     was_sent: bool,
     failure_count: u32,
     /// The failure to report if the job does not succeed.
@@ -144,7 +147,18 @@ impl Job {
     pub(crate) fn mark_started(&self) -> bool {
         let mut state = self.state.lock();
         state.has_started = !state.is_finished;
+        state.is_counted = state.has_started;
         state.has_started
+    }
+
+    /// Records that the throttle stops counting the job. Returns whether it did count it.
+    pub(crate) fn mark_uncounted(&self) -> bool {
+        std::mem::take(&mut self.state.lock().is_counted)
+    }
+
+    /// Returns whether the job has finished with an [`Output`].
+    pub(crate) fn is_answered(&self) -> bool {
+        self.state.lock().is_answered
     }
 
     pub(crate) fn has_started(&self) -> bool {
@@ -188,6 +202,7 @@ impl Job {
         if std::mem::replace(&mut state.is_finished, true) {
             return None;
         }
+        state.is_answered = result.is_ok();
         let result = match result {
             Err(cause) if state.was_sent && matches!(self.work, Work::Writes(_)) => {
                 Err(Error::OutcomeUnknown(Box::new(cause)))

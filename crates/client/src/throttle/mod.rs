@@ -6,7 +6,7 @@
 //! `journal/overload.md` has the measurements.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use freshledger_protocol::{ShardId, ShardMask};
@@ -40,6 +40,8 @@ pub(crate) struct Throttle {
     held_job_count: usize,
     /// The jobs that have started and are not yet passed to their drivers.
     started_jobs: Vec<Arc<Job>>,
+    /// Includes every job that is counted. Freed jobs are removed before it grows.
+    counted_jobs: Vec<Weak<Job>>,
 }
 
 struct CellLoad {
@@ -93,6 +95,7 @@ impl Throttle {
             held_shards: ShardMask::EMPTY,
             held_job_count: 0,
             started_jobs: Vec::new(),
+            counted_jobs: Vec::new(),
         }
     }
 
@@ -122,13 +125,21 @@ impl Throttle {
             shard.awaited_since.get_or_insert(now);
             shard.item_count += job.work.count_items();
             self.cells[shard.cell_index].item_count += job.work.count_items();
+            if self.counted_jobs.len() == self.counted_jobs.capacity() {
+                self.counted_jobs.retain(|job| job.strong_count() > 0);
+                // Half stays free, so the removal costs a constant time for each job.
+                let capacity = 2 * self.counted_jobs.len() + 16;
+                self.counted_jobs.reserve(capacity - self.counted_jobs.len());
+                self.counted_jobs.shrink_to(4 * capacity);
+            }
+            self.counted_jobs.push(Arc::downgrade(&job));
             self.started_jobs.push(job);
         }
     }
 
-    /// Stops counting `job`, which has finished or was canceled.
+    /// Stops counting `job`, which has finished or was canceled. A repeated call has no effect.
     pub(crate) fn finish_job(&mut self, job: &Job, is_answered: bool, now: Instant) {
-        if !job.has_started() {
+        if !job.mark_uncounted() {
             return;
         }
         let shard = &mut self.shards[job.shard.index()];
@@ -139,6 +150,17 @@ impl Throttle {
             shard.awaited_since = (shard.item_count > 0).then_some(now);
             cell.decay_answers(now);
             cell.answered_count += job.work.count_items() as f64;
+        }
+    }
+
+    /// Stops counting the finished and expired jobs. Their calls do that too, but only when they
+    /// are polled, and the task that polls one may be awaiting a call that waits here.
+    pub(crate) fn scan_jobs(&mut self, now: Instant) {
+        for job in std::mem::take(&mut self.counted_jobs).iter().filter_map(Weak::upgrade) {
+            match job.is_awaited(now) {
+                true => self.counted_jobs.push(Arc::downgrade(&job)),
+                false => self.finish_job(&job, job.is_answered(), now),
+            }
         }
     }
 

@@ -1,10 +1,12 @@
 //! Hedging and pacing, on a clock that only the test advances.
 
+use std::pin::pin;
 use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::SHARD_READS_MAX;
 use freshledger_protocol::{LeafRead, ObjectKey, Read, ShardId};
+use futures_util::FutureExt;
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{advance, pause};
 
@@ -163,6 +165,20 @@ async fn new_call_waits_for_a_backlog_which_an_answer_or_a_cancellation_ends() {
         advance(Duration::from_millis(5)).await;
         check.await.unwrap().unwrap();
     }
+}
+
+/// A buffered stream does not poll its calls while its consumer awaits another call.
+#[tokio::test]
+async fn answered_call_that_is_not_polled_blocks_no_other_call() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_pinned_client();
+    let read = Read::Header { object: ObjectKey::for_document(&build_id(0)) };
+    let reads = vec![read; 16 * SHARD_READS_MAX];
+    let mut unpolled_call = pin!(client.read_many(&reads));
+    assert!(unpolled_call.as_mut().now_or_never().is_none());
+    check_access(&client).await.unwrap();
+    assert!(unpolled_call.await.iter().all(Result::is_ok));
+    check_access(&client).await.unwrap();
 }
 
 #[tokio::test]
