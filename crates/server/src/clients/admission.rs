@@ -122,10 +122,12 @@ impl Admission {
         }
         let budget = &self.budgets[class as usize];
         let reads = &self.budgets[Class::Read as usize];
-        let must_yield = matches!(class, Class::BulkRead | Class::BulkWrite)
-            && reads.used.load(Ordering::Relaxed) > reads.limit / 64;
-        // Bulk work that yields keeps one request at a time, so it still makes progress.
         let admitted_at = Instant::now();
+        // A lowered budget of reads can be below the fixed threshold.
+        let must_yield = matches!(class, Class::BulkRead | Class::BulkWrite)
+            && reads.used.load(Ordering::Relaxed)
+                > (reads.limit / 64).min(reads.queue_limit.compute_limit(admitted_at) / 2);
+        // Bulk work that yields keeps one request at a time, so it still makes progress.
         let limit = match class {
             _ if must_yield => 1,
             Class::Read | Class::Write => {
@@ -245,6 +247,18 @@ mod tests {
             let now = Instant::now() + Duration::from_secs(3_600);
             (0..200).for_each(|_| queue_limit.record_answer(20_100, Duration::from_secs(1), now));
             assert_eq!(exhaust_budget(&admission, class).len(), 10_050_usize.div_ceil(COST));
+        }
+    }
+
+    #[test]
+    fn bulk_work_yields_before_a_lowered_budget_refuses_reads() {
+        for class in [Class::BulkRead, Class::BulkWrite] {
+            let admission = Admission::new(16, &Metrics::new());
+            let queue_limit = &admission.budgets[Class::Read as usize].queue_limit;
+            let now = Instant::now() + Duration::from_secs(3_600);
+            (0..200).for_each(|_| queue_limit.record_answer(8_000, Duration::from_secs(1), now));
+            let _reads = exhaust_budget(&admission, Class::Read);
+            assert_eq!(exhaust_budget(&admission, class).len(), 1);
         }
     }
 
