@@ -25,7 +25,7 @@ use crate::{ClientParts, Error, Statistics};
 /// What an idle client may start at once on each cell. Either is about 15 ms of one node's core.
 const READ_ALLOWANCE: usize = 4_096;
 const WRITE_ALLOWANCE: usize = 512;
-/// How often a throttle with waiting calls looks for stalled shards and unpolled calls.
+/// How often a throttle with waiting calls looks for stalled shards and scans its jobs.
 const THROTTLE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Shared {

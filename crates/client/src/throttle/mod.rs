@@ -153,15 +153,50 @@ impl Throttle {
         }
     }
 
+    /// Does the periodic work whose cost is proportional to the number of jobs.
+    pub(crate) fn scan_jobs(&mut self, now: Instant) {
+        self.finish_uncollected_jobs(now);
+        self.start_unblocked_calls(now);
+    }
+
     /// Stops counting the finished and expired jobs. Their calls do that too, but only when they
     /// are polled, and the task that polls one may be awaiting a call that waits here.
-    pub(crate) fn scan_jobs(&mut self, now: Instant) {
+    fn finish_uncollected_jobs(&mut self, now: Instant) {
         for job in std::mem::take(&mut self.counted_jobs).iter().filter_map(Weak::upgrade) {
             match job.is_awaited(now) {
                 true => self.counted_jobs.push(Arc::downgrade(&job)),
                 false => self.finish_job(&job, job.is_answered(), now),
             }
         }
+    }
+
+    /// Starts the calls that have capacity but are queued behind a call for a full cell, where
+    /// [`Self::release_jobs`] stops. The order is the same as there.
+    fn start_unblocked_calls(&mut self, now: Instant) {
+        let mut calls = Vec::from(std::mem::take(&mut self.waiting_calls));
+        let is_late = calls.first().is_some_and(|oldest| now >= oldest.late_at);
+        let mut full_shards = self.find_full_shards(now);
+        for step in 0..calls.len() {
+            let index = if is_late { calls.len() - 1 - step } else { step };
+            if (calls[index].shards & full_shards).is_empty() {
+                let jobs = std::mem::take(&mut calls[index].jobs);
+                self.waiting_job_count -= jobs.len();
+                if jobs[0].is_awaited(now) {
+                    self.start_call(jobs, now);
+                    full_shards = self.find_full_shards(now);
+                }
+            }
+        }
+        calls.retain(|call| !call.jobs.is_empty());
+        self.waiting_calls = calls.into();
+    }
+
+    /// Returns the shards of the cells that have no capacity.
+    fn find_full_shards(&mut self, now: Instant) -> ShardMask {
+        (0..self.cells.len()).fold(ShardMask::EMPTY, |full_shards, index| {
+            let shards = self.cells[index].shards;
+            if self.has_capacity(shards, now) { full_shards } else { full_shards | shards }
+        })
     }
 
     /// Records that a node of the cell at `cell_index` has refused a request as overloaded.

@@ -69,6 +69,20 @@ fn call_waits_whole_for_a_full_cell_and_other_cells_continue() {
 }
 
 #[test]
+fn call_for_a_cell_with_capacity_overtakes_the_calls_for_a_full_cell() {
+    let mut harness = Harness::new();
+    for shard in [0, 2, 0, 2, 2, 0] {
+        harness.submit_call(&[shard], 1_000);
+    }
+    let mut started_jobs = harness.finish_call(1, false);
+    harness.throttle.scan_jobs(harness.now);
+    started_jobs.extend(harness.release_jobs());
+    assert_eq!(started_jobs, [(3, 2)]);
+    assert_eq!(harness.finish_call(0, false), [(2, 0)]);
+    assert_eq!(harness.throttle.waiting_job_count, 2);
+}
+
+#[test]
 fn limit_grows_with_recent_answers_and_decays() {
     let mut harness = Harness::new();
     harness.submit_call(&[0], 100);
