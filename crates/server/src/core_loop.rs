@@ -238,7 +238,8 @@ impl CoreLoop {
             Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();
-                self.complete_shards(certified.handle, shards, Completion::Certified(certified));
+                let (handle, now) = (certified.handle, std::time::Instant::now());
+                self.complete_shards(handle, shards, Completion::Certified(certified, now));
             }
             Output::Refused { handle, shards, refusal } => {
                 self.complete_shards(handle, shards, Completion::Refused(handle, shards, refusal));

@@ -71,11 +71,14 @@ pub(crate) struct Permit {
 }
 
 impl Permit {
-    /// Records that a certified response to the request is queued.
-    pub(super) fn record_answer(&self) {
+    /// Records that a response to the request is queued, whose round ended at `certified_at`.
+    pub(super) fn record_answer(&self, certified_at: Instant, now: Instant) {
+        // Writes queue for Raft and for apply. Reads queue only for their proofs: any number shares
+        // a round, so refusing some does not shorten a round that a congested network delays.
+        let is_write = matches!(self.class, Class::Write | Class::BulkWrite);
+        let latency = now - if is_write { self.admitted_at } else { certified_at };
         if !self.has_answer.swap(true, Ordering::Relaxed) {
-            let now = Instant::now();
-            self.budget.queue_limit.record_answer(self.queued_cost, now - self.admitted_at, now);
+            self.budget.queue_limit.record_answer(self.queued_cost, latency, now);
         }
     }
 }
@@ -101,7 +104,7 @@ impl Admission {
         ];
         let budgets = limits.map(|(label, limit)| {
             let latency_seconds = metrics.get_latency_histogram(label);
-            let (used, queue_limit) = Default::default();
+            let (used, queue_limit) = (AtomicUsize::new(0), QueueLimit::new(thread_count));
             Arc::new(Budget { limit, used, queue_limit, latency_seconds })
         });
         Self { budgets }
@@ -123,20 +126,14 @@ impl Admission {
         let budget = &self.budgets[class as usize];
         let reads = &self.budgets[Class::Read as usize];
         let admitted_at = Instant::now();
-        // A lowered budget of reads can be below the fixed threshold.
+        // Even a lowered budget of reads is at least twice this threshold.
         let must_yield = matches!(class, Class::BulkRead | Class::BulkWrite)
-            && reads.used.load(Ordering::Relaxed)
-                > (reads.limit / 64).min(reads.queue_limit.compute_limit(admitted_at) / 2);
+            && reads.used.load(Ordering::Relaxed) > reads.limit / 64;
         // Bulk work that yields keeps one request at a time, so it still makes progress.
-        let limit = match class {
-            _ if must_yield => 1,
-            Class::Read | Class::Write => {
-                budget.limit.min(budget.queue_limit.compute_limit(admitted_at))
-            }
-            _ => budget.limit,
-        };
+        let full_limit = budget.limit.min(budget.queue_limit.compute_limit(admitted_at));
+        let limit = if must_yield { 1 } else { full_limit };
         let connection_cost = &connection_costs[class as usize];
-        let has_share = connection_cost.load(Ordering::Relaxed) <= budget.limit / 2;
+        let has_share = connection_cost.load(Ordering::Relaxed) <= full_limit / 2;
         let reserve = |used| (has_share && used < limit).then_some(used + cost);
         let Ok(used) = budget.used.fetch_update(Ordering::Relaxed, Ordering::Relaxed, reserve)
         else {
@@ -239,14 +236,30 @@ mod tests {
     }
 
     #[test]
-    fn slow_answers_lower_the_budgets_of_reads_and_writes() {
-        for class in [Class::Read, Class::Write] {
+    fn slow_round_lowers_the_budget_of_writes_but_not_of_reads() {
+        for (class, is_lowered) in [(Class::Read, false), (Class::Write, true)] {
+            let admission = build_admission();
+            let permit = admission.admit(class, COST, &Arc::default()).unwrap();
+            let now = Instant::now() + Duration::from_secs(3_600);
+            permit.record_answer(now, now);
+            let limit = admission.budgets[class as usize].queue_limit.compute_limit(now);
+            assert_eq!(limit < usize::MAX, is_lowered);
+        }
+    }
+
+    #[test]
+    fn slow_answers_lower_a_budget_and_the_share_of_a_connection() {
+        for class in [Class::Read, Class::Write, Class::BulkWrite] {
             let admission = build_admission();
             let queue_limit = &admission.budgets[class as usize].queue_limit;
             // The limit outlasts any delay of this test.
             let now = Instant::now() + Duration::from_secs(3_600);
             (0..200).for_each(|_| queue_limit.record_answer(20_100, Duration::from_secs(1), now));
             assert_eq!(exhaust_budget(&admission, class).len(), 10_050_usize.div_ceil(COST));
+            let costs = Arc::default();
+            let permits: Vec<_> =
+                std::iter::from_fn(|| admission.admit(class, COST, &costs).ok()).collect();
+            assert_eq!(permits.len(), 5_025_usize.div_ceil(COST));
         }
     }
 

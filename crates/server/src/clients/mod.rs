@@ -10,6 +10,7 @@ mod session;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Instant;
 
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, ResponseFrame};
@@ -28,7 +29,8 @@ use crate::listener::accept_connection;
 
 /// A result that the core or a background task hands to a connection.
 pub(crate) enum Completion {
-    Certified(CertifiedShards),
+    /// A round's result, and when the core produced it.
+    Certified(CertifiedShards, Instant),
     Refused(RequestHandle, ShardMask, Refusal),
     /// A response that was built in the background and carries no head.
     Built(ResponseFrame, Arc<Permit>),

@@ -13,14 +13,16 @@ const LATENCY_MAX: Duration = Duration::from_millis(500);
 /// nothing is waiting for a quorum, and refusals would only delay its recovery.
 const SLOW_LATENCY: Duration = Duration::from_millis(100);
 const ACTIVE_DURATION: Duration = Duration::from_secs(1);
-/// The least limit, in units of cost.
-const COST_MIN: usize = 2_048;
+/// The least limit, in units of cost. It carries the usual rate of writes through a second of latency.
+const COST_MIN_PER_THREAD: usize = 2_048;
 /// The weight of a new sample is one in this many.
 const SMOOTHING_DIVISOR: u32 = 8;
 const RETRY_AFTER_MIN: Duration = Duration::from_millis(20);
 
-#[derive(Default)]
-pub(super) struct QueueLimit(Mutex<Estimate>);
+pub(super) struct QueueLimit {
+    cost_min: usize,
+    estimate: Mutex<Estimate>,
+}
 
 #[derive(Default)]
 struct Estimate {
@@ -31,10 +33,15 @@ struct Estimate {
 }
 
 impl QueueLimit {
+    /// Creates the limit of a node with `thread_count` client threads.
+    pub(super) fn new(thread_count: usize) -> Self {
+        Self { cost_min: thread_count * COST_MIN_PER_THREAD, estimate: Mutex::default() }
+    }
+
     /// Records that a request got its first answer after `latency`, and was admitted with
     /// `queued_cost` in progress. A stalled shard delays only the later answers.
     pub(super) fn record_answer(&self, queued_cost: usize, latency: Duration, now: Instant) {
-        let mut estimate = self.0.lock();
+        let mut estimate = self.estimate.lock();
         estimate.queued_cost +=
             (queued_cost as f64 - estimate.queued_cost) / f64::from(SMOOTHING_DIVISOR);
         estimate.latency =
@@ -46,17 +53,17 @@ impl QueueLimit {
 
     /// Returns the cost in progress at which requests are refused.
     pub(super) fn compute_limit(&self, now: Instant) -> usize {
-        let estimate = self.0.lock();
+        let estimate = self.estimate.lock();
         if estimate.active_until.is_none_or(|until| now >= until) {
             return usize::MAX;
         }
         let limit = estimate.queued_cost * LATENCY_MAX.div_duration_f64(estimate.latency);
-        COST_MIN.max(limit as usize)
+        self.cost_min.max(limit as usize)
     }
 
     /// Returns the delay of a retry. The queue outlasts it, so it costs no throughput.
     pub(super) fn compute_retry_after(&self) -> Duration {
-        (self.0.lock().latency.min(LATENCY_MAX) / 2).max(RETRY_AFTER_MIN)
+        (self.estimate.lock().latency.min(LATENCY_MAX) / 2).max(RETRY_AFTER_MIN)
     }
 }
 
@@ -71,7 +78,7 @@ mod tests {
 
     #[test]
     fn slow_node_admits_half_a_second_of_work_until_it_is_fast_again() {
-        let (limit, now) = (QueueLimit::default(), Instant::now());
+        let (limit, now) = (QueueLimit::new(1), Instant::now());
         record_answers(&limit, 100, 5, now);
         assert_eq!(limit.compute_limit(now), usize::MAX);
         assert_eq!(limit.compute_retry_after(), RETRY_AFTER_MIN);
@@ -83,8 +90,8 @@ mod tests {
 
     #[test]
     fn slow_answers_without_a_queue_leave_the_least_limit() {
-        let (limit, now) = (QueueLimit::default(), Instant::now());
+        let (limit, now) = (QueueLimit::new(1), Instant::now());
         record_answers(&limit, 10, 2_000, now);
-        assert_eq!(limit.compute_limit(now), COST_MIN);
+        assert_eq!(limit.compute_limit(now), COST_MIN_PER_THREAD);
     }
 }

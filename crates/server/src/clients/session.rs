@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::Key;
 use freshledger_protocol::wire::{
@@ -51,6 +51,7 @@ struct PendingShard {
 struct ResponseContext {
     id: u64,
     round: Arc<CertifiedRound>,
+    certified_at: Instant,
     nonce_index: u32,
     permit: Arc<Permit>,
 }
@@ -262,7 +263,7 @@ impl Session {
 
     pub(super) fn handle_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Certified(certified) => self.answer_shards(certified),
+            Completion::Certified(certified, time) => self.answer_shards(certified, time),
             Completion::Refused(handle, shards, refusal) => {
                 let id = self.take_shards(handle, shards).id;
                 self.responses
@@ -293,7 +294,7 @@ impl Session {
         taken
     }
 
-    fn answer_shards(&mut self, certified: CertifiedShards) {
+    fn answer_shards(&mut self, certified: CertifiedShards, certified_at: Instant) {
         let CertifiedShards { handle, round, nonce_index, versions, write_leaf_indexes } =
             certified;
         let shards = versions.iter().map(|version| version.head.shard).collect();
@@ -326,7 +327,8 @@ impl Session {
         }
         let (answers, disk_jobs) = prove_cached_jobs(&self.service, jobs);
         let (id, permit) = (pending.id, Arc::clone(&pending.permit));
-        self.start_batch(ResponseContext { id, round, nonce_index, permit }, answers, disk_jobs);
+        let context = ResponseContext { id, round, certified_at, nonce_index, permit };
+        self.start_batch(context, answers, disk_jobs);
         if !pending.shards.is_empty() {
             self.submit_request(pending, Vec::new());
         }
@@ -366,7 +368,7 @@ impl Session {
 
     fn release_answers(&mut self) {
         self.answers.release_answers(|context, results| {
-            context.permit.record_answer();
+            context.permit.record_answer(context.certified_at, Instant::now());
             let mut send =
                 |response| self.responses.push(ResponseFrame { id: context.id, response });
             let mut answers = Vec::with_capacity(results.len());

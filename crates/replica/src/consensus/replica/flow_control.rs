@@ -50,7 +50,7 @@ struct RateLimit {
 
 #[derive(Debug, Default)]
 pub(super) struct AppendLimiter {
-    /// Command bytes appended since the last tick.
+    /// Command bytes appended since the last tick; on a follower, the bytes committed.
     appended_bytes: u64,
     average_tick_bytes: f64,
     limit: Option<RateLimit>,
@@ -62,8 +62,13 @@ impl AppendLimiter {
         self.limit.as_ref().map_or(u64::MAX, |limit| limit.credit_bytes as u64)
     }
 
-    pub(super) fn record_append(&mut self, byte_count: u64) {
+    /// Adds to the average rate, and spends no credit.
+    pub(super) fn count_bytes(&mut self, byte_count: u64) {
         self.appended_bytes += byte_count;
+    }
+
+    pub(super) fn record_append(&mut self, byte_count: u64) {
+        self.count_bytes(byte_count);
         if let Some(limit) = &mut self.limit {
             limit.credit_bytes -= byte_count as f64;
         }

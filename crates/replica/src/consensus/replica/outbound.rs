@@ -107,8 +107,12 @@ impl Replica {
             let LogEntry { term, data, .. } = log.store.get_entry(index).clone();
             CommittedEntry { position: RaftPosition { term, index }, data }
         });
-        let output = Output::Apply { shard: self.shard(), entries: entries.collect() };
+        let entries: Vec<_> = entries.collect();
+        if !self.is_leader() {
+            // A follower that becomes the leader then knows the shard's usual rate.
+            self.limiter.count_bytes(entries.iter().map(|entry| entry.data.len() as u64).sum());
+        }
         self.dispatched_index = last_index;
-        Some(output)
+        Some(Output::Apply { shard: self.shard(), entries })
     }
 }

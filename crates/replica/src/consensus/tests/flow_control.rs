@@ -146,3 +146,20 @@ fn a_first_node_that_stalls_repeatedly_regains_its_shard_only_after_the_last_sta
     run_load(&mut cluster, 1_000, 2_000);
     assert!(cluster.is_leader(1));
 }
+
+#[test]
+fn a_new_leader_resumes_at_the_previous_rate_after_a_short_lag() {
+    let mut cluster = Cluster::start();
+    run_load(&mut cluster, 5_000, 5_000);
+    cluster.kill_nodes(&[1, 2]);
+    cluster.wait_until(|cluster| (3..=5).any(|node| cluster.is_leader(node)));
+    cluster.host_mut(5).is_apply_stalled = true;
+    offer_commands(&mut cluster, ShardId(0), 1);
+    cluster.run_for_ms(400);
+    cluster.host_mut(5).is_apply_stalled = false;
+    cluster.run_for_ms(100);
+    let previous_count = count_applied(&cluster, 5);
+    run_load(&mut cluster, 5_000, 500);
+    let applied_count = count_applied(&cluster, 5) - previous_count;
+    assert!(applied_count > 2_000, "applied_count {applied_count}");
+}
