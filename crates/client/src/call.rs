@@ -21,11 +21,21 @@ pub(crate) struct Scope<'a> {
 }
 
 impl Scope<'_> {
-    /// Runs a single job.
+    /// Runs a single job, which no throttle delays.
     pub(crate) async fn run_job(self, shard: ShardId, work: Work) -> Result<Output, Error> {
-        let mut call = Call::new(self);
-        call.add_job(shard, work, ());
-        call.receive_result().await.expect("one job was submitted").1
+        Call::new(self).run_job(shard, work).await
+    }
+
+    /// Runs a write, or the request for its base. Unless `is_continuation`, it waits for capacity.
+    pub(crate) async fn run_write_step(
+        self,
+        shard: ShardId,
+        work: Work,
+        is_continuation: bool,
+    ) -> Result<Output, Error> {
+        let mut call = Call::new_throttled(self, Class::Write);
+        call.is_admitted = is_continuation;
+        call.run_job(shard, work).await
     }
 
     /// Returns `shard`, a caller's input, if the cluster has it.
@@ -47,8 +57,17 @@ pub(crate) struct Call<'a, Tag> {
     pending_count: usize,
     completions: Arc<Mailbox<Completion>>,
     received: Vec<Completion>,
-    /// The class whose throttle has the jobs. Their first decides it.
+    /// The class whose throttle counts the jobs.
     throttled_class: Option<Class>,
+    /// Whether further jobs start without waiting in that throttle.
+    is_admitted: bool,
+}
+
+impl Call<'_, ()> {
+    async fn run_job(mut self, shard: ShardId, work: Work) -> Result<Output, Error> {
+        self.add_job(shard, work, ());
+        self.receive_result().await.expect("one job was submitted").1
+    }
 }
 
 impl<'a, Tag> Call<'a, Tag> {
@@ -62,7 +81,15 @@ impl<'a, Tag> Call<'a, Tag> {
             completions,
             received: Vec::new(),
             throttled_class: None,
+            is_admitted: false,
         }
+    }
+
+    /// Creates a call whose first jobs wait in the throttle of `class`, unless it is bulk work.
+    pub(crate) fn new_throttled(scope: Scope<'a>, class: Class) -> Self {
+        let mut call = Self::new(scope);
+        call.throttled_class = (!scope.is_bulk).then_some(class);
+        call
     }
 
     /// Adds a job, which starts when the call next waits for a result.
@@ -99,16 +126,16 @@ impl<'a, Tag> Call<'a, Tag> {
     fn submit_jobs(&mut self) {
         let first_index = std::mem::replace(&mut self.submitted_count, self.jobs.len());
         let jobs = self.jobs[first_index..].iter().flatten().map(|(job, _)| job);
-        let Some(first_job) = jobs.clone().next() else { return };
-        if first_index == 0 && first_job.work.count_items() > 0 && !self.scope.is_bulk {
-            self.throttled_class = Some(first_job.class);
+        if first_index == self.jobs.len() {
+            return;
         }
         let shared = self.scope.shared;
         let Some(class) = self.throttled_class else { return shared.submit_jobs(jobs) };
         let jobs: Vec<_> = jobs.cloned().collect();
-        shared.update_throttle(class, |throttle, now| match first_index {
-            0 => throttle.admit_call(jobs, now),
-            _ => jobs.into_iter().for_each(|job| throttle.start_job(job, now)),
+        let is_admitted = std::mem::replace(&mut self.is_admitted, true);
+        shared.update_throttle(class, |throttle, now| match is_admitted {
+            false => throttle.admit_call(jobs, now),
+            true => jobs.into_iter().for_each(|job| throttle.start_job(job, now)),
         });
     }
 

@@ -33,12 +33,12 @@ pub(crate) enum Work {
 }
 
 impl Work {
-    /// Returns the number of reads of records, or of writes.
+    /// Returns the number of reads of records or of writes, and 1 for other work.
     pub(crate) fn count_items(&self) -> usize {
         match self {
             Self::Reads(reads) => reads.len(),
             Self::Writes(writes) => writes.len(),
-            _ => 0,
+            _ => 1,
         }
     }
 }

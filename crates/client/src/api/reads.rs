@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, Scope};
-use crate::job::{JobItems, Output, Work, count_list_entries};
+use crate::job::{Class, JobItems, Output, Work, count_list_entries};
 use crate::{Client, Error};
 
 /// Reads wait for a call's earlier reads for at most its remaining time divided by this.
@@ -49,7 +49,8 @@ pub(super) struct ReadCall<'a, Tag> {
 
 impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     pub(super) fn new(scope: Scope<'a>, read_count: usize) -> Self {
-        Self { call: Call::new(scope), unsent: Vec::with_capacity(read_count), submit_at: None }
+        let call = Call::new_throttled(scope, Class::Read);
+        Self { call, unsent: Vec::with_capacity(read_count), submit_at: None }
     }
 
     pub(super) fn add_read(&mut self, shard: ShardId, read: Read, tag: Tag) {

@@ -125,14 +125,17 @@ impl Scope<'_> {
     ) -> Vec<Result<Option<Decided>, Error>> {
         let fail_all = |error: Error| chunk.iter().map(|_| Err(error.clone())).collect();
         let needs_base = chunk.iter().any(|(_, request)| request.identity.is_none());
-        let base = if needs_base { self.get_base_size(shard, base_age_max).await } else { Ok(0) };
-        let base_size = match base {
-            Ok(base_size) => base_size,
+        let base = match needs_base {
+            true => self.get_base_size(shard, base_age_max).await,
+            false => Ok((0, false)),
+        };
+        let (base_size, is_fetched) = match base {
+            Ok(base) => base,
             Err(error) => return fail_all(error),
         };
         let seed = generate_seed();
         let work = Work::Writes(build_writes(chunk, base_size, seed));
-        let (size, receipts) = match self.run_job(shard, work).await {
+        let (size, receipts) = match self.run_write_step(shard, work, is_fetched).await {
             Ok(Output::Writes(head, receipts)) => (head.size, receipts),
             Ok(_) => unreachable!("the output matches the work"),
             Err(error) => return fail_all(error),
@@ -154,7 +157,8 @@ impl Scope<'_> {
         join_all(searches).await
     }
 
-    async fn get_base_size(self, shard: ShardId, age_max: Duration) -> Result<u64, Error> {
+    /// Returns a recent size of `shard`, and whether it took a request.
+    async fn get_base_size(self, shard: ShardId, age_max: Duration) -> Result<(u64, bool), Error> {
         {
             let trust = self.shared.trust.lock();
             if let Some(evidence) = trust.find_fork(shard) {
@@ -163,10 +167,10 @@ impl Scope<'_> {
             if let Some(head) = trust.tracker.get_head(shard)
                 && trust.certified_at[shard.index()].is_some_and(|at| at.elapsed() < age_max)
             {
-                return Ok(head.size);
+                return Ok((head.size, false));
             }
         }
-        Ok(self.run_job(shard, Work::Head).await?.into_head().size)
+        Ok((self.run_write_step(shard, Work::Head, false).await?.into_head().size, true))
     }
 
     /// Checks a node's unproven claim that `write` was outside its window, and returns the write's

@@ -13,15 +13,16 @@ use tokio::time::Instant;
 use super::{Attempt, Driver, Part, Payload};
 use crate::Error;
 use crate::discovery::start_discovery;
-use crate::job::{Job, Work};
+use crate::job::{Class, Job, Work};
 use crate::random::{add_jitter, compute_backoff};
-use crate::throttle::Throttle;
 
 /// The first retry is immediate. The delay of later ones doubles from the first value to the second.
 const RETRY_DELAY_MIN: Duration = Duration::from_millis(2);
 const RETRY_DELAY_MAX: Duration = Duration::from_millis(200);
 /// Retries on a node that asks for a later attempt, before the job moves to another node.
 const SAME_NODE_RETRIES_MAX: u32 = 5;
+/// An overloaded node also keeps its jobs if it has answered a request of at most this age.
+const ANSWERED_AGE_MAX: Duration = Duration::from_secs(3);
 /// Limits the effect of a wrong `retry_after_ms`.
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(5);
 
@@ -32,15 +33,7 @@ impl Driver {
         let retry_after = compute_retry_after(&refusal);
         let must_avoid = match (refusal, payload) {
             (Refusal::Overloaded { .. }, _) => {
-                let blocked_until = Some(self.now + retry_after);
-                self.pool.get_coordinator(node).blocked_until[class as usize] = blocked_until;
-                if !class.is_bulk() {
-                    let record = |it: &mut Throttle, now| it.record_refusal(self.cell_index, now);
-                    self.shared.update_throttle(class, record);
-                }
-                // A herd overloads all nodes alike, and moving to another costs a handshake.
-                let mut jobs = parts.iter().flat_map(|part| &part.jobs);
-                !class.is_bulk() && jobs.any(|job| job.get_failure_count() >= SAME_NODE_RETRIES_MAX)
+                return self.handle_overload(node, class, parts, error, retry_after);
             }
             (Refusal::ManifestOutdated(signed), Payload::Certified(pending)) => {
                 let manifest = self.shared.update_manifest(*signed).map_err(|cause| error = cause);
@@ -57,7 +50,43 @@ impl Driver {
             let coordinator = self.pool.get_coordinator(node);
             parts.iter().for_each(|part| coordinator.avoid_shard(part.shard, self.now));
         }
-        self.retry_parts(parts, error, retry_after);
+        self.retry_parts(parts, error, Duration::ZERO);
+    }
+
+    /// Queues the refused jobs again at once, and blocks `node` for `retry_after`. They then leave
+    /// together. A backoff for each job would spread a call over many requests, and it would
+    /// complete only if all of them were admitted.
+    fn handle_overload(
+        &mut self,
+        node: NodeId,
+        class: Class,
+        mut parts: Vec<Part>,
+        error: Error,
+        retry_after: Duration,
+    ) {
+        let (now, error) = (self.now, Arc::new(error));
+        let (mut retry_count, mut failure_count_max) = (0, 0);
+        parts.retain(|part| !part.is_hedged);
+        for job in parts.iter().flat_map(|part| &part.jobs).filter(|job| job.is_awaited(now)) {
+            failure_count_max = job.record_failure(&error).max(failure_count_max);
+            retry_count += 1;
+            self.queue.push(Arc::clone(job));
+        }
+        self.shared.statistics.lock().retry_count += retry_count;
+        let coordinator = self.pool.get_coordinator(node);
+        coordinator.blocked_until[class as usize] = Some(now + retry_after);
+        if class.is_bulk() {
+            return;
+        }
+        // A herd overloads all nodes alike. Moving costs a handshake, and splits later requests.
+        if failure_count_max >= SAME_NODE_RETRIES_MAX
+            && now >= coordinator.answered_sent_at + ANSWERED_AGE_MAX
+        {
+            parts.iter().for_each(|part| coordinator.avoid_shard(part.shard, now));
+        }
+        let cell_index = self.cell_index;
+        self.shared
+            .update_throttle(class, |throttle, now| throttle.record_refusal(cell_index, now));
     }
 
     pub(super) fn handle_connection_refusal(&mut self, node: NodeId, refusal: &Refusal) {
@@ -166,5 +195,5 @@ impl Driver {
 
 fn compute_retry_after(refusal: &Refusal) -> Duration {
     let Refusal::Overloaded { retry_after_ms } = *refusal else { return Duration::ZERO };
-    add_jitter(Duration::from_millis(retry_after_ms.into()).min(RETRY_AFTER_MAX))
+    add_jitter(Duration::from_millis(retry_after_ms.into()).clamp(RETRY_DELAY_MIN, RETRY_AFTER_MAX))
 }

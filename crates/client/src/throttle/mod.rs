@@ -20,13 +20,17 @@ use crate::job::Job;
 const BACKLOG_DURATION: Duration = Duration::from_millis(250);
 /// A shard that has not answered for this long is stalled. Its items then delay only its own jobs.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// For this long after a node's refusal, a cell has no allowance and only a share of its backlog.
+/// For this long after a node's refusal, a cell gets only a share of its backlog, and its silent
+/// shards count as overloaded instead of stalled.
 const REFUSAL_DURATION: Duration = Duration::from_secs(1);
 const REFUSED_BACKLOG_SHARE: f64 = 0.75;
+/// A refusal resets the allowance to one item, and it then doubles at this interval. If it returned
+/// at once, the allowances of many clients together would repeat the overload.
+const ALLOWANCE_DOUBLING_INTERVAL: Duration = Duration::from_millis(500);
 /// Beyond this many jobs in either queue, the oldest fail.
 const QUEUED_JOBS_MAX: usize = 262_144;
 
-/// The limits of one class of jobs. An item is one read or one write.
+/// The limits of one class of jobs. An item is one read, one write, or the head that a write needs.
 pub(crate) struct Throttle {
     /// The items that a cell may have in progress beyond what it has recently answered.
     allowance: usize,
@@ -268,7 +272,8 @@ impl Throttle {
             let limit = cell.compute_limit(self.allowance, now);
             let loads = cell.shards.iter().map(|shard| &self.shards[shard.index()]);
             let active_counts = loads.filter(|load| !load.is_stalled(now)).map(|it| it.item_count);
-            cell.item_count < limit || active_counts.sum::<usize>() < limit
+            cell.item_count < limit
+                || (!cell.is_overloaded(now) && active_counts.sum::<usize>() < limit)
         })
     }
 
@@ -293,10 +298,15 @@ impl CellLoad {
     /// Returns the number of items in progress at which new calls wait. It is at least 1.
     fn compute_limit(&mut self, allowance: usize, now: Instant) -> usize {
         self.decay_answers(now);
-        match self.refused_at.is_some_and(|refused_at| now < refused_at + REFUSAL_DURATION) {
-            true => 1 + (REFUSED_BACKLOG_SHARE * self.answered_count) as usize,
-            false => allowance + self.answered_count as usize,
-        }
+        let regained_allowance = self.refused_at.map_or(usize::MAX, |refused_at| {
+            (now - refused_at).div_duration_f64(ALLOWANCE_DOUBLING_INTERVAL).exp2() as usize
+        });
+        let share = if self.is_overloaded(now) { REFUSED_BACKLOG_SHARE } else { 1.0 };
+        allowance.min(regained_allowance) + (share * self.answered_count) as usize
+    }
+
+    fn is_overloaded(&self, now: Instant) -> bool {
+        self.refused_at.is_some_and(|refused_at| now < refused_at + REFUSAL_DURATION)
     }
 }
 

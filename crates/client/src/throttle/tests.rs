@@ -123,14 +123,22 @@ fn stalled_shard_gets_no_further_job_and_blocks_no_other_shard() {
 }
 
 #[test]
-fn refusal_suspends_the_allowance() {
+fn refusal_resets_the_allowance_which_then_doubles() {
+    for (interval_count, expected_count) in [(0, 1), (1, 2), (3, 8), (10_000, ALLOWANCE)] {
+        let mut harness = Harness::new();
+        harness.throttle.record_refusal(0, harness.now);
+        harness.now += interval_count * ALLOWANCE_DOUBLING_INTERVAL;
+        assert_eq!((0..20).flat_map(|_| harness.submit_call(&[0], 1)).count(), expected_count);
+    }
+}
+
+#[test]
+fn silent_shard_of_a_refusing_cell_still_counts() {
     let mut harness = Harness::new();
+    harness.submit_call(&[0], ALLOWANCE);
+    harness.now += STALL_TIMEOUT;
     harness.throttle.record_refusal(0, harness.now);
-    assert_eq!(harness.submit_call(&[0], 1), [(0, 0)]);
-    assert_eq!(harness.submit_call(&[1], 1), []);
-    harness.now += REFUSAL_DURATION;
-    harness.submit_call(&[1], 1);
-    assert!(!harness.throttle.has_waiting_job());
+    assert_eq!(harness.submit_call(&[0, 1], 1), []);
 }
 
 #[test]
