@@ -26,6 +26,10 @@ const WRITE_BUDGET: usize = 131_072;
 const BULK_WRITE_BUDGET: usize = 196_608;
 const WRITE_BASE_BUDGET: usize = 65_536;
 const STATUS_BUDGET: usize = 8_192;
+/// A read's latency counts for at most this multiple of its wait for proofs. A node that is short of
+/// CPU delays rounds and proofs alike. A congested network delays only rounds, which any number of
+/// reads share, so refusing some would not help.
+const PROOF_DELAY_FACTOR: u32 = 4;
 
 /// Each class has a budget of its own, so a herd of reads cannot displace a revocation, and an
 /// import cannot either.
@@ -73,10 +77,10 @@ pub(crate) struct Permit {
 impl Permit {
     /// Records that a response to the request is queued, whose round ended at `certified_at`.
     pub(super) fn record_answer(&self, certified_at: Instant, now: Instant) {
-        // Writes queue for Raft and for apply. Reads queue only for their proofs: any number shares
-        // a round, so refusing some does not shorten a round that a congested network delays.
-        let is_write = matches!(self.class, Class::Write | Class::BulkWrite);
-        let latency = now - if is_write { self.admitted_at } else { certified_at };
+        let mut latency = now - self.admitted_at;
+        if !matches!(self.class, Class::Write | Class::BulkWrite) {
+            latency = latency.min(PROOF_DELAY_FACTOR * (now - certified_at));
+        }
         if !self.has_answer.swap(true, Ordering::Relaxed) {
             self.budget.queue_limit.record_answer(self.queued_cost, latency, now);
         }
@@ -254,7 +258,7 @@ mod tests {
             let queue_limit = &admission.budgets[class as usize].queue_limit;
             // The limit outlasts any delay of this test.
             let now = Instant::now() + Duration::from_secs(3_600);
-            (0..200).for_each(|_| queue_limit.record_answer(20_100, Duration::from_secs(1), now));
+            (0..200).for_each(|_| queue_limit.record_answer(33_500, Duration::from_secs(1), now));
             assert_eq!(exhaust_budget(&admission, class).len(), 10_050_usize.div_ceil(COST));
             let costs = Arc::default();
             let permits: Vec<_> =

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-/// The latency to which admission is limited. Clients aim at half of it by themselves.
-const LATENCY_MAX: Duration = Duration::from_millis(500);
+/// The latency to which admission is limited. Clients aim at a little less by themselves.
+const LATENCY_MAX: Duration = Duration::from_millis(300);
 /// The limit applies for [`ACTIVE_DURATION`] after a request took this long. A node that answers
 /// nothing is waiting for a quorum, and refusals would only delay its recovery.
 const SLOW_LATENCY: Duration = Duration::from_millis(100);
@@ -77,13 +77,13 @@ mod tests {
     }
 
     #[test]
-    fn slow_node_admits_half_a_second_of_work_until_it_is_fast_again() {
+    fn slow_node_admits_a_bounded_time_of_work_until_it_is_fast_again() {
         let (limit, now) = (QueueLimit::new(1), Instant::now());
         record_answers(&limit, 100, 5, now);
         assert_eq!(limit.compute_limit(now), usize::MAX);
         assert_eq!(limit.compute_retry_after(), RETRY_AFTER_MIN);
         record_answers(&limit, 40_000, 2_000, now);
-        assert!(limit.compute_limit(now).abs_diff(10_000) < 10);
+        assert!(limit.compute_limit(now).abs_diff(6_000) < 10);
         assert_eq!(limit.compute_retry_after(), LATENCY_MAX / 2);
         assert_eq!(limit.compute_limit(now + ACTIVE_DURATION), usize::MAX);
     }
