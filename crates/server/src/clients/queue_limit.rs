@@ -61,9 +61,9 @@ impl QueueLimit {
         self.cost_min.max(limit as usize)
     }
 
-    /// Returns the delay of a retry. The queue outlasts it, so it costs no throughput.
+    /// Returns the delay of a retry: about the time in which the present queue is served.
     pub(super) fn compute_retry_after(&self) -> Duration {
-        (self.estimate.lock().latency.min(LATENCY_MAX) / 2).max(RETRY_AFTER_MIN)
+        self.estimate.lock().latency.clamp(RETRY_AFTER_MIN, LATENCY_MAX)
     }
 }
 
@@ -84,7 +84,7 @@ mod tests {
         assert_eq!(limit.compute_retry_after(), RETRY_AFTER_MIN);
         record_answers(&limit, 40_000, 2_000, now);
         assert!(limit.compute_limit(now).abs_diff(6_000) < 10);
-        assert_eq!(limit.compute_retry_after(), LATENCY_MAX / 2);
+        assert_eq!(limit.compute_retry_after(), LATENCY_MAX);
         assert_eq!(limit.compute_limit(now + ACTIVE_DURATION), usize::MAX);
     }
 
