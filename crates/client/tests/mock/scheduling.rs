@@ -5,8 +5,10 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::SHARD_READS_MAX;
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{LeafRead, ObjectKey, Read, ShardId};
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
 use tokio::time::{advance, pause};
 
@@ -192,4 +194,37 @@ async fn first_request_leaves_an_unreachable_node_without_the_slow_delay() {
     advance(Duration::from_millis(110)).await;
     check.await.unwrap().unwrap();
     assert!(started_at.elapsed() < Duration::from_secs(1));
+}
+
+#[tokio::test]
+async fn requests_for_the_bases_of_writes_wait_like_writes() {
+    const WRITE_ALLOWANCE: usize = 512;
+    let cluster = Cluster::start(1).await;
+    let (client, mut exchanges) = (cluster.create_client(), cluster.intercept_requests(|_| true));
+    let _clock_guard = freeze_clock();
+    let writes = (0..WRITE_ALLOWANCE + 10).map(|index| client.write(build_grant(index, 0)));
+    let expire_writes = async {
+        exchanges.recv().await.unwrap();
+        advance(OPTIONS.timeout).await;
+    };
+    let (results, ()) = tokio::join!(join_all(writes), expire_writes);
+    let errors = results.into_iter().map(|result| result.unwrap_err().to_string());
+    assert_eq!(errors.filter(|error| error.contains("not sent")).count(), 10);
+}
+
+#[tokio::test]
+async fn refused_jobs_are_repeated_in_one_request() {
+    let cluster = Cluster::start(16).await;
+    let client = cluster.create_pinned_client();
+    let mut exchanges = cluster.intercept_requests(|_| true);
+    let call = tokio::spawn(async move { client.fetch_heads().await });
+    for refusal_count in (0..8).rev() {
+        let exchange = exchanges.recv().await.unwrap();
+        assert_eq!(exchange.get_certified().unwrap().shards.len(), 16);
+        match refusal_count {
+            0 => exchange.send_answer(),
+            _ => exchange.send_refusal(Refusal::Overloaded { retry_after_ms: 1 }),
+        }
+    }
+    call.await.unwrap().unwrap();
 }
