@@ -36,7 +36,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
 - [hedging](hedging.md): batching calls and repeating late requests.
 - [coordinator-handover](coordinator-handover.md): moving to a faster node without repeating requests.
-- [overload](overload.md): why batches of checks lose their goodput at five times the capacity.
+- [overload](overload.md): keeping the goodput of batches and writes at five times the capacity.
 - [bulk-pacing](bulk-pacing.md): the latency of checks beside a reconciliation in one client.
 - [write-contention](write-contention.md): backoff for grants to a contended key.
 - [head-tracking](head-tracking.md): linking heads outside the lock.

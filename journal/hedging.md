@@ -38,3 +38,10 @@ Tokio runs a task that was just woken before all others, so the driver tends to 
 
 The second row used less CPU than the first, yet its rate was lower in all three runs (44,000 to 67,000/s against 65,000 to 100,000/s). With mimalloc it reached 76,000 to 84,000/s. We do not know whether that is the load on the machine.
 In a profile of the first version, hashing, proofs and signatures were about 13% of the CPU; the kernel, mostly waking threads, and libc, mostly its allocator, took a quarter each.
+
+## A node that is lost during a first request
+When a zone failed during a herd, the clients with a request on it waited for the whole first delay; the slowest took 1,253 ms.
+
+We first shortened that delay to 150 ms plus 12 times the handshakes. A mock test rejected it, rightly: a stalled cell and an overloaded one also complete their
+handshakes quickly, and every client would then send its largest request twice. A busy node's kernel still completes a TCP connect, and a lost one's does not. So after
+100 ms the client makes one more connect, and hedges early only if that fails. A paused process still costs the whole second.

@@ -205,7 +205,7 @@ async fn requests_for_the_bases_of_writes_wait_like_writes() {
     let writes = (0..WRITE_ALLOWANCE + 10).map(|index| client.write(build_grant(index, 0)));
     let expire_writes = async {
         exchanges.recv().await.unwrap();
-        advance(OPTIONS.timeout).await;
+        advance(2 * OPTIONS.timeout).await;
     };
     let (results, ()) = tokio::join!(join_all(writes), expire_writes);
     let errors = results.into_iter().map(|result| result.unwrap_err().to_string());
