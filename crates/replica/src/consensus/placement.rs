@@ -11,8 +11,6 @@ use super::tuning::ELECTION_TICKS;
 const PONG_TIMEOUT_TICKS: u64 = ELECTION_TICKS - 2;
 /// A peer receives leaderships only after it has been up this long, in case it is flapping.
 const STABLE_TICKS: u64 = 4 * ELECTION_TICKS;
-/// A peer counts as having lagged recently for this many ticks.
-const RECENT_LAG_TICKS: u64 = 10 * ELECTION_TICKS;
 
 /// Returns the cell's members in the order in which they should lead `shard`.
 ///
@@ -33,7 +31,8 @@ struct PeerHealth {
     /// The shards that ceased to be eligible while the peer was up. A replica that is still
     /// starting is not among them.
     lagging_shards: ShardMask,
-    recent_lag_expiry_tick: u64,
+    /// When `lagging_shards` was last not empty.
+    lag_tick: Option<u64>,
 }
 
 impl Default for PeerHealth {
@@ -44,7 +43,7 @@ impl Default for PeerHealth {
             expiry_tick: PONG_TIMEOUT_TICKS,
             eligible_shards: ShardMask::EMPTY,
             lagging_shards: ShardMask::EMPTY,
-            recent_lag_expiry_tick: 0,
+            lag_tick: None,
         }
     }
 }
@@ -69,7 +68,7 @@ impl FailureDetector {
         }
         health.lagging_shards = (health.lagging_shards | health.eligible_shards) - shards;
         if !health.lagging_shards.is_empty() {
-            health.recent_lag_expiry_tick = tick + RECENT_LAG_TICKS;
+            health.lag_tick = Some(tick);
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
         health.eligible_shards = shards;
@@ -91,9 +90,9 @@ impl FailureDetector {
         self.is_up(peer, tick) && self.get_health(peer).lagging_shards.contains(shard)
     }
 
-    /// Returns whether any replica of `peer` lagged within the last [`RECENT_LAG_TICKS`].
-    pub(super) fn has_lagged_recently(&self, peer: NodeId, tick: u64) -> bool {
-        tick < self.get_health(peer).recent_lag_expiry_tick
+    /// Returns whether any replica of `peer` lagged within the last `tick_count` ticks.
+    pub(super) fn has_lagged_within(&self, peer: NodeId, tick_count: u64, tick: u64) -> bool {
+        self.get_health(peer).lag_tick.is_some_and(|lag_tick| tick < lag_tick + tick_count)
     }
 
     pub(super) fn is_stable(&self, peer: NodeId, tick: u64) -> bool {

@@ -28,6 +28,11 @@ const BACKLOG_TICKS_MAX: u64 = 3 * ELECTION_TICKS;
 /// Until a backlog has lasted this many ticks, only a peer that has not lagged recently takes over.
 /// If every disk is slow, a transfer only moves the backlog.
 const LAGGING_SUCCESSOR_DELAY_TICKS: u64 = 10 * ELECTION_TICKS;
+/// For such a transfer, a lag is recent for this many ticks.
+const RECENT_LAG_TICKS: u64 = 10 * ELECTION_TICKS;
+/// A shard returns to its first node this many ticks after that node's last lag. Catching up after
+/// an outage is a lag too, so a longer delay would put the transfers into the herd that follows.
+const RETURN_DELAY_TICKS: u64 = 6 * ELECTION_TICKS;
 
 #[derive(Debug, Default)]
 pub(super) struct Timers {
@@ -196,10 +201,11 @@ impl Replica {
                     && progress.matched >= self.timers.previous_commit_index
             })
         };
+        let lag_ticks = if must_transfer { RECENT_LAG_TICKS } else { RETURN_DELAY_TICKS };
         let successor = list_succession(&context.cell, shard)
             .take(if must_transfer { CELL_SIZE } else { 1 })
             .filter(|&node| context.detector.can_lead(node, shard, tick) && is_current(node))
-            .filter(|&node| is_urgent || !context.detector.has_lagged_recently(node, tick))
+            .filter(|&node| is_urgent || !context.detector.has_lagged_within(node, lag_ticks, tick))
             .find(|&node| must_transfer || context.detector.is_stable(node, tick));
         if let Some(successor) = successor {
             context.counters.transfer_count += 1;

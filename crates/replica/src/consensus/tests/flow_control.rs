@@ -163,3 +163,14 @@ fn a_new_leader_resumes_at_the_previous_rate_after_a_short_lag() {
     let applied_count = count_applied(&cluster, 5) - previous_count;
     assert!(applied_count > 2_000, "applied_count {applied_count}");
 }
+
+#[test]
+fn a_first_node_regains_its_shard_within_two_seconds_of_its_lag() {
+    let mut cluster = start_with_small_backlog(1);
+    cluster.host_mut(1).is_apply_stalled = true;
+    run_load(&mut cluster, 1_000, 1_500);
+    assert!(cluster.is_leader(2));
+    cluster.host_mut(1).is_apply_stalled = false;
+    run_load(&mut cluster, 1_000, 2_000);
+    assert!(cluster.is_leader(1));
+}
