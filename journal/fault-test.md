@@ -130,6 +130,9 @@ Every scenario that restarts a node has gaps of seconds, even with three current
 run, against 0.11 s on separate machines. The likely cause is that a starting node opens its 64 shards on 64 threads, which starves
 the other nodes and the recorder on the same 8 cores. That was [confirmed and fixed](slow-disk.md#a-restart-on-shared-cores) later.
 
+Seeds 100 and 101 ran again on `c7ad605`: 37,260,565 operations and 233 faults, with no violation and no failed scenario. The longest read gap of
+`kill-two` fell to 200 ms, and that of `herd-in-election` to 321 ms. That build failed the run with `--check-timing`; see [slow-disk](slow-disk.md#two-corrections).
+
 With `--check-timing`, 30,000 writes/s and a herd of 5,000 on one 8-core VM, the six scenarios of scale passed too: 3.6 million
 operations, with read gaps of at most 405 ms. An earlier build had failed that run; see [single-election](single-election.md).
 
@@ -150,6 +153,7 @@ in force and before the repair began. `audit` replayed the final log of each run
 | 2 | 530 s | the 25 below | 10,930,196 | 3,779,107 | 95,930 | 148,302 | no violation |
 | 3 | 250 s | 12 power losses of all five and 8 of one, at random; two disks at 1,000 IOPS | 4,811,759 | 1,685,209 | 48,931 | not marked | no violation |
 | 4, build `66544a6` | 530 s | as run 2 | 10,919,324 | 3,769,547 | 100,944 | 151,551 | no violation |
+| 5, build `c7ad605` | 530 s | as run 2 | 10,905,167 | 3,785,397 | 96,201 | 152,154 | no violation |
 
 No node panicked or exited by itself. In run 3 power returned after 1 to 1.5 s, and the longest gaps were 6.0 s for reads
 and 8.0 s for writes. These are the longest gaps of one shard in run 2, which injected each fault once:

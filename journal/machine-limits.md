@@ -47,6 +47,52 @@ retransmitted SYNs and would have flattered the product. It now uses the node's 
 
 ## The instant herd
 
+With 12 load machines, the following made the network look like the whole limit. That was wrong; see the next section.
+
 It moves 3.3 GB from ten nodes. The bare program needs 2.4 to 2.9 s for that, and the product 2.6 to 3.2 s, with the nodes'
 client threads using 1.2 to 1.5 of their 8 cores on average. Both have a median of 1 to 1.5 s, and the monitored nodes retransmitted
 1,300 to 3,800 segments in each of the product's runs.
+
+## The instant herd from 32 load machines
+
+The 12 load machines were part of that limit. From 32, the bare program takes 1.3, 1.4, 1.4, 1.4, 1.6, 2.2 and 2.2 s, and the product still takes 2.6 to 3.1 s.
+The closed-loop rate of checks doubled, and their p99 at 1 million/s fell from 158 to 91 ms; the build changed too.
+
+| Guess | Test | Result |
+| --- | --- | --- |
+| The background writes take the tunnel | the herd without writes | 3.1, 2.6 and 3.2 s: no gain |
+| Repeated races and second handshakes amplify the load | all three of the connector's delays at 1 s; one run on a warming cache | 3.5 s, between runs of 4.4 and 3.0 s |
+| The node's lowered budget refuses too much | the limit off; one warm run | 3.0 s with 1,900 refusals, against 2.6 to 3.1 s with 13,000 to 31,000 |
+
+A temporary build logged each step on two load machines, in the run of 3.0 s. Each cell is the median and the 90th percentile, in ms:
+
+| Step | Duration | Ends after |
+| --- | --- | --- |
+| TCP connect | 70, 130 | |
+| Connection, with TLS | 240, 550 | 470, 1,110 |
+| First request | 510, 850 | 990, 1,500 |
+| Request for the groups | 350, 700 | 1,460, 1,880 |
+
+So the three steps queue one after another, and the bare program has only one large step. The median connection starts about 230 ms late, presumably because a load machine
+starts 375 clients on 8 cores. A connection made 1.2 TLS handshakes on average, and 9 to 16% more connections opened than the three of each client. The last 1% of the
+clients take a further 0.3 to 0.6 s. The nodes used about 5.5 CPU seconds each.
+
+Not tried: a priority for the peers' packets over the responses, so that rounds do not queue behind 3.3 GB; the groups' proofs in the first response.
+
+## A short listen backlog
+
+With `net.core.somaxconn` at 128 on restarted nodes, all zones up, 12,000 clients in 5 s had a p99 of 240 ms. Two instant herds then lost 2,298 and 2,687 clients to their timeout of
+10 s, with 15,000 and 21,000 hedges. The cache was still cold, which alone had cost 7.2 s with the default backlog, so the two causes are not separated. The connector's test models a
+dropped SYN. It does not model a connect that completes at the client while the node's accept queue drops its last packet, which is the suspected cause. Not traced.
+
+## The tail on loopback depends on the number of cores
+
+One cell's share of 1 million checks/s, on one 32-core VM, in alternating runs:
+
+| Cores of the nodes, and of the load | Median, ms | p99, ms | Write p99, ms |
+| --- | --- | --- | --- |
+| 15, 9 | 5.6, 6.4, 6.9 | 18.9, 18.7, 19.5 | 16, 16, 20 |
+| 20, 12 | 4.9, 6.1, 4.5 | 35, 32, 56 | 27, 28, 39 |
+
+With 20 and 12, `66544a6` had 38, 43 and 57 ms against 40, 40 and 31 for `c7ad605`, so the overload work did not cause the tail. Either the host delays a VM that uses all
+of its cores, or the nodes' thread counts, which follow the cores, are too high for five nodes on one machine. Fixing the thread counts would separate the two, and was not done.

@@ -142,3 +142,13 @@ ordinary thread, so any other work on the host could delay a node that its cell 
 
 The first pair shared a VM; its first run had LTO, and its second had the earlier constants of flow control. So a restart on saturated cores takes
 longer. The rise in unknown outcomes was not traced. No run had a violation, nor had one of all 32 scenarios with seed 2.
+
+## Two corrections
+
+A review noticed that a new leader's average rate was zero, so one lag of 200 ms after a failover held its shard near 10 writes/s for a second or more. Followers now average
+the bytes that they commit.
+
+The fault test with `--check-timing` then failed: shard 1 had an election during the `herd` scenario, which allows none. Its leader afterward was its first node, so that
+was a transfer back. The preceding scenario had ended 3.5 s before the herd, and a node that catches up also lags, so the 3 s without lag reached into the herd. A return now
+needs 1.8 s; the transfer of a backlogged leader still needs 3 s. The test was not changed. The same command and seed then passed three runs of 14 faults each, with the
+same order of scenarios.
