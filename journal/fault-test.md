@@ -154,6 +154,7 @@ in force and before the repair began. `audit` replayed the final log of each run
 | 3 | 250 s | 12 power losses of all five and 8 of one, at random; two disks at 1,000 IOPS | 4,811,759 | 1,685,209 | 48,931 | not marked | no violation |
 | 4, build `66544a6` | 530 s | as run 2 | 10,919,324 | 3,769,547 | 100,944 | 151,551 | no violation |
 | 5, build `c7ad605` | 530 s | as run 2 | 10,905,167 | 3,785,397 | 96,201 | 152,154 | no violation |
+| 6, build `98b6c7d` | 530 s | as run 2 | 10,957,591 | 3,797,434 | 93,851 | 151,983 | no violation |
 
 No node panicked or exited by itself. In run 3 power returned after 1 to 1.5 s, and the longest gaps were 6.0 s for reads
 and 8.0 s for writes. These are the longest gaps of one shard in run 2, which injected each fault once:
