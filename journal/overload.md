@@ -68,6 +68,9 @@ These are single runs, in the order of the work, on hosts whose speed drifted by
 | The request for a write's base waits in the throttle | separate, writes | 800 to 1,100/s | 5,500 and 5,700/s |
 | A limit of 300 ms instead of 500, with the round counted when proofs are late | separate, batches on a cold cache: share of the peak | 42% | 117% |
 
+Two rows mix several changes. The row of retried jobs also had the suppression of hedges below, 1.6 instead of 1.8 million checks/s offered, and 30 instead
+of 14 cores for the load. In the last row, both runs followed a restart, and their peaks were 30,000 and 55,000/s under the same offered load.
+
 The retry delay went last from half of the latency to all of it, and was not timed by itself on the separate VMs.
 
 ## Result

@@ -1,7 +1,8 @@
 //! Repeats late requests on another node, without amplifying an overload.
 //!
 //! Three rules bound the extra load. The delay follows the measured latency. A client without a
-//! measurement, as in a herd, waits a second. Earlier hedges spend a budget that answers refill.
+//! measurement, as in a herd, waits a second unless its node is unreachable. Earlier hedges spend a
+//! budget that answers refill.
 //! `journal/hedging.md` has the measurements.
 
 use std::time::Duration;

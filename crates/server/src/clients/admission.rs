@@ -13,7 +13,7 @@ use super::queue_limit::QueueLimit;
 use crate::metrics::Metrics;
 
 /// The unit of cost is one point read, which takes a few microseconds to prove. This budget is
-/// about a quarter of a second of work, so a whole herd is admitted without a refusal.
+/// about a quarter of a second of work. A [`QueueLimit`] lowers it while the node is slower than that.
 const READ_BUDGET_PER_THREAD: usize = 65_536;
 /// The cost of a request apart from its reads and writes.
 pub(super) const REQUEST_COST: usize = 8;
