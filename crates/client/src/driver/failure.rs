@@ -60,15 +60,13 @@ impl Driver {
         &mut self,
         node: NodeId,
         class: Class,
-        mut parts: Vec<Part>,
+        parts: Vec<Part>,
         error: Error,
         retry_after: Duration,
     ) {
-        let (now, error) = (self.now, Arc::new(error));
-        let (mut retry_count, mut failure_count_max) = (0, 0);
-        parts.retain(|part| !part.is_hedged);
-        for job in parts.iter().flat_map(|part| &part.jobs).filter(|job| job.is_awaited(now)) {
-            failure_count_max = job.record_failure(&error).max(failure_count_max);
+        let (now, mut retry_count, mut failure_count_max) = (self.now, 0, 0);
+        for (job, earlier_count) in record_failures(&parts, &Arc::new(error), now) {
+            failure_count_max = earlier_count.max(failure_count_max);
             retry_count += 1;
             self.queue.push(Arc::clone(job));
         }
@@ -82,7 +80,8 @@ impl Driver {
         if failure_count_max >= SAME_NODE_RETRIES_MAX
             && now >= coordinator.answered_sent_at + ANSWERED_AGE_MAX
         {
-            parts.iter().for_each(|part| coordinator.avoid_shard(part.shard, now));
+            let unhedged_parts = parts.iter().filter(|part| !part.is_hedged);
+            unhedged_parts.for_each(|part| coordinator.avoid_shard(part.shard, now));
         }
         let cell_index = self.cell_index;
         self.shared
@@ -157,14 +156,12 @@ impl Driver {
         // One node's refusal is not proof, so these fail a job only on a second attempt.
         let is_final = matches!(error, Error::Unauthorized(_) | Error::InvalidInput(_));
         let (error, now, mut retry_count) = (Arc::new(error), self.now, 0);
-        let jobs = parts.into_iter().filter(|part| !part.is_hedged).flat_map(|part| part.jobs);
-        for job in jobs.filter(|job| job.is_awaited(now)) {
-            let earlier_count = job.record_failure(&error);
+        for (job, earlier_count) in record_failures(&parts, &error, now) {
             // Only its caller can build a recorded request again under a newer manifest.
             let is_outdated = matches!(&job.work, Work::Recorded(pending)
                 if pending.request().manifest_version < self.shared.get_manifest().version);
             if is_outdated || (is_final && earlier_count > 0) {
-                self.finish_job(&job, Err(Error::clone(&error)));
+                self.finish_job(job, Err(Error::clone(&error)));
                 continue;
             }
             let backoff = match earlier_count {
@@ -172,7 +169,7 @@ impl Driver {
                 count => compute_backoff(RETRY_DELAY_MIN, count - 1, RETRY_DELAY_MAX),
             };
             retry_count += 1;
-            self.schedule_retry(now + backoff.max(delay_min), job);
+            self.schedule_retry(now + backoff.max(delay_min), Arc::clone(job));
         }
         self.shared.statistics.lock().retry_count += retry_count;
     }
@@ -191,6 +188,17 @@ impl Driver {
             self.schedule_retry(retry_at, job);
         }
     }
+}
+
+/// Yields each awaited job of the unhedged `parts` with its number of earlier failures, and records
+/// `error` on the job as it does so.
+fn record_failures<'a>(
+    parts: &'a [Part],
+    error: &Arc<Error>,
+    now: Instant,
+) -> impl Iterator<Item = (&'a Arc<Job>, u32)> {
+    let jobs = parts.iter().filter(|part| !part.is_hedged).flat_map(|part| &part.jobs);
+    jobs.filter(move |job| job.is_awaited(now)).map(|job| (job, job.record_failure(error)))
 }
 
 fn compute_retry_after(refusal: &Refusal) -> Duration {
