@@ -175,15 +175,13 @@ impl Throttle {
     }
 
     /// Starts the calls that have capacity but are queued behind a call for a full cell, where
-    /// [`Self::release_jobs`] stops. The order is the same as there.
+    /// [`Self::release_jobs`] stops.
     fn start_unblocked_calls(&mut self, now: Instant) {
-        let mut calls = Vec::from(std::mem::take(&mut self.waiting_calls));
-        let is_late = calls.first().is_some_and(|oldest| now >= oldest.late_at);
         let mut full_shards = self.find_full_shards(now);
-        for step in 0..calls.len() {
-            let index = if is_late { calls.len() - 1 - step } else { step };
-            if (calls[index].shards & full_shards).is_empty() {
-                let jobs = std::mem::take(&mut calls[index].jobs);
+        for index in self.order_waiting_calls(now) {
+            let call = &mut self.waiting_calls[index];
+            if (call.shards & full_shards).is_empty() {
+                let jobs = std::mem::take(&mut call.jobs);
                 self.waiting_job_count -= jobs.len();
                 if jobs[0].is_awaited(now) {
                     self.start_call(jobs, now);
@@ -191,8 +189,17 @@ impl Throttle {
                 }
             }
         }
-        calls.retain(|call| !call.jobs.is_empty());
-        self.waiting_calls = calls.into();
+        self.waiting_calls.retain(|call| !call.jobs.is_empty());
+    }
+
+    /// Returns the indexes of `waiting_calls` in the order in which the calls start.
+    ///
+    /// A burst is served in order. Once the oldest call is late the overload is lasting, and the
+    /// newest go first, because the capacity would be wasted on calls that are about to time out.
+    fn order_waiting_calls(&self, now: Instant) -> impl Iterator<Item = usize> + use<> {
+        let call_count = self.waiting_calls.len();
+        let is_late = self.waiting_calls.front().is_some_and(|oldest| now >= oldest.late_at);
+        (0..call_count).map(move |step| if is_late { call_count - 1 - step } else { step })
     }
 
     /// Returns the shards of the cells that have no capacity.
@@ -210,17 +217,13 @@ impl Throttle {
 
     /// Starts the waiting jobs that have capacity now. Returns all that have started since the
     /// previous call.
-    ///
-    /// A burst is served in order. Once the oldest call is late the overload is lasting, and the
-    /// newest go first, because the capacity would be wasted on calls that are about to time out.
     pub(crate) fn release_jobs(&mut self, now: Instant) -> Vec<Arc<Job>> {
         self.held_shards.iter().for_each(|shard| self.release_held_jobs(shard, now));
-        while let Some(oldest) = self.waiting_calls.front() {
-            if !oldest.jobs[0].is_awaited(now) {
+        while let Some(index) = self.order_waiting_calls(now).next() {
+            if !self.waiting_calls[0].jobs[0].is_awaited(now) {
                 self.remove_call(0);
                 continue;
             }
-            let index = if now < oldest.late_at { 0 } else { self.waiting_calls.len() - 1 };
             if !self.has_capacity(self.waiting_calls[index].shards, now) {
                 break;
             }
