@@ -4,8 +4,6 @@
 //! there is no flag or setting for it. A voucher names one running process, which stops, executes
 //! itself again, and deletes the voucher before it opens the disk. Any other process ignores it.
 
-use std::fs::Permissions;
-use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -57,9 +55,8 @@ pub fn vouch_for_node(config_path: &Path) -> Result<(), ClusterError> {
     let process = NodeProcess::new(&config);
     let pid = get_node_pid(&config)?;
     let path = process.voucher_path();
-    write_file_atomically(&path, build_voucher(pid)?.as_bytes(), FileAccess::Public)?;
     // The node usually runs as another user, and must read the voucher whatever this umask is.
-    fs::set_permissions(&path, Permissions::from_mode(0o644)).with_path(&path)?;
+    write_file_atomically(&path, build_voucher(pid)?.as_bytes(), FileAccess::WorldReadable)?;
     let result = process.send_signal(Signal::TERM).and_then(|_| {
         wait_until_resolved(VOUCHER_TIMEOUT, || {
             read_process_identity(pid).map_err(|_| ClusterError::VoucherDiscarded { node })?;

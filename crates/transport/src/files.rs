@@ -36,6 +36,8 @@ pub enum FileAccess {
     Private,
     /// Mode 0644, less the umask.
     Public,
+    /// Mode 0644, whatever the umask.
+    WorldReadable,
 }
 
 /// Reads the UTF-8 file at `path`.
@@ -57,6 +59,10 @@ pub fn write_file_atomically(
         let mut file = tempfile::Builder::new()
             .permissions(Permissions::from_mode(mode))
             .tempfile_in(directory)?;
+        if access == FileAccess::WorldReadable {
+            // The umask applies to the mode of `open`, but not to that of `fchmod`.
+            file.as_file().set_permissions(Permissions::from_mode(mode))?;
+        }
         file.write_all(contents)?;
         file.as_file().sync_all()?;
         file.persist(&path)?;

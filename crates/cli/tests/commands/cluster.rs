@@ -198,7 +198,8 @@ fn voucher_is_readable_by_the_nodes_user_under_a_restrictive_umask() {
     command.args(["-c", &script, PROGRAM]).current_dir(&directory);
     let vouch = std::thread::spawn(move || collect_output(&mut command));
     let voucher_path = directory.join("node-1.voucher");
-    wait_until(|| voucher_path.metadata().is_ok_and(|metadata| metadata.mode() & 0o777 == 0o644));
+    wait_until(|| voucher_path.exists());
+    assert_eq!(voucher_path.metadata().unwrap().mode() & 0o777, 0o644);
     cluster.resume_node(NodeId(1)).unwrap();
     vouch.join().unwrap().expect_code(0);
 }
