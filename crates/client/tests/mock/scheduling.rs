@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::SHARD_READS_MAX;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{LeafRead, ObjectKey, Read, ShardId};
+use freshledger_protocol::{LeafRead, NodeId, ObjectKey, Read, ShardId};
 use futures_util::FutureExt;
 use futures_util::future::join_all;
 use tokio::task::{JoinSet, spawn_blocking, yield_now};
@@ -227,4 +227,51 @@ async fn refused_jobs_are_repeated_in_one_request() {
         }
     }
     call.await.unwrap().unwrap();
+}
+
+/// Starts a check `answer_age` after the client's last answer, and refuses it `refusal_count` times
+/// as overloaded. Returns the node of each of its requests.
+async fn run_overloaded_check(answer_age: Duration, refusal_count: usize) -> Vec<NodeId> {
+    /// Above the jittered `retry_after_ms`, and below the minimum hedge delay.
+    const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_client();
+    let _clock_guard = freeze_clock();
+    // The connection is older than the last answer, so its own age cannot decide the result.
+    for idle_duration in [Duration::from_secs(10), answer_age] {
+        check_access(&client).await.unwrap();
+        advance(idle_duration).await;
+    }
+    let (mut exchanges, mut nodes) = (cluster.intercept_requests(|_| true), Vec::new());
+    let run_nodes = async {
+        for _ in 0..refusal_count {
+            let exchange = exchanges.recv().await.unwrap();
+            nodes.push(exchange.node);
+            let response_bytes = client.statistics().response_bytes;
+            exchange.send_refusal(Refusal::Overloaded { retry_after_ms: 2 });
+            while client.statistics().response_bytes == response_bytes {
+                yield_now().await;
+            }
+            advance(RETRY_INTERVAL).await;
+        }
+        let exchange = exchanges.recv().await.unwrap();
+        nodes.push(exchange.node);
+        exchange.send_answer();
+    };
+    tokio::join!(check_access(&client), run_nodes).0.unwrap();
+    assert_eq!(client.statistics().hedge_count, 0);
+    nodes
+}
+
+#[tokio::test]
+async fn sixth_overload_refusal_moves_a_job_off_a_node_without_an_answer_in_three_seconds() {
+    let nodes = run_overloaded_check(Duration::from_secs(3), 6).await;
+    assert_eq!(nodes[..6], [nodes[0]; 6]);
+    assert_ne!(nodes[6], nodes[0]);
+}
+
+#[tokio::test]
+async fn overloaded_node_keeps_a_job_if_it_has_answered_within_three_seconds() {
+    let nodes = run_overloaded_check(Duration::from_millis(2_900), 10).await;
+    assert_eq!(nodes, [nodes[0]; 11]);
 }
