@@ -1,8 +1,8 @@
 //! Validation of manifests and membership commands. The simulator tests whole replacements.
 
 use freshledger_protocol::{
-    Command, EpochStatement, Manifest, ManifestError, Member, NodeId, Signed, SignedManifest,
-    encode,
+    Command, EpochStatement, Manifest, ManifestError, Member, NodeId, ReplicaState, Signed,
+    SignedManifest, encode,
 };
 
 use super::cluster::{Cluster, SHARD, build_manifest, build_member, derive_key};
@@ -135,6 +135,45 @@ fn conflicting_manifests_are_refused_and_their_holders_ignore_each_other() {
         messages: vec![PeerMessage::Ping { tick: 0 }],
     };
     assert_eq!(cluster.driver_mut(2).exchange_manifests(NodeId(3), &frame), Ok(false));
+}
+
+/// Asserts that `node` counts two active members for a replacement of node 5, and changes nothing.
+#[track_caller]
+fn assert_replacement_refused(cluster: &mut Cluster, node: u32) {
+    let result = cluster.driver_mut(node).handle_manifest(sign_manifest(&[5]));
+    assert_eq!(result, Err(MembershipError::TooFewActiveMembers(2)), "node {node}");
+    assert_eq!(*cluster.driver(node).manifest(), sign_manifest(&[]), "node {node}");
+}
+
+#[test]
+fn a_replacement_is_refused_until_three_remaining_members_are_active() {
+    let mut cluster = Cluster::start();
+    cluster.kill_nodes(&[3, 4]);
+    cluster.run_for_ms(1_000);
+    // Node 5 is active too, but does not remain.
+    for node in [1, 2, 5] {
+        assert_replacement_refused(&mut cluster, node);
+    }
+    cluster.start_nodes(&[3]);
+    cluster.wait_until_active(&[3]);
+    cluster.run_for_ms(100);
+    assert_eq!(cluster.driver_mut(1).handle_manifest(sign_manifest(&[5])), Ok(()));
+}
+
+#[test]
+fn a_replacement_is_refused_until_three_remaining_members_have_caught_up() {
+    let mut cluster = Cluster::start();
+    (3..=4).for_each(|node| cluster.host_mut(node).is_apply_stalled = true);
+    cluster.commit_command(1, "unapplied on nodes 3 and 4");
+    cluster.run_for_ms(1_000);
+    // Node 1 learns of the lag from its peers, and node 3 also counts its own.
+    for node in [1, 3] {
+        assert_eq!(cluster.get_state(node), ReplicaState::Active);
+        assert_replacement_refused(&mut cluster, node);
+    }
+    cluster.host_mut(3).is_apply_stalled = false;
+    cluster.run_for_ms(100);
+    assert_eq!(cluster.driver_mut(1).handle_manifest(sign_manifest(&[5])), Ok(()));
 }
 
 #[test]
