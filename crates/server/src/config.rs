@@ -1,7 +1,7 @@
 //! A node's configuration file.
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use freshledger_protocol::{NodeId, PublicKey};
@@ -57,6 +57,8 @@ pub struct ClientSettings {
     pub thread_count: Option<NonZeroUsize>,
     /// Open client connections. The default is what the process's file limit allows.
     pub connections_max: Option<NonZeroUsize>,
+    /// Point reads that restoring clients may have in progress together. The default is 40,000.
+    pub restore_window_reads: Option<NonZeroU32>,
 }
 
 impl NodeConfig {

@@ -1,7 +1,7 @@
 //! Starts a node's threads and runs it until a signal or a failure.
 
 use std::io;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::clients::ClientService;
+use crate::clients::{ClientService, RESTORE_WINDOW_DEFAULT};
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreHandle, CoreLoop, Event};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
@@ -187,7 +187,10 @@ fn start_client_runtime(
         .enable_all()
         .build()?;
     let _guard = runtime.enter();
-    let service = ClientService::new(Arc::clone(context), config.root_public_key, thread_count);
+    let window_size =
+        config.clients.restore_window_reads.map_or(RESTORE_WINDOW_DEFAULT, NonZeroU32::get);
+    let service =
+        ClientService::new(Arc::clone(context), config.root_public_key, thread_count, window_size);
     tokio::spawn(service.accept_clients(TcpListener::from_std(client_listener)?, connections_max));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
     Ok(runtime)

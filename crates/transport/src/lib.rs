@@ -7,6 +7,7 @@ mod files;
 mod frame;
 mod identity;
 mod provider;
+mod shared_stream;
 mod socket;
 mod tls;
 
@@ -16,5 +17,6 @@ pub use files::{
 };
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
-pub use socket::{Socket, connect_client_socket};
+pub use shared_stream::SharedStream;
+pub use socket::{Socket, connect_client_socket, delay_acknowledgements};
 pub use tls::{ClientTls, NodeTls, TlsError, TlsStream};

@@ -2,6 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -42,9 +43,15 @@ async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {
     socket.set_recv_buffer_size(CLIENT_RECEIVE_BUFFER_BYTES)?;
     SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
     // The last packet of the TCP handshake then waits for the first data.
-    #[cfg(target_os = "linux")]
-    SockRef::from(&socket).set_tcp_quickack(false)?;
+    delay_acknowledgements(&socket);
     socket.connect(address).await
+}
+
+/// Makes the next acknowledgements on `socket` wait up to 40 ms for data to travel with. A listener
+/// passes this on to its connections. It only saves packets, so a failure is ignored.
+pub fn delay_acknowledgements(socket: &impl AsFd) {
+    #[cfg(target_os = "linux")]
+    drop(SockRef::from(socket).set_tcp_quickack(false));
 }
 
 /// The stream below TLS.
@@ -58,6 +65,10 @@ pub struct Socket {
     /// Offset of the first byte in `read_ahead` that has not been returned.
     offset: usize,
     was_last_read_full: bool,
+    has_received: bool,
+    /// Whether a write after the first received byte stays in the kernel until a later write, for
+    /// at most 200 ms. A client's last handshake message then shares a packet with its first request.
+    pub(crate) is_reply_corked: bool,
 }
 
 impl Socket {
@@ -77,7 +88,35 @@ impl Socket {
         SockRef::from(&stream).set_tcp_keepalive(keepalive)?;
         // Writers coalesce frames themselves, so Nagle's algorithm would only add delay.
         stream.set_nodelay(true)?;
-        Ok(Self { stream, read_ahead: Vec::new(), offset: 0, was_last_read_full: false })
+        Ok(Self {
+            stream,
+            read_ahead: Vec::new(),
+            offset: 0,
+            was_last_read_full: false,
+            has_received: false,
+            is_reply_corked: false,
+        })
+    }
+
+    /// See [`delay_acknowledgements`].
+    pub fn delay_acknowledgements(&self) {
+        delay_acknowledgements(&self.stream);
+    }
+
+    /// Returns the written bytes that the other host has not acknowledged, or 0 if that is unknown.
+    pub fn count_unacknowledged_bytes(&self) -> usize {
+        #[cfg(target_os = "linux")]
+        #[expect(unsafe_code, reason = "no library wraps this request")]
+        {
+            use rustix::ioctl::{Getter, Opcode, ioctl};
+            // SAFETY: on a socket, this request is SIOCOUTQ, which writes one `c_int`.
+            let result = unsafe {
+                ioctl(&self.stream, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new())
+            };
+            result.map_or(0, |byte_count| byte_count as usize)
+        }
+        #[cfg(not(target_os = "linux"))]
+        0
     }
 }
 
@@ -90,6 +129,7 @@ impl AsyncRead for Socket {
         if self.read_ahead.is_empty() {
             if !self.was_last_read_full {
                 ready!(Pin::new(&mut self.stream).poll_read(context, output))?;
+                self.has_received = true;
                 self.was_last_read_full = output.remaining() == 0;
                 return Poll::Ready(Ok(()));
             }
@@ -122,6 +162,14 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        #[cfg(target_os = "linux")]
+        if self.is_reply_corked && self.has_received {
+            let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
+            match SockRef::from(&self.stream).send_vectored_with_flags(slices, flags) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                result => return Poll::Ready(result),
+            }
+        }
         Pin::new(&mut self.stream).poll_write_vectored(context, slices)
     }
 

@@ -27,6 +27,9 @@ use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
 use crate::provider::PROVIDER;
 use crate::{Socket, TlsIdentity};
 
+/// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
+const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
+
 /// An established connection, in either direction. `tokio::io::split` yields its two halves.
 pub type TlsStream = tokio_rustls::TlsStream<Socket>;
 
@@ -63,8 +66,14 @@ impl ClientTls {
     }
 
     /// Runs the handshake on `stream`. The server must be `node`, or with `None` any node.
+    ///
+    /// The handshake's last message leaves with the caller's first write.
     pub async fn connect(&self, stream: TcpStream, node: Option<NodeId>) -> io::Result<TlsStream> {
-        self.run_handshake(Socket::for_client(stream)?, node).await
+        let mut socket = Socket::for_client(stream)?;
+        socket.is_reply_corked = true;
+        let mut stream = self.run_handshake(socket, node).await?;
+        stream.get_mut().0.is_reply_corked = false;
+        Ok(stream)
     }
 
     async fn run_handshake(&self, socket: Socket, node: Option<NodeId>) -> io::Result<TlsStream> {
@@ -139,7 +148,9 @@ impl NodeTls {
     /// Runs the handshake with a client, which authenticates afterward with its credential.
     pub async fn accept_client(&self, stream: TcpStream) -> io::Result<TlsStream> {
         let acceptor = TlsAcceptor::from(self.client_acceptor.clone());
-        Ok(acceptor.accept(Socket::for_client(stream)?).await?.into())
+        let mut stream = acceptor.accept(Socket::for_client(stream)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(CLIENT_WRITE_BYTES_MAX));
+        Ok(stream.into())
     }
 
     /// Runs the mutual handshake with a peer, and returns its authenticated id.

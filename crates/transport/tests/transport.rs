@@ -1,11 +1,13 @@
 //! Handshakes over loopback, and the text files.
 
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FileAccess, FrameReader, FrameWriter, NodeTls,
-    PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, write_file_atomically,
+    PrivateKey, SharedStream, Socket, TextFile, TlsError, TlsIdentity, TlsStream,
+    write_file_atomically,
 };
 use tokio::net::{TcpListener, TcpStream};
 
@@ -61,6 +63,29 @@ async fn frames_of_every_size_cross_tls() {
         received
     };
     assert!(tokio::join!(writer.shutdown(), read_all).1 == messages);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn bytes_count_as_unacknowledged_until_the_other_host_has_received_them() {
+    let root_key = PrivateKey::generate();
+    let (near, far) = connect_client(&root_key, &create_node(&root_key, 1), None).await.unwrap();
+    let stream = SharedStream::new(far);
+    let (mut writer, mut reader) =
+        (FrameWriter::new(stream.clone()), FrameReader::new(near, 64 << 20));
+    let wait_for_count = async |is_expected: fn(usize) -> bool| {
+        while !is_expected(stream.with_socket(Socket::count_unacknowledged_bytes)) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    };
+    writer.queue_frame(&vec![0; 64 << 20]);
+    let read_late = async {
+        wait_for_count(|byte_count| byte_count > 16 << 10).await;
+        reader.read_frame().await.unwrap();
+        wait_for_count(|byte_count| byte_count == 0).await;
+    };
+    let exchange = async { tokio::join!(writer.flush(), read_late).0 };
+    tokio::time::timeout(Duration::from_secs(60), exchange).await.unwrap().unwrap();
 }
 
 #[tokio::test]

@@ -229,6 +229,31 @@ async fn exhausted_read_budget_admits_writes_and_is_released_by_disconnects() {
 }
 
 #[tokio::test]
+async fn restores_past_the_window_are_refused_and_delay_no_other_request() {
+    let cluster = start_cluster("[clients]\nrestore_window_reads = 1");
+    let read = Read::Header { object: ObjectKey::for_document(&find_document(SHARD)) };
+    let restore = ShardRequest { reads: vec![read; 64], ..ShardRequest::new(SHARD, 0) };
+    let mut connections = Vec::new();
+    for _ in 0..40 {
+        connections.push(RawConnection::open(&cluster, NODE, "writer").await);
+    }
+    // Without a majority, each restore holds the window until its timeout.
+    let peers = [2, 3, 4].map(NodeId);
+    peers.iter().for_each(|peer| cluster.pause_node(*peer).unwrap());
+    for connection in &mut connections {
+        assert!(probe_admission(connection, vec![restore.clone()]).await);
+    }
+    let last = connections.last_mut().unwrap();
+    let refusal = Response::Refused(SHARD.into(), Refusal::Overloaded { retry_after_ms: 0 });
+    assert_eq!(last.read_response().await.unwrap().response, refusal);
+
+    peers.iter().for_each(|peer| cluster.resume_node(*peer).unwrap());
+    last.fetch_answer(restore).await;
+    drop(connections);
+    wait_until(|| fetch_metric(&cluster, "client_connections") == Some(0));
+}
+
+#[tokio::test]
 async fn connection_past_connections_max_is_closed_at_once() {
     let cluster = start_cluster("[clients]\nconnections_max = 2");
     wait_until(|| fetch_metric(&cluster, "client_connections") == Some(0));

@@ -2,31 +2,35 @@
 //!
 //! The caller orders the candidates at random, and the result is the first live one in that order,
 //! not the nearest one. A herd from one zone therefore spreads evenly over the live nodes. TCP
-//! connects race, one for each zone; only the expected winner gets a TLS handshake, which costs CPU.
+//! connects to two zones race; only the expected winner gets a TLS handshake, which costs CPU.
+
+mod race;
 
 use std::io;
-use std::pin::Pin;
 use std::time::Duration;
 
 use freshledger_protocol::{Member, NodeId};
 use freshledger_transport::{ClientTls, TlsStream, connect_client_socket};
 use futures_util::StreamExt;
-use futures_util::future::{MaybeDone, maybe_done};
 use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
+use self::race::Race;
 use crate::random::compute_backoff;
 
 /// The first timeout of a race. A full listen backlog drops a SYN, which TCP resends only after 1 s.
 const RACE_TIMEOUT_MIN: Duration = Duration::from_millis(150);
 const RACE_TIMEOUT_MAX: Duration = Duration::from_secs(1);
-/// The wait for a preferred candidate while only one connect has completed. That one may be in the
-/// client's own zone, so it says nothing about the round trip to the others.
-const SINGLE_CONNECT_WAIT: Duration = Duration::from_millis(20);
+/// Zones in a race of the first pass. Later passes include all, in case the client reaches only one.
+const FIRST_PASS_ZONE_COUNT: usize = 2;
 /// A paused process still completes TCP connects. After this delay, plus a multiple of the connect
 /// time, a second handshake starts in another zone.
 const SECOND_HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
+/// The rest of a slower connect counts as time in a queue. A herd's queue is still growing, so the
+/// handshake takes many times as long.
+const IDLE_CONNECT_TIME_MAX: Duration = Duration::from_millis(3);
+const QUEUE_GROWTH_FACTOR: u32 = 10;
 /// Two late handshakes indicate overload rather than a pause, so further ones wait much longer.
 const FURTHER_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -91,8 +95,10 @@ pub(crate) async fn connect_to_any<N: Network>(
             if let Some(race_at) = race_at.max(pass_at) {
                 sleep_until(race_at).await;
             }
-            let race_timeout = compute_backoff(RACE_TIMEOUT_MIN, pass_count, RACE_TIMEOUT_MAX);
-            race_sockets(network, members, &order, race_timeout, &report_failure).await
+            let timeout = compute_backoff(RACE_TIMEOUT_MIN, pass_count, RACE_TIMEOUT_MAX);
+            let zone_count = if pass_count == 0 { FIRST_PASS_ZONE_COUNT } else { usize::MAX };
+            let race = Race { members, order: &order, zone_count, timeout };
+            race.run(network, &report_failure).await
         };
         tokio::select! {
             biased;
@@ -109,9 +115,7 @@ pub(crate) async fn connect_to_any<N: Network>(
                     candidates.iter_mut().for_each(|candidate| candidate.has_failed = true);
                     continue;
                 };
-                let is_first = handshakes.is_empty();
-                let delay = if is_first { SECOND_HANDSHAKE_DELAY } else { FURTHER_HANDSHAKE_DELAY };
-                race_at = Some(Instant::now() + delay + 2 * connect_time);
+                race_at = Some(Instant::now() + compute_race_delay(handshakes.len(), connect_time));
                 candidates[index].is_in_handshake = true;
                 handshakes.push(async move {
                     let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
@@ -120,6 +124,13 @@ pub(crate) async fn connect_to_any<N: Network>(
             }
         }
     }
+}
+
+/// Returns how long a new handshake, beside `earlier_count` late ones, delays the next race.
+fn compute_race_delay(earlier_count: usize, connect_time: Duration) -> Duration {
+    let delay = if earlier_count == 0 { SECOND_HANDSHAKE_DELAY } else { FURTHER_HANDSHAKE_DELAY };
+    let queue_time = connect_time.saturating_sub(IDLE_CONNECT_TIME_MAX);
+    delay + 2 * connect_time + (QUEUE_GROWTH_FACTOR * queue_time).min(FURTHER_HANDSHAKE_DELAY)
 }
 
 /// Returns the indexes of the untried candidates; zones with a late handshake come last.
@@ -131,70 +142,6 @@ fn order_candidates(candidates: &[Candidate]) -> Vec<usize> {
         candidates.iter().any(|other| other.is_in_handshake && other.member.zone == *zone)
     });
     order
-}
-
-/// Races one connect for each zone among `members[order[..]]`.
-///
-/// Returns the index, handshake and connect time of the first member in `order` that connects about
-/// as fast as the second-nearest zone, or `None` if none connects within `race_timeout`.
-async fn race_sockets<'a, N: Network, R: Fn(&Member, io::Error)>(
-    network: &'a N,
-    members: &[Member],
-    order: &[usize],
-    race_timeout: Duration,
-    report_failure: &R,
-) -> Option<(usize, impl Future<Output = io::Result<N::Stream>> + use<'a, N, R>, Duration)> {
-    let get_member = |rank: usize| &members[order[rank]];
-    let is_same_zone = |a, b| get_member(a).zone == get_member(b).zone;
-    let connect = |rank| async move { (rank, network.connect_socket(get_member(rank)).await) };
-    let mut pending: Vec<usize> = (0..order.len()).collect();
-    pending.retain(|&rank| !(0..rank).any(|earlier| is_same_zone(earlier, rank)));
-    let mut connects: FuturesUnordered<_> = pending.iter().copied().map(connect).collect();
-    let started_at = Instant::now();
-    let mut deadline = started_at + race_timeout;
-    let mut best: Option<(usize, Pin<Box<MaybeDone<_>>>, Duration)> = None;
-    let mut connect_count = 0;
-    while pending.iter().any(|rank| best.as_ref().is_none_or(|best| *rank < best.0)) {
-        // A third zone that has not connected by now is probably down, so the handshake overlaps
-        // the wait for it.
-        let advance_handshake = async {
-            if let Some((_, handshake, _)) = best.as_mut().filter(|_| connect_count > 1) {
-                handshake.await;
-            }
-            std::future::pending().await
-        };
-        let next_connect = tokio::select! {
-            biased;
-            next_connect = timeout_at(deadline, connects.next()) => next_connect,
-            never = advance_handshake => never,
-        };
-        let Ok(Some((rank, result))) = next_connect else { break };
-        pending.retain(|other| *other != rank);
-        match result {
-            Ok(socket) => {
-                let connect_time = started_at.elapsed();
-                connect_count += 1;
-                let wait = if connect_count > 1 { connect_time / 4 } else { SINGLE_CONNECT_WAIT };
-                deadline = deadline.min(started_at + connect_time + wait);
-                if best.as_ref().is_none_or(|best| rank < best.0) {
-                    let handshake = maybe_done(network.run_handshake(socket, get_member(rank).id));
-                    best = Some((rank, Box::pin(handshake), connect_time));
-                }
-            }
-            Err(error) => {
-                report_failure(get_member(rank), error);
-                let next = (rank + 1..order.len()).find(|&next| is_same_zone(rank, next));
-                pending.extend(next);
-                connects.extend(next.map(connect));
-            }
-        }
-    }
-    let (rank, mut handshake, connect_time) = best?;
-    let finish_handshake = async move {
-        handshake.as_mut().await;
-        handshake.as_mut().take_output().expect("the handshake has finished")
-    };
-    Some((order[rank], finish_handshake, connect_time))
 }
 
 #[cfg(test)]

@@ -28,13 +28,20 @@ struct SimulatedNetwork {
     states: [NodeState; 5],
     zone_round_trip: Duration,
     started_at: Instant,
+    connect_count: Cell<usize>,
     handshake_count: Cell<usize>,
 }
 
 impl SimulatedNetwork {
     fn new(states: [NodeState; 5], round_trip_ms: u64) -> Self {
         let zone_round_trip = Duration::from_millis(round_trip_ms);
-        Self { states, zone_round_trip, started_at: Instant::now(), handshake_count: Cell::new(0) }
+        Self {
+            states,
+            zone_round_trip,
+            started_at: Instant::now(),
+            connect_count: Cell::new(0),
+            handshake_count: Cell::new(0),
+        }
     }
 }
 
@@ -44,6 +51,7 @@ impl Network for SimulatedNetwork {
     type Stream = ();
 
     async fn connect_socket(&self, member: &Member) -> io::Result<Duration> {
+        self.connect_count.update(|count| count + 1);
         let state = self.states[member.id.0 as usize];
         let is_early = self.started_at.elapsed() < Duration::from_millis(100);
         if state == DropsPackets || (state == BacklogFull && is_early) {
@@ -72,6 +80,7 @@ impl Network for SimulatedNetwork {
 #[derive(Debug, Default)]
 struct HerdResult {
     client_counts: [usize; 5],
+    connect_count: usize,
     handshake_count: usize,
     virtual_ms_max: u128,
 }
@@ -101,6 +110,7 @@ async fn connect_herd(states: [NodeState; 5], round_trip_ms: u64) -> HerdResult 
         let (node, ()) =
             connect_to_any(&network, &build_permutation(index), |_, _| {}, || {}).await;
         result.client_counts[node.0 as usize] += 1;
+        result.connect_count += network.connect_count.get();
         result.handshake_count += network.handshake_count.get();
         result.virtual_ms_max = result.virtual_ms_max.max(network.started_at.elapsed().as_millis());
     }
@@ -139,6 +149,23 @@ async fn paused_zone_is_left_with_a_second_handshake() {
 #[tokio::test(start_paused = true)]
 async fn overload_causes_at_most_two_handshakes_for_each_client() {
     assert_eq!(connect_herd([Overloaded; 5], 2).await.handshake_count, 2 * CLIENT_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn congestion_causes_two_connects_and_one_handshake_for_each_client() {
+    let result =
+        connect_herd([DropsPackets, DropsPackets, Overloaded, Overloaded, Overloaded], 40).await;
+    assert_eq!(result.client_counts, [0, 0, 40, 40, 40]);
+    assert_eq!((result.connect_count, result.handshake_count), (2 * CLIENT_COUNT, CLIENT_COUNT));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_reachable_zone_is_found_wherever_it_is_in_the_order() {
+    for (state, virtual_ms_max) in [(DropsPackets, 300), (RefusesConnections, 10)] {
+        let result = connect_herd([state, state, state, state, Live], 2).await;
+        assert_eq!(result.client_counts, [0, 0, 0, 0, CLIENT_COUNT]);
+        assert!(result.virtual_ms_max <= virtual_ms_max);
+    }
 }
 
 #[tokio::test(start_paused = true)]

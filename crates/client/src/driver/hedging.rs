@@ -18,6 +18,8 @@ const READ_DELAY_MIN: Duration = Duration::from_millis(8);
 const WRITE_DELAY_MIN: Duration = Duration::from_millis(200);
 /// The delay that needs neither a measurement nor budget. Bulk requests always wait this long.
 const SLOW_DELAY: Duration = Duration::from_secs(1);
+/// Slow handshakes indicate a herd, whose restores then wait in the node for a multiple of that time.
+const QUEUE_TIME_FACTOR: u32 = 8;
 /// The extra delay for each read or write, so that a large request is not late by its size alone.
 const ITEM_DELAY: Duration = Duration::from_micros(5);
 /// How often a late request looks again for a node to hedge to, unless a connection opens first.
@@ -72,7 +74,7 @@ impl HedgePolicy {
             Some(estimate) => {
                 estimate.compute_upper_bound().max(minimum + ITEM_DELAY * item_count as u32)
             }
-            None => add_jitter(SLOW_DELAY + connect_time.min(SLOW_DELAY)),
+            None => add_jitter(SLOW_DELAY + SLOW_DELAY.min(QUEUE_TIME_FACTOR * connect_time)),
         }
     }
 

@@ -271,7 +271,7 @@ impl Pool {
         let connect_time = connector.started_at.elapsed();
         let member = self.manifest.cells[self.cell_index].find_member(node);
         let reachability_check = (member.filter(|_| self.coordinators.is_empty()))
-            .map(|member| wait_until_unreachable(member.address.clone(), connect_time));
+            .and_then(|member| wait_until_unreachable(member.address.clone(), connect_time));
         self.coordinators.push(Coordinator {
             node,
             connection: Connection::new(stream, &self.shared.credential),

@@ -9,24 +9,28 @@ use freshledger_transport::connect_client_socket;
 use futures_util::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 
-/// Each of these grows by [`CONNECT_TIME_FACTOR`] times the duration of the handshakes, so a herd
-/// that saturates the network adds few connects to it.
+/// Each of these grows by [`CONNECT_TIME_FACTOR`] times the duration of the handshakes.
 const CHECK_DELAY_MIN: Duration = Duration::from_millis(100);
 const CONNECT_TIMEOUT_MIN: Duration = Duration::from_millis(50);
 const CONNECT_TIME_FACTOR: u32 = 6;
+/// After slower handshakes the check would take over a second, and add packets to a herd's queue.
+const CONNECT_TIME_MAX: Duration = Duration::from_millis(75);
 
-/// Returns a future that ends only if a later connect to `address` fails.
+/// Returns a future that ends only if a later connect to `address` fails, or `None` for no check.
 pub(super) fn wait_until_unreachable(
     address: String,
     connect_time: Duration,
-) -> BoxFuture<'static, ()> {
+) -> Option<BoxFuture<'static, ()>> {
+    if connect_time > CONNECT_TIME_MAX {
+        return None;
+    }
     let extra_delay = CONNECT_TIME_FACTOR * connect_time;
     let delay = sleep(CHECK_DELAY_MIN + extra_delay);
-    Box::pin(async move {
+    Some(Box::pin(async move {
         delay.await;
         let connect = timeout(CONNECT_TIMEOUT_MIN + extra_delay, connect_client_socket(&address));
         if matches!(connect.await.map(|result| result.is_ok()), Ok(true)) {
             std::future::pending().await
         }
-    })
+    }))
 }

@@ -1,6 +1,7 @@
 //! The socket of one client: handshake, authentication, and frames in both directions.
 
 use std::io;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +10,13 @@ use freshledger_protocol::wire::{
     Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
 };
 use freshledger_protocol::{ShardMask, decode};
-use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
-use tokio::io::{ReadHalf, WriteHalf};
+use freshledger_transport::{FrameError, FrameReader, FrameWriter, SharedStream};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::ClientService;
+use super::restore_gate::RestoreGate;
 use super::session::Session;
 
 /// Covers TLS and the hello, on a node that a herd keeps busy.
@@ -29,8 +30,10 @@ const HELLO_BYTES_MAX: usize = 1_024;
 const WRITE_BYTES_MAX: usize = 64 << 10;
 
 struct Connection {
-    reader: FrameReader<ReadHalf<TlsStream>>,
-    writer: FrameWriter<WriteHalf<TlsStream>>,
+    address: IpAddr,
+    stream: SharedStream,
+    reader: FrameReader<SharedStream>,
+    writer: FrameWriter<SharedStream>,
 }
 
 enum CloseReason {
@@ -51,11 +54,14 @@ pub(super) async fn serve_connection(
     service: &Arc<ClientService>,
     stream: TcpStream,
 ) -> io::Result<()> {
+    let address = stream.peer_addr()?.ip();
     let stream = timeout(HANDSHAKE_TIMEOUT, service.context.tls.accept_client(stream)).await??;
-    let (reader, writer) = tokio::io::split(stream);
+    let stream = SharedStream::new(stream);
     let mut connection = Connection {
-        reader: FrameReader::new(reader, HELLO_BYTES_MAX),
-        writer: FrameWriter::new(writer),
+        reader: FrameReader::new(stream.clone(), HELLO_BYTES_MAX),
+        writer: FrameWriter::new(stream.clone()),
+        address,
+        stream,
     };
     match connection.exchange_frames(service).await {
         Ok(()) => Ok(()),
@@ -77,6 +83,12 @@ impl Connection {
         let credential = service.credentials.authenticate(signed).map_err(CloseReason::Refused)?;
         self.reader.set_limit(REQUEST_BYTES_MAX);
         let (sender, mut completions) = mpsc::unbounded_channel();
+        let mut gate = RestoreGate::new(
+            Arc::clone(service),
+            self.stream.clone(),
+            self.address,
+            sender.clone(),
+        );
         let mut session = Session::new(Arc::clone(service), credential, sender);
         loop {
             tokio::select! {
@@ -85,10 +97,14 @@ impl Connection {
                 Some(completion) = completions.recv() => session.handle_completion(completion),
                 frame = self.reader.read_frame() => {
                     let Some(frame) = frame? else { return Ok(()) };
-                    session.handle_request(decode_request(frame)?, frame.len());
+                    let (request, frame_bytes) = (decode_request(frame)?, frame.len());
+                    if let Some(request) = gate.filter_request(request, frame_bytes, credential.role) {
+                        session.handle_request(request, frame_bytes);
+                    }
                 }
             }
             for frame in session.drain_responses() {
+                gate.record_response(&frame);
                 service
                     .context
                     .metrics

@@ -6,6 +6,8 @@ mod answer_queue;
 mod connection;
 mod credentials;
 mod queue_limit;
+mod restore_gate;
+mod restore_window;
 mod session;
 
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::wire::{Refusal, ResponseFrame};
+use freshledger_protocol::wire::{Refusal, RequestFrame, ResponseFrame};
 use freshledger_protocol::{Credential, ObjectKey, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{CertifiedShards, RequestHandle};
 use tokio::net::TcpListener;
@@ -24,6 +26,8 @@ use self::admission::{Admission, Permit};
 use self::answer::Answer;
 use self::answer_queue::BatchId;
 use self::credentials::Credentials;
+pub(crate) use self::restore_window::RESTORE_WINDOW_DEFAULT;
+use self::restore_window::RestoreWindow;
 use crate::context::NodeContext;
 use crate::listener::accept_connection;
 
@@ -38,15 +42,21 @@ pub(crate) enum Completion {
     Proven(BatchId, ShardId, Answer),
     /// The answers of this batch have waited for each other long enough.
     BatchTimeout(BatchId),
+    /// A request that has its share of the restore window, and the length of its frame.
+    RestoreAdmitted(RequestFrame, usize),
+    /// The id and shards of a request that waited too long for the restore window.
+    RestoreRefused(u64, ShardMask),
 }
 
-/// Admission bounds this queue: every completion belongs to an admitted request.
+/// Admission bounds this queue: every completion belongs to an admitted request, or to the
+/// connection's one restore.
 pub(crate) type CompletionSender = mpsc::UnboundedSender<Completion>;
 
 /// State that all client connections share.
 pub(crate) struct ClientService {
     context: Arc<NodeContext>,
     admission: Admission,
+    restore_window: RestoreWindow,
     credentials: Credentials,
     /// For each shard, the largest size that this node has seen certified.
     certified_sizes: Vec<AtomicU64>,
@@ -59,9 +69,11 @@ impl ClientService {
         context: Arc<NodeContext>,
         root_key: PublicKey,
         thread_count: usize,
+        restore_window_size: u32,
     ) -> Arc<Self> {
         Arc::new(Self {
             admission: Admission::new(thread_count, &context.metrics),
+            restore_window: RestoreWindow::new(restore_window_size),
             credentials: Credentials::new(root_key),
             certified_sizes: (0..context.shard_count).map(|_| AtomicU64::new(0)).collect(),
             next_id: AtomicU64::new(0),
@@ -111,6 +123,7 @@ impl ClientService {
         listener: TcpListener,
         connections_max: usize,
     ) {
+        freshledger_transport::delay_acknowledgements(&listener);
         let free_connections = Arc::new(Semaphore::new(connections_max));
         loop {
             let stream = accept_connection(&listener).await;

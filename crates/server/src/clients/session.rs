@@ -100,8 +100,7 @@ impl Session {
         let mut shards = ShardMask::EMPTY;
         let result = match request {
             Request::Certified(request) => {
-                let requested = request.shards.iter().map(|request| request.shard);
-                shards = requested.filter(|shard| ShardMask(u64::MAX).contains(*shard)).collect();
+                shards = list_requested_shards(&request);
                 self.start_certified(id, request, frame_bytes)
             }
             Request::GetConsistencyProof { shard, from, to } => {
@@ -112,8 +111,12 @@ impl Session {
             Request::GetManifest => self.start_manifest_read(id),
         };
         if let Err(refusal) = result {
-            self.responses.push(ResponseFrame { id, response: Response::Refused(shards, refusal) });
+            self.queue_refusal(id, shards, refusal);
         }
+    }
+
+    fn queue_refusal(&mut self, id: u64, shards: ShardMask, refusal: Refusal) {
+        self.responses.push(ResponseFrame { id, response: Response::Refused(shards, refusal) });
     }
 
     fn admit(
@@ -266,8 +269,7 @@ impl Session {
             Completion::Certified(certified, time) => self.answer_shards(certified, time),
             Completion::Refused(handle, shards, refusal) => {
                 let id = self.take_shards(handle, shards).id;
-                self.responses
-                    .push(ResponseFrame { id, response: Response::Refused(shards, refusal) });
+                self.queue_refusal(id, shards, refusal);
             }
             Completion::Built(frame, _permit) => self.responses.push(frame),
             Completion::Proven(batch_id, shard, answer) => {
@@ -277,6 +279,12 @@ impl Session {
             Completion::BatchTimeout(batch_id) => {
                 self.answers.mark_late(batch_id);
                 self.release_answers();
+            }
+            Completion::RestoreAdmitted(frame, bytes) => self.handle_request(frame, bytes),
+            Completion::RestoreRefused(id, shards) => {
+                // The retry waits in the same queue, so it needs no delay.
+                let refusal = Refusal::Overloaded { retry_after_ms: 0 };
+                self.queue_refusal(id, shards, refusal);
             }
         }
     }
@@ -387,6 +395,12 @@ impl Session {
             }
         });
     }
+}
+
+/// Returns the shards that a refusal of `request`, which may be invalid, names.
+pub(super) fn list_requested_shards(request: &CertifiedRequest) -> ShardMask {
+    let shards = request.shards.iter().map(|request| request.shard);
+    shards.filter(|shard| ShardMask(u64::MAX).contains(*shard)).collect()
 }
 
 /// Nothing is proposed again for a client that has disconnected.

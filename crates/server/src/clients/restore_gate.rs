@@ -1,0 +1,90 @@
+//! Passes a connection's first large read through the node's restore window.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use freshledger_protocol::CredentialRole;
+use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ResponseFrame};
+use freshledger_transport::{SharedStream, Socket};
+use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::admission::{Class, estimate_cost};
+use super::restore_window::RESTORE_COST_MIN;
+use super::session::list_requested_shards;
+use super::{ClientService, Completion, CompletionSender};
+
+/// Other requests of the connection do not wait, also while its restore does.
+pub(super) struct RestoreGate {
+    service: Arc<ClientService>,
+    stream: SharedStream,
+    address: IpAddr,
+    completions: CompletionSender,
+    restore: Option<Restore>,
+}
+
+struct Restore {
+    request_id: u64,
+    /// Dropped when the request's first response is queued.
+    response_sender: Option<oneshot::Sender<()>>,
+    _task: Option<AbortOnDropHandle<()>>,
+}
+
+impl RestoreGate {
+    pub(super) fn new(
+        service: Arc<ClientService>,
+        stream: SharedStream,
+        address: IpAddr,
+        completions: CompletionSender,
+    ) -> Self {
+        Self { service, stream, address, completions, restore: None }
+    }
+
+    /// Returns `frame`, unless it is the restore, which comes back as a [`Completion`].
+    pub(super) fn filter_request(
+        &mut self,
+        frame: RequestFrame,
+        frame_bytes: usize,
+        role: CredentialRole,
+    ) -> Option<RequestFrame> {
+        let (None, Request::Certified(request)) = (&self.restore, &frame.request) else {
+            return Some(frame);
+        };
+        let (Class::Read, cost @ RESTORE_COST_MIN..) = estimate_cost(request, role, frame_bytes)
+        else {
+            return Some(frame);
+        };
+        let shards = list_requested_shards(request);
+        let (service, stream) = (Arc::clone(&self.service), self.stream.clone());
+        let (address, completions, request_id) = (self.address, self.completions.clone(), frame.id);
+        let (response_sender, response) = oneshot::channel();
+        let mut pace_restore = Box::pin(async move {
+            let Some(share) = service.restore_window.acquire_share(address, cost).await else {
+                return drop(completions.send(Completion::RestoreRefused(request_id, shards)));
+            };
+            drop(completions.send(Completion::RestoreAdmitted(frame, frame_bytes)));
+            let count_bytes = || stream.with_socket(Socket::count_unacknowledged_bytes);
+            share.release_after_delivery(response, count_bytes).await;
+        });
+        // While the window has space, this admits the request before the next one is read.
+        let poll = pace_restore.as_mut().poll(&mut Context::from_waker(Waker::noop()));
+        let _task = poll.is_pending().then(|| AbortOnDropHandle::new(tokio::spawn(pace_restore)));
+        let response_sender = Some(response_sender);
+        self.restore = Some(Restore { request_id, response_sender, _task });
+        None
+    }
+
+    /// Must be called for each response before it is written.
+    pub(super) fn record_response(&mut self, frame: &ResponseFrame) {
+        let Some(restore) = self.restore.as_mut().filter(|it| it.request_id == frame.id) else {
+            return;
+        };
+        if matches!(frame.response, Response::Refused(_, Refusal::Overloaded { .. })) {
+            // The retry is a restore again.
+            self.restore = None;
+        } else if restore.response_sender.take().is_some() {
+            self.stream.with_socket(Socket::delay_acknowledgements);
+        }
+    }
+}

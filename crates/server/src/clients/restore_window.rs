@@ -1,0 +1,194 @@
+//! Serves the restores of a herd in order, at the rate at which the network delivers them.
+//!
+//! TCP cannot slow a herd, because each response fits into a new connection's initial window.
+//! Thousands of them overflow the queues on the path, delay the rounds and wait for retransmission.
+//! So a connection's first large read waits for a share of a window, and holds it until the client's
+//! host has acknowledged the response. `journal/instant-herd.md` has the measurements.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+
+/// In the units of admission. It is 200 restores of 256 checks over three cells, or about 16 MiB.
+pub(crate) const RESTORE_WINDOW_DEFAULT: u32 = 40_000;
+/// A smaller read never waits, so a single check is not queued behind a herd.
+pub(super) const RESTORE_COST_MIN: usize = 32;
+/// The hosts in the window share it equally, but each gets at least one part in this many. Without
+/// that limit, a host with many clients and a slow link fills the window and overflows that link.
+const HOST_SHARE_COUNT_MAX: usize = 16;
+/// A longer wait ends in a refusal, before a client in a herd takes the node for paused.
+const WAIT_TIMEOUT: Duration = Duration::from_millis(1_800);
+/// Limits the effect of a stalled shard, and of a client that does not read.
+const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
+const ACKNOWLEDGEMENT_POLL_INTERVAL: Duration = Duration::from_millis(2);
+/// A receiver delays its acknowledgement of a last, short segment by 40 ms.
+const UNACKNOWLEDGED_BYTES_MAX: usize = 16 << 10;
+
+pub(super) struct RestoreWindow {
+    size: u32,
+    free_cost: Arc<Semaphore>,
+    /// Each host with a restore that waits or is in progress.
+    hosts: Mutex<HashMap<IpAddr, Host>>,
+}
+
+struct Host {
+    /// It has the window's size, and a restore takes its cost once for each host.
+    free_cost: Arc<Semaphore>,
+    restore_count: usize,
+}
+
+/// Counts one restore in its [`Host`].
+struct HostEntry<'a> {
+    window: &'a RestoreWindow,
+    address: IpAddr,
+}
+
+impl Drop for HostEntry<'_> {
+    fn drop(&mut self) {
+        let mut hosts = self.window.hosts.lock();
+        let host = hosts.get_mut(&self.address).expect("a host stays until its last restore ends");
+        host.restore_count -= 1;
+        if host.restore_count == 0 {
+            hosts.remove(&self.address);
+        }
+    }
+}
+
+/// One restore's part of the window.
+pub(super) struct WindowShare<'a> {
+    _permits: [OwnedSemaphorePermit; 2],
+    _host: HostEntry<'a>,
+}
+
+impl RestoreWindow {
+    pub(super) fn new(size: u32) -> Self {
+        Self { size, free_cost: Arc::new(Semaphore::new(size as usize)), hosts: Mutex::default() }
+    }
+
+    /// Waits behind the earlier restores. Returns `None` after [`WAIT_TIMEOUT`].
+    pub(super) async fn acquire_share(
+        &self,
+        address: IpAddr,
+        cost: usize,
+    ) -> Option<WindowShare<'_>> {
+        let (host_free_cost, host_count) = self.enter_host(address);
+        let host = HostEntry { window: self, address };
+        let acquire = |semaphore: Arc<Semaphore>, cost: usize| {
+            semaphore.acquire_many_owned(cost.min(self.size as usize) as u32)
+        };
+        let acquire_both = async {
+            let host_cost = cost * host_count.min(HOST_SHARE_COUNT_MAX);
+            let host_permit = acquire(host_free_cost, host_cost).await.ok()?;
+            Some([host_permit, acquire(Arc::clone(&self.free_cost), cost).await.ok()?])
+        };
+        let permits = timeout(WAIT_TIMEOUT, acquire_both).await.ok()??;
+        Some(WindowShare { _permits: permits, _host: host })
+    }
+
+    /// Returns the semaphore of the host at `address`, and the number of hosts.
+    fn enter_host(&self, address: IpAddr) -> (Arc<Semaphore>, usize) {
+        let mut hosts = self.hosts.lock();
+        let host = hosts.entry(address).or_insert_with(|| Host {
+            free_cost: Arc::new(Semaphore::new(self.size as usize)),
+            restore_count: 0,
+        });
+        host.restore_count += 1;
+        (Arc::clone(&host.free_cost), hosts.len())
+    }
+}
+
+impl WindowShare<'_> {
+    /// Holds the share until `response` is queued and then acknowledged, or for [`HOLD_TIMEOUT`].
+    pub(super) async fn release_after_delivery(
+        self,
+        response: impl Future,
+        count_unacknowledged_bytes: impl Fn() -> usize,
+    ) {
+        let wait_for_delivery = async {
+            response.await;
+            sleep(ACKNOWLEDGEMENT_POLL_INTERVAL).await;
+            while count_unacknowledged_bytes() > UNACKNOWLEDGED_BYTES_MAX {
+                sleep(ACKNOWLEDGEMENT_POLL_INTERVAL).await;
+            }
+        };
+        _ = timeout(HOLD_TIMEOUT, wait_for_delivery).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+    use std::net::Ipv4Addr;
+    use std::pin::pin;
+    use std::task::{Context, Poll, Waker};
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    const SIZE: u32 = 3_200;
+    const COST: usize = 100;
+
+    fn build_address(index: u8) -> IpAddr {
+        Ipv4Addr::new(192, 0, 2, index).into()
+    }
+
+    /// Acquires shares for one host until the next would wait.
+    fn fill_host(window: &RestoreWindow, host_index: u8) -> Vec<WindowShare<'_>> {
+        let try_acquire = || {
+            let acquire = window.acquire_share(build_address(host_index), COST);
+            let acquire = pin!(tokio::task::unconstrained(acquire));
+            match acquire.poll(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(share) => share,
+                Poll::Pending => None,
+            }
+        };
+        std::iter::from_fn(try_acquire).take(1_000).collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hosts_share_the_window_equally_and_leave_no_entry() {
+        for (other_host_count, expected_count) in [(0, 32), (1, 16), (3, 8), (15, 2), (99, 2)] {
+            let window = RestoreWindow::new(SIZE);
+            let mut other_shares = Vec::new();
+            for host_index in 1..=other_host_count {
+                other_shares.push(window.acquire_share(build_address(host_index), 1).await);
+            }
+            assert_eq!(fill_host(&window, 0).len(), expected_count, "{other_host_count} hosts");
+            drop(other_shares);
+            assert!(window.hosts.lock().is_empty());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn full_window_refuses_after_the_timeout_and_then_admits_an_oversized_restore() {
+        let (window, started_at) = (RestoreWindow::new(SIZE), Instant::now());
+        let shares = fill_host(&window, 0);
+        assert!(window.acquire_share(build_address(1), COST).await.is_none());
+        assert_eq!(started_at.elapsed(), WAIT_TIMEOUT);
+        drop(shares);
+        assert!(window.acquire_share(build_address(1), 10 * SIZE as usize).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn share_is_held_until_the_acknowledgement_but_not_past_the_timeout() {
+        let window = RestoreWindow::new(SIZE);
+        let acquire = async || window.acquire_share(build_address(0), COST).await.unwrap();
+        for (acknowledged_after_ms, expected_ms) in [(0, 2), (100, 100), (60_000, 500)] {
+            let started_at = Instant::now();
+            let count_bytes = || {
+                if started_at.elapsed().as_millis() < acknowledged_after_ms { 90_000 } else { 1 }
+            };
+            acquire().await.release_after_delivery(ready(()), count_bytes).await;
+            assert_eq!(started_at.elapsed().as_millis(), expected_ms);
+        }
+        let started_at = Instant::now();
+        acquire().await.release_after_delivery(pending::<()>(), || 0).await;
+        assert_eq!((started_at.elapsed(), fill_host(&window, 0).len()), (HOLD_TIMEOUT, 32));
+    }
+}
