@@ -66,3 +66,55 @@ The rate is bound by latency. The three callers of a client share each request, 
 6 ms: two rounds, proving, six signature checks and verification. The rounds are 3 us of the 8 us of a check, and a
 fifth of that is spent waking threads. Removing the second step needs a change of the wire format, in which a node adds
 the groups' proofs by itself.
+
+## Second attempt
+
+Nothing here was kept, so the ratio stays at 2.3. The goal needs about 980,000 checks/s.
+
+The commit is `7b9d10f`, on AMD EPYC VMs with nothing else on them, with 2 million records and
+`checks --batch 64 --concurrency 64 --server-cpus 0-7 --client-cpus 8-31`. etcd did not run.
+
+### Switches within a run
+
+The method is the same as above, in three runs of 45 s at 768,000 to 795,000 checks/s. Each figure is the median of about 50 cycles, with a standard
+error of 0.5 to 0.9%.
+
+| Change | Gain, % |
+| --- | --- |
+| A shard's history compares the newest head before its binary search | 0.1, 0.4, -0.3 |
+| A connection skips the credential's lookup at a size that it has already answered | 1.9, 0.3, 0.0 |
+| No round starts while another waits for its first replies | 0.5, 0.0, -1.0 |
+| No `pipeline_spacing` | 0.2, 0.9, -0.2 |
+| Neither that nor the round spacing | 0.9, 0.5, 0.3 |
+| The client neither yields before a request nor spaces its requests | 1.2, 0.5, -0.2 |
+| Requests of at most 200 reads, unspaced | -2.4, -1.2, -2.4 |
+
+On a shared VM, the first two had seemed to gain 7, 1 and 3%, and 7, -2 and 5%, with a standard error of 2 to 3%. The profile there
+had shown cache misses in both.
+
+### Separate runs
+
+The rows alternated, in runs of 5 s. No answer failed or was wrong.
+
+| Change | Thousands/s | Server CPU, us | Client CPU, us |
+| --- | --- | --- | --- |
+| None | 758, 803, 729 | 8.1, 7.6, 8.4 | 9.8, 9.6, 10.3 |
+| Fat LTO | 771, 755, 741 | 8.0, 8.1, 8.3 | 9.8, 10.0, 10.1 |
+| `-C target-cpu=x86-64-v3` | 847, 813, 741 | 7.2, 7.6, 8.1 | 9.0, 9.4, 10.1 |
+| `ShardVersion` aligned to 128 bytes, apart from its reference count | 822, 767, 748 | 7.5, 8.0, 8.2 | 9.4, 9.8, 10.0 |
+| `clients.thread_count=3` | 823, 802, 768 | 7.5, 7.6, 7.9 | 9.4, 9.6, 9.8 |
+| For diagnosis: 12 cores for the nodes | 928, 859, 874 | 7.8, 8.4, 8.2 | 9.3, 10.1, 9.9 |
+| For diagnosis: `--concurrency 256` | 1,474, 1,393, 1,461 | 4.6, 4.9, 4.6 | 7.6, 8.0, 7.7 |
+
+The medians of the four changes are inside the range of the first row, except for `x86-64-v3`. That may gain a few percent, but its
+binary would not start on older CPUs. Three client threads suit five nodes on the same cores, and are not a default for one node on a machine.
+
+### What limits it
+
+- **Not the nodes' cores.** Half as many again give 15%, which still misses the goal. With four times the callers, the same 8 cores serve 1.9 times the checks.
+- **The cost of a request and its round.** A request holds about 100 checks, and a round only 1.3 requests. The two concurrencies fit about 1.5 us of server CPU
+  for a check plus 0.7 ms for a request. That is an estimate from two points.
+- **The serial chain.** Of a call's 5.3 ms, about 2 ms are its client's CPU time, computed from 9.8 us for each of the 205 checks that a client has in progress. Both profiles are flat: the
+  largest function is the prefetch, at 10% of the nodes' samples, and hashing, at 8% of the clients' (shared VM).
+
+The group step doubles the requests, so the change of the wire format above remains the only option that we expect to reach the goal. Profile-guided optimization was not tried.
