@@ -36,6 +36,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
 - [hedging](hedging.md): batching calls and repeating late requests.
 - [coordinator-handover](coordinator-handover.md): moving to a faster node without repeating requests.
+- [instant-herd](instant-herd.md): pacing restores, and the packets that a herd wasted.
 - [overload](overload.md): keeping the goodput of batches and writes at five times the capacity.
 - [bulk-pacing](bulk-pacing.md): the latency of checks beside a reconciliation in one client.
 - [write-contention](write-contention.md): backoff for grants to a contended key.
@@ -59,4 +60,5 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
+- [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.

@@ -18,6 +18,10 @@ The second connect to complete is always from another zone, so the connector wai
 The TLS handshake with the better of the first two overlaps that wait. With all zones up, up to one connection in three therefore abandons a handshake.
 With more than 20 ms between zones, the client's own zone wins.
 
+## Two zones instead of three
+In an instant herd, the losing connects [took a large part of a node's network](instant-herd.md). One of two zones is always up, so the race now starts with two.
+A winner within 1.5 ms may be in the client's own zone; only then does a third connect measure the round trip to the others. The simulated spread and times above are unchanged.
+
 ## Paused nodes and full backlogs
 The kernel completes TCP connects for a stopped process, so only the handshake can reveal a pause. A second handshake starts in another zone after 5 ms plus twice the connect time: the slowest client then connects in 15 ms instead of 4.
 An overloaded node looks the same, so an instant herd can cost two handshakes for each connection. A third starts only after 500 ms.

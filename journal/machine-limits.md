@@ -77,22 +77,23 @@ So the three steps queue one after another, and the bare program has only one la
 starts 375 clients on 8 cores. A connection made 1.2 TLS handshakes on average, and 9 to 16% more connections opened than the three of each client. The last 1% of the
 clients take a further 0.3 to 0.6 s. The nodes used about 5.5 CPU seconds each.
 
-Not tried: a priority for the peers' packets over the responses, so that rounds do not queue behind 3.3 GB; the groups' proofs in the first response.
+A packet capture then found the causes: see [instant-herd](instant-herd.md).
 
 ## A short listen backlog
 
 With `net.core.somaxconn` at 128 on restarted nodes, all zones up, 12,000 clients in 5 s had a p99 of 240 ms. Two instant herds then lost 2,298 and 2,687 clients to their timeout of
 10 s, with 15,000 and 21,000 hedges. The cache was still cold, which alone had cost 7.2 s with the default backlog, so the two causes are not separated. The connector's test models a
-dropped SYN. It does not model a connect that completes at the client while the node's accept queue drops its last packet, which is the suspected cause. Not traced.
+dropped SYN. It does not model a connect that completes at the client while the node's accept queue drops its last packet, which was the suspected cause. [That guess was mostly wrong.](instant-herd.md#a-short-listen-backlog-and-a-cold-cache)
 
-## The tail on loopback depends on the number of cores
+## The tail of writes
 
-One cell's share of 1 million checks/s, on one 32-core VM, in alternating runs:
+We tested whether the nodes' deliberate waits set the p99 at 30,000 writes/s. They do not. Three alternating runs of 5 s on the reference deployment:
 
-| Cores of the nodes, and of the load | Median, ms | p99, ms | Write p99, ms |
-| --- | --- | --- | --- |
-| 15, 9 | 5.6, 6.4, 6.9 | 18.9, 18.7, 19.5 | 16, 16, 20 |
-| 20, 12 | 4.9, 6.1, 4.5 | 35, 32, 56 | 27, 28, 39 |
+| Setting | Median, ms | p99, ms |
+| --- | --- | --- |
+| default | 15.6, 16.9, 18.0 | 30, 38, 37 |
+| rounds of writes are pipelined after 0.75 ms instead of 10, which doubles the rounds | 16.1, 16.2, 17.4 | 35, 35, 37 |
+| a request's writes wait 3 ms for each other instead of 15 | 16.6, 15.9, 17.4 | 40, 36, 38 |
+| Raft's batches are at most 1 ms apart instead of 4 | 16.3, 18.9, 18.0 | 37, 38, 39 |
 
-With 20 and 12, `66544a6` had 38, 43 and 57 ms against 40, 40 and 31 for `c7ad605`, so the overload work did not cause the tail. Either the host delays a VM that uses all
-of its cores, or the nodes' thread counts, which follow the cores, are too high for five nodes on one machine. Fixing the thread counts would separate the two, and was not done.
+Another set of VMs had 50, 41 and 55 ms with the default.
