@@ -219,6 +219,16 @@ mod tests {
     }
 
     #[test]
+    fn first_delay_grows_with_eight_times_the_connect_time_up_to_two_seconds() {
+        let policy = HedgePolicy::default();
+        // The jitter adds up to 50%.
+        for (connect_ms, expected_ms) in [(100, 1_800..=2_700), (10_000, 2_000..=3_000)] {
+            let delay = policy.compute_delay(Class::Read, 0, Duration::from_millis(connect_ms));
+            assert!(expected_ms.contains(&delay.as_millis()), "{connect_ms} ms: {delay:?}");
+        }
+    }
+
+    #[test]
     fn budget_limits_hedges_to_one_in_twenty_and_keeps_the_reserve() {
         let mut policy = HedgePolicy::default();
         let hedges = (0..1_000).filter(|_| {

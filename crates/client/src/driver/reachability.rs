@@ -34,3 +34,17 @@ pub(super) fn wait_until_unreachable(
         }
     }))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn connect_time_above_75_ms_disables_the_check() {
+        for (connect_ms, is_check_expected) in [(0, true), (75, true), (76, false)] {
+            // The future is never polled, so it does not use the address.
+            let check = wait_until_unreachable(String::new(), Duration::from_millis(connect_ms));
+            assert_eq!(check.is_some(), is_check_expected, "{connect_ms} ms");
+        }
+    }
+}
