@@ -107,8 +107,11 @@ async fn connect_herd(states: [NodeState; 5], round_trip_ms: u64) -> HerdResult 
     let mut result = HerdResult::default();
     for index in 0..CLIENT_COUNT {
         let network = SimulatedNetwork::new(states, round_trip_ms);
-        let (node, ()) =
-            connect_to_any(&network, &build_permutation(index), |_, _| {}, || {}).await;
+        let members = build_permutation(index);
+        let connect = connect_to_any(&network, &members, |_, _| {}, || {});
+        let (node, ()) = timeout(Duration::from_secs(60), connect)
+            .await
+            .expect("expected a connection within 60 s of virtual time");
         result.client_counts[node.0 as usize] += 1;
         result.connect_count += network.connect_count.get();
         result.handshake_count += network.handshake_count.get();
