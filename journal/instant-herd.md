@@ -60,6 +60,8 @@ On quieter hosts, none took 3.5 s and all 1.8 s. The headline herd, 4,000 client
 | A host gets an equal share, and at least a sixteenth | The bare program lost nothing with 48 responses in flight to one host, and waited for a timeout with 64. A fixed share would slow clients behind one address. |
 | It gates the admission, not the write | Waiting restores then cost no proof, memory or budget. Refusals fell from 22,000 to a few hundred. Gating the write was not built. |
 | Only the first large read waits | TCP controls an established connection. A restore's second step, a single check and a write must not queue behind the herd. |
+| A refusal says `NoQuorum` if no restore was answered during the wait | Found in review: `Overloaded` kept clients on a node without a quorum until their timeout, since each retry restarted the hedge's timer. |
+| A request counts for at most a sixteenth | Also from review: one large listing could take the whole window. |
 
 Last client ready on the reference deployment, in seconds. Only the runs of one column alternated.
 

@@ -243,8 +243,10 @@ async fn restores_past_the_window_are_refused_and_delay_no_other_request() {
     for connection in &mut connections {
         assert!(probe_admission(connection, vec![restore.clone()]).await);
     }
+    let live_count = fetch_metric(&cluster, "live_requests").unwrap();
+    assert!(live_count < 20, "{live_count} restores have reached the core");
     let last = connections.last_mut().unwrap();
-    let refusal = Response::Refused(SHARD.into(), Refusal::Overloaded { retry_after_ms: 0 });
+    let refusal = Response::Refused(SHARD.into(), Refusal::NoQuorum);
     assert_eq!(last.read_response().await.unwrap().response, refusal);
 
     peers.iter().for_each(|peer| cluster.resume_node(*peer).unwrap());

@@ -98,7 +98,7 @@ impl Connection {
                 frame = self.reader.read_frame() => {
                     let Some(frame) = frame? else { return Ok(()) };
                     let (request, frame_bytes) = (decode_request(frame)?, frame.len());
-                    if let Some(request) = gate.filter_request(request, frame_bytes, credential.role) {
+                    if let Some(request) = gate.filter_request(request, frame_bytes, credential) {
                         session.handle_request(request, frame_bytes);
                     }
                 }

@@ -45,7 +45,7 @@ pub(crate) enum Completion {
     /// A request that has its share of the restore window, and the length of its frame.
     RestoreAdmitted(RequestFrame, usize),
     /// The id and shards of a request that waited too long for the restore window.
-    RestoreRefused(u64, ShardMask),
+    RestoreRefused(u64, ShardMask, Refusal),
 }
 
 /// Admission bounds this queue: every completion belongs to an admitted request, or to the

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
-use freshledger_protocol::CredentialRole;
-use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ResponseFrame};
+use freshledger_protocol::wire::{Request, RequestFrame, Response, ResponseFrame};
+use freshledger_protocol::{Credential, CredentialRole};
 use freshledger_transport::{SharedStream, Socket};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
@@ -22,6 +22,8 @@ pub(super) struct RestoreGate {
     address: IpAddr,
     completions: CompletionSender,
     restore: Option<Restore>,
+    /// Whether any request got a certified answer. The client is then running, and waits at most once.
+    has_answer: bool,
 }
 
 struct Restore {
@@ -38,7 +40,7 @@ impl RestoreGate {
         address: IpAddr,
         completions: CompletionSender,
     ) -> Self {
-        Self { service, stream, address, completions, restore: None }
+        Self { service, stream, address, completions, restore: None, has_answer: false }
     }
 
     /// Returns `frame`, unless it is the restore, which comes back as a [`Completion`].
@@ -46,22 +48,30 @@ impl RestoreGate {
         &mut self,
         frame: RequestFrame,
         frame_bytes: usize,
-        role: CredentialRole,
+        credential: Credential,
     ) -> Option<RequestFrame> {
         let (None, Request::Certified(request)) = (&self.restore, &frame.request) else {
             return Some(frame);
         };
-        let (Class::Read, cost @ RESTORE_COST_MIN..) = estimate_cost(request, role, frame_bytes)
+        let (Class::Read, cost @ RESTORE_COST_MIN..) =
+            estimate_cost(request, credential.role, frame_bytes)
         else {
             return Some(frame);
         };
+        if self.service.credentials.authorize(credential, CredentialRole::Reader).is_err() {
+            return Some(frame);
+        }
         let shards = list_requested_shards(request);
         let (service, stream) = (Arc::clone(&self.service), self.stream.clone());
         let (address, completions, request_id) = (self.address, self.completions.clone(), frame.id);
         let (response_sender, response) = oneshot::channel();
         let mut pace_restore = Box::pin(async move {
-            let Some(share) = service.restore_window.acquire_share(address, cost).await else {
-                return drop(completions.send(Completion::RestoreRefused(request_id, shards)));
+            let share = match service.restore_window.acquire_share(address, cost).await {
+                Ok(share) => share,
+                Err(refusal) => {
+                    let completion = Completion::RestoreRefused(request_id, shards, refusal);
+                    return drop(completions.send(completion));
+                }
             };
             drop(completions.send(Completion::RestoreAdmitted(frame, frame_bytes)));
             let count_bytes = || stream.with_socket(Socket::count_unacknowledged_bytes);
@@ -77,10 +87,15 @@ impl RestoreGate {
 
     /// Must be called for each response before it is written.
     pub(super) fn record_response(&mut self, frame: &ResponseFrame) {
+        let is_certified = matches!(frame.response, Response::Certified(_));
+        self.has_answer |= is_certified;
         let Some(restore) = self.restore.as_mut().filter(|it| it.request_id == frame.id) else {
             return;
         };
-        if matches!(frame.response, Response::Refused(_, Refusal::Overloaded { .. })) {
+        if is_certified {
+            self.service.restore_window.record_answer();
+        }
+        if !self.has_answer {
             // The retry is a restore again.
             self.restore = None;
         } else if restore.response_sender.take().is_some() {

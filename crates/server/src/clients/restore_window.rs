@@ -8,8 +8,10 @@
 use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use freshledger_protocol::wire::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -21,7 +23,7 @@ pub(super) const RESTORE_COST_MIN: usize = 32;
 /// The hosts in the window share it equally, but each gets at least one part in this many. Without
 /// that limit, a host with many clients and a slow link fills the window and overflows that link.
 const HOST_SHARE_COUNT_MAX: usize = 16;
-/// A longer wait ends in a refusal, before a client in a herd takes the node for paused.
+/// A longer wait ends in a refusal. A client whose handshakes were slow hedges only after that.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(1_800);
 /// Limits the effect of a stalled shard, and of a client that does not read.
 const HOLD_TIMEOUT: Duration = Duration::from_millis(500);
@@ -34,6 +36,7 @@ pub(super) struct RestoreWindow {
     free_cost: Arc<Semaphore>,
     /// Each host with a restore that waits or is in progress.
     hosts: Mutex<HashMap<IpAddr, Host>>,
+    answered_count: AtomicU64,
 }
 
 struct Host {
@@ -67,15 +70,24 @@ pub(super) struct WindowShare<'a> {
 
 impl RestoreWindow {
     pub(super) fn new(size: u32) -> Self {
-        Self { size, free_cost: Arc::new(Semaphore::new(size as usize)), hosts: Mutex::default() }
+        let free_cost = Arc::new(Semaphore::new(size as usize));
+        Self { size, free_cost, hosts: Mutex::default(), answered_count: AtomicU64::new(0) }
     }
 
-    /// Waits behind the earlier restores. Returns `None` after [`WAIT_TIMEOUT`].
+    /// Records that a restore got a certified answer.
+    pub(super) fn record_answer(&self) {
+        self.answered_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    /// Waits behind the earlier restores. Refuses after [`WAIT_TIMEOUT`].
     pub(super) async fn acquire_share(
         &self,
         address: IpAddr,
         cost: usize,
-    ) -> Option<WindowShare<'_>> {
+    ) -> Result<WindowShare<'_>, Refusal> {
+        let answered_count = self.answered_count.load(Ordering::Relaxed);
+        // No request takes more than its host's least share.
+        let cost = cost.min((self.size as usize).div_ceil(HOST_SHARE_COUNT_MAX));
         let (host_free_cost, host_count) = self.enter_host(address);
         let host = HostEntry { window: self, address };
         let acquire = |semaphore: Arc<Semaphore>, cost: usize| {
@@ -86,8 +98,15 @@ impl RestoreWindow {
             let host_permit = acquire(host_free_cost, host_cost).await.ok()?;
             Some([host_permit, acquire(Arc::clone(&self.free_cost), cost).await.ok()?])
         };
-        let permits = timeout(WAIT_TIMEOUT, acquire_both).await.ok()??;
-        Some(WindowShare { _permits: permits, _host: host })
+        match timeout(WAIT_TIMEOUT, acquire_both).await {
+            Ok(Some(permits)) => Ok(WindowShare { _permits: permits, _host: host }),
+            // A client stays with an overloaded node, but must leave one that answers nothing.
+            _ if self.answered_count.load(Ordering::Relaxed) == answered_count => {
+                Err(Refusal::NoQuorum)
+            }
+            // The retry waits in the same queue, so it needs no delay.
+            _ => Err(Refusal::Overloaded { retry_after_ms: 0 }),
+        }
     }
 
     /// Returns the semaphore of the host at `address`, and the number of hosts.
@@ -144,7 +163,7 @@ mod tests {
             let acquire = window.acquire_share(build_address(host_index), COST);
             let acquire = pin!(tokio::task::unconstrained(acquire));
             match acquire.poll(&mut Context::from_waker(Waker::noop())) {
-                Poll::Ready(share) => share,
+                Poll::Ready(share) => share.ok(),
                 Poll::Pending => None,
             }
         };
@@ -166,13 +185,21 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn full_window_refuses_after_the_timeout_and_then_admits_an_oversized_restore() {
+    async fn full_window_refuses_as_overloaded_only_while_it_answers() {
         let (window, started_at) = (RestoreWindow::new(SIZE), Instant::now());
-        let shares = fill_host(&window, 0);
-        assert!(window.acquire_share(build_address(1), COST).await.is_none());
+        let _shares = fill_host(&window, 0);
+        let acquire = async || window.acquire_share(build_address(1), COST).await.err();
+        let (refusal, ()) = tokio::join!(biased; acquire(), async { window.record_answer() });
+        assert_eq!(refusal, Some(Refusal::Overloaded { retry_after_ms: 0 }));
         assert_eq!(started_at.elapsed(), WAIT_TIMEOUT);
-        drop(shares);
-        assert!(window.acquire_share(build_address(1), 10 * SIZE as usize).await.is_some());
+        assert_eq!(acquire().await, Some(Refusal::NoQuorum));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn oversized_restore_leaves_the_other_hosts_their_shares() {
+        let window = RestoreWindow::new(SIZE);
+        let _share = window.acquire_share(build_address(0), usize::MAX).await.unwrap();
+        assert_eq!(fill_host(&window, 1).len(), 16);
     }
 
     #[tokio::test(start_paused = true)]

@@ -281,10 +281,8 @@ impl Session {
                 self.release_answers();
             }
             Completion::RestoreAdmitted(frame, bytes) => self.handle_request(frame, bytes),
-            Completion::RestoreRefused(id, shards) => {
-                // The retry waits in the same queue, so it needs no delay.
-                let refusal = Refusal::Overloaded { retry_after_ms: 0 };
-                self.queue_refusal(id, shards, refusal);
+            Completion::RestoreRefused(id, shards, refusal) => {
+                self.queue_refusal(id, shards, refusal)
             }
         }
     }
