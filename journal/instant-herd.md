@@ -108,3 +108,22 @@ Together they had timed out a fifth of an instant herd. Now no client fails. Wit
 
 We had suspected the accept queue. The larger cost is SYN cookies, which a full backlog turns on: they limit a segment to 1,448 bytes, where these machines use 59,948. A network with an
 ordinary MTU has that segment size anyway.
+
+## The final runs
+
+A third set of VMs, at `9e6ea23`, took 1.97, 2.12, 2.55, 2.37, 3.11, 3.39, 1.89 and 1.88 s, and the bare program between them 1.6 to 2.2 s. So the required 2 s is missed at the median.
+The last three runs were monitored. In the two fast ones, the hosts withheld at most 7% of a node's CPU time. In the slow one they withheld 24% and 34% from two nodes of one cell, whose third node
+slowed too, because every round needs all three. The other monitored cell finished its responses after 1.4 s. The bare program uses little CPU and has no rounds, so it does not see this.
+
+What remains to try: gate the write instead of the admission, so that a stalled round does not idle the link; and spread the handshakes over the herd, since the link is nearly idle during their 0.5 s.
+
+## Overload
+
+The changes could affect an overload, whose clients also connect at once. On five one-core VMs, offered five times their capacity, the two builds alternated, and so did checks and writes:
+
+| Completed a second | `7b9d10f` | `9e6ea23` |
+| --- | --- | --- |
+| Checks | 46,000, 56,000, 47,000 | 68,000, 72,000, 85,000 |
+| Writes | 4,260, 5,790, 5,600 | 5,610, 7,000, 3,610 |
+
+Without the checks in between, and with one build on the VMs, writes had completed 9,300, 9,720 and 8,970. Why an overload lowers the next one's goodput, on both builds, was not traced.
