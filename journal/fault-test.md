@@ -206,3 +206,6 @@ These runs found no defect in the system, and two in the test:
    results at its 5 s timeout, and they counted as answers at that time. The gaps now ignore calls that took that long. The
    read gaps of run 2 were recomputed from its history, which changed four of them; those of run 3 and the write gaps were not.
    The verdict does not use gaps.
+
+A run of the same plan at `9e6ea23`, with the restore window, had 10,850,178 operations and no violation. The replacement with faults had gaps of 4.7 s, above the earlier runs'; one sample
+cannot tell whether the code caused that.

@@ -127,3 +127,8 @@ The changes could affect an overload, whose clients also connect at once. On fiv
 | Writes | 4,260, 5,790, 5,600 | 5,610, 7,000, 3,610 |
 
 Without the checks in between, and with one build on the VMs, writes had completed 9,300, 9,720 and 8,970. Why an overload lowers the next one's goodput, on both builds, was not traced.
+
+## A side effect
+
+On one machine with all cores shared, the p99 of 4,000 clients in 10 s fell from 63 to 26 ms between two measurements with the same command. The likely cause is the descriptor table,
+whose growth had stalled the load generator and the nodes. The changes were not separated there.
