@@ -237,21 +237,35 @@ async fn restores_past_the_window_are_refused_and_delay_no_other_request() {
     for _ in 0..40 {
         connections.push(RawConnection::open(&cluster, NODE, "writer").await);
     }
+    cluster.run_command("credential issue app --role reader --dir .").expect_code(0);
+    let mut revoked = RawConnection::open(&cluster, NODE, "app").await;
+    revoked.fetch_answer(ShardRequest::new(SHARD, 0)).await;
+    cluster.run_successfully("credential revoke app --dir .");
+    let is_unauthorized = |it| matches!(it, Response::Refused(_, Refusal::Unauthorized(_)));
+    let head_request = build_request(vec![ShardRequest::new(SHARD, 0)]);
+    assert!(is_unauthorized(revoked.run_request(head_request).await));
+
     // Without a majority, each restore holds the window until its timeout.
     let peers = [2, 3, 4].map(NodeId);
     peers.iter().for_each(|peer| cluster.pause_node(*peer).unwrap());
-    for connection in &mut connections {
-        assert!(probe_admission(connection, vec![restore.clone()]).await);
-    }
-    let live_count = fetch_metric(&cluster, "live_requests").unwrap();
-    assert!(live_count < 20, "{live_count} restores have reached the core");
-    let last = connections.last_mut().unwrap();
     let refusal = Response::Refused(SHARD.into(), Refusal::NoQuorum);
-    assert_eq!(last.read_response().await.unwrap().response, refusal);
+    // The second pass repeats refused restores, which must wait again.
+    for first_index in [0, 10] {
+        for connection in &mut connections[first_index..] {
+            assert!(probe_admission(connection, vec![restore.clone()]).await);
+        }
+        let live_count = fetch_metric(&cluster, "live_requests").unwrap();
+        assert!(live_count < 20, "{live_count} restores have reached the core");
+        revoked.send_request(build_request(vec![restore.clone()])).await;
+        assert!(is_unauthorized(revoked.read_response().await.unwrap().response));
+        for connection in &mut connections[10..] {
+            assert_eq!(connection.read_response().await.unwrap().response, refusal);
+        }
+    }
 
     peers.iter().for_each(|peer| cluster.resume_node(*peer).unwrap());
-    last.fetch_answer(restore).await;
-    drop(connections);
+    connections.last_mut().unwrap().fetch_answer(restore).await;
+    drop((connections, revoked));
     wait_until(|| fetch_metric(&cluster, "client_connections") == Some(0));
 }
 
