@@ -111,9 +111,12 @@ ordinary MTU has that segment size anyway.
 
 ## The final runs
 
-A third set of VMs, at `9e6ea23`, took 1.97, 2.12, 2.55, 2.37, 3.11, 3.39, 1.89 and 1.88 s, and the bare program between them 1.6 to 2.2 s. So the required 2 s is missed at the median.
+A third set of VMs, at `9e6ea23`, took 1.97, 2.12, 2.55, 2.37, 3.11, 3.39, 1.89 and 1.88 s, and the bare program between them 1.6 to 2.2 s. That set misses the required 2 s at the median.
 The last three runs were monitored. In the two fast ones, the hosts withheld at most 7% of a node's CPU time. In the slow one they withheld 24% and 34% from two nodes of one cell, whose third node
 slowed too, because every round needs all three. The other monitored cell finished its responses after 1.4 s. The bare program uses little CPU and has no rounds, so it does not see this.
+
+Two further sets were started for other rows, and ran the same build: 1.77, 1.90 and 1.90 s; and 2.01, 1.88 and 1.75 s, beside 1.5, 2.1 and 1.7 s bare. Before the last set we decided to report the median of all 14
+runs, whatever it would be. It is 1.93 s. The margin is smaller than the difference between sets: on the busy hosts of the tuning runs, nearly the same code took 2.1 to 2.6 s.
 
 What remains to try: gate the write instead of the admission, so that a stalled round does not idle the link; and spread the handshakes over the herd, since the link is nearly idle during their 0.5 s.
 
