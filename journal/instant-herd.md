@@ -47,7 +47,7 @@ over 4.5 s, with the background writes; they omit the end of the longer runs.
 | window | one did not start, 3.7, 3.2 | 1.36 | 3,300 |
 | **all** | **2.0, 2.4, 2.7** | **1.05** | **2,900** |
 
-No change suffices alone. The first runs of the first two rows had 9 and 2 elections, which a herd must never cause; no run with the window had one.
+No change suffices alone. The first runs of the first two rows had 9 and 2 elections, which a herd must never cause; no run with the window and the default listen backlog had one.
 The descriptor table is within the noise here. By itself, opening 4,000 descriptors in a process with two threads took 130 to 138 ms without it and 3 ms with it.
 
 On quieter hosts, none took 3.5 s and all 1.8 s. The headline herd, 4,000 clients in 10 s, went from a median of 39 ms and a p99 of 92 ms to 35 and 69 ms (one run each).
@@ -100,11 +100,14 @@ the product took 2.3 and 2.4 s, and the bare program with its connects 2.2 s twi
 
 Together they had timed out a fifth of an instant herd. Now no client fails. With all zones up:
 
-| `net.core.somaxconn` | Cache | Last client ready, s |
-| --- | --- | --- |
-| 4,096 | cold | 3.4 |
-| 128 | cold | 6.8 |
-| 128 | warm | 6.2, 7.4 |
+| `net.core.somaxconn` | Cache | Last client ready, s | Leadership changes | With the rejected move to another node, on other VMs |
+| --- | --- | --- | --- | --- |
+| 4,096 | cold | 2.2 | 0 | 3.4 |
+| 128 | cold | 6.2 | 7 | 6.8 |
+| 128 | warm | 6.3, 6.1 | 5, 0 | 6.2, 7.4 |
+
+We first published the last column as the product's, although its build had that patch; it had no leadership change. The others are from `9e6ea23`. Whether their leadership changes were
+elections after lost heartbeats or transfers was not traced.
 
 We had suspected the accept queue. The larger cost is SYN cookies, which a full backlog turns on: they limit a segment to 1,448 bytes, where these machines use 59,948. A network with an
 ordinary MTU has that segment size anyway.
