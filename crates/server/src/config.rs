@@ -57,7 +57,7 @@ pub struct ClientSettings {
     pub thread_count: Option<NonZeroUsize>,
     /// Open client connections. The default is what the process's file limit allows.
     pub connections_max: Option<NonZeroUsize>,
-    /// Point reads that restoring clients may have in progress together. The default is 40,000.
+    /// The most point reads that restoring clients have in progress together. The default is 40,000.
     pub restore_window_reads: Option<NonZeroU32>,
 }
 

@@ -103,6 +103,26 @@ impl Socket {
         delay_acknowledgements(&self.stream);
     }
 
+    /// Returns the segments that this host has retransmitted, or 0 if that is unknown.
+    pub fn count_retransmissions(&self) -> u32 {
+        #[cfg(target_os = "linux")]
+        #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
+        {
+            use std::os::fd::AsRawFd;
+            // SAFETY: `tcp_info` holds only integers, so all zeros is a valid value.
+            let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
+            let mut length = size_of_val(&info) as libc::socklen_t;
+            let (descriptor, output) = (self.stream.as_raw_fd(), (&raw mut info).cast());
+            // SAFETY: the kernel writes at most `length` bytes to `output`.
+            unsafe {
+                libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut length)
+            };
+            info.tcpi_total_retrans
+        }
+        #[cfg(not(target_os = "linux"))]
+        0
+    }
+
     /// Returns the written bytes that the other host has not acknowledged, or 0 if that is unknown.
     pub fn count_unacknowledged_bytes(&self) -> usize {
         #[cfg(target_os = "linux")]

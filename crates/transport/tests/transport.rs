@@ -88,6 +88,30 @@ async fn bytes_count_as_unacknowledged_until_the_other_host_has_received_them() 
     tokio::time::timeout(Duration::from_secs(60), exchange).await.unwrap().unwrap();
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn dropped_segments_count_as_retransmissions() {
+    let root_key = PrivateKey::generate();
+    let (client, server) = (ClientTls::new(&root_key.to_public_key()), create_node(&root_key, 1));
+    let (near, far) = create_socket_pair().await;
+    let receiver = socket2::SockRef::from(&near).try_clone().unwrap();
+    let (_near, far) =
+        tokio::try_join!(client.connect(near, None), server.accept_client(far)).unwrap();
+    let stream = SharedStream::new(far);
+    let earlier_count = stream.with_socket(Socket::count_retransmissions);
+    let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+    receiver.attach_filter(&[drop_all]).unwrap();
+    let mut writer = FrameWriter::new(stream.clone());
+    writer.queue_frame(&[0]);
+    writer.flush().await.unwrap();
+    let wait_for_count = async {
+        while stream.with_socket(Socket::count_retransmissions) < earlier_count + 2 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_count).await.unwrap();
+}
+
 #[tokio::test]
 async fn peer_acceptor_requires_a_node_certificate() {
     let root_key = PrivateKey::generate();

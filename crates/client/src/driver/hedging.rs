@@ -48,12 +48,19 @@ impl LatencyEstimate {
 
 pub(super) struct HedgePolicy {
     estimates: PerClass<Option<LatencyEstimate>>,
+    /// Whether a node has refused a request as overloaded. That indicates a herd, also after fast
+    /// handshakes, and a hedge during its next wait in the node would be answered twice.
+    has_refusal: PerClass<bool>,
     budget: u32,
 }
 
 impl Default for HedgePolicy {
     fn default() -> Self {
-        Self { estimates: PerClass::default(), budget: BUDGET_RESERVE }
+        Self {
+            estimates: PerClass::default(),
+            has_refusal: PerClass::default(),
+            budget: BUDGET_RESERVE,
+        }
     }
 }
 
@@ -74,6 +81,7 @@ impl HedgePolicy {
             Some(estimate) => {
                 estimate.compute_upper_bound().max(minimum + ITEM_DELAY * item_count as u32)
             }
+            None if self.has_refusal[class as usize] => add_jitter(2 * SLOW_DELAY),
             None => add_jitter(SLOW_DELAY + SLOW_DELAY.min(QUEUE_TIME_FACTOR * connect_time)),
         }
     }
@@ -131,6 +139,20 @@ impl Driver {
             self.timer.schedule(attempt.hedge_at);
         }
         self.attempts = attempts;
+    }
+
+    /// Records a refusal. Requests of `class` without a measurement then get the longest delay.
+    pub(super) fn postpone_first_hedges(&mut self, class: Class) {
+        let had_refusal = std::mem::replace(&mut self.hedging.has_refusal[class as usize], true);
+        if had_refusal || self.hedging.estimates[class as usize].is_some() {
+            return;
+        }
+        let delay = self.hedging.compute_delay(class, 0, Duration::ZERO);
+        for attempt in self.attempts.values_mut() {
+            if attempt.class == class && self.now < attempt.hedge_at {
+                attempt.hedge_at = attempt.hedge_at.max(attempt.sent_at + delay);
+            }
+        }
     }
 
     /// Makes the requests to `node` late now, instead of after the slow delay.

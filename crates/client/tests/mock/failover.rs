@@ -54,6 +54,30 @@ async fn stalled_cell_gets_at_most_one_copy_for_each_node() {
 }
 
 #[tokio::test]
+async fn new_client_does_not_hedge_within_two_seconds_after_an_overload_refusal() {
+    // The refusal arrives before the first hedge, or after it.
+    for request_count in [1, 2] {
+        let cluster = Cluster::start(1).await;
+        let mut exchanges = cluster.intercept_requests(|_| true);
+        let (client, started_at) = (cluster.create_client(), Instant::now());
+        let run_nodes = async {
+            let mut received = Vec::new();
+            while received.len() < 3 {
+                received.push(exchanges.recv().await.unwrap());
+                if received.len() == request_count {
+                    received[0].send_refusal(Refusal::Overloaded { retry_after_ms: 0 });
+                }
+            }
+            // Without the refusal, each hedge follows after 1 to 1.5 s.
+            let (elapsed, expected) = (started_at.elapsed(), request_count as u64 + 1);
+            assert!(elapsed.as_secs() >= expected, "request_count {request_count}: {elapsed:?}");
+            received[2].send_answer();
+        };
+        tokio::join!(check_access(&client), run_nodes).0.unwrap();
+    }
+}
+
+#[tokio::test]
 async fn refusal_or_lost_connection_moves_the_call_to_another_node() {
     let unauthorized = Refusal::Unauthorized(String::new());
     for refusal in [Some(Refusal::NotActive), Some(Refusal::NoQuorum), Some(unauthorized), None] {

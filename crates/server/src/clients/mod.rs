@@ -6,6 +6,7 @@ mod answer_queue;
 mod connection;
 mod credentials;
 mod queue_limit;
+mod restore_capacity;
 mod restore_gate;
 mod restore_window;
 mod session;

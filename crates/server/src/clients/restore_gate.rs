@@ -28,8 +28,8 @@ pub(super) struct RestoreGate {
 
 struct Restore {
     request_id: u64,
-    /// Dropped when the request's first response is queued.
-    response_sender: Option<oneshot::Sender<()>>,
+    /// Reports that the request's first response is queued, and whether it is certified.
+    response_sender: Option<oneshot::Sender<bool>>,
     _task: Option<AbortOnDropHandle<()>>,
 }
 
@@ -75,7 +75,9 @@ impl RestoreGate {
             };
             drop(completions.send(Completion::RestoreAdmitted(frame, frame_bytes)));
             let count_bytes = || stream.with_socket(Socket::count_unacknowledged_bytes);
-            share.release_after_delivery(response, count_bytes).await;
+            let count_retransmissions = || stream.with_socket(Socket::count_retransmissions);
+            let response = async { response.await == Ok(true) };
+            share.release_after_delivery(response, count_bytes, count_retransmissions).await;
         });
         // While the window has space, this admits the request before the next one is read.
         let poll = pace_restore.as_mut().poll(&mut Context::from_waker(Waker::noop()));
@@ -98,7 +100,8 @@ impl RestoreGate {
         if !self.has_answer {
             // The retry is a restore again.
             self.restore = None;
-        } else if restore.response_sender.take().is_some() {
+        } else if let Some(sender) = restore.response_sender.take() {
+            _ = sender.send(is_certified);
             self.stream.with_socket(Socket::delay_acknowledgements);
         }
     }
