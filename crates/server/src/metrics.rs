@@ -47,6 +47,7 @@ fn build_refusal_counters() -> Family<Label, Counter> {
 pub(crate) struct Metrics {
     pub(crate) connections: Gauge,
     pub(crate) refused_connections: Counter,
+    pub(crate) restore_window_reads: Gauge,
     pub(crate) wal_fsync_seconds: Histogram,
     pub(crate) wal_bytes: Gauge,
     pub(crate) disk_free_bytes: Gauge,
@@ -63,6 +64,7 @@ impl Metrics {
         Self {
             connections: Gauge::default(),
             refused_connections: Counter::default(),
+            restore_window_reads: Gauge::default(),
             wal_fsync_seconds: build_latency_histogram(),
             wal_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
@@ -93,6 +95,11 @@ impl Metrics {
     pub(crate) fn register_in(self, registry: &mut Registry) {
         registry.register("client_connections", "Open client connections", self.connections);
         registry.register("refused_connections", "Closed at the limit", self.refused_connections);
+        registry.register(
+            "restore_window_reads",
+            "Size of the restore window after the last restore",
+            self.restore_window_reads,
+        );
         registry.register("wal_fsync_seconds", "Duration of a commit", self.wal_fsync_seconds);
         registry.register("wal_bytes", "Size of the WAL", self.wal_bytes);
         registry.register("disk_free_bytes", "Available to data_directory", self.disk_free_bytes);

@@ -270,6 +270,23 @@ async fn restores_past_the_window_are_refused_and_delay_no_other_request() {
 }
 
 #[tokio::test]
+async fn answered_restore_grows_a_full_window() {
+    let cluster = start_cluster("[clients]\nrestore_window_reads = 2");
+    let read = Read::Header { object: ObjectKey::for_document(&find_document(SHARD)) };
+    let restore = ShardRequest { reads: vec![read; 64], ..ShardRequest::new(SHARD, 0) };
+    // An answer that a slow machine delays counts as congestion.
+    for restore_count in 0.. {
+        assert!(restore_count < 100, "restore_window_reads stayed below 2");
+        let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
+        connection.fetch_answer(restore.clone()).await;
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        if fetch_metric(&cluster, "restore_window_reads") == Some(2) {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
 async fn connection_past_connections_max_is_closed_at_once() {
     let cluster = start_cluster("[clients]\nconnections_max = 2");
     wait_until(|| fetch_metric(&cluster, "client_connections") == Some(0));

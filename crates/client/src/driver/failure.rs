@@ -83,7 +83,7 @@ impl Driver {
             let unhedged_parts = parts.iter().filter(|part| !part.is_hedged);
             unhedged_parts.for_each(|part| coordinator.avoid_shard(part.shard, now));
         }
-        self.postpone_first_hedges(class);
+        self.hedging.refused_at = Some(now);
         let cell_index = self.cell_index;
         self.shared
             .update_throttle(class, |throttle, now| throttle.record_refusal(cell_index, now));

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use freshledger_protocol::NodeId;
+use tokio::time::Instant;
 
 use super::{Attempt, Driver};
 use crate::job::{Class, PerClass};
@@ -20,6 +21,8 @@ const WRITE_DELAY_MIN: Duration = Duration::from_millis(200);
 const SLOW_DELAY: Duration = Duration::from_secs(1);
 /// Slow handshakes indicate a herd, whose restores then wait in the node for a multiple of that time.
 const QUEUE_TIME_FACTOR: u32 = 8;
+/// So does a recent refusal. A first read then waits this long, which outlasts its wait in a node.
+const HERD_DELAY: Duration = Duration::from_secs(2);
 /// The extra delay for each read or write, so that a large request is not late by its size alone.
 const ITEM_DELAY: Duration = Duration::from_micros(5);
 /// How often a late request looks again for a node to hedge to, unless a connection opens first.
@@ -48,19 +51,14 @@ impl LatencyEstimate {
 
 pub(super) struct HedgePolicy {
     estimates: PerClass<Option<LatencyEstimate>>,
-    /// Whether a node has refused a request as overloaded. That indicates a herd, also after fast
-    /// handshakes, and a hedge during its next wait in the node would be answered twice.
-    has_refusal: PerClass<bool>,
+    /// When a node last refused a request as overloaded.
+    pub(super) refused_at: Option<Instant>,
     budget: u32,
 }
 
 impl Default for HedgePolicy {
     fn default() -> Self {
-        Self {
-            estimates: PerClass::default(),
-            has_refusal: PerClass::default(),
-            budget: BUDGET_RESERVE,
-        }
+        Self { estimates: PerClass::default(), refused_at: None, budget: BUDGET_RESERVE }
     }
 }
 
@@ -81,9 +79,16 @@ impl HedgePolicy {
             Some(estimate) => {
                 estimate.compute_upper_bound().max(minimum + ITEM_DELAY * item_count as u32)
             }
-            None if self.has_refusal[class as usize] => add_jitter(2 * SLOW_DELAY),
             None => add_jitter(SLOW_DELAY + SLOW_DELAY.min(QUEUE_TIME_FACTOR * connect_time)),
         }
+    }
+
+    /// Returns a later time to hedge a request that probably waits in a node's restore window.
+    fn find_deferral(&self, class: Class, sent_at: Instant, now: Instant) -> Option<Instant> {
+        let is_first_read = class == Class::Read && self.estimates[class as usize].is_none();
+        let is_herd = self.refused_at.is_some_and(|refused_at| now < refused_at + HERD_DELAY);
+        (is_first_read && is_herd && now < sent_at + HERD_DELAY)
+            .then(|| sent_at + add_jitter(HERD_DELAY))
     }
 
     /// Returns the smoothed latency of `class`, or zero without a measurement.
@@ -129,7 +134,10 @@ impl Driver {
         let mut attempts = std::mem::take(&mut self.attempts);
         for attempt in attempts.values_mut() {
             if self.now >= attempt.hedge_at {
-                if self.hedge_attempt(attempt) {
+                let deferral = self.hedging.find_deferral(attempt.class, attempt.sent_at, self.now);
+                if let Some(hedge_at) = deferral {
+                    attempt.hedge_at = hedge_at;
+                } else if self.hedge_attempt(attempt) {
                     attempt.hedge_at = attempt.sent_at + RESPONSE_TIMEOUT;
                 } else {
                     self.timer.schedule(self.now + RECHECK_INTERVAL);
@@ -139,20 +147,6 @@ impl Driver {
             self.timer.schedule(attempt.hedge_at);
         }
         self.attempts = attempts;
-    }
-
-    /// Records a refusal. Requests of `class` without a measurement then get the longest delay.
-    pub(super) fn postpone_first_hedges(&mut self, class: Class) {
-        let had_refusal = std::mem::replace(&mut self.hedging.has_refusal[class as usize], true);
-        if had_refusal || self.hedging.estimates[class as usize].is_some() {
-            return;
-        }
-        let delay = self.hedging.compute_delay(class, 0, Duration::ZERO);
-        for attempt in self.attempts.values_mut() {
-            if attempt.class == class && self.now < attempt.hedge_at {
-                attempt.hedge_at = attempt.hedge_at.max(attempt.sent_at + delay);
-            }
-        }
     }
 
     /// Makes the requests to `node` late now, instead of after the slow delay.
@@ -248,6 +242,23 @@ mod tests {
             let delay = policy.compute_delay(Class::Read, 0, Duration::from_millis(connect_ms));
             assert!(expected_ms.contains(&delay.as_millis()), "{connect_ms} ms: {delay:?}");
         }
+    }
+
+    #[test]
+    fn recent_refusal_defers_only_a_first_read_and_only_once() {
+        let (mut policy, start) = (HedgePolicy::default(), Instant::now());
+        let is_deferred = |policy: &HedgePolicy, class, times_seconds: [u64; 2]| {
+            let [sent_at, now] = times_seconds.map(|it| start + Duration::from_secs(it));
+            policy.find_deferral(class, sent_at, now).is_some()
+        };
+        assert!(!is_deferred(&policy, Class::Read, [0, 1]));
+        policy.refused_at = Some(start + Duration::from_secs(1));
+        assert!(is_deferred(&policy, Class::Read, [0, 1]));
+        assert!(!is_deferred(&policy, Class::Write, [0, 1]));
+        assert!(!is_deferred(&policy, Class::Read, [0, 2]));
+        assert!(!is_deferred(&policy, Class::Read, [2, 3]));
+        policy.record_answer(Class::Read, Duration::ZERO);
+        assert!(!is_deferred(&policy, Class::Read, [0, 1]));
     }
 
     #[test]

@@ -20,6 +20,8 @@ const GROWTH_DIVISOR: usize = 16;
 const QUEUE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A short queue overflows before [`QUEUE_DELAY_MAX`]. A loss below this delay has another cause.
 const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20);
+/// Keeps a restore that timed out from becoming the base, which would hide all further congestion.
+const BASE_LATENCY_MAX: Duration = Duration::from_millis(300);
 /// A herd has ended once the window has been less than half full for this long.
 const HERD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,13 +36,43 @@ struct State {
     size: usize,
     /// The latency without a queue: the least of this herd.
     base_latency: Duration,
+    /// The sample with the latest admission.
+    newest_sample: Option<RestoreSample>,
     herd_ends_at: Instant,
+}
+
+/// The measurements of one restore.
+#[derive(Clone, Copy)]
+pub(super) struct RestoreSample {
+    pub(super) admitted_at: Instant,
+    /// From the admission until the response was queued.
+    pub(super) latency: Duration,
+    /// Whether segments of the response were lost.
+    pub(super) has_loss: bool,
+}
+
+impl State {
+    /// Returns the latency of `sample`, but at most that of a later restore. A queue on the link
+    /// delays that one too, unlike a large proof, a disk read or a slow shard.
+    fn filter_latency(&mut self, sample: RestoreSample) -> Duration {
+        let newest = self.newest_sample.filter(|it| it.admitted_at >= sample.admitted_at);
+        self.newest_sample.insert(newest.unwrap_or(sample)).latency.min(sample.latency)
+    }
 }
 
 impl RestoreCapacity {
     pub(super) fn new(size_max: usize) -> Self {
-        let state = State { size: 0, base_latency: Duration::MAX, herd_ends_at: Instant::now() };
+        let state = State {
+            size: 0,
+            base_latency: BASE_LATENCY_MAX,
+            newest_sample: None,
+            herd_ends_at: Instant::now(),
+        };
         Self { size_max, free_cost: Arc::new(Semaphore::new(0)), state: Mutex::new(state) }
+    }
+
+    pub(super) fn get_size(&self) -> usize {
+        self.state.lock().size
     }
 
     fn compute_size_min(&self) -> usize {
@@ -69,26 +101,21 @@ impl RestoreCapacity {
         }
     }
 
-    /// Releases `permit`, and adapts the size to its restore's `latency` and to whether segments of
-    /// the response were lost.
-    pub(super) fn release_permit(
-        &self,
-        mut permit: OwnedSemaphorePermit,
-        latency: Duration,
-        has_loss: bool,
-    ) {
+    /// Releases `permit`, and adapts the size to its restore's `sample`.
+    pub(super) fn release_permit(&self, mut permit: OwnedSemaphorePermit, sample: RestoreSample) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let (cost, size_min) = (permit.num_permits(), self.compute_size_min());
+        let latency = state.filter_latency(sample);
         // At the least size, the herd does not cause the latency. A near zone may have failed.
         if now >= state.herd_ends_at || state.size == size_min || latency < state.base_latency {
-            state.base_latency = latency;
+            state.base_latency = latency.min(BASE_LATENCY_MAX);
         }
         if 2 * self.free_cost.available_permits() > state.size {
             return;
         }
         state.herd_ends_at = now + HERD_IDLE_TIMEOUT;
-        let queue_delay = latency - state.base_latency;
-        let decrease = if has_loss && queue_delay > QUEUE_DELAY_WITH_LOSS_MAX {
+        let queue_delay = latency.saturating_sub(state.base_latency);
+        let decrease = if sample.has_loss && queue_delay > QUEUE_DELAY_WITH_LOSS_MAX {
             cost
         } else if queue_delay > QUEUE_DELAY_MAX {
             cost / 2
@@ -116,6 +143,18 @@ mod tests {
     const INITIAL_COUNT: usize = 80;
     const COUNT_MIN: usize = 10;
 
+    /// Returns a sample that was admitted after all earlier ones.
+    fn build_sample(
+        capacity: &RestoreCapacity,
+        latency_ms: usize,
+        has_loss: bool,
+    ) -> RestoreSample {
+        let newest_sample = capacity.state.lock().newest_sample;
+        let previous = newest_sample.map_or(Instant::now(), |sample| sample.admitted_at);
+        let latency = Duration::from_millis(latency_ms as u64);
+        RestoreSample { admitted_at: previous + Duration::from_nanos(1), latency, has_loss }
+    }
+
     /// Acquires permits until the next would wait.
     fn acquire_permits(capacity: &RestoreCapacity) -> Vec<OwnedSemaphorePermit> {
         let try_acquire = || {
@@ -139,8 +178,8 @@ mod tests {
             permits.extend(acquire_permits(capacity));
             let count = permits.len();
             let (latency_ms, has_loss) = measure(count);
-            let latency = Duration::from_millis(latency_ms as u64);
-            capacity.release_permit(permits.pop().unwrap(), latency, has_loss);
+            let sample = build_sample(capacity, latency_ms, has_loss);
+            capacity.release_permit(permits.pop().unwrap(), sample);
             count
         };
         (0..5_000).map(release_one).collect()
@@ -178,6 +217,40 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn herd_that_starts_with_timeouts_keeps_the_least_size() {
+        let counts = run_herd(&RestoreCapacity::new(COUNT_MAX * COST), |_| (500, false));
+        assert_eq!(counts[500..], [COUNT_MIN; 4_500]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn each_sample_changes_the_size_by_its_share_of_the_cost() {
+        let capacity = RestoreCapacity::new(COUNT_MAX * COST);
+        let mut permits = acquire_permits(&capacity);
+        let overtaken_sample = build_sample(&capacity, 500, false);
+        let mut measure_change = |sample| {
+            let size = capacity.state.lock().size;
+            capacity.release_permit(permits.pop().unwrap(), sample);
+            capacity.state.lock().size as isize - size as isize
+        };
+        // The second sample lowers the base latency.
+        let changes = [(200, false), (10, false), (200, false), (200, true), (10, false)].map(
+            |(latency_ms, has_loss)| measure_change(build_sample(&capacity, latency_ms, has_loss)),
+        );
+        assert_eq!(changes, [10, 10, -80, -160, 10]);
+        assert_eq!(measure_change(overtaken_sample), 10);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn reset_while_permits_are_acquired_keeps_the_size_exact() {
+        let capacity = start_herd();
+        let permits = acquire_permits(&capacity);
+        tokio::time::advance(HERD_IDLE_TIMEOUT).await;
+        assert!(acquire_permits(&capacity).is_empty());
+        drop(permits);
+        assert_eq!(acquire_permits(&capacity).len(), INITIAL_COUNT);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn next_herd_starts_with_the_initial_size_and_its_own_base_latency() {
         for latency_ms_per_restore in [0, 4] {
             let capacity = start_herd();
@@ -193,7 +266,8 @@ mod tests {
     async fn single_restores_do_not_grow_the_window() {
         let capacity = RestoreCapacity::new(COUNT_MAX * COST);
         for _ in 0..1_000 {
-            capacity.release_permit(capacity.acquire_permit(COST).await, Duration::ZERO, false);
+            let permit = capacity.acquire_permit(COST).await;
+            capacity.release_permit(permit, build_sample(&capacity, 0, false));
         }
         assert_eq!(acquire_permits(&capacity).len(), INITIAL_COUNT);
     }

@@ -78,6 +78,8 @@ impl RestoreGate {
             let count_retransmissions = || stream.with_socket(Socket::count_retransmissions);
             let response = async { response.await == Ok(true) };
             share.release_after_delivery(response, count_bytes, count_retransmissions).await;
+            let size = service.restore_window.capacity.get_size();
+            service.context.metrics.restore_window_reads.set(size as i64);
         });
         // While the window has space, this admits the request before the next one is read.
         let poll = pace_restore.as_mut().poll(&mut Context::from_waker(Waker::noop()));

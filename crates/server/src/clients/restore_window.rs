@@ -16,14 +16,14 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::restore_capacity::RestoreCapacity;
+use super::restore_capacity::{RestoreCapacity, RestoreSample};
 
 /// The largest size, in the units of admission: 200 restores of 256 checks over three cells, or 16 MiB.
 pub(crate) const RESTORE_WINDOW_DEFAULT: u32 = 40_000;
 /// A smaller read never waits, so a single check is not queued behind a herd.
 pub(super) const RESTORE_COST_MIN: usize = 32;
-/// The hosts in the window share it equally, but each gets at least one part in this many. Without
-/// that limit, a host with many clients and a slow link fills the window and overflows that link.
+/// The hosts share the window's largest size equally, but each gets at least one part in this many.
+/// Otherwise a host with many clients and a slow link fills the window and overflows that link.
 const HOST_SHARE_COUNT_MAX: usize = 16;
 /// A longer wait ends in a refusal. A client whose handshakes were slow hedges only after that.
 const WAIT_TIMEOUT: Duration = Duration::from_millis(1_800);
@@ -37,7 +37,7 @@ const LOSS_RETRANSMISSION_COUNT_MIN: u32 = 2;
 
 pub(super) struct RestoreWindow {
     size_max: usize,
-    capacity: RestoreCapacity,
+    pub(super) capacity: RestoreCapacity,
     /// Each host with a restore that waits or is in progress.
     hosts: Mutex<HashMap<IpAddr, Host>>,
     answered_count: AtomicU64,
@@ -149,7 +149,8 @@ impl WindowShare<'_> {
         _ = timeout_at(admitted_at + HOLD_TIMEOUT, wait_for_delivery).await;
         let retransmission_count = count_retransmissions().saturating_sub(earlier_count);
         let has_loss = retransmission_count >= LOSS_RETRANSMISSION_COUNT_MIN;
-        self.host.window.capacity.release_permit(self.permit, latency, has_loss);
+        let sample = RestoreSample { admitted_at, latency, has_loss };
+        self.host.window.capacity.release_permit(self.permit, sample);
     }
 }
 
@@ -257,13 +258,13 @@ mod tests {
                 sleep(Duration::from_millis(latency_ms)).await;
                 is_certified
             };
-            // The handshake had five retransmissions.
+            // The handshake had five retransmissions, and the response is never acknowledged.
             let total_count = Cell::new(5);
             let count_retransmissions = || total_count.replace(5 + retransmission_count);
             shares
                 .pop()
                 .unwrap()
-                .release_after_delivery(response, || 0, count_retransmissions)
+                .release_after_delivery(response, || 90_000, count_retransmissions)
                 .await;
             drop(shares);
             let case = (latency_ms, is_certified, retransmission_count);
