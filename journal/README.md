@@ -37,6 +37,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [hedging](hedging.md): batching calls and repeating late requests.
 - [coordinator-handover](coordinator-handover.md): moving to a faster node without repeating requests.
 - [instant-herd](instant-herd.md): pacing restores, and the packets that a herd wasted.
+- [restore-capacity](restore-capacity.md): sizing the restore window, so that a herd on a slow network causes no election.
 - [overload](overload.md): keeping the goodput of batches and writes at five times the capacity.
 - [bulk-pacing](bulk-pacing.md): the latency of checks beside a reconciliation in one client.
 - [write-contention](write-contention.md): backoff for grants to a contended key.

@@ -106,8 +106,8 @@ Together they had timed out a fifth of an instant herd. Now no client fails. Wit
 | 128 | cold | 6.2 | 7 | 6.8 |
 | 128 | warm | 6.3, 6.1 | 5, 0 | 6.2, 7.4 |
 
-We first published the last column as the product's, although its build had that patch; it had no leadership change. The others are from `9e6ea23`. Whether their leadership changes were
-elections after lost heartbeats or transfers was not traced.
+We first published the last column as the product's, although its build had that patch; it had no leadership change. The others are from `9e6ea23`. [restore-capacity](restore-capacity.md) has
+the cause of their leadership changes, and the fix.
 
 We had suspected the accept queue. The larger cost is SYN cookies, which a full backlog turns on: they limit a segment to 1,448 bytes, where these machines use 59,948. A network with an
 ordinary MTU has that segment size anyway.
