@@ -209,3 +209,6 @@ These runs found no defect in the system, and two in the test:
 
 A run of the same plan at `9e6ea23`, with the restore window, had 10,850,178 operations and no violation. The replacement with faults had gaps of 4.7 s, above the earlier runs'; one sample
 cannot tell whether the code caused that.
+
+At `7ea3ab1`, an independent checker wrote a new plan of 21 faults, with an MTU of 1,500. It had 10,167,805 operations, 110,645 of them begun without a majority, and no violation. Its replacement with faults had gaps of
+98 and 385 ms. The restore window hardly changed during that recording, so four herds followed, one across a pause of three nodes. None had a wrong answer or a failed restore.
