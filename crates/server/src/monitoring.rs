@@ -189,7 +189,7 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
             ),
             ("cache_budget_bytes", "Configured size of the page cache", cache.budget_bytes),
             ("cache_resident_bytes", "Stored pages in memory", cache.resident_bytes),
-            ("cache_dirty_bytes", "Pages not yet checkpointed", cache.dirty_bytes),
+            ("cache_dirty_bytes", "Changed pages not yet written", cache.dirty_bytes),
         ],
     );
 }

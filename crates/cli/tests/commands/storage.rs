@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{Identifier, LeafRead, NodeId, Principal, ShardId};
+use freshledger_protocol::{Head, Identifier, LeafRead, NodeId, Principal, ShardId, encode};
 use futures_util::future::join_all;
 
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
@@ -40,6 +40,14 @@ pub(crate) fn get_data_directory(cluster: &TestCluster, node: NodeId) -> PathBuf
 pub(crate) fn get_archived_path(cluster: &TestCluster, node: NodeId) -> PathBuf {
     let cluster_id = hex::encode(cluster.load_client_config().root_key.to_cluster_id().0);
     get_data_directory(cluster, node).join(format!("archive/{cluster_id}/00/000000000000.leaves"))
+}
+
+/// Waits until `node` would restart at `head`. The cache metrics cannot show that: they change when
+/// the pages are written, which is before the rename of the checkpoint file commits them.
+pub(crate) fn wait_until_checkpointed(cluster: &TestCluster, node: NodeId, head: &Head) {
+    let name = format!("shards/{:02}/state/checkpoint", head.shard.0);
+    let (path, expected) = (get_data_directory(cluster, node).join(name), encode(head));
+    wait_until(|| fs::read(&path).unwrap().windows(expected.len()).any(|bytes| bytes == expected));
 }
 
 /// The peers keep running, so that the node needs a snapshot. A restarted peer would load the old

@@ -13,6 +13,7 @@ use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, encode_hello, fetch_metric,
     find_document, load_credential,
 };
+use crate::storage::wait_until_checkpointed;
 use crate::support::{TestCluster, wait_until};
 
 /// With two cells, the even shards are on [`NODE`].
@@ -203,8 +204,9 @@ async fn revoked_credential_is_refused_before_any_certified_request() {
 async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
     let cluster = crate::storage::start_cluster("");
     cluster.run_successfully("credential revoke reader --dir .");
-    // The revocation is the only record, so the first stored page holds it.
-    wait_until(|| fetch_metric(&cluster, "cache_resident_bytes") > Some(0));
+    let mut admin = RawConnection::open(&cluster, NodeId(2), "admin").await;
+    let head = admin.fetch_answer(ShardRequest::new(ShardId(0), 0)).await.head;
+    wait_until_checkpointed(&cluster, NODE, &head);
     cluster.stop_node(NODE).unwrap();
     cluster.kill_nodes(&[2, 3, 4, 5].map(NodeId)).unwrap();
     cluster.start_node(NODE).unwrap();

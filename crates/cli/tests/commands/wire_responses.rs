@@ -17,6 +17,7 @@ use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, fetch_endpoint, fetch_metric,
     find_document, is_timeout,
 };
+use crate::storage::wait_until_checkpointed;
 use crate::support::{TestCluster, wait_until};
 
 const SHARD: ShardId = ShardId(0);
@@ -51,7 +52,8 @@ async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
     let mut connection = RawConnection::open(&cluster, NODE, "writer").await;
     let mut cold_read = write_large_acl(&mut connection, SHARD).await;
     cold_read.leaf_read = Some(LeafRead::Range { start: 0, count: 5 });
-    wait_until(|| fetch_metric(&cluster, "cache_dirty_bytes") == Some(0));
+    let head = connection.fetch_answer(ShardRequest::new(SHARD, 0)).await.head;
+    wait_until_checkpointed(&cluster, NODE, &head);
     cluster.stop_node(NODE).unwrap();
     cluster.start_stopped_nodes().unwrap();
 
