@@ -8,6 +8,7 @@ use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::{Head, Identifier, LeafRead, NodeId, Principal, ShardId, encode};
 use futures_util::future::join_all;
+use rustix::fs::{Advice, fadvise};
 
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
@@ -48,6 +49,11 @@ pub(crate) fn wait_until_checkpointed(cluster: &TestCluster, node: NodeId, head:
     let name = format!("shards/{:02}/state/checkpoint", head.shard.0);
     let (path, expected) = (get_data_directory(cluster, node).join(name), encode(head));
     wait_until(|| fs::read(&path).unwrap().windows(expected.len()).any(|bytes| bytes == expected));
+}
+
+/// A node reads what the kernel has cached without a disk reader thread.
+pub(crate) fn evict_file(path: &Path) {
+    fadvise(fs::File::open(path).unwrap(), 0, None, Advice::DontNeed).unwrap();
 }
 
 /// The peers keep running, so that the node needs a snapshot. A restarted peer would load the old

@@ -13,7 +13,7 @@ use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, encode_hello, fetch_metric,
     find_document, load_credential,
 };
-use crate::storage::wait_until_checkpointed;
+use crate::storage::{evict_file, wait_until_checkpointed};
 use crate::support::{TestCluster, wait_until};
 
 /// With two cells, the even shards are on [`NODE`].
@@ -211,6 +211,7 @@ async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
     cluster.kill_nodes(&[2, 3, 4, 5].map(NodeId)).unwrap();
     cluster.start_node(NODE).unwrap();
     wait_until(|| fetch_metric(&cluster, "cache_resident_bytes") == Some(0));
+    evict_file(&cluster.path().join("nodes/1/data/shards/00/state/pages"));
 
     let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
     expect_refusal(connection.run_request(Request::GetStatus).await, "credential 3 is revoked");

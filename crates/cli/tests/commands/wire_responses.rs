@@ -1,7 +1,5 @@
 //! The order and size of the responses on one connection, and admission.
 
-use std::fs::File;
-use std::path::Path;
 use std::time::Duration;
 
 use freshledger_cluster::InitOptions;
@@ -11,13 +9,12 @@ use freshledger_protocol::{
     EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask, encode,
 };
 use freshledger_verifier::{Acceptance, HeadTracker, SignatureCache};
-use rustix::fs::{Advice, fadvise};
 
 use crate::raw_connection::{
     NODE, RawConnection, SHARD_COUNT, build_grants, build_request, fetch_endpoint, fetch_metric,
     find_document, is_timeout,
 };
-use crate::storage::wait_until_checkpointed;
+use crate::storage::{evict_file, wait_until_checkpointed};
 use crate::support::{TestCluster, wait_until};
 
 const SHARD: ShardId = ShardId(0);
@@ -39,11 +36,6 @@ async fn write_large_acl(connection: &mut RawConnection, shard: ShardId) -> Shar
     let object = ObjectKey::for_document(&find_document(shard));
     let reads = vec![Read::List { object, start: EntryPosition::FIRST, limit: 5_000 }];
     ShardRequest { reads, ..ShardRequest::new(shard, 0) }
-}
-
-/// A node reads what the kernel has cached without a disk reader thread.
-fn evict_file(path: &Path) {
-    fadvise(File::open(path).unwrap(), 0, None, Advice::DontNeed).unwrap();
 }
 
 #[tokio::test]
