@@ -60,6 +60,7 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [fault-test](fault-test.md): an independent check on real processes.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
+- [checkpoint-wait](checkpoint-wait.md): a test that restarted a node before its checkpoint had committed.
 - [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
 - [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.
