@@ -40,7 +40,11 @@ async fn write_large_acl(connection: &mut RawConnection, shard: ShardId) -> Shar
 
 #[tokio::test]
 async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
-    let cluster = start_cluster("[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1");
+    // A slow node admits 1,024 units of cost for each client thread from one connection, and the
+    // reads below cost about 17,000 in total.
+    let cluster = start_cluster(
+        "[clients]\nthread_count = 32\n[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1",
+    );
     let mut connection = RawConnection::open(&cluster, NODE, "writer").await;
     let mut cold_read = write_large_acl(&mut connection, SHARD).await;
     cold_read.leaf_read = Some(LeafRead::Range { start: 0, count: 5 });
