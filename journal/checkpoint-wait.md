@@ -32,3 +32,11 @@ Four of the 35 failures had CI's message. The others failed the assertion that a
 
 That reader also restarted a node from a checkpoint without the revocation, eight times. The node returned no record to
 the revoked writer, and none of its writes changed an ACL.
+
+## The ordering test on two cores
+
+`heads_stay_ordered_and_linked_when_some_answers_need_the_disk` got the same wait, and then failed on two cores. The wait
+was not the cause: with three test processes on two cores, 16 of 96 runs failed before it and 14 of 96 after, all with
+`Overloaded`. The test pipelines reads that cost 16,800, and a slow node with two client threads admits 2,048 from one
+connection. Accepting the refusal would have let the test skip its cold reads. Its nodes now have 32 client threads,
+and 0 of 288 runs failed. A second reader let answers overtake each other, and the test failed in 39 of 39 runs.
