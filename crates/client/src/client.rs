@@ -17,6 +17,9 @@ use crate::{ClientConfig, ClientOptions, Error, Statistics};
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 
+/// Returns whether the caller of a write still waits for its result.
+pub(crate) type CallerCheck = dyn Fn() -> bool + Send + Sync;
+
 /// The inputs of a client that uses no files.
 #[derive(Debug, Clone)]
 pub struct ClientParts {
@@ -36,7 +39,9 @@ pub struct ClientParts {
 pub struct Client {
     owner: Arc<Owner>,
     timeout: Duration,
+    deadline: Option<Instant>,
     is_bulk: bool,
+    caller_check: Option<Arc<CallerCheck>>,
 }
 
 /// Stops the background tasks, which hold [`Shared`] themselves, with the last [`Client`].
@@ -78,7 +83,13 @@ impl Client {
 
     fn new(parts: ClientParts, options: ClientOptions, head_store: Option<Arc<HeadStore>>) -> Self {
         let owner = Owner { shared: Arc::new(Shared::new(parts, options.coordinator)), head_store };
-        Self { owner: Arc::new(owner), timeout: options.timeout, is_bulk: false }
+        Self {
+            owner: Arc::new(owner),
+            timeout: options.timeout,
+            deadline: None,
+            is_bulk: false,
+            caller_check: None,
+        }
     }
 
     fn validate_coordinator(&self) -> Result<(), InputError> {
@@ -88,6 +99,24 @@ impl Client {
     /// Returns a clone whose calls have this `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone whose calls end at `deadline`, or at their timeout if that is earlier.
+    pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
+        Self { deadline: Some(deadline.into()), ..self.clone() }
+    }
+
+    /// Returns a clone that writes for a remote caller, such as the peer of an HTTP connection.
+    ///
+    /// The clone calls `is_caller_waiting` each time it has chosen a write's base, before it sends
+    /// the write. If that returns `false`, the write fails with [`Error::Unavailable`]. So every
+    /// base precedes the caller's departure, however long this process pauses. The function must
+    /// query the present state without blocking; a flag that another task sets may be outdated.
+    pub fn with_caller_check(
+        &self,
+        is_caller_waiting: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { caller_check: Some(Arc::new(is_caller_waiting)), ..self.clone() }
     }
 
     /// Returns a clone whose calls are background work, which yields to interactive calls.
@@ -121,8 +150,13 @@ impl Client {
         head_store.flush(self.begin_call()).await
     }
 
+    pub(crate) fn get_caller_check(&self) -> Option<&CallerCheck> {
+        self.caller_check.as_deref()
+    }
+
     pub(crate) fn begin_call(&self) -> Scope<'_> {
-        let deadline = Instant::now() + self.timeout.min(TIMEOUT_MAX);
+        let timeout_at = Instant::now() + self.timeout.min(TIMEOUT_MAX);
+        let deadline = self.deadline.map_or(timeout_at, |deadline| deadline.min(timeout_at));
         Scope { shared: &self.owner.shared, deadline, is_bulk: self.is_bulk }
     }
 }

@@ -20,10 +20,11 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use super::{Receipt, WriteRequest, unwrap_results, unwrap_single};
-use crate::Error;
 use crate::call::Scope;
+use crate::client::CallerCheck;
 use crate::job::{Output, Work, count_bytes};
 use crate::random::{compute_backoff, generate_seed};
+use crate::{Client, Error};
 
 /// A base is refreshed unless it was certified this recently. On a shard that takes 10,000 writes/s
 /// it has then used 8% of the default window, and the rest outlasts a failover.
@@ -46,7 +47,18 @@ struct Decided {
     size: u64,
 }
 
-impl Scope<'_> {
+/// The writes of one call.
+#[derive(Clone, Copy)]
+pub(super) struct WritePipeline<'a> {
+    scope: Scope<'a>,
+    caller_check: Option<&'a CallerCheck>,
+}
+
+impl<'a> WritePipeline<'a> {
+    pub(super) fn new(client: &'a Client) -> Self {
+        Self { scope: client.begin_call(), caller_check: client.get_caller_check() }
+    }
+
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
         unwrap_single(self.write_to_shard(shard, [(0, request)].into()).await).1
@@ -73,8 +85,8 @@ impl Scope<'_> {
 
     fn validate_write(self, WriteRequest { body, .. }: &WriteRequest) -> Result<ShardId, Error> {
         body.validate()?;
-        self.shared.check_role(body.required_role())?;
-        Ok(self.validate_shard(body.compute_shard(self.shared.shard_count))?)
+        self.scope.shared.check_role(body.required_role())?;
+        Ok(self.scope.validate_shard(body.compute_shard(self.scope.shared.shard_count))?)
     }
 
     /// Sends `queue` one chunk at a time, so that each chunk gets a recent base.
@@ -83,7 +95,7 @@ impl Scope<'_> {
         shard: ShardId,
         mut queue: VecDeque<IndexedRequest>,
     ) -> Vec<IndexedResult> {
-        let count_max = (self.shared.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
+        let count_max = (self.scope.shared.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         let mut results = Vec::with_capacity(queue.len());
         // Consecutive chunks of which every write must be reissued.
         let mut rejection_count = 0;
@@ -113,7 +125,7 @@ impl Scope<'_> {
     fn compute_reissue_delay(self, latency: Duration, rejection_count: u32) -> Duration {
         let backoff_count = rejection_count - IMMEDIATE_REISSUE_COUNT - 1;
         let delay = compute_backoff(latency, backoff_count, REISSUE_DELAY_MAX);
-        delay.min(self.deadline.saturating_duration_since(Instant::now()) / 2)
+        delay.min(self.scope.deadline.saturating_duration_since(Instant::now()) / 2)
     }
 
     /// Sends `chunk`. A decision of `None` is proof that the write was not and cannot be applied.
@@ -129,13 +141,14 @@ impl Scope<'_> {
             true => self.get_base_size(shard, base_age_max).await,
             false => Ok((0, false)),
         };
-        let (base_size, is_fetched) = match base {
+        let (base_size, is_fetched) = match base.and_then(|base| self.check_caller().map(|()| base))
+        {
             Ok(base) => base,
             Err(error) => return fail_all(error),
         };
         let seed = generate_seed();
         let work = Work::Writes(build_writes(chunk, base_size, seed));
-        let (size, receipts) = match self.run_write_step(shard, work, is_fetched).await {
+        let (size, receipts) = match self.scope.run_write_step(shard, work, is_fetched).await {
             Ok(Output::Writes(head, receipts)) => (head.size, receipts),
             Ok(_) => unreachable!("the output matches the work"),
             Err(error) => return fail_all(error),
@@ -157,10 +170,23 @@ impl Scope<'_> {
         join_all(searches).await
     }
 
+    /// Fails unless the caller still waits. It must run after the base is chosen: the process can
+    /// pause between the two, and a later base could include a revocation that the write must not undo.
+    fn check_caller(self) -> Result<(), Error> {
+        let cause = if self.caller_check.is_some_and(|is_caller_waiting| !is_caller_waiting()) {
+            "the caller stopped waiting"
+        } else if Instant::now() >= self.scope.deadline {
+            "the deadline passed"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Unavailable(format!("{cause}, and the write was not applied")))
+    }
+
     /// Returns a recent size of `shard`, and whether it took a request.
     async fn get_base_size(self, shard: ShardId, age_max: Duration) -> Result<(u64, bool), Error> {
         {
-            let trust = self.shared.trust.lock();
+            let trust = self.scope.shared.trust.lock();
             if let Some(evidence) = trust.find_fork(shard) {
                 return Err(Error::Fork(evidence));
             }
@@ -170,7 +196,7 @@ impl Scope<'_> {
                 return Ok((head.size, false));
             }
         }
-        Ok((self.run_write_step(shard, Work::Head, false).await?.into_head().size, true))
+        Ok((self.scope.run_write_step(shard, Work::Head, false).await?.into_head().size, true))
     }
 
     /// Checks a node's unproven claim that `write` was outside its window, and returns the write's
@@ -178,9 +204,9 @@ impl Scope<'_> {
     async fn search_history(self, shard: ShardId, write: &Write) -> Result<Option<Decided>, Error> {
         const PAGE_LEAVES: u32 = 64;
         let read = Read::Header { object: write.body.compute_object_key() };
-        let reads = self.run_job(shard, Work::Reads([read].into())).await?.into_reads();
+        let reads = self.scope.run_job(shard, Work::Reads([read].into())).await?.into_reads();
         let (base_size, size) = (write.base_size, reads[0].size());
-        if size < base_size.saturating_add(self.shared.window) {
+        if size < base_size.saturating_add(self.scope.shared.window) {
             let reason =
                 format!("a node reported base_size {base_size} as unusable at size {size}");
             return Err(Error::Unavailable(reason));
@@ -188,7 +214,7 @@ impl Scope<'_> {
         let mut next_index = reads[0].header().map(|header| header.last_leaf_index);
         while let Some(start) = next_index.filter(|index| *index >= base_size) {
             let read = LeafRead::History { start, count: PAGE_LEAVES };
-            for leaf in self.read_leaves(shard, read).await?.leaves {
+            for leaf in self.scope.read_leaves(shard, read).await?.leaves {
                 let decoded = leaf.decode().map_err(Error::InvalidProof)?;
                 next_index = decoded.previous_leaf_index();
                 if let LeafContent::Write { write: logged, outcome, .. } = decoded.content

@@ -6,6 +6,7 @@ use freshledger_protocol::{
 };
 use serde::Serialize;
 
+use super::write_pipeline::WritePipeline;
 use crate::{Client, Error};
 
 /// One atomic write to one object.
@@ -56,7 +57,7 @@ pub struct Receipt {
 impl Client {
     /// Performs one write, given as a [`WriteBody`], a [`WriteRequest`] or a [`Write`].
     pub async fn write(&self, request: impl Into<WriteRequest>) -> Result<Receipt, Error> {
-        self.begin_call().write_one(request.into()).await
+        WritePipeline::new(self).write_one(request.into()).await
     }
 
     /// Performs any number of independent writes, and returns a result for each, in order.
@@ -65,7 +66,7 @@ impl Client {
     /// given as a [`Write`]; others in any order. For a bulk load, use [`Self::with_bulk_priority`]
     /// and keep two or more calls of tens of thousands of writes in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
-        self.begin_call().write_many(requests).await
+        WritePipeline::new(self).write_many(requests).await
     }
 
     /// Sets the role of `principal` on `document`, replacing any earlier one.

@@ -1,6 +1,8 @@
 //! Retries, reissues and cancellation of writes.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, Decision, Error};
 use freshledger_protocol::wire::{Refusal, Response};
@@ -206,4 +208,37 @@ async fn only_a_write_that_was_not_sent_has_a_definite_error() {
     });
     let expected = Error::OutcomeUnknown(Box::new(Error::Unauthorized("revoked".into())));
     assert_eq!(client.trash(&build_id(0)).await, Err(expected));
+}
+
+#[tokio::test]
+async fn caller_is_checked_after_each_base_is_chosen() {
+    // The caller disconnects during the request for the base, or during the rejected first attempt.
+    for is_write_sent in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let is_connected = Arc::new(AtomicBool::new(true));
+        let connection = Arc::clone(&is_connected);
+        cluster.set_handler(move |exchange| {
+            if exchange.get_write().is_some() == is_write_sent
+                && connection.swap(false, Ordering::SeqCst)
+            {
+                exchange.ledger.lock().write(build_revocation());
+            }
+            exchange.send_answer();
+        });
+        let client = cluster.create_pinned_client();
+        let proxy = client.with_caller_check(move || is_connected.load(Ordering::SeqCst));
+        let result = proxy.write(build_grant(0, 0)).await;
+        assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+        assert_eq!(check_access(&client).await, Ok(Decision::Denied));
+    }
+}
+
+#[tokio::test]
+async fn write_is_not_sent_after_the_stated_deadline() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_pinned_client();
+    client.fetch_heads().await.unwrap();
+    let result = client.with_deadline(Instant::now()).write(build_grant(0, 0)).await;
+    assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
+    assert_eq!(client.fetch_head(ShardId(0)).await.unwrap().size, 0);
 }
