@@ -5,6 +5,7 @@ use std::fmt;
 use freshledger_protocol::{Identifier, InputError, Principal, Role, Version};
 use serde::{Deserialize, Deserializer, de};
 
+use crate::json_types::Object;
 use crate::limits::BATCH_ITEMS_MAX;
 
 /// Defines a wrapper that deserializes from a string through `$parse`.
@@ -49,7 +50,7 @@ impl From<Version> for IfVersion {
     }
 }
 
-/// An array whose parsing stops at the item limit, because items are larger in memory than in JSON.
+/// An array of objects. Parsing stops at the item limit: items are larger in memory than in JSON.
 pub(crate) struct Batch<T>(pub(crate) Vec<T>);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Batch<T> {
@@ -66,7 +67,7 @@ impl<'de, T: Deserialize<'de>> de::Visitor<'de> for Batch<T> {
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut items: A) -> Result<Self, A::Error> {
-        while let Some(item) = items.next_element()? {
+        while let Some(Object(item)) = items.next_element()? {
             if self.0.len() == BATCH_ITEMS_MAX {
                 let message = format!("the items exceed the limit of {BATCH_ITEMS_MAX}");
                 return Err(de::Error::custom(message));

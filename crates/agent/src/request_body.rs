@@ -3,8 +3,6 @@
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::Body;
-use hyper::header::CONTENT_TYPE;
-use hyper::{HeaderMap, Request};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -13,25 +11,16 @@ use crate::limits::{BODY_BYTES_MAX, BODY_TIMEOUT, PENDING_BODY_BYTES_MAX, UNMETE
 
 /// Returns the parsed body and its share of `byte_budget`, to hold until the request is answered.
 pub(crate) async fn receive_json<T: DeserializeOwned>(
-    request: Request<impl Body<Data = Bytes, Error: ToString> + Unpin>,
+    body: impl Body<Data = Bytes, Error: ToString> + Unpin,
     byte_budget: &Semaphore,
 ) -> Result<(T, SemaphorePermit<'_>), ApiError> {
-    if !is_json(request.headers()) {
-        let message = "expected the header Content-Type: application/json";
-        return Err(ApiError::new(ErrorKind::UnsupportedMediaType, message));
-    }
-    let receiving = receive_bytes(request.into_body(), byte_budget);
+    let receiving = receive_bytes(body, byte_budget);
     let (bytes, permit) = tokio::time::timeout(BODY_TIMEOUT, receiving).await.map_err(|_| {
         let message = format!("the body is incomplete after {BODY_TIMEOUT:?}");
         ApiError::new(ErrorKind::RequestTimeout, message)
     })??;
     let value = parse_json(&bytes).map_err(|reason| ApiError::new(ErrorKind::BadInput, reason))?;
     Ok((value, permit))
-}
-
-fn is_json(headers: &HeaderMap) -> bool {
-    let media_type = headers.get(CONTENT_TYPE).and_then(|it| it.to_str().ok()?.split(';').next());
-    media_type.is_some_and(|text| text.trim().eq_ignore_ascii_case("application/json"))
 }
 
 async fn receive_bytes(
@@ -45,10 +34,11 @@ async fn receive_bytes(
     let mut bytes = Vec::with_capacity(declared_length);
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| ApiError::new(ErrorKind::BadInput, error))?;
-        if let Some(data) = frame.data_ref() {
-            reserve_bytes(byte_budget, &mut permit, bytes.len() + data.len())?;
-            bytes.extend_from_slice(data);
-        }
+        let Some(data) = frame.data_ref() else {
+            return Err(ApiError::new(ErrorKind::BadInput, "no path takes trailer fields"));
+        };
+        reserve_bytes(byte_budget, &mut permit, bytes.len() + data.len())?;
+        bytes.extend_from_slice(data);
     }
     Ok((bytes, permit))
 }
@@ -126,8 +116,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_stalled_body_times_out() {
         let body = StreamBody::new(stream::pending::<Chunk>());
-        let request = Request::builder().header(CONTENT_TYPE, "application/json").body(body);
-        let error = receive_json::<()>(request.unwrap(), &Semaphore::new(0)).await.unwrap_err();
+        let error = receive_json::<()>(body, &Semaphore::new(0)).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::RequestTimeout);
     }
 }

@@ -9,6 +9,7 @@ use hyper::{Method, Request, StatusCode};
 use crate::endpoints::{State, authzen, changes, checks, reads, restore, writes};
 use crate::error::{ApiError, ErrorKind};
 use crate::request_body::receive_json;
+use crate::request_head::{validate_get, validate_post};
 use crate::response::{
     ApiResult, JSON_MEDIA_TYPE, Response, build_full_response, build_json_response,
 };
@@ -46,7 +47,7 @@ async fn route_request(state: &Arc<State>, request: Request<Incoming>) -> ApiRes
     macro_rules! get {
         ($response:expr) => {
             match *request.method() {
-                Method::GET | Method::HEAD => Ok($response),
+                Method::GET | Method::HEAD => validate_get(&request).map(|()| $response),
                 _ => Ok(refuse_method("GET, HEAD")),
             }
         };
@@ -57,7 +58,8 @@ async fn route_request(state: &Arc<State>, request: Request<Incoming>) -> ApiRes
             if request.method() != Method::POST {
                 return Ok(refuse_method("POST"));
             }
-            let (input, _permit) = receive_json(request, &state.byte_budget).await?;
+            validate_post(&request)?;
+            let (input, _permit) = receive_json(request.into_body(), &state.byte_budget).await?;
             $handler(state, input).await
         }};
     }

@@ -1,6 +1,7 @@
 //! The OpenID AuthZEN Authorization API 1.0: evaluation, evaluations and discovery.
 //!
-//! Unlike the other endpoints, these ignore unknown fields, as the specification requires.
+//! Unlike the other endpoints, these ignore unknown fields, as the specification requires. A field
+//! that it defines must have its JSON type.
 
 use freshledger_client::Decision;
 use freshledger_protocol::limits::IDENTIFIER_BYTES_MAX;
@@ -13,41 +14,55 @@ use serde_json::json;
 use super::State;
 use crate::error::{ApiError, ErrorKind};
 use crate::input::Batch;
+use crate::json_types::{Keyword, Object, Optional, UniqueKeys};
 use crate::response::{ApiResult, Response, build_success};
 
 pub(crate) const EVALUATION_PATH: &str = "/access/v1/evaluation";
 pub(crate) const EVALUATIONS_PATH: &str = "/access/v1/evaluations";
 
+/// A `context` or `properties` object. No decision depends on its members.
+type Attributes = Optional<Object<UniqueKeys>>;
+
 #[derive(Deserialize)]
 struct Entity {
     r#type: String,
     id: String,
+    #[serde(default, rename = "properties")]
+    _properties: Attributes,
 }
 
 #[derive(Deserialize)]
 struct Action {
     name: String,
+    #[serde(default, rename = "properties")]
+    _properties: Attributes,
 }
 
 #[derive(Default, Deserialize)]
+#[serde(default)]
 pub(crate) struct EvaluationInput {
-    subject: Option<Entity>,
-    action: Option<Action>,
-    resource: Option<Entity>,
+    subject: Optional<Object<Entity>>,
+    action: Optional<Object<Action>>,
+    resource: Optional<Object<Entity>>,
+    #[serde(rename = "context")]
+    _context: Attributes,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
+#[serde(default)]
 pub(crate) struct EvaluationsInput {
-    subject: Option<Entity>,
-    action: Option<Action>,
-    resource: Option<Entity>,
-    evaluations: Option<Batch<EvaluationInput>>,
-    options: Option<Options>,
+    subject: Optional<Object<Entity>>,
+    action: Optional<Object<Action>>,
+    resource: Optional<Object<Entity>>,
+    context: Attributes,
+    evaluations: Optional<Batch<EvaluationInput>>,
+    options: Optional<Object<Options>>,
 }
 
 #[derive(Deserialize)]
 struct Options {
-    evaluations_semantic: Option<Semantic>,
+    #[serde(default)]
+    evaluations_semantic: Optional<Keyword<Semantic>>,
 }
 
 #[derive(Deserialize)]
@@ -117,11 +132,18 @@ impl EvaluationInput {
     /// The error is the name of a field that neither `self` nor `defaults` has.
     fn apply_defaults<'a>(&'a self, defaults: &'a Self) -> Result<Evaluation<'a>, &'static str> {
         Ok(Evaluation {
-            subject: self.subject.as_ref().or(defaults.subject.as_ref()).ok_or("subject")?,
-            action: self.action.as_ref().or(defaults.action.as_ref()).ok_or("action")?,
-            resource: self.resource.as_ref().or(defaults.resource.as_ref()).ok_or("resource")?,
+            subject: select_field(&self.subject, &defaults.subject).ok_or("subject")?,
+            action: select_field(&self.action, &defaults.action).ok_or("action")?,
+            resource: select_field(&self.resource, &defaults.resource).ok_or("resource")?,
         })
     }
+}
+
+fn select_field<'a, T>(
+    field: &'a Optional<Object<T>>,
+    default: &'a Optional<Object<T>>,
+) -> Option<&'a T> {
+    field.0.as_ref().or(default.0.as_ref()).map(|object| &object.0)
 }
 
 impl Evaluation<'_> {
@@ -173,12 +195,13 @@ pub(crate) async fn handle_evaluation(state: &State, input: EvaluationInput) -> 
 }
 
 pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -> ApiResult {
-    let EvaluationsInput { subject, action, resource, evaluations, options } = input;
-    let defaults = EvaluationInput { subject, action, resource };
-    let Some(Batch(items)) = evaluations.filter(|batch| !batch.0.is_empty()) else {
+    let EvaluationsInput { subject, action, resource, context, evaluations, options } = input;
+    let defaults = EvaluationInput { subject, action, resource, _context: context };
+    let Some(Batch(items)) = evaluations.0.filter(|batch| !batch.0.is_empty()) else {
         return handle_evaluation(state, defaults).await;
     };
-    let final_decision = match options.and_then(|options| options.evaluations_semantic) {
+    let semantic = options.0.and_then(|Object(options)| options.evaluations_semantic.0);
+    let final_decision = match semantic.map(|keyword| keyword.0) {
         None | Some(Semantic::ExecuteAll) => None,
         Some(Semantic::DenyOnFirstDeny) => Some(false),
         Some(Semantic::PermitOnFirstPermit) => Some(true),

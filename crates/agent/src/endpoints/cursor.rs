@@ -6,12 +6,16 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::json_types::{Object, UniqueKeys};
+
 /// The contents of a cursor file, so that cursors of the agent and the command line are the same.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Cursor(Box<RawValue>);
 
 impl Cursor {
     pub(super) fn verify(self, root_key: &PublicKey) -> Result<SavedHeads, InputError> {
+        serde_json::from_str::<Object<UniqueKeys>>(self.0.get())
+            .map_err(|error| InputError::new("since", error.to_string()))?;
         SavedHeads::from_json(self.0.get(), root_key)
             .map_err(|error| InputError::new("since", error.to_string()))
     }

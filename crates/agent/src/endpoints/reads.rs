@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 
 use super::State;
 use crate::input::{Account, Document, Group};
+use crate::json_types::Optional;
 use crate::response::{ApiResult, build_success};
 
 #[derive(Deserialize)]
@@ -35,13 +36,12 @@ pub(crate) struct MemberInput {
     principal: Account,
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
 pub(crate) struct HistoryInput {
-    document: Option<Document>,
-    group: Option<Group>,
-    account: Option<Account>,
-    #[serde(default)]
+    document: Optional<Document>,
+    group: Optional<Group>,
+    account: Optional<Account>,
     include_proof: bool,
 }
 
@@ -80,7 +80,7 @@ async fn read_status(state: &State, object: ObjectKey) -> ApiResult {
 }
 
 pub(crate) async fn handle_history(state: &State, input: HistoryInput) -> ApiResult {
-    let object = match (input.document, input.group, input.account) {
+    let object = match (input.document.0, input.group.0, input.account.0) {
         (Some(document), None, None) if input.include_proof => {
             let saved =
                 state.client.with_bulk_priority().read_history_with_proof(&document.0).await?;

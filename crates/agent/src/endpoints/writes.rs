@@ -8,6 +8,7 @@ use super::State;
 use super::batch::build_batch_response;
 use crate::error::{ApiError, ErrorKind};
 use crate::input::{Account, Batch, Document, Grantee, Group, IfVersion, RoleName};
+use crate::json_types::StringObject;
 use crate::response::{ApiResult, build_success};
 
 #[derive(Deserialize)]
@@ -60,13 +61,13 @@ pub(crate) struct MemberInput {
 pub(crate) enum WriteInput {
     Document {
         document: Document,
-        changes: Vec<DocumentAction>,
+        changes: Vec<StringObject<DocumentAction>>,
         #[serde(default)]
         if_version: IfVersion,
     },
     Group {
         group: Group,
-        changes: Vec<GroupAction>,
+        changes: Vec<StringObject<GroupAction>>,
         #[serde(default)]
         if_version: IfVersion,
     },
@@ -141,11 +142,11 @@ impl WriteInput {
     fn into_parts(self) -> (WriteBody, IfVersion) {
         match self {
             Self::Document { document, changes, if_version } => {
-                let changes = changes.into_iter().map(Into::into).collect();
+                let changes = changes.into_iter().map(|action| action.0.into()).collect();
                 (WriteBody::Document { document: document.0, changes }, if_version)
             }
             Self::Group { group, changes, if_version } => {
-                let changes = changes.into_iter().map(Into::into).collect();
+                let changes = changes.into_iter().map(|action| action.0.into()).collect();
                 (WriteBody::Group { group: group.0, changes }, if_version)
             }
             Self::DeleteAccount { account, if_version } => {

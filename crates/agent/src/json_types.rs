@@ -1,0 +1,117 @@
+//! Deserializers that accept exactly one JSON type.
+//!
+//! Serde's derived code also reads a structure from an array, an `Option` from `null`, and a nested
+//! enum's tag from the index of a variant. Each would give a meaning to a malformed request.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::marker::PhantomData;
+
+use serde::de::value::{MapAccessDeserializer, MapDeserializer, StringDeserializer};
+use serde::de::{Error, MapAccess, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer};
+
+/// A field that may be omitted, but is never `null`. It needs `#[serde(default)]`.
+pub(crate) struct Optional<T>(pub(crate) Option<T>);
+
+impl<T> Default for Optional<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Optional<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(deserializer).map(Some).map(Self)
+    }
+}
+
+/// An enum without fields, given as a string.
+pub(crate) struct Keyword<T>(pub(crate) T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Keyword<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        T::deserialize(StringDeserializer::new(String::deserialize(deserializer)?)).map(Self)
+    }
+}
+
+/// A `T` that is given as an object.
+pub(crate) struct Object<T>(pub(crate) T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Object<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(ObjectVisitor::<T, false>(PhantomData)).map(Self)
+    }
+}
+
+/// A `T` that is given as an object whose values, an enum's tag included, are all strings.
+pub(crate) struct StringObject<T>(pub(crate) T);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for StringObject<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(ObjectVisitor::<T, true>(PhantomData)).map(Self)
+    }
+}
+
+struct ObjectVisitor<T, const HAS_ONLY_STRINGS: bool>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>, const HAS_ONLY_STRINGS: bool> Visitor<'de>
+    for ObjectVisitor<T, HAS_ONLY_STRINGS>
+{
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<T, A::Error> {
+        if !HAS_ONLY_STRINGS {
+            return T::deserialize(MapAccessDeserializer::new(map));
+        }
+        let entries = std::iter::from_fn(|| map.next_entry::<String, String>().transpose());
+        T::deserialize(MapDeserializer::new(entries.collect::<Result<Vec<_>, _>>()?.into_iter()))
+    }
+}
+
+/// Any value in which no object repeats a key. The value itself is discarded.
+pub(crate) struct UniqueKeys;
+
+impl<'de> Deserialize<'de> for UniqueKeys {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(Self)
+    }
+}
+
+macro_rules! accept_scalars {
+    ($($method:ident($($scalar:ty)?)),*) => {
+        $(fn $method<E>(self $(, _: $scalar)?) -> Result<Self, E> {
+            Ok(self)
+        })*
+    };
+}
+
+impl<'de> Visitor<'de> for UniqueKeys {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON value")
+    }
+
+    accept_scalars!(visit_unit(), visit_bool(bool), visit_str(&str));
+    accept_scalars!(visit_i64(i64), visit_u64(u64), visit_f64(f64));
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Self, A::Error> {
+        while items.next_element::<Self>()?.is_some() {}
+        Ok(self)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self, A::Error> {
+        let mut keys = BTreeSet::new();
+        while let Some((key, Self)) = map.next_entry::<String, Self>()? {
+            if let Some(key) = keys.replace(key) {
+                return Err(A::Error::custom(format_args!("duplicate field `{key}`")));
+            }
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,68 @@
+//! Refuses the parts of a request line and its headers that the agent would not act on.
+//!
+//! Clients and proxies add many headers of their own, so an unknown header cannot be an error. Only
+//! the standard headers that restrict a request or change the meaning of its body are examined.
+
+use hyper::body::Body;
+use hyper::header::{
+    AUTHORIZATION, CONTENT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, HOST, HeaderName, IF_MATCH,
+    IF_NONE_MATCH, IF_UNMODIFIED_SINCE, TRANSFER_ENCODING,
+};
+use hyper::{HeaderMap, Request};
+
+use crate::error::{ApiError, ErrorKind};
+
+const SINGLETON_HEADERS: [HeaderName; 3] = [AUTHORIZATION, CONTENT_TYPE, HOST];
+const UNSUPPORTED_HEADERS: [HeaderName; 4] =
+    [IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, CONTENT_RANGE];
+const MEDIA_TYPE_PARAMETERS: [&str; 3] = ["", "charset=utf-8", "charset=\"utf-8\""];
+
+pub(crate) fn validate_get(request: &Request<impl Body>) -> Result<(), ApiError> {
+    validate_head(request)?;
+    if !request.body().is_end_stream() {
+        return Err(ApiError::new(ErrorKind::BadInput, "this path takes no body"));
+    }
+    Ok(())
+}
+
+pub(crate) fn validate_post<B>(request: &Request<B>) -> Result<(), ApiError> {
+    validate_head(request)?;
+    let headers = request.headers();
+    let message = if !is_json(headers) {
+        "expected the header Content-Type: application/json, with no parameter but charset=utf-8"
+    } else if has_other_value(headers, CONTENT_ENCODING, "identity")
+        || has_other_value(headers, TRANSFER_ENCODING, "chunked")
+    {
+        "unsupported Content-Encoding or Transfer-Encoding; expected an uncompressed body"
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(ErrorKind::UnsupportedMediaType, message))
+}
+
+fn validate_head<B>(request: &Request<B>) -> Result<(), ApiError> {
+    let count_values = |name: &HeaderName| request.headers().get_all(name).iter().count();
+    // The query is not quoted, because it may hold a link's token.
+    let message = if request.uri().query().is_some_and(|query| !query.is_empty()) {
+        "no path takes a query string; parameters belong in the JSON body".to_owned()
+    } else if let Some(name) = SINGLETON_HEADERS.into_iter().find(|name| count_values(name) > 1) {
+        format!("duplicate header {name}")
+    } else if let Some(name) = UNSUPPORTED_HEADERS.into_iter().find(|name| count_values(name) > 0) {
+        format!("unsupported header {name}; a write's condition is the field if_version")
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(ErrorKind::BadInput, message))
+}
+
+fn has_other_value(headers: &HeaderMap, name: HeaderName, expected: &str) -> bool {
+    let mut values = headers.get_all(name).iter();
+    values.any(|value| !value.as_bytes().eq_ignore_ascii_case(expected.as_bytes()))
+}
+
+fn is_json(headers: &HeaderMap) -> bool {
+    let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
+    let mut parts = value.unwrap_or_default().split(';').map(str::trim);
+    parts.next().is_some_and(|media_type| media_type.eq_ignore_ascii_case("application/json"))
+        && parts.all(|part| MEDIA_TYPE_PARAMETERS.contains(&part.to_ascii_lowercase().as_str()))
+}
