@@ -35,8 +35,10 @@ define_variants! {
     NoFloorCheck,
     /// A replica that is not active records a floor.
     FloorWhileInactive,
-    /// A floor omits the signatures of closed rounds even for a coordinator outside their quorum.
-    ExemptEveryClosedRound,
+    /// A floor is the highest head that the replica has signed, instead of its commit position.
+    SignedFloors,
+    /// A replica takes the proposed head as its floor if the proposal names a closed quorum.
+    ClosedRounds,
     /// A replica is active as soon as it has passed gate 1.
     NoGate2,
     /// A replica passes gate 1 without reaching its recovery target.

@@ -188,10 +188,6 @@ impl RaftAccess for Consensus {
         Consensus::leader(self, shard)
     }
 
-    fn is_peer_up(&self, peer: NodeId) -> bool {
-        Consensus::is_peer_up(self, peer)
-    }
-
     fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
         Consensus::propose(self, shard, command);
     }

@@ -130,12 +130,11 @@ where
 
 impl CertificationModel {
     /// The variants that the model can express.
-    pub const VARIANTS: [BrokenVariant; 5] = [
+    pub const VARIANTS: [BrokenVariant; 4] = [
         BrokenVariant::AcknowledgeAtRaftCommit,
         BrokenVariant::NoGate2,
         BrokenVariant::NoFloorCheck,
         BrokenVariant::FloorWhileInactive,
-        BrokenVariant::ExemptEveryClosedRound,
     ];
 
     /// Visits every reachable state, or stops at a counterexample.
@@ -246,12 +245,6 @@ impl Model for CertificationModel {
             }
             Action::Replica(index, action) => {
                 next.replicas[index] = self.step_replica(state, state.replicas[index], action)?;
-                if self.is_broken(BrokenVariant::ExemptEveryClosedRound)
-                    && index > 0
-                    && matches!(action, ReplicaAction::Sign(_))
-                {
-                    next.replicas[index].floor = state.replicas[index].floor;
-                }
             }
             _ => return None,
         }

@@ -81,7 +81,7 @@ impl Attempt {
         self.applied_shards != previous_shards
     }
 
-    /// Sends the proposal to each peer of the round that has not signed all of `pending_shards`.
+    /// Sends the proposal to each peer that has not signed all of `pending_shards`.
     /// `first_peers`, if given, excludes the others.
     pub(super) fn send_proposal(
         &self,
@@ -95,8 +95,7 @@ impl Attempt {
             let has_signed = self.signatures.iter().any(|signature| {
                 signature.node == peer && (pending_shards - signature.shard_mask).is_empty()
             });
-            let is_asked = self.proposal.closed_quorum.is_none_or(|quorum| quorum.contains(&peer))
-                && first_peers.is_none_or(|peers| peers.contains(&peer));
+            let is_asked = first_peers.is_none_or(|peers| peers.contains(&peer));
             if peer != context.identity.node && is_asked && !has_signed {
                 raft.send(peer, CertificationMessage::Proposal(self.proposal.clone()));
             }

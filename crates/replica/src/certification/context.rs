@@ -1,5 +1,6 @@
 //! What the coordinator and the signer of one node share.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,9 +13,8 @@ use super::fast_peers::FastPeers;
 use super::heads_tree_cache::HeadsTreeCache;
 use super::history::History;
 use super::message::{CommittedHead, Proposal};
-use super::signed_heads::SignedHeads;
 use super::{CertificationMessage, CertificationTuning};
-use crate::{Output, RaftPosition, RequestHandle, ShardVersion};
+use crate::{BrokenVariant, Output, RaftPosition, RequestHandle, ShardVersion};
 
 /// What certification needs from the node's Raft groups.
 pub(crate) trait RaftAccess {
@@ -22,8 +22,6 @@ pub(crate) trait RaftAccess {
     /// Returns whether the replica may record floors, sign and answer.
     fn is_active(&self, shard: ShardId) -> bool;
     fn leader(&self, shard: ShardId) -> Option<NodeId>;
-    /// Returns whether `peer` has responded recently. No safety rule depends on it.
-    fn is_peer_up(&self, peer: NodeId) -> bool;
     /// Hands `command` to the shard's leader. It may be lost.
     fn propose(&mut self, shard: ShardId, command: Vec<u8>);
     fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
@@ -79,8 +77,8 @@ pub(super) struct Context {
     pub(super) heads_tree_cache: HeadsTreeCache,
     /// Indexed by shard; `None` for the shards of other cells.
     histories: Vec<Option<History>>,
-    /// Indexed by shard; `None` until the active replica first records a floor or signs.
-    signed_heads: Vec<Option<SignedHeads>>,
+    /// Empty, except in [`BrokenVariant::SignedFloors`].
+    pub(super) signed_floors: BTreeMap<ShardId, CommittedHead>,
     /// A moving average of the time from the start of a round until a quorum has replied.
     reply_delay: Duration,
 }
@@ -97,7 +95,7 @@ impl Context {
             histories[version.head.shard.index()] = Some(History::new(Arc::clone(version)));
         }
         Self {
-            signed_heads: histories.iter().map(|_| None).collect(),
+            signed_floors: BTreeMap::new(),
             reply_delay: Duration::ZERO,
             fast_peers: FastPeers::default(),
             heads_tree_cache: HeadsTreeCache::new(identity.shard_count),
@@ -135,17 +133,6 @@ impl Context {
         }
     }
 
-    /// Returns what the replica of `shard`, which must be active, may have signed.
-    pub(super) fn get_signed_heads(&mut self, shard: ShardId) -> &mut SignedHeads {
-        let newest = *self.history(shard).newest();
-        self.signed_heads[shard.index()].get_or_insert_with(|| SignedHeads::new(newest))
-    }
-
-    /// Makes each replica's next floor its commit position.
-    pub(super) fn forget_signed_heads(&mut self) {
-        self.signed_heads.fill_with(|| None);
-    }
-
     pub(super) fn reply_delay(&self) -> Duration {
         self.reply_delay
     }
@@ -168,9 +155,12 @@ impl Context {
         heads_root: Hash,
         shard_mask: ShardMask,
     ) -> Signature {
-        let Proposal { nonce_root, closed_quorum, ref heads } = *proposal;
-        for signed in heads.iter().filter(|proposed| shard_mask.contains(proposed.head.shard)) {
-            self.get_signed_heads(signed.head.shard).record_signature(closed_quorum, signed);
+        let Proposal { nonce_root, ref heads, .. } = *proposal;
+        if BrokenVariant::SignedFloors.is_enabled() {
+            for signed in heads.iter().filter(|proposed| shard_mask.contains(proposed.head.shard)) {
+                let floor = self.signed_floors.entry(signed.head.shard).or_insert(*signed);
+                *floor = std::cmp::max_by_key(*floor, *signed, |committed| committed.head.size);
+            }
         }
         self.metrics.signature_count += 1;
         let cluster_id = self.identity.cluster_id;

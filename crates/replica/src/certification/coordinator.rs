@@ -81,10 +81,7 @@ impl Coordinator {
             }
             round.advance(context, raft, requests, earlier_rounds);
         }
-        let is_over = |round: &mut Round| {
-            round.is_finished(context) || round.needs_other_peers(context, raft)
-        };
-        for round in self.rounds.extract_if(.., is_over) {
+        for round in self.rounds.extract_if(.., |round| round.is_finished(context)) {
             round.requeue_waiters(requests);
         }
         if self.find_start_time(context, requests).is_some_and(|time| time <= context.now) {

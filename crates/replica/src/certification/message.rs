@@ -40,15 +40,13 @@ impl From<&ShardVersion> for CommittedHead {
     }
 }
 
-/// The only nodes that are ever asked to sign a round, its coordinator included, in the cell's order.
-pub(super) type ClosedQuorum = [NodeId; QUORUM];
-
 /// Asks a peer to sign `heads` for the nonces under `nonce_root`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub(super) nonce_root: Hash,
-    /// `None` if any member may be asked. It is the same in all proposals of a round.
-    pub(super) closed_quorum: Option<ClosedQuorum>,
+    /// Kept for the frame format. This node sends `None`, and ignores what it receives: an older
+    /// coordinator names three nodes here to ask them for lower floors.
+    pub(super) closed_quorum: Option<[NodeId; QUORUM]>,
     /// In strictly ascending order of shard.
     pub(super) heads: Vec<CommittedHead>,
 }

@@ -1,11 +1,14 @@
 //! Certification: the one mechanism that answers reads and acknowledges writes.
 //!
 //! A coordinator batches nonces into a round and proposes a head for each requested shard. A
-//! replica signs a head only if it has applied it, and the head is not below its floor: the highest
-//! head that it had signed when it first saw the round. Any head that a client accepted before a
-//! nonce existed has three signers, one of which is among the nonce's three signers, so the head
-//! certified for the nonce extends it. `signed_heads.rs` has the one exception, and
-//! `docs/protocol.md` the full rules.
+//! replica signs a head only if it has applied it, and the head is not below its floor: its own
+//! commit position, while active, at an instant when it had already seen the round's `nonce_root`.
+//! That root commits to the nonces, so the instant is after their creation, whatever the
+//! coordinator sends.
+//!
+//! If three replicas had applied a write before a nonce existed, one of them is among the nonce's
+//! three signers. Its floor includes the write, because a commit position falls only in a restart,
+//! and gate 2 restores it before the replica is active. `docs/protocol.md` has the full rules.
 
 mod attempt;
 mod context;
@@ -17,7 +20,6 @@ mod history;
 mod message;
 mod requests;
 mod round;
-mod signed_heads;
 mod signer;
 #[cfg(test)]
 mod tests;
@@ -107,10 +109,10 @@ impl Certification {
     /// Forgets every floor, proposal and collected signature, after a newer epoch or incarnation.
     ///
     /// Nothing may be signed for the previous epoch. And the process of an older incarnation may
-    /// only have been paused, so its floors omit what the newer one signed with the same key.
+    /// only have been paused, so its floors omit what the newer one has applied.
     pub(crate) fn handle_signer_change(&mut self) {
         self.signer = Signer::default();
-        self.context.forget_signed_heads();
+        self.context.signed_floors.clear();
         self.coordinator.abandon_rounds(&mut self.requests);
     }
 

@@ -11,7 +11,7 @@ use super::attempt::Attempt;
 use super::context::{Context, RaftAccess};
 use super::fast_peers::PeerPair;
 use super::floors::PeerFloors;
-use super::message::{ClosedQuorum, CommittedHead, Proposal, ProposalSignature, Reply};
+use super::message::{CommittedHead, Proposal, ProposalSignature, Reply};
 use super::requests::{QueuedRequest, Requests};
 use crate::{CertifiedShards, Output};
 
@@ -21,8 +21,6 @@ const ATTEMPT_COUNT_MAX: usize = 8;
 pub(super) struct Round {
     pub(super) nonce_root: Hash,
     nonce_tree: Arc<MemoryTree>,
-    /// Never changes, because signers rely on it. Asking other peers takes a new `nonce_root`.
-    closed_quorum: Option<ClosedQuorum>,
     /// The unanswered part of each request with its nonce index, ordered by connection.
     waiters: Vec<(QueuedRequest, u32)>,
     /// The union of the waiters' shards.
@@ -62,7 +60,6 @@ impl Round {
         let mut round = Self {
             nonce_root: nonce_tree.root(),
             nonce_tree: Arc::new(nonce_tree),
-            closed_quorum: list_live_members(context, raft).try_into().ok(),
             waiters: batch.into_iter().zip(0..).collect(),
             pending_shards: ShardMask::EMPTY,
             attempts: Vec::new(),
@@ -78,8 +75,7 @@ impl Round {
         round.remove_finished_waiters();
         let floors = round.pending_shards.iter().map(|shard| *context.history(shard).newest());
         let floors = floors.collect();
-        let first_peers =
-            context.fast_peers.choose_peers(context.now).filter(|_| round.closed_quorum.is_none());
+        let first_peers = context.fast_peers.choose_peers(context.now);
         let hedge_delay = context.reply_delay() * 2 + context.tuning.hedge_delay_min;
         round.hedge_deadline = first_peers.map(|_| context.now + hedge_delay);
         round.propose_heads(context, raft, floors, first_peers);
@@ -99,15 +95,6 @@ impl Round {
         self.waiters.is_empty()
             || self.attempts.len() > ATTEMPT_COUNT_MAX
             || self.started_at + context.tuning.round_timeout <= context.now
-    }
-
-    /// Returns whether the round has timed out, and a peer that it cannot ask is up.
-    pub(super) fn needs_other_peers(&self, context: &Context, raft: &impl RaftAccess) -> bool {
-        self.started_at + context.tuning.proposal_timeout_min <= context.now
-            && self.closed_quorum.is_some_and(|quorum| {
-                let mut members = raft.cell().members.iter();
-                members.any(|member| !quorum.contains(&member.id) && raft.is_peer_up(member.id))
-            })
     }
 
     pub(super) fn next_deadline(&self) -> Duration {
@@ -199,8 +186,7 @@ impl Round {
         heads: Vec<CommittedHead>,
         first_peers: Option<PeerPair>,
     ) {
-        let proposal =
-            Proposal { nonce_root: self.nonce_root, closed_quorum: self.closed_quorum, heads };
+        let proposal = Proposal { nonce_root: self.nonce_root, closed_quorum: None, heads };
         let attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
         attempt.send_proposal(context, raft, self.pending_shards, first_peers);
         self.attempts.push(attempt);
@@ -355,11 +341,4 @@ impl Round {
         self.pending_shards =
             self.waiters.iter().fold(ShardMask::EMPTY, |mask, (waiter, _)| mask | waiter.shards);
     }
-}
-
-/// Returns this node and the peers that are up. If they are exactly a quorum, the round is closed
-/// to them: it excludes no signer, and their floors then never exceed its first proposal.
-fn list_live_members(context: &Context, raft: &impl RaftAccess) -> Vec<NodeId> {
-    let members = raft.cell().members.iter().map(|member| member.id);
-    members.filter(|node| *node == context.identity.node || raft.is_peer_up(*node)).collect()
 }

@@ -290,11 +290,6 @@ impl Consensus {
         self.replicas.find(shard)?.leader()
     }
 
-    /// Returns whether `peer` has answered a recent ping.
-    pub fn is_peer_up(&self, peer: NodeId) -> bool {
-        self.context.detector.is_up(peer, self.context.tick)
-    }
-
     /// Returns the number of shards that this node leads.
     #[cfg(test)]
     fn count_led_shards(&self) -> usize {

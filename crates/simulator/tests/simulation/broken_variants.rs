@@ -37,12 +37,6 @@ fn signing_below_the_floor_shows_a_revoked_grant() {
 }
 
 #[test]
-fn exempting_every_closed_round_shows_a_revoked_grant() {
-    let script = a_closed_round_raises_the_floors_for_a_coordinator_outside_its_quorum;
-    assert_violation(BrokenVariant::ExemptEveryClosedRound, Property::Revocation, script);
-}
-
-#[test]
 fn skipping_gate_2_shows_a_revoked_grant() {
     let script = a_restarted_signer_does_not_sign_below_its_earlier_signature;
     assert_violation(BrokenVariant::NoGate2, Property::Revocation, script);

@@ -37,11 +37,10 @@ pub(crate) fn one_floor_overrides_two_lagging_replicas() -> ScriptResult {
 }
 
 #[test]
-pub(crate) fn a_closed_round_raises_the_floors_for_a_coordinator_outside_its_quorum() -> ScriptResult
-{
+fn a_write_during_a_zone_outage_raises_the_floor_for_a_coordinator_of_that_zone() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
     world.partition_network(&[&[1, 2, 3]])?;
-    // Node 1 notices that two peers are down, and closes its rounds to the others.
+    // Node 1 notices that two peers are down.
     world.run_for(Duration::from_millis(500))?;
     complete_change(&mut world, &[1], build_revocation())?;
     world.partition_network(&[&[3, 4, 5]])?;
