@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::call::Scope;
 use crate::discovery::discover_manifest;
 use crate::head_store::HeadStore;
+use crate::lookup::resolve_names;
 use crate::shared::Shared;
 use crate::{ClientConfig, ClientOptions, Error, Statistics};
 
@@ -57,7 +58,8 @@ impl Drop for Owner {
 }
 
 impl Client {
-    /// Reads the files that `config` names. Connections open with the first call that needs them.
+    /// Reads the files that `config` names, and calls [`Self::resolve_names`]. Connections open with
+    /// the first call that needs them.
     pub async fn open(config: &ClientConfig, options: ClientOptions) -> Result<Self, Error> {
         let credential = SignedCredential::load(&config.credential_file)?;
         let (head_store, heads) = HeadStore::open(config)?;
@@ -67,9 +69,10 @@ impl Client {
         let shared = &client.owner.shared;
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
-            discover_manifest(shared, usize::MAX).await;
+            discover_manifest(shared, usize::MAX, || client.validate_coordinator().is_ok()).await;
         }
         client.validate_coordinator()?;
+        client.resolve_names().await;
         shared.spawn_task(head_store.flush_periodically(Arc::clone(shared)));
         Ok(client)
     }
@@ -79,6 +82,13 @@ impl Client {
         let client = Self::new(parts, options, None);
         client.validate_coordinator()?;
         Ok(client)
+    }
+
+    /// Waits for the first DNS lookup of the members' names, so that it uses up no call's timeout.
+    ///
+    /// It takes at most 30 s. A name that does not resolve appears in the errors of later calls.
+    pub async fn resolve_names(&self) {
+        resolve_names(&self.owner.shared).await;
     }
 
     fn new(parts: ClientParts, options: ClientOptions, head_store: Option<Arc<HeadStore>>) -> Self {

@@ -1,5 +1,6 @@
 //! One authenticated connection to a node.
 
+use std::io;
 use std::pin::pin;
 use std::task::{Context, Poll, ready};
 
@@ -7,8 +8,8 @@ use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Request, RequestFrame, ResponseFrame, WIRE_VERSION,
 };
-use freshledger_protocol::{SignedCredential, decode};
-use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
+use freshledger_protocol::{Manifest, SignedCredential, decode};
+use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream, get_remote_node};
 use tokio::io::{ReadHalf, WriteHalf};
 
 /// A response and the length of its payload.
@@ -23,11 +24,24 @@ pub(crate) struct Connection {
 
 impl Connection {
     /// Queues the [`Hello`], which leaves together with the first request.
-    pub(crate) fn new(stream: TlsStream, credential: &SignedCredential) -> Self {
+    ///
+    /// It fails if `manifest` retires the node. The `Hello` holds a bearer credential, and a retired
+    /// node's certificate stays valid. A node that `manifest` does not know may be a newer member.
+    pub(crate) fn new(
+        stream: TlsStream,
+        credential: &SignedCredential,
+        manifest: &Manifest,
+    ) -> io::Result<Self> {
+        let node = get_remote_node(&stream)?;
+        let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+        if replacements.any(|replacement| replacement.retired.id == node) {
+            return Err(io::Error::other(format!("node {node} is retired")));
+        }
         let (read_half, write_half) = tokio::io::split(stream);
         let mut writer = FrameWriter::new(write_half);
         writer.queue_message(&Hello { wire_version: WIRE_VERSION, credential: credential.clone() });
-        Self { reader: FrameReader::new(read_half, RESPONSE_BYTES_MAX), writer, needs_flush: true }
+        let reader = FrameReader::new(read_half, RESPONSE_BYTES_MAX);
+        Ok(Self { reader, writer, needs_flush: true })
     }
 
     pub(crate) fn queue_request(&mut self, id: u64, request: Request) {
@@ -56,7 +70,7 @@ impl Connection {
 
     pub(crate) fn poll_response(&mut self, context: &mut Context<'_>) -> Poll<ReadResult> {
         let payload = ready!(pin!(self.reader.read_frame()).poll(context))?
-            .ok_or_else(|| std::io::Error::other("the node closed the connection"))?;
+            .ok_or_else(|| io::Error::other("the node closed the connection"))?;
         Poll::Ready(Ok((decode(payload)?, payload.len())))
     }
 }

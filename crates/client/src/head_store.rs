@@ -63,6 +63,10 @@ impl HeadStore {
         let stored =
             self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
         if let Some(stored) = &stored {
+            if stored.manifest().version > current.manifest().version {
+                // Another process has learned of a retired node, which must get no credential.
+                drop(scope.shared.update_manifest(stored.manifest().signed().clone()));
+            }
             let pairs = stored.heads().iter().filter_map(|head| {
                 let own = current.get_head(head.shard)?;
                 // Both descend from the flushed head, so they are linked if the smaller is that head.

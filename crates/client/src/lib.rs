@@ -14,6 +14,7 @@ mod driver;
 mod error;
 mod head_store;
 mod job;
+mod lookup;
 mod mailbox;
 mod random;
 mod shared;

@@ -116,7 +116,7 @@ fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
         .ok_or_else(|| FileError::new(manifest_file, format!("node {id} is not a member")))?;
     let tls = NodeTls::new(root_public_key, &load_tls_identity(config)?)
         .map_err(|error| FileError::new(tls_identity_file, error))?;
-    Ok(PeerDialer { node: *id, cell_index, manifests, tls })
+    Ok(PeerDialer { node: *id, cell_index, manifests, tls, connect_times: Arc::default() })
 }
 
 fn load_tls_identity(config: &NodeConfig) -> Result<TlsIdentity, FileError> {

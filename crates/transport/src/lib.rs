@@ -2,21 +2,25 @@
 //!
 //! The cluster's Ed25519 root key is the only certificate authority.
 
+mod connect;
 mod file_limit;
 mod files;
 mod frame;
 mod identity;
 mod provider;
+mod resolver;
 mod shared_stream;
 mod socket;
 mod tls;
 
+pub use connect::ConnectStep;
 pub use file_limit::raise_file_limit;
 pub use files::{
     FileAccess, FileError, PrivateKey, TextFile, read_text_file, write_file_atomically,
 };
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
+pub use resolver::{find_pending_step, resolve_address};
 pub use shared_stream::SharedStream;
 pub use socket::{Socket, connect_client_socket, delay_acknowledgements};
-pub use tls::{ClientTls, NodeTls, TlsError, TlsStream};
+pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node};

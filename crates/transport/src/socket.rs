@@ -9,7 +9,10 @@ use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
-use tokio::net::{TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::connect::connect_any_address;
+use crate::resolve_address;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
 const CLIENT_KEEPALIVE: TcpKeepalive =
@@ -28,14 +31,7 @@ const CLIENT_RECEIVE_BUFFER_BYTES: u32 = 2 << 20;
 ///
 /// Dropping the stream before its TLS handshake costs one packet, and on Linux does not wake the node.
 pub async fn connect_client_socket(address: &str) -> io::Result<TcpStream> {
-    let mut result = Err(io::Error::other("the name resolves to no address"));
-    for address in lookup_host(address).await? {
-        result = connect_address(address).await;
-        if result.is_ok() {
-            break;
-        }
-    }
-    result
+    connect_any_address(resolve_address(address).await?, connect_address).await
 }
 
 async fn connect_address(address: SocketAddr) -> io::Result<TcpStream> {

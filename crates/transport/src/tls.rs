@@ -1,12 +1,13 @@
 //! TLS 1.3 handshakes of clients and nodes. `journal/tls.md` measures the choices.
 //!
-//! No function here has a timeout: the caller bounds each handshake.
+//! The connecting side has the timeouts of [`ConnectStep`]. The caller bounds an accepted handshake.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::{NodeId, PublicKey};
+use futures_util::TryFutureExt;
 use parking_lot::RwLock;
 use rustls::CertificateError::ExpiredContext;
 use rustls::Error::InvalidCertificate;
@@ -23,9 +24,10 @@ use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, Signature
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::connect::connect_any_address;
 use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
 use crate::provider::PROVIDER;
-use crate::{Socket, TlsIdentity};
+use crate::{ConnectStep, Socket, TlsIdentity, resolve_address};
 
 /// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
@@ -78,9 +80,16 @@ impl ClientTls {
 
     async fn run_handshake(&self, socket: Socket, node: Option<NodeId>) -> io::Result<TlsStream> {
         let connector = TlsConnector::from(self.0.clone());
-        let result = connector.connect(build_server_name(node), socket).await;
-        Ok(result.map_err(explain_handshake_error)?.into())
+        let handshake = connector.connect(build_server_name(node), socket);
+        Ok(ConnectStep::Handshake.run(handshake.map_err(explain_handshake_error)).await?.into())
     }
+}
+
+/// Returns the node that authenticated itself at the other end of `stream`.
+pub fn get_remote_node(stream: &TlsStream) -> io::Result<NodeId> {
+    (stream.get_ref().1.peer_certificates())
+        .and_then(|chain| parse_node_id(chain.first()?))
+        .ok_or_else(|| io::Error::other("the peer's certificate names no node"))
 }
 
 fn explain_handshake_error(error: io::Error) -> io::Error {
@@ -158,18 +167,14 @@ impl NodeTls {
     /// A retired node's certificate stays valid, so the caller checks the id against its manifest.
     pub async fn accept_peer(&self, stream: TcpStream) -> io::Result<(NodeId, TlsStream)> {
         let acceptor = TlsAcceptor::from(self.peer_acceptor.clone());
-        let stream = acceptor.accept(Socket::for_peer(stream)?).await?;
-        let certificates = stream.get_ref().1.peer_certificates();
-        let peer = certificates
-            .and_then(|chain| parse_node_id(chain.first()?))
-            .ok_or_else(|| io::Error::other("the peer's certificate names no node"))?;
-        Ok((peer, stream.into()))
+        let stream = acceptor.accept(Socket::for_peer(stream)?).await?.into();
+        Ok((get_remote_node(&stream)?, stream))
     }
 
     /// Connects to `address` and runs the mutual handshake. The server must be `peer`.
     pub async fn connect_peer(&self, address: &str, peer: NodeId) -> io::Result<TlsStream> {
-        let socket = Socket::for_peer(TcpStream::connect(address).await?)?;
-        self.peer_connector.run_handshake(socket, Some(peer)).await
+        let stream = connect_any_address(resolve_address(address).await?, TcpStream::connect);
+        self.peer_connector.run_handshake(Socket::for_peer(stream.await?)?, Some(peer)).await
     }
 }
 

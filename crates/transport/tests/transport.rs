@@ -43,7 +43,10 @@ async fn client_accepts_only_the_expected_node_of_its_cluster() {
     assert!(connect_client(&root_key, &server, None).await.is_ok());
     assert!(connect_client(&root_key, &server, Some(8)).await.is_err());
     let error = connect_client(&PrivateKey::generate(), &server, None).await.unwrap_err();
-    assert_eq!(error.to_string(), "this cluster's root key did not sign its certificate");
+    assert_eq!(
+        error.to_string(),
+        "the TLS handshake failed: this cluster's root key did not sign its certificate"
+    );
 }
 
 #[tokio::test]

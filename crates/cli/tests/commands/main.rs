@@ -8,6 +8,7 @@ mod credentials;
 mod deploy;
 mod import;
 mod init;
+mod name_lookup;
 mod node_process;
 mod proxy;
 mod raw_connection;

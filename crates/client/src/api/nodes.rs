@@ -1,9 +1,10 @@
 //! An operator's requests to one node. They never change the trusted heads.
+//!
+//! The timeout of each starts after the first DNS lookup of the node's name.
 
 use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{InputError, Member, NodeId, NodeStatus, SignedManifest};
 use freshledger_verifier::TrustedManifest;
-use tokio::time::timeout_at;
 
 use crate::discovery::send_request;
 use crate::{Client, Error};
@@ -53,9 +54,7 @@ impl Client {
 
     async fn send_to_node(&self, node: NodeId, request: Request) -> Result<Response, Error> {
         let (scope, member) = (self.begin_call(), self.find_member(node)?);
-        let response = send_request(scope.shared, &member.address, Some(node), request);
-        timeout_at(scope.deadline, response).await.map_err(|_| {
-            Error::Unavailable(format!("node {node} did not answer before the timeout"))
-        })?
+        let timeout = scope.deadline - tokio::time::Instant::now();
+        send_request(scope.shared, &member.address, Some(node), request, timeout).await
     }
 }

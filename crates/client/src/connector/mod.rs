@@ -7,14 +7,16 @@
 mod race;
 
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 
 use freshledger_protocol::{Member, NodeId};
-use freshledger_transport::{ClientTls, TlsStream, connect_client_socket};
+use freshledger_transport::{ClientTls, ConnectStep, TlsStream, connect_client_socket};
 use futures_util::StreamExt;
+use futures_util::future::Either;
 use futures_util::stream::FuturesUnordered;
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::race::Race;
 use crate::random::compute_backoff;
@@ -33,7 +35,8 @@ const IDLE_CONNECT_TIME_MAX: Duration = Duration::from_millis(3);
 const QUEUE_GROWTH_FACTOR: u32 = 10;
 /// Two late handshakes indicate overload rather than a pause, so further ones wait much longer.
 const FURTHER_HANDSHAKE_DELAY: Duration = Duration::from_millis(500);
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A slower handshake continues, and is reported so that a call that times out can name the step.
+const HANDSHAKE_REPORT_DELAY: Duration = Duration::from_secs(1);
 const RECONNECT_DELAY_MIN: Duration = Duration::from_millis(20);
 const RECONNECT_DELAY_MAX: Duration = Duration::from_millis(300);
 
@@ -79,6 +82,10 @@ pub(crate) async fn connect_to_any<N: Network>(
     // A race waits for both: the delay of a further handshake, and the backoff between passes.
     let (mut race_at, mut pass_at) = (None, None);
     let mut pass_count = 0;
+    // A race cancels its connects, so by itself it would never complete one that outlasts it.
+    let start_slow_connect =
+        |index| connect_with_retries(network, members, index, RACE_TIMEOUT_MAX);
+    let mut slow_connects = FuturesUnordered::new();
     loop {
         let mut order = order_candidates(&candidates);
         if order.is_empty() {
@@ -92,15 +99,17 @@ pub(crate) async fn connect_to_any<N: Network>(
             pass_count += 1;
         }
         let race = async {
-            if let Some(race_at) = race_at.max(pass_at) {
-                sleep_until(race_at).await;
-            }
+            sleep_until_set(race_at.max(pass_at)).await;
             let timeout = compute_backoff(RACE_TIMEOUT_MIN, pass_count, RACE_TIMEOUT_MAX);
             let zone_count = if pass_count == 0 { FIRST_PASS_ZONE_COUNT } else { usize::MAX };
             let race = Race { members, order: &order, zone_count, timeout };
             race.run(network, &report_failure).await
         };
-        tokio::select! {
+        let slow_connect = async {
+            sleep_until_set(race_at).await;
+            slow_connects.next().await
+        };
+        let (index, handshake, connect_time) = tokio::select! {
             biased;
             Some((index, result)) = handshakes.next() => {
                 let candidate: &mut Candidate = &mut candidates[index];
@@ -109,19 +118,61 @@ pub(crate) async fn connect_to_any<N: Network>(
                     Err(error) => report_failure(candidate.member, error),
                 }
                 (candidate.is_in_handshake, candidate.has_failed, race_at) = (false, true, None);
+                continue;
             }
             winner = race, if !order.is_empty() => {
                 let Some((index, handshake, connect_time)) = winner else {
                     candidates.iter_mut().for_each(|candidate| candidate.has_failed = true);
+                    if slow_connects.is_empty() {
+                        slow_connects.extend(order.iter().copied().map(start_slow_connect));
+                    }
                     continue;
                 };
-                race_at = Some(Instant::now() + compute_race_delay(handshakes.len(), connect_time));
-                candidates[index].is_in_handshake = true;
-                handshakes.push(async move {
-                    let result = timeout(HANDSHAKE_TIMEOUT, handshake).await;
-                    (index, result.unwrap_or_else(|elapsed| Err(elapsed.into())))
-                });
+                slow_connects.clear();
+                (index, Either::Left(handshake), connect_time)
             }
+            Some((index, socket)) = slow_connect => {
+                let handshake = network.run_handshake(socket, members[index].id);
+                (index, Either::Right(handshake), RACE_TIMEOUT_MAX)
+            }
+        };
+        race_at = Some(Instant::now() + compute_race_delay(handshakes.len(), connect_time));
+        candidates[index].is_in_handshake = true;
+        handshakes.push(finish_handshake(handshake, members, index, &report_failure));
+    }
+}
+
+async fn sleep_until_set(deadline: Option<Instant>) {
+    if let Some(deadline) = deadline {
+        sleep_until(deadline).await;
+    }
+}
+
+async fn finish_handshake<T>(
+    handshake: impl Future<Output = T>,
+    members: &[Member],
+    index: usize,
+    report_failure: impl Fn(&Member, io::Error),
+) -> (usize, T) {
+    let mut handshake = pin!(handshake);
+    if let Ok(result) = timeout(HANDSHAKE_REPORT_DELAY, &mut handshake).await {
+        return (index, result);
+    }
+    report_failure(&members[index], ConnectStep::Handshake.build_timeout_error());
+    (index, handshake.await)
+}
+
+/// Connects to `members[index]`. Each attempt starts after `delay`, and runs until it fails.
+pub(crate) async fn connect_with_retries<N: Network>(
+    network: &N,
+    members: &[Member],
+    index: usize,
+    delay: Duration,
+) -> (usize, N::Socket) {
+    loop {
+        sleep(delay).await;
+        if let Ok(socket) = network.connect_socket(&members[index]).await {
+            return (index, socket);
         }
     }
 }

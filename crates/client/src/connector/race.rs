@@ -8,6 +8,7 @@ use std::pin::Pin;
 use std::time::Duration;
 
 use freshledger_protocol::Member;
+use freshledger_transport::find_pending_step;
 use futures_util::StreamExt;
 use futures_util::future::{MaybeDone, maybe_done};
 use futures_util::stream::FuturesUnordered;
@@ -103,7 +104,12 @@ impl Race<'_> {
             pending.extend(next_rank);
             connects.extend(next_rank.map(connect));
         }
-        let (rank, mut handshake, connect_time) = best?;
+        let Some((rank, mut handshake, connect_time)) = best else {
+            for member in pending.into_iter().map(|rank| self.get_member(rank)) {
+                report_failure(member, find_pending_step(&member.address).build_timeout_error());
+            }
+            return None;
+        };
         let finish_handshake = async move {
             handshake.as_mut().await;
             handshake.as_mut().take_output().expect("the handshake has finished")

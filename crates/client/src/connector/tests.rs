@@ -1,6 +1,7 @@
 //! A herd in zone `a` connects over a simulated network, on virtual time.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use freshledger_protocol::PublicKey;
 use tokio::time::sleep;
@@ -21,6 +22,8 @@ enum NodeState {
     BacklogFull,
     /// Takes 300 ms for a handshake.
     Overloaded,
+    /// Takes 3 s for a connect, and as long for a handshake.
+    HighLatency,
 }
 use NodeState::*;
 
@@ -57,7 +60,11 @@ impl Network for SimulatedNetwork {
         if state == DropsPackets || (state == BacklogFull && is_early) {
             std::future::pending::<()>().await;
         }
-        let round_trip = if member.zone == "a" { Duration::ZERO } else { self.zone_round_trip };
+        let round_trip = match state {
+            HighLatency => Duration::from_secs(3),
+            _ if member.zone == "a" => Duration::ZERO,
+            _ => self.zone_round_trip,
+        };
         sleep(round_trip).await;
         if state == RefusesConnections {
             return Err(io::ErrorKind::ConnectionRefused.into());
@@ -93,7 +100,7 @@ fn build_permutation(mut index: usize) -> Vec<Member> {
             id: NodeId(id as u32),
             public_key: PublicKey([0; 32]),
             zone: zone.to_owned(),
-            address: String::new(),
+            address: "127.0.0.1:1".to_owned(),
             peer_address: String::new(),
         };
         members.insert(index % (id + 1), member);
@@ -185,4 +192,16 @@ async fn failing_handshakes_back_off_and_are_reported() {
     let connect = connect_to_any(&network, &members, |_, _| {}, || is_reported.set(true));
     assert!(timeout(Duration::from_secs(1), connect).await.is_err());
     assert!(is_reported.get() && network.handshake_count.get() <= 35);
+}
+
+#[tokio::test(start_paused = true)]
+async fn connect_that_outlasts_every_race_completes_and_its_late_steps_are_reported() {
+    let states = [DropsPackets, HighLatency, DropsPackets, HighLatency, HighLatency];
+    let (network, members) = (SimulatedNetwork::new(states, 2), build_permutation(0));
+    let reports = RefCell::new(BTreeSet::new());
+    let report = |_: &Member, error: io::Error| _ = reports.borrow_mut().insert(error.to_string());
+    let connect = connect_to_any(&network, &members, report, || {});
+    timeout(Duration::from_secs(8), connect).await.unwrap();
+    let expected = ["the TCP connect timed out", "the TLS handshake timed out"];
+    assert_eq!(Vec::from_iter(reports.take()), expected);
 }

@@ -262,11 +262,16 @@ impl Pool {
         }
     }
 
-    /// Returns whether a connection was added.
+    /// Returns whether the connector has finished.
     pub(super) fn poll_connector(&mut self, context: &mut Context<'_>) -> bool {
         let Some(connector) = &mut self.connector else { return false };
         let Poll::Ready((node, stream)) = connector.future.as_mut().poll(context) else {
             return false;
+        };
+        let manifest = self.shared.get_manifest();
+        let Ok(connection) = Connection::new(stream, &self.shared.credential, &manifest) else {
+            self.connector = None;
+            return true;
         };
         let connect_time = connector.started_at.elapsed();
         let member = self.manifest.cells[self.cell_index].find_member(node);
@@ -274,7 +279,7 @@ impl Pool {
             .and_then(|member| wait_until_unreachable(member.address.clone(), connect_time));
         self.coordinators.push(Coordinator {
             node,
-            connection: Connection::new(stream, &self.shared.credential),
+            connection,
             connect_time,
             received_at: Instant::now(),
             is_silent: false,

@@ -134,6 +134,17 @@ impl Cluster {
         self.manifest = sign_manifest(&self.root_key, manifest);
     }
 
+    /// Gives new clients a manifest in which node 6 has replaced node 1 at the same address, where
+    /// node 1 still listens. Returns that address.
+    pub(crate) fn retire_first_node(&mut self) -> String {
+        let (retired, id) = (self.manifest.cells[0].members[0].clone(), NodeId(6));
+        let public_key = derive_node_key(id).public_key();
+        let successor = Member { id, public_key, ..retired.clone() };
+        let manifest = self.manifest.replace_member(retired.id, successor).unwrap();
+        self.manifest = sign_manifest(&self.root_key, manifest);
+        retired.address
+    }
+
     fn spawn_nodes(&self, listeners: Vec<TcpListener>) {
         for (node, listener) in (1..).map(NodeId).zip(listeners) {
             let identity = TlsIdentity::issue(&self.root_key, node, CERTIFICATE_VALIDITY_DEFAULT);

@@ -215,3 +215,36 @@ async fn seed_leads_to_the_manifest_when_every_member_is_gone() {
     check_access(&client).await.unwrap();
     assert_eq!(client.fetch_manifest(NodeId(2)).await, Ok(manifest));
 }
+
+#[tokio::test]
+async fn retired_node_gets_no_credential_as_a_seed_or_at_its_successors_address() {
+    let mut cluster = Cluster::start(1).await;
+    let retired_address = cluster.retire_first_node();
+    // A request follows the credential in the same write.
+    let mut requests = cluster.intercept_requests(|exchange| exchange.node == NodeId(1));
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = cluster.write_config(directory.path());
+    config.seeds.push(retired_address);
+    // An unknown coordinator makes the client ask every member and seed for its manifest.
+    let options = freshledger_client::ClientOptions { coordinator: Some(NodeId(7)), ..OPTIONS };
+    let error = Client::open(&config, options).await.unwrap_err();
+    assert!(error.to_string().contains("7 is not a member in manifest 2"), "{error}");
+    for node in [NodeId(1), NodeId(6)] {
+        cluster.create_client().get_node_status(node).await.unwrap_err();
+    }
+    assert!(requests.try_recv().is_err(), "the retired node received a request");
+}
+
+#[tokio::test]
+async fn client_adopts_a_retirement_that_another_process_stored_in_the_head_file() {
+    let mut cluster = Cluster::start(1).await;
+    let directory = tempfile::tempdir().unwrap();
+    let config = cluster.write_config(directory.path());
+    let client = Client::open(&config, OPTIONS).await.unwrap();
+    cluster.retire_first_node();
+    let heads = cluster.build_parts(CredentialRole::Reader).heads;
+    std::fs::write(&config.head_file, heads.to_json()).unwrap();
+    check_access(&client).await.unwrap();
+    client.flush().await.unwrap();
+    assert_eq!(client.manifest().find_node_cell(NodeId(1)), None);
+}

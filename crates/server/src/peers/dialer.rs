@@ -1,15 +1,22 @@
 //! Finds peers in the manifest and connects to them.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshledger_protocol::{Member, NodeId};
-use freshledger_transport::{NodeTls, TlsStream};
+use freshledger_transport::{NodeTls, TlsStream, resolve_address};
+use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
+use tokio::time::{Instant, timeout};
 
-use super::{CONNECT_TIMEOUT, Purpose};
+use super::Purpose;
 use crate::manifest_store::ManifestStore;
 use crate::shards::{ConnectFuture, PeerConnector};
+
+/// Short, because a peer in a zone that drops packets delays a transfer's attempt at the next peer.
+const TRANSFER_CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct PeerDialer {
@@ -17,6 +24,8 @@ pub(crate) struct PeerDialer {
     pub(crate) cell_index: usize,
     pub(crate) manifests: Arc<ManifestStore>,
     pub(crate) tls: NodeTls,
+    /// How long TCP and TLS took for the last connection to each peer.
+    pub(crate) connect_times: Arc<Mutex<HashMap<NodeId, Duration>>>,
 }
 
 impl PeerDialer {
@@ -39,13 +48,13 @@ impl PeerDialer {
         let member = self
             .find_member(peer)
             .ok_or_else(|| io::Error::other(format!("node {peer} is not a member of this cell")))?;
-        let open = async {
-            let mut stream = self.tls.connect_peer(&member.peer_address, peer).await?;
-            stream.write_all(&purpose.to_preamble()).await?;
-            stream.flush().await?;
-            Ok(stream)
-        };
-        tokio::time::timeout(CONNECT_TIMEOUT, open).await?
+        resolve_address(&member.peer_address).await?;
+        let started_at = Instant::now();
+        let mut stream = self.tls.connect_peer(&member.peer_address, peer).await?;
+        self.connect_times.lock().insert(peer, started_at.elapsed());
+        stream.write_all(&purpose.to_preamble()).await?;
+        stream.flush().await?;
+        Ok(stream)
     }
 }
 
@@ -58,8 +67,13 @@ impl PeerConnector for PeerDialer {
 
     fn connect(&self, peer: NodeId) -> ConnectFuture {
         let dialer = self.clone();
-        Box::pin(
-            async move { Ok(Box::new(dialer.open_stream(peer, Purpose::Transfer).await?) as _) },
-        )
+        let connect_time = self.connect_times.lock().get(&peer).copied().unwrap_or_default();
+        let connect_timeout = TRANSFER_CONNECT_TIMEOUT_MIN + 2 * connect_time;
+        Box::pin(async move {
+            let open = timeout(connect_timeout, dialer.open_stream(peer, Purpose::Transfer));
+            let reason = format!("no connection to node {peer} within {connect_timeout:?}");
+            let stream = open.await.map_err(|_| io::Error::new(io::ErrorKind::TimedOut, reason))?;
+            Ok(Box::new(stream?) as _)
+        })
     }
 }

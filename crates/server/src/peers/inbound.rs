@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use freshledger_protocol::NodeId;
 use freshledger_replica::consensus::PEER_FRAME_BYTES_MAX;
-use freshledger_transport::{FrameReader, TlsStream};
+use freshledger_transport::{ConnectStep, FrameReader, TlsStream};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 
-use super::{CONNECT_TIMEOUT, PeerDialer, Purpose};
+use super::{PeerDialer, Purpose};
 use crate::context::NodeContext;
 use crate::core_loop::Event;
 use crate::listener::accept_connection;
@@ -48,7 +48,8 @@ async fn serve_peer(
         let (peer, mut stream) = context.tls.accept_peer(stream).await?;
         stream.read_exact(&mut preamble).await.map(|_| (peer, stream))
     };
-    let (peer, stream) = tokio::time::timeout(2 * CONNECT_TIMEOUT, accept).await??;
+    let (peer, stream) =
+        tokio::time::timeout(ConnectStep::Handshake.get_timeout(), accept).await??;
     if preamble == Purpose::Frames.to_preamble() {
         // The core decides whose frames count, because it knows the voters of every epoch.
         return read_frames(peer, stream, context).await;

@@ -7,14 +7,10 @@ mod dialer;
 mod inbound;
 mod outbound;
 
-use std::time::Duration;
-
 pub(crate) use dialer::PeerDialer;
 pub(crate) use inbound::accept_peers;
 pub(crate) use outbound::PeerLinks;
 
-/// Covers TCP, TLS and the preamble. It is short so that a healed partition is noticed quickly.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The version of the peer protocol: the first byte on a connection.
 const PEER_PROTOCOL_VERSION: u8 = 1;
 

@@ -21,8 +21,6 @@ use super::{TransferError, TransferStream};
 use crate::shards::context::Context;
 use crate::shards::shard::Shard;
 
-/// Short, because a peer in a zone that drops packets delays the attempt at the next peer.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Allows for a source that reads a whole chunk from a busy disk. It is below the pin's timeout.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -194,9 +192,8 @@ impl<'a> PeerClient<'a> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
-                let (reader, writer) = tokio::io::split(
-                    timeout(CONNECT_TIMEOUT, self.context.peers.connect(self.peer)).await??,
-                );
+                let (reader, writer) =
+                    tokio::io::split(self.context.peers.connect(self.peer).await?);
                 Connection {
                     reader: FrameReader::new(reader, RESPONSE_BYTES_MAX),
                     writer: FrameWriter::new(writer),

@@ -36,7 +36,8 @@ pub(crate) trait PeerConnector: Send + Sync {
     /// Returns the current members of the cell, without this node.
     fn list_peers(&self) -> Vec<NodeId>;
 
-    /// Opens a connection whose other end `peer` passes to `Shards::serve_transfer`.
+    /// Opens a connection whose other end `peer` passes to `Shards::serve_transfer`. It has its
+    /// own timeout.
     fn connect(&self, peer: NodeId) -> ConnectFuture;
 }
 
