@@ -73,12 +73,12 @@ def test_groups_and_accounts(agent, document):
 
 
 def test_listed_link_hash_revokes_but_does_not_open(agent, document):
-    agent.post("/v1/grant", document=document, principal="link:secret", role="viewer")
+    agent.post("/v1/grant", document=document, principal="link:secret-0123456789", role="viewer")
     (entry,) = agent.post("/v1/acl", document=document)["entries"]
-    assert agent.get_decision(document, "link:secret") == "allowed"
+    assert agent.get_decision(document, "link:secret-0123456789") == "allowed"
     agent.post("/v1/check", 400, document=document, principal=entry["principal"])
     agent.post("/v1/revoke", document=document, principal=entry["principal"])
-    assert agent.get_decision(document, "link:secret") == "denied"
+    assert agent.get_decision(document, "link:secret-0123456789") == "denied"
 
 
 def test_null_if_version_is_a_condition(agent, document):

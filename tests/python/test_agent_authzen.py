@@ -45,7 +45,7 @@ def test_unknown_entity_is_denied_even_on_a_public_document(agent, document, ove
     assert agent.post(EVALUATION, **build_evaluation(document) | override) == denial
 
 
-@pytest.mark.parametrize("principal", ["service:s", "group:g", "link:token", "anyone"])
+@pytest.mark.parametrize("principal", ["service:s", "group:g", "link:0123456789abcdef", "anyone"])
 def test_subject_types_and_document_states(agent, document, principal):
     subject_type, _, subject_id = principal.partition(":")
     request = build_evaluation(document) | {"subject": {"type": subject_type, "id": subject_id}}

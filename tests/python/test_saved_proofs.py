@@ -23,9 +23,9 @@ WRITES = """
     grant direct service:indexer viewer
     grant direct user:revoked owner
     revoke direct user:revoked
-    grant direct link:secret-token commenter
-    grant direct link:revoked-token viewer
-    revoke direct link:revoked-token
+    grant direct link:secret-token-0123 commenter
+    grant direct link:revoked-token-0123 viewer
+    revoke direct link:revoked-token-0123
     grant résumé-文書 user:zoë owner
     grant public anyone viewer
     grant public user:ann owner
@@ -51,8 +51,8 @@ CASES = {
     "direct user:ann": Decision("allowed", "editor"),
     "direct service:indexer": Decision("allowed", "viewer"),
     "direct user:revoked": Decision("denied"),
-    "direct link:secret-token": Decision("allowed", "commenter"),
-    "direct link:revoked-token": Decision("denied"),
+    "direct link:secret-token-0123": Decision("allowed", "commenter"),
+    "direct link:revoked-token-0123": Decision("denied"),
     "direct anyone": Decision("denied"),
     "résumé-文書 user:zoë": Decision("allowed", "owner"),
     "public anyone": Decision("allowed", "viewer"),
@@ -118,7 +118,7 @@ def test_proof_supports_only_the_expected_decision(save_proof, case):
     "case",
     [
         "public user:bob",
-        "direct link:secret-token",
+        "direct link:secret-token-0123",
         "public user:deleted",
         "trashed user:ann",
         "deleted user:ann",

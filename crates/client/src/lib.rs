@@ -22,8 +22,8 @@ mod statistics;
 mod throttle;
 
 pub use api::{
-    LeafPage, ListedEntry, Listing, ObjectSummary, Receipt, Restored, WriteRequest, load_cursor,
-    save_cursor,
+    LeafPage, ListedEntry, Listing, ObjectSummary, Receipt, Restored, TargetStatus, WriteRequest,
+    load_cursor, save_cursor,
 };
 pub use client::{Client, ClientParts};
 pub use config::{ClientConfig, ClientOptions};

@@ -7,8 +7,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, ObjectKey, ObjectStatus, Principal, RequestId, Write,
-    WriteBody,
+    DocumentChange, GroupChange, Identifier, LinkHash, ObjectKey, ObjectStatus, Principal,
+    RequestId, Write, WriteBody,
 };
 
 use crate::model::{
@@ -32,7 +32,7 @@ impl Namespace {
             _ if slot < ACCOUNT_COUNT => Principal::User(build_identifier(slot)),
             _ if slot < ANYONE_SLOT => Principal::Group(build_identifier(slot - FIRST_GROUP_SLOT)),
             ANYONE_SLOT => Principal::Anyone,
-            _ => Principal::Link([slot; 32]),
+            _ => Principal::Link(LinkHash::from_listed([slot; 32]).assume_validated()),
         }
     }
 

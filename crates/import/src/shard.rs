@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering;
 use freshledger_client::{Client, Error as ClientError, ProvenLeaf, Receipt};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::{
-    DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Read, Rejection, RequestId, Role,
-    ShardId, Write, WriteBody,
+    DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Principal, Read, Rejection,
+    RequestId, Role, ShardId, Write, WriteBody,
 };
 
 use crate::history::visit_histories;
@@ -288,7 +288,11 @@ fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingR
 
 fn build_write(rows: &[PendingRow], base_size: u64) -> Write {
     let build_grant = |PendingRow { row, .. }: &PendingRow| {
-        DocumentChange::Grant(row.key.decode_fields().1, row.role.expect("a row has a role"))
+        let grantee = match row.key.decode_fields().1 {
+            Principal::Link(link) => Principal::Link(link.assume_validated()),
+            grantee => grantee,
+        };
+        DocumentChange::Grant(grantee, row.role.expect("a row has a role"))
     };
     let document = rows[0].row.key.decode_fields().0;
     let body = WriteBody::Document { document, changes: rows.iter().map(build_grant).collect() };

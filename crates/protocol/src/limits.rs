@@ -15,6 +15,8 @@ pub const WINDOW_MAX: u64 = 1 << 24;
 
 /// Bytes of UTF-8 in an identifier.
 pub const IDENTIFIER_BYTES_MAX: usize = 256;
+/// Bytes in the token of a new link grant.
+pub const LINK_TOKEN_BYTES_MIN: usize = 16;
 /// Changes in one atomic write.
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Group grants on one document. Every check of the document proves all of them.

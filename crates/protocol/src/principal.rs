@@ -8,9 +8,8 @@ use freshledger_merkle::Hash;
 use hex::FromHex;
 use sha2::{Digest, Sha256};
 
-use crate::{Identifier, InputError};
+use crate::{Identifier, InputError, LinkHash};
 
-const LINK_DOMAIN: &[u8] = b"freshledger/v1/link\0";
 const LISTED_LINK_PREFIX: &str = "link:sha256:";
 
 /// The subject of a grant or a check.
@@ -26,7 +25,7 @@ pub enum Principal {
     /// A program's account.
     Service(Identifier),
     /// The bearer of a link, identified by the hash of its token.
-    Link(Hash),
+    Link(LinkHash),
     /// The members of a group.
     Group(Identifier),
 }
@@ -37,11 +36,21 @@ impl Principal {
     /// Never use this for a check. A listed hash is not a secret, so it must not open a document.
     pub fn parse_listed(text: &str) -> Result<Self, InputError> {
         let Some(digits) = strip_listed_prefix(text) else { return text.parse() };
-        Hash::from_hex(digits).map(Self::Link).map_err(|_| {
+        Hash::from_hex(digits).map(LinkHash::from_listed).map(Self::Link).map_err(|_| {
             let reason =
                 format!("expected exactly 64 hexadecimal digits after {LISTED_LINK_PREFIX}");
             InputError::new("principal", reason)
         })
+    }
+
+    /// Fails for a link whose token is too short to be granted.
+    ///
+    /// The client applies this to every grant. Call it to refuse a batch before any of it is sent.
+    pub fn validate_grantee(&self) -> Result<(), InputError> {
+        match self {
+            Self::Link(link) if !link.is_listed() => link.validate_new_grant(),
+            _ => Ok(()),
+        }
     }
 
     /// Parses `user:ID` or `service:ID`.
@@ -61,7 +70,7 @@ impl Principal {
             Self::Anyone => (0, &[]),
             Self::User(id) => (1, id.as_str().as_bytes()),
             Self::Service(id) => (2, id.as_str().as_bytes()),
-            Self::Link(hash) => (3, hash),
+            Self::Link(hash) => (3, hash.as_bytes()),
             Self::Group(id) => (4, id.as_str().as_bytes()),
         };
         Sha256::new().chain_update([tag]).chain_update(id).finalize().into()
@@ -89,10 +98,7 @@ impl FromStr for Principal {
                 "principal",
                 "expected the link's token, found its listed hash",
             )),
-            Some(("link", token)) => {
-                let hasher = Sha256::new_with_prefix(LINK_DOMAIN);
-                Ok(Self::Link(hasher.chain_update(parse_id(token)?.as_str()).finalize().into()))
-            }
+            Some(("link", token)) => Ok(Self::Link(LinkHash::from_token(&parse_id(token)?))),
             // The value is not quoted, because a mistyped link is still a secret.
             _ => Err(InputError::new(
                 "principal",
@@ -108,7 +114,9 @@ impl fmt::Display for Principal {
             Self::Anyone => formatter.write_str("anyone"),
             Self::User(id) => write!(formatter, "user:{id}"),
             Self::Service(id) => write!(formatter, "service:{id}"),
-            Self::Link(hash) => write!(formatter, "{LISTED_LINK_PREFIX}{}", hex::encode(hash)),
+            Self::Link(hash) => {
+                write!(formatter, "{LISTED_LINK_PREFIX}{}", hex::encode(hash.as_bytes()))
+            }
             Self::Group(id) => write!(formatter, "group:{id}"),
         }
     }

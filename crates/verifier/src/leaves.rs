@@ -14,6 +14,8 @@ pub struct WriteReceipt {
     pub leaf_index: u64,
     /// The outcome in that leaf.
     pub outcome: Outcome,
+    /// Whether that leaf is the first one of its object.
+    pub is_first_write: bool,
 }
 
 /// A leaf that is proven to be in a certified log.
@@ -87,8 +89,14 @@ impl IncludedLeaves {
         let bytes =
             self.find_leaf(leaf_index).ok_or(InvalidProof::MissingLeaf(shard, leaf_index))?;
         match decode::<Leaf>(bytes)?.content {
-            LeafContent::Write { write, outcome, .. } if write == *expected => {
-                Ok(WriteReceipt { leaf_index, outcome })
+            LeafContent::Write { write, outcome, previous_leaf_index, .. }
+                if write == *expected =>
+            {
+                Ok(WriteReceipt {
+                    leaf_index,
+                    outcome,
+                    is_first_write: previous_leaf_index.is_none(),
+                })
             }
             _ => Err(InvalidProof::WriteMismatch(shard)),
         }

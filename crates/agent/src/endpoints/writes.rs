@@ -112,7 +112,7 @@ struct WriteOutput {
 }
 
 impl From<Receipt> for WriteOutput {
-    fn from(Receipt { is_changed, shard, leaf_index, size }: Receipt) -> Self {
+    fn from(Receipt { is_changed, shard, leaf_index, size, .. }: Receipt) -> Self {
         Self { changed: is_changed, shard, leaf_index, size }
     }
 }

@@ -104,14 +104,13 @@ pub(crate) fn submit_write(
     if let Some(ExpectedVersion(version)) = condition.if_version {
         request = request.if_version(version);
     }
-    let Receipt { shard, leaf_index, size, is_changed } =
+    let Receipt { shard, leaf_index, size, is_changed, target } =
         client.run_operation(async |client| Ok(client.write(request).await?))?;
     let text = if is_changed {
         format!("saved (shard {shard}, version {leaf_index})")
     } else {
         format!("saved, no change (shard {shard}, leaf {leaf_index})")
     };
-    let json =
-        json!({ "changed": is_changed, "shard": shard, "leaf_index": leaf_index, "size": size });
+    let json = json!({ "changed": is_changed, "shard": shard, "leaf_index": leaf_index, "size": size, "target": target });
     Ok(Report::new(text, json))
 }

@@ -63,8 +63,8 @@ fn groups_and_accounts() {
 #[test]
 fn link_token_is_never_printed_and_its_hash_only_revokes() {
     let cluster = TestCluster::start();
-    cluster.run_successfully("grant plan link:s3cret viewer");
-    let check = cluster.run_successfully("check plan link:s3cret");
+    cluster.run_successfully("grant plan link:s3cret-0123456789 viewer");
+    let check = cluster.run_successfully("check plan link:s3cret-0123456789");
     let acl = cluster.run_successfully("acl plan");
     let mistyped = cluster.run_json("check plan lnk:s3cret").expect_code(2);
     assert!(!format!("{check} {acl} {mistyped:?}").contains("s3cret"));
@@ -73,7 +73,7 @@ fn link_token_is_never_printed_and_its_hash_only_revokes() {
     let hash = acl["entries"][0]["principal"].as_str().unwrap();
     cluster.run_json(&format!("check plan {hash}")).expect_error(2, "listed hash");
     cluster.run_successfully(&format!("revoke plan {hash}"));
-    assert_eq!(cluster.check_access("plan link:s3cret"), "denied");
+    assert_eq!(cluster.check_access("plan link:s3cret-0123456789"), "denied");
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn logs_metrics_and_errors_hold_no_secret_and_no_identifier() {
     let enable_tracing = |command: &mut Command| _ = command.env("FRESHLEDGER_LOG", "trace");
     cluster.start_nodes(&[NODE], cluster.launcher(), enable_tracing).unwrap();
     cluster.start_stopped_nodes().unwrap();
-    cluster.run_successfully("grant private-document link:private-token viewer --node 1");
+    cluster.run_successfully("grant private-document link:private-token-0123 viewer --node 1");
     cluster.run_json("delete private-document --node 1 --config reader.toml").expect_code(2);
     cluster.run_successfully("credential revoke writer --dir .");
     cluster.wait_until_unauthorized("heads --node 1");

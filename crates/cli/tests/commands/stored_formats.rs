@@ -166,8 +166,8 @@ fn write_records(cluster: &TestCluster) {
     cluster.write_file("documents.txt", "plan\npublic\ndraft\nobsolete\nimported\n");
     cluster.run_command("credential issue leaked --role writer --dir .").expect_code(0);
     cluster.run_script(
-        "grant plan user:alice owner; grant plan group:staff editor; grant plan link:token viewer; \
-         grant plan service:indexer commenter; grant public anyone viewer; \
+        "grant plan user:alice owner; grant plan group:staff editor; \
+         grant plan link:0123456789abcdef viewer; grant plan service:indexer commenter; grant public anyone viewer; \
          group add group:staff user:bob; group add group:staff user:carol; \
          group remove group:staff user:carol; trash plan; untrash plan; untrash plan; trash draft; \
          grant obsolete user:bob owner; import table.csv; credential revoke leaked --dir .",
@@ -207,7 +207,7 @@ fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
         ("heads", 0),
         ("acl plan", 0),
         ("check plan user:bob --role editor", 0),
-        ("check plan link:token", 0),
+        ("check plan link:0123456789abcdef", 0),
         ("check plan user:alice", 1),
         ("check plan user:carol", 1),
         ("check public user:dave", 1),

@@ -2,10 +2,12 @@
 
 mod checks;
 mod heads;
+mod link_grants;
 mod listings;
 mod nodes;
 mod proofs;
 mod reads;
+mod target;
 mod write_pipeline;
 mod writes;
 
@@ -13,6 +15,7 @@ pub use checks::Restored;
 pub use heads::{load_cursor, save_cursor};
 pub use listings::{ListedEntry, Listing};
 pub use reads::{LeafPage, ObjectSummary};
+pub use target::TargetStatus;
 pub use writes::{Receipt, WriteRequest};
 
 /// Returns the results of a batch in which every item has finished.

@@ -19,7 +19,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
-use super::{Receipt, WriteRequest, unwrap_results, unwrap_single};
+use super::{Receipt, TargetStatus, WriteRequest, unwrap_results, unwrap_single};
 use crate::call::Scope;
 use crate::client::CallerCheck;
 use crate::job::{Output, Work, count_bytes};
@@ -45,6 +45,7 @@ struct Decided {
     leaf_index: u64,
     outcome: Outcome,
     size: u64,
+    is_first_write: bool,
 }
 
 /// The writes of one call.
@@ -61,6 +62,11 @@ impl<'a> WritePipeline<'a> {
 
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
+        if let Some(error) =
+            self.scope.find_link_errors(std::slice::from_ref(&request)).await.remove(&0)
+        {
+            return Err(error);
+        }
         unwrap_single(self.write_to_shard(shard, [(0, request)].into()).await).1
     }
 
@@ -70,8 +76,9 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
         let mut queues: BTreeMap<ShardId, VecDeque<IndexedRequest>> = BTreeMap::new();
+        let mut link_errors = self.scope.find_link_errors(&requests).await;
         for (index, request) in requests.into_iter().enumerate() {
-            match self.validate_write(&request) {
+            match link_errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
                 Ok(shard) => queues.entry(shard).or_default().push_back((index, request)),
                 Err(error) => results[index] = Some(Err(error)),
             }
@@ -107,7 +114,7 @@ impl<'a> WritePipeline<'a> {
             let base_age_max = if has_backed_off { Duration::ZERO } else { BASE_AGE_MAX };
             let decisions = self.decide_chunk(shard, &chunk, base_age_max).await;
             for ((index, request), decision) in chunk.into_iter().zip(decisions).rev() {
-                match build_result(shard, decision, request.identity.is_none()) {
+                match build_result(shard, &request.body, decision, request.identity.is_none()) {
                     Some(result) => results.push((index, result)),
                     None => queue.push_front((index, request)),
                 }
@@ -154,7 +161,12 @@ impl<'a> WritePipeline<'a> {
             Err(error) => return fail_all(error),
         };
         let decisions = receipts.iter().map(|receipt| {
-            receipt.map(|it| Decided { leaf_index: it.leaf_index, outcome: it.outcome, size })
+            receipt.map(|it| Decided {
+                leaf_index: it.leaf_index,
+                outcome: it.outcome,
+                size,
+                is_first_write: it.is_first_write,
+            })
         });
         if receipts.iter().all(Option::is_some) {
             return decisions.map(Ok).collect();
@@ -220,7 +232,12 @@ impl<'a> WritePipeline<'a> {
                 if let LeafContent::Write { write: logged, outcome, .. } = decoded.content
                     && logged == *write
                 {
-                    return Ok(Some(Decided { leaf_index: leaf.index, outcome, size }));
+                    return Ok(Some(Decided {
+                        leaf_index: leaf.index,
+                        outcome,
+                        size,
+                        is_first_write: next_index.is_none(),
+                    }));
                 }
             }
         }
@@ -280,16 +297,20 @@ fn build_writes(chunk: &[IndexedRequest], base_size: u64, seed: [u8; 32]) -> Vec
 /// Returns the caller's result for `decision`, or `None` if the write is to be reissued.
 fn build_result(
     shard: ShardId,
+    body: &WriteBody,
     decision: Result<Option<Decided>, Error>,
     may_reissue: bool,
 ) -> Option<Result<Receipt, Error>> {
-    let Decided { leaf_index, outcome, size } = match decision {
+    let Decided { leaf_index, outcome, size, is_first_write } = match decision {
         Ok(Some(decided)) if decided.outcome != Outcome::Rejected(Rejection::StaleBase) => decided,
         Ok(_) => return (!may_reissue).then_some(Err(Error::Rejected(Rejection::StaleBase))),
         Err(error) => return Some(Err(error)),
     };
+    let target = TargetStatus::new(body, outcome, is_first_write);
     Some(match outcome {
         Outcome::Rejected(rejection) => Err(Error::Rejected(rejection)),
-        _ => Ok(Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed }),
+        _ => {
+            Ok(Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed, target })
+        }
     })
 }

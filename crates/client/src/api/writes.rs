@@ -7,7 +7,7 @@ use freshledger_protocol::{
 use serde::Serialize;
 
 use super::write_pipeline::WritePipeline;
-use crate::{Client, Error};
+use crate::{Client, Error, TargetStatus};
 
 /// One atomic write to one object.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -52,6 +52,8 @@ pub struct Receipt {
     pub size: u64,
     /// `false` if the object already was as the write demands.
     pub is_changed: bool,
+    /// Whether the ledger knew what the write names.
+    pub target: TargetStatus,
 }
 
 impl Client {

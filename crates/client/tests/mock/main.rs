@@ -6,5 +6,6 @@ mod failover;
 mod head_store;
 mod ledger;
 mod scheduling;
+mod targets;
 mod verification;
 mod writes;

@@ -123,12 +123,12 @@ fn parse_json_line(line_number: u64, line: &str) -> Result<Row, ImportError> {
 
 fn parse_row(line_number: u64, [document, principal, role]: [&str; 3]) -> Result<Row, ImportError> {
     let parse_fields = || {
-        Ok(Row {
-            line_number,
-            document: Identifier::parse("document", document)?,
-            principal: Principal::parse_listed(principal)?,
-            role: role.trim().parse()?,
-        })
+        let document = Identifier::parse("document", document)?;
+        let principal = Principal::parse_listed(principal)?;
+        if let Principal::Link(link) = &principal {
+            link.validate_new_grant()?;
+        }
+        Ok(Row { line_number, document, principal, role: role.trim().parse()? })
     };
     parse_fields().map_err(|error: InputError| ImportError::at_line(line_number, error))
 }

@@ -158,7 +158,8 @@ enum Operation {
 
 fn generate_body() -> impl Strategy<Value = WriteBody> {
     let accounts = vec![build_user(0), Principal::Service(build_id(0))];
-    let others = vec![Principal::Anyone, Principal::Group(build_id(0)), Principal::Link([0; 32])];
+    let others =
+        vec![Principal::Anyone, Principal::Group(build_id(0)), "link:token".parse().unwrap()];
     let (principal, account) = (select([accounts.clone(), others].concat()), select(accounts));
     let document_change = prop_oneof![
         40 => (principal.clone(), select(&Role::ALL[..])).prop_map(|(principal, role)| DocumentChange::Grant(principal, role)),
