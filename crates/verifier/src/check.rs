@@ -1,27 +1,31 @@
 //! Computes a check's decision from proven records.
 //!
-//! The first step reads the document and the account. If a group could raise the role, each later
-//! step reads the document again, and the principal's membership of those groups.
+//! The first step reads the document and the account. A check ends once all of this is true:
 //!
-//! An allow through a group needs an instant during the check at which the document's state and the
-//! membership both held. A membership holds without interruption from the time that its
-//! `added_index` is certified until at least the time that the nonce which proves it is sent. So
-//! either of these suffices, where `previous` is the document's read in the step before:
+//! 1. It has read the principal's membership of every group that could raise the role.
+//! 2. The decision is that of the newest read of each record.
+//! 3. For an allow, a state of the document that gives this role, the active account and any
+//!    membership that the role needs held at one instant, as [`crate::interval`] proves. That state
+//!    is the newest, or the one that it replaced in this step.
 //!
-//! - The client knew a head above `added_index` before it sent the nonce of `previous`. Then the
-//!   membership held throughout that read, however often the document or the group is written.
-//! - It knew such a head before it sent this step's nonces, and the document still has the version
-//!   of `previous`. Then both held when the first of those nonces was sent.
+//! A further step reads the account, the unread groups, and the records whose intervals are too
+//! short for rule 3. The second step of a group check also repeats the document's read in advance,
+//! because a restoring client learns the groups' heads only during the first.
 //!
-//! Each step makes the group's head known, so the first rule ends a check in at most four steps
-//! unless the principal's own memberships, or the grants to its groups, keep changing meanwhile.
+//! Rule 2 cannot starve on a document that is written all the time. A new state of the document
+//! causes reads of the other records only, and the state stays the newest proven one meanwhile.
+//! After the second step, the document is read again only for a membership that may have started
+//! after its last read, and so at most once for each membership. A check therefore takes at most two
+//! steps without groups, and four with them. Only a membership that is first proven after the second
+//! step adds more, at most two, and one that ends meanwhile may pass the role to another group.
 
 use freshledger_protocol::{
-    Entry, EntryPosition, Identifier, Nonce, ObjectKey, ObjectStatus, Principal, Read, Role,
-    ShardId, Version,
+    EntryPosition, Identifier, Nonce, ObjectKey, Principal, Read, Role, ShardId, Version,
 };
 
-use crate::ProvenRead;
+use crate::access_records::AccessRecords;
+use crate::interval::list_reads_to_repeat;
+use crate::{BrokenVariant, ProvenRead};
 
 /// Whether a principal may access a document.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -78,16 +82,24 @@ pub struct CheckResult {
     pub nonce: Nonce,
 }
 
+impl CheckResult {
+    pub(crate) fn new(decision: Decision, document: &ProvenRead, nonce: Nonce) -> Self {
+        let (shard, size, version) = (document.shard(), document.size(), document.version());
+        Self { decision, shard, size, version, nonce }
+    }
+}
+
 /// One check in progress. Perform [`Self::reads`] and pass the results to [`Self::handle_reads`]
 /// until that returns the result.
 #[derive(Debug, Clone)]
 pub struct Check {
     principal: Principal,
     position: EntryPosition,
-    /// The document's read, then the account's or the groups'.
     reads: Vec<Read>,
-    /// The first step's nonce, and the document as the last step read it.
-    previous: Option<(Nonce, ProvenRead)>,
+    /// The nonce of the first read of the document.
+    first_nonce: Option<Nonce>,
+    /// The newest read of each record in the earlier steps.
+    earlier_records: Vec<ProvenRead>,
 }
 
 impl Check {
@@ -100,7 +112,7 @@ impl Check {
         } else {
             vec![access]
         };
-        Self { principal, position, reads, previous: None }
+        Self { principal, position, reads, first_nonce: None, earlier_records: Vec::new() }
     }
 
     /// Returns the reads of the next step. They may run in parallel under different nonces, all
@@ -115,81 +127,47 @@ impl Check {
     /// If `results` do not answer [`Self::reads`] in order.
     pub fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult> {
         assert!(results.iter().map(ProvenRead::read).eq(&self.reads), "results must match reads");
-        let (document, others) = results.split_first().expect("every step reads the document");
-        let nonce = self.previous.as_ref().map_or(document.nonce(), |(nonce, _)| *nonce);
-        let build_result = |decision, read: &ProvenRead| {
-            let (shard, size, version) = (read.shard(), read.size(), read.version());
-            Some(CheckResult { decision, shard, size, version, nonce })
-        };
-        let is_account_deleted = self.previous.is_none()
-            && others.first().is_some_and(|account| account.status() == ObjectStatus::Deleted);
-        match document.status() {
-            ObjectStatus::Deleted => return build_result(Decision::Deleted, document),
-            ObjectStatus::Trashed => return build_result(Decision::Trashed, document),
-            _ if is_account_deleted => return build_result(Decision::Denied, document),
-            ObjectStatus::Active => {}
+        let mut records = AccessRecords::new(&self.principal, &self.earlier_records, results);
+        let nonce = *self.first_nonce.get_or_insert(records.document.nonce());
+        if let Some(decision) = records.decide_by_status() {
+            return Some(CheckResult::new(decision, records.document, nonce));
         }
-        let position = self.position;
-        let group_reads: Vec<Read> = self
-            .list_raising_groups(document)
-            .map(|(group, _)| Read::Entry { object: ObjectKey::for_group(group), position })
-            .collect();
-        // Only accounts can be members of a group.
-        if group_reads.is_empty() || !self.principal.is_account() {
-            return build_result(self.decide_without_groups(document), document);
+        if BrokenVariant::UnvalidatedAccount.is_enabled() {
+            records.account = None;
         }
-        if let Some((_, previous)) = &self.previous
-            && let Some(decision) = self.decide_with_groups(previous, document, others)
+        let unread_groups: Vec<ObjectKey> = records.list_unread_groups().collect();
+        if unread_groups.is_empty()
+            && let (decision, Some(document)) = records.decide_by_grants()
         {
-            return build_result(decision, previous);
+            return Some(CheckResult::new(decision, document, nonce));
         }
-        self.reads.splice(1.., group_reads);
-        self.previous = Some((nonce, document.clone()));
+        self.reads.clear();
+        if self.earlier_records.is_empty() && !unread_groups.is_empty() {
+            self.reads.push(*records.document.read());
+        } else {
+            append_repeated_reads(&records, &mut self.reads);
+        }
+        append_distinct(records.account.map(ProvenRead::read), &mut self.reads);
+        let position = self.position;
+        self.reads.extend(unread_groups.into_iter().map(|object| Read::Entry { object, position }));
+        self.earlier_records = records.clone_reads();
         None
     }
+}
 
-    fn decide_without_groups(&self, document: &ProvenRead) -> Decision {
-        let is_applicable = |entry: &&Entry| {
-            entry.principal == Principal::Anyone || entry.principal == self.principal
-        };
-        let roles = document.entries().iter().filter(is_applicable).filter_map(|entry| entry.role);
-        roles.max().map_or(Decision::Denied, Decision::Allowed)
+/// Appends to `reads` those that must be repeated to validate the grants of the highest role.
+fn append_repeated_reads(records: &AccessRecords<'_>, reads: &mut Vec<Read>) {
+    let document = records.document;
+    let highest_role = records.list_grants(document).map(|grant| grant.role).max();
+    for grant in records.list_grants(document).filter(|grant| Some(grant.role) == highest_role) {
+        append_distinct(list_reads_to_repeat(records.list_records(document, grant)), reads);
     }
+}
 
-    /// Lists the group grants of `document` that exceed the principal's role without groups.
-    fn list_raising_groups<'a>(
-        &self,
-        document: &'a ProvenRead,
-    ) -> impl Iterator<Item = (&'a Identifier, Role)> + use<'a> {
-        let base_role = self.decide_without_groups(document).role();
-        document.entries().iter().filter_map(move |entry| match &entry.principal {
-            Principal::Group(group) if entry.role > base_role => Some((group, entry.role?)),
-            _ => None,
-        })
-    }
-
-    /// Decides on the state `previous`, given the `memberships` of its raising groups. Returns `None`
-    /// if no membership that gives the highest role is proven to have held together with it.
-    fn decide_with_groups(
-        &self,
-        previous: &ProvenRead,
-        current: &ProvenRead,
-        memberships: &[ProvenRead],
-    ) -> Option<Decision> {
-        let groups = self.list_raising_groups(previous).zip(memberships);
-        let candidates = groups.filter_map(|((_, role), membership)| {
-            let added_index = membership.entries().first()?.added_index?;
-            let was_known_before =
-                |read: &ProvenRead| added_index < read.get_known_size(membership.shard());
-            let is_validated = was_known_before(previous)
-                || (current.version() == previous.version()
-                    && was_known_before(current)
-                    && was_known_before(membership));
-            Some((role, is_validated))
-        });
-        match candidates.max() {
-            None => Some(self.decide_without_groups(previous)),
-            Some((role, is_validated)) => is_validated.then_some(Decision::Allowed(role)),
+fn append_distinct<'a>(candidates: impl IntoIterator<Item = &'a Read>, reads: &mut Vec<Read>) {
+    for read in candidates {
+        if !reads.contains(read) {
+            reads.push(*read);
         }
     }
 }

@@ -89,6 +89,9 @@ pub enum InvalidProof {
     /// A proven record or leaf cannot be decoded.
     #[error(transparent)]
     Malformed(#[from] DecodeError),
+    /// A saved check of format version 1 decides on a state that its own last step supersedes.
+    #[error("the last step proves a newer state of the document, which gives another decision")]
+    ContradictedDecision,
     /// A field of a saved file differs from the value that its proofs determine.
     #[error("the field `{0}` does not match the proofs")]
     FieldMismatch(&'static str),

@@ -7,14 +7,18 @@
 //! 2. [`PendingRequest::verify_response`] checks signatures and proofs. Its result is unreadable.
 //! 3. [`HeadTracker::accept_answer`] advances the head and returns the [`CertifiedAnswer`].
 
+mod access_records;
 mod answer;
+mod broken_variant;
 mod certified_head;
 mod check;
 mod error;
 mod file;
 mod fork;
+mod interval;
 mod leaves;
 mod manifest;
+mod membership_check;
 mod quorum;
 mod reads;
 mod request;
@@ -22,6 +26,7 @@ mod request_start;
 mod tracker;
 
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
+pub use broken_variant::BrokenVariant;
 pub use certified_head::CertifiedHead;
 pub use check::{Check, CheckResult, Decision};
 pub use error::{InvalidProof, VerifyError};
@@ -32,6 +37,7 @@ pub use file::{
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
 pub use leaves::{ProvenLeaf, WriteReceipt};
 pub use manifest::TrustedManifest;
+pub use membership_check::MembershipCheck;
 pub use quorum::SignatureCache;
 pub use reads::ProvenRead;
 pub use request::PendingRequest;

@@ -6,24 +6,24 @@ from .borsh import U8, U32, U64
 from .records import Hash, Object, Position, Signature, SignedManifest, Write
 
 
-@dataclass
+@dataclass(frozen=True)
 class HeaderRead:
     object: Object
 
 
-@dataclass
+@dataclass(frozen=True)
 class EntryRead:
     object: Object
     position: Position
 
 
-@dataclass
+@dataclass(frozen=True)
 class AccessRead:
     object: Object
     position: Position
 
 
-@dataclass
+@dataclass(frozen=True)
 class ListRead:
     object: Object
     start: Position

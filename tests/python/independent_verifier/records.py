@@ -98,13 +98,13 @@ class Status(IntEnum):
     DELETED = 2
 
 
-@dataclass
+@dataclass(frozen=True)
 class Object:
     kind: U8
     digest: Hash
 
 
-@dataclass
+@dataclass(frozen=True)
 class Position:
     section: U8
     digest: Hash

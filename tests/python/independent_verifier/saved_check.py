@@ -1,5 +1,7 @@
 """The proof that `check --save-proof` writes: "Saved check" in docs/formats.md."""
 
+import json
+from abc import ABC, abstractmethod
 from dataclasses import dataclass
 
 from . import keys
@@ -20,22 +22,37 @@ class Decision:
     role: str | None = None
 
 
-@dataclass
-class _Step:
-    heads: dict[int, Head]
-    document: ObjectState
-    # The `added_index` of the principal in each group that was read and has it as a member.
-    added_indexes: dict[str, int]
+@dataclass(frozen=True)
+class _Record:
+    """The proven result of one read."""
+
+    read: Read
+    state: ObjectState
+    shard: int
+    size: int
+    # For each shard, the size of its newest head in the steps before this read.
+    earlier_sizes: dict[int, int]
+
+    def starts_below(self, sizes: dict[int, int]) -> bool:
+        """Return whether this record's start index is below its shard's element of `sizes`."""
+        is_membership = isinstance(self.read, EntryRead)
+        start_index = self.state.entries[0].added_index if is_membership else self.state.version
+        return start_index is None or start_index < sizes.get(self.shard, 0)
+
+    def starts_before(self, other: "_Record") -> bool:
+        """Return whether this record's start is proven to precede the read of `other`."""
+        return self.starts_below(other.earlier_sizes | {other.shard: other.size})
 
 
 def verify_saved_check(
     text: str, root_key: bytes, nonce: bytes, document: str, principal: str
 ) -> Decision:
     """Return the decision that the JSON `text` proves for `document`, `principal` and `nonce`."""
+    format_version = 1 if json.loads(text).get("format_version") == 1 else 2
     saved_document, saved_principal, claimed, claimed_role, manifest, steps = parse_file(
         text,
         "freshledger-check",
-        1,
+        format_version,
         "document",
         "principal",
         "decision",
@@ -46,7 +63,8 @@ def verify_saved_check(
     subject = keys.parse_principal(principal)
     require(saved_document == document, f"the file is for document {saved_document!r}")
     require(keys.parse_principal(saved_principal) == subject, "the file is for another principal")
-    check = _Check(verify_manifest(parse_hex(manifest), root_key), document, subject)
+    check_class = _CheckV1 if format_version == 1 else _CheckV2
+    check = check_class(verify_manifest(parse_hex(manifest), root_key), document, subject)
     decision = None
     responses: list[CertifiedResponse] = []
     for index, step in enumerate(steps):
@@ -69,40 +87,58 @@ def _decide_role(role: Role | None) -> Decision:
     return Decision("denied") if role is None else Decision("allowed", role.name.lower())
 
 
-class _Check:
+def _list_reads_to_repeat(records: list[_Record]) -> list[Read]:
+    return [
+        record.read
+        for record in records
+        if not all(other.starts_before(record) for other in records)
+    ]
+
+
+class _Check(ABC):
+    """What the step rules of both format versions share."""
+
     def __init__(self, manifest: Manifest, document: str, principal: Principal) -> None:
         self._manifest = manifest
-        self._document = keys.get_document_object(document)
         self._principal = principal
-        self._is_account = isinstance(principal, User | Service)
-        self._is_account_deleted = False
-        self._steps: list[_Step] = []
+        self._position = keys.get_position(principal)
+        self._document_read = AccessRead(keys.get_document_object(document), self._position)
+        self._account_reads: list[Read] = []
+        if isinstance(principal, User | Service):
+            self._account_reads.append(HeaderRead(keys.get_account_object(principal)))
+        self._next_reads: list[Read] = [self._document_read, *self._account_reads]
+        self._heads: dict[int, Head] = {}
+        self._newest_records: dict[Read, _Record] = {}
+        self._step_count = 0
 
     def apply_step(self, nonce: bytes, responses: list[CertifiedResponse]) -> Decision | None:
         """Verify the next step's `responses`, and return the decision if there is one."""
-        position = keys.get_position(self._principal)
-        groups = self._get_raising_groups(self._steps[-1].document) if self._steps else {}
-        reads: list[Read] = [AccessRead(self._document, position)]
-        reads += [EntryRead(keys.get_group_object(group), position) for group in groups]
-        reads_account = self._is_account and not self._steps
-        if reads_account:
-            reads.append(HeaderRead(keys.get_account_object(self._principal)))
+        reads = self._next_reads
+        heads, states = self._verify_responses(nonce, reads, responses)
+        for shard in self._heads.keys() & heads.keys():
+            old, new = self._heads[shard], heads[shard]
+            require(old.size < new.size or old == new, f"the head of shard {shard} regressed")
+        previous = self._newest_records.get(self._document_read)
+        sizes = {shard: head.size for shard, head in self._heads.items()}
+        for read, state in zip(reads, states, strict=True):
+            shard = keys.get_shard(read.object, self._manifest.shard_count)
+            self._newest_records[read] = _Record(read, state, shard, heads[shard].size, sizes)
+        self._heads |= heads
+        self._step_count += 1
 
-        heads, (document, *states) = self._verify_responses(nonce, reads, responses)
-        if reads_account:
-            self._is_account_deleted = states.pop().status == Status.DELETED
-        for step in self._steps:
-            for shard in step.heads.keys() & heads.keys():
-                old, new = step.heads[shard], heads[shard]
-                require(old.size < new.size or old == new, f"the head of shard {shard} regressed")
-        added_indexes = {
-            group: entry.added_index
-            for group, state in zip(groups, states, strict=True)
-            for entry in state.entries
-            if entry.added_index is not None
-        }
-        self._steps.append(_Step(heads, document, added_indexes))
-        return self._decide_access()
+        current = self._newest_records[self._document_read]
+        if current.state.status != Status.ACTIVE:
+            return Decision(current.state.status.name.lower())
+        if any(account.state.status != Status.ACTIVE for account in self._list_accounts()):
+            return Decision("denied")
+        return self._decide_by_grants(current, previous)
+
+    @abstractmethod
+    def _decide_by_grants(self, current: _Record, previous: _Record | None) -> Decision | None:
+        """Return the decision, or set `_next_reads`.
+
+        `current` is the newest read of the document, and `previous` the newest before this step.
+        """
 
     def _verify_responses(
         self, nonce: bytes, reads: list[Read], responses: list[CertifiedResponse]
@@ -128,36 +164,75 @@ class _Check:
         roles = (e.role for e in document.entries if e.principal in (self._principal, Anyone()))
         return max((role for role in roles if role is not None), default=None)
 
-    def _get_raising_groups(self, document: ObjectState) -> dict[str, Role]:
-        base_role = self._get_base_role(document)
+    def _get_raising_groups(self, document: _Record) -> dict[Read, Role]:
+        """Return the membership read and the role of each raising group of `document`."""
+        base_role = self._get_base_role(document.state)
         return {
-            entry.principal.id: entry.role
-            for entry in document.entries
-            if self._is_account and isinstance(entry.principal, Group) and entry.role is not None
+            EntryRead(keys.get_group_object(entry.principal.id), self._position): entry.role
+            for entry in document.state.entries
+            if self._account_reads and isinstance(entry.principal, Group) and entry.role is not None
             if base_role is None or entry.role > base_role
         }
 
-    def _decide_access(self) -> Decision | None:
-        current = self._steps[-1].document
-        if current.status != Status.ACTIVE:
-            return Decision(current.status.name.lower())
-        if self._is_account_deleted:
-            return Decision("denied")
-        if not self._get_raising_groups(current):
-            return _decide_role(self._get_base_role(current))
-        return self._decide_group_access() if len(self._steps) > 1 else None
+    def _list_accounts(self) -> list[_Record]:
+        return [self._newest_records[read] for read in self._account_reads]
 
-    def _decide_group_access(self) -> Decision | None:
-        *earlier_steps, previous, current = self._steps
-        if not current.added_indexes:
-            return _decide_role(self._get_base_role(previous.document))
-        if current.document.version == previous.document.version:
-            earlier_steps.append(previous)
-        roles = self._get_raising_groups(previous.document)
-        highest_role = max(roles[group] for group in current.added_indexes)
-        for group, added_index in current.added_indexes.items():
-            shard = keys.get_shard(keys.get_group_object(group), self._manifest.shard_count)
-            sizes = [step.heads[shard].size for step in earlier_steps if shard in step.heads]
-            if roles[group] == highest_role and added_index < max(sizes, default=0):
-                return _decide_role(highest_role)
+    def _find_highest_role(self, document: _Record) -> tuple[Role | None, list[_Record]]:
+        """Return the principal's role in `document`, and the memberships that give that role."""
+        roles = {
+            read: role
+            for read, role in self._get_raising_groups(document).items()
+            if read in self._newest_records and self._newest_records[read].state.entries
+        }
+        role = max(roles.values(), default=self._get_base_role(document.state))
+        return role, [self._newest_records[read] for read in roles if roles[read] == role]
+
+
+class _CheckV2(_Check):
+    def _decide_by_grants(self, current: _Record, previous: _Record | None) -> Decision | None:
+        groups = self._get_raising_groups(current)
+        unread_groups = [read for read in groups if read not in self._newest_records]
+        role, _ = self._find_highest_role(current)
+        documents = [current] if previous is None else [current, previous]
+        if not unread_groups and (
+            role is None or any(self._proves_role(document, role) for document in documents)
+        ):
+            return _decide_role(role)
+        reads = self._account_reads + unread_groups
+        if unread_groups and self._step_count == 1:
+            reads.append(self._document_read)
+        for records in self._list_record_sets(current):
+            reads += _list_reads_to_repeat(records)
+        self._next_reads = list(dict.fromkeys(reads))
         return None
+
+    def _proves_role(self, document: _Record, role: Role) -> bool:
+        return self._find_highest_role(document)[0] == role and any(
+            not _list_reads_to_repeat(records) for records in self._list_record_sets(document)
+        )
+
+    def _list_record_sets(self, document: _Record) -> list[list[_Record]]:
+        """List each set of records that gives the principal its role in `document`."""
+        role, memberships = self._find_highest_role(document)
+        if role is None:
+            return []
+        records = [document, *self._list_accounts()]
+        return [[*records, membership] for membership in memberships] or [records]
+
+
+class _CheckV1(_Check):
+    def _decide_by_grants(self, current: _Record, previous: _Record | None) -> Decision | None:
+        groups = self._get_raising_groups(current)
+        current_role, _ = self._find_highest_role(current)
+        if not groups:
+            return _decide_role(current_role)
+        self._next_reads = [self._document_read, *groups]
+        if previous is None:
+            return None
+        role, memberships = self._find_highest_role(previous)
+        last_read = current if current.state.version == previous.state.version else previous
+        earlier_sizes = last_read.earlier_sizes
+        if memberships and not any(member.starts_below(earlier_sizes) for member in memberships):
+            return None
+        require(role == current_role, "the last step contradicts the decision")
+        return _decide_role(role)

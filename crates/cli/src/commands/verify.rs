@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use freshledger_protocol::{Nonce, PublicKey};
-use freshledger_verifier::{VerifiedFile, verify_file};
+use freshledger_verifier::{SavedCheck, VerifiedFile, verify_file};
 use hex::FromHex;
 use serde_json::json;
 
@@ -14,6 +14,10 @@ use super::history::print_saved_history;
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
+
+const UNVALIDATED_ACCOUNT_NOTE: &str = "this file of format version 1 proves that the account was \
+    active after the nonce was sent, but not that it was still active when the grant applied; \
+    run `check --save-proof` again for a proof of that";
 
 #[derive(Debug, Args)]
 pub(crate) struct VerifyArguments {
@@ -33,6 +37,19 @@ fn parse_hex(text: &str) -> Result<[u8; 32], &'static str> {
     FromHex::from_hex(text.trim()).map_err(|_| "expected 64 hex digits")
 }
 
+fn build_check_report(saved: &SavedCheck) -> Report {
+    let mut json = build_check_json(&saved.document, &saved.principal, &saved.result);
+    json["valid"] = true.into();
+    json["format_version"] = saved.format_version.into();
+    let decision = describe_decision(saved.result.decision);
+    let mut text = format!("valid: {} on {}: {decision}", saved.principal, saved.document);
+    if saved.is_account_unvalidated {
+        json["limitation"] = UNVALIDATED_ACCOUNT_NOTE.into();
+        text = format!("{text}\nlimitation: {UNVALIDATED_ACCOUNT_NOTE}");
+    }
+    Report::new(text, json)
+}
+
 pub(crate) fn run_verify(arguments: &VerifyArguments, is_json: bool) -> anyhow::Result<Report> {
     let root_key = match arguments.root_key {
         Some(bytes) => PublicKey(bytes),
@@ -45,13 +62,7 @@ pub(crate) fn run_verify(arguments: &VerifyArguments, is_json: bool) -> anyhow::
         verify_file(&String::from_utf8_lossy(&bytes), &root_key, arguments.nonce.map(Nonce))
             .with_context(|| format!("cannot verify {path:?}"))?;
     let (kind, evidence) = match verified {
-        VerifiedFile::Check(saved) => {
-            let mut json = build_check_json(&saved.document, &saved.principal, &saved.result);
-            json["valid"] = true.into();
-            let decision = describe_decision(saved.result.decision);
-            let text = format!("valid: {} on {}: {decision}", saved.principal, saved.document);
-            return Ok(Report::new(text, json));
-        }
+        VerifiedFile::Check(saved) => return Ok(build_check_report(&saved)),
         VerifiedFile::History(saved) => return print_saved_history(&saved, is_json),
         VerifiedFile::Fork(evidence) => ("fork", evidence),
         VerifiedFile::ReportedRollback(evidence) => ("reported_rollback", evidence),

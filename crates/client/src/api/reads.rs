@@ -2,10 +2,10 @@
 
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
-    CredentialId, EntryPosition, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus,
-    Principal, Read, ShardId, Version,
+    CredentialId, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, Read,
+    ShardId, Version,
 };
-use freshledger_verifier::{CertifiedHead, ProvenLeaf, ProvenRead};
+use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
 use serde::Serialize;
 use tokio::time::Instant;
 
@@ -163,6 +163,9 @@ impl Client {
     }
 
     /// Performs any number of reads, and returns a result for each, in order.
+    ///
+    /// Each result is fresh, but together they are not a snapshot. To decide on access, use
+    /// [`Self::check`] or [`Self::is_member`].
     pub async fn read_many(&self, reads: &[Read]) -> Vec<Result<ProvenRead, Error>> {
         self.begin_call().read_many(reads).await
     }
@@ -219,23 +222,23 @@ impl Client {
         extract_statuses(self.begin_call().read_on_shards(reads).await)
     }
 
-    /// Returns whether `group` lists `principal`, and that account is not deleted.
+    /// Returns whether `group` listed `principal` while that account was active, at one instant
+    /// during the call.
     pub async fn is_member(
         &self,
         group: &Identifier,
         principal: &Principal,
     ) -> Result<bool, Error> {
-        let position = EntryPosition::for_principal(principal);
-        let reads = [
-            Read::Entry { object: ObjectKey::for_group(group), position },
-            Read::Header { object: ObjectKey::for_account(principal) },
-        ];
-        let results = <[_; 2]>::try_from(self.read_many(&reads).await);
-        match results.expect("each read has a result") {
-            [Ok(membership), Ok(account)] => {
-                Ok(!membership.entries().is_empty() && account.status() != ObjectStatus::Deleted)
+        let (scope, mut check) = (self.begin_call(), MembershipCheck::new(group, principal));
+        loop {
+            let results = scope.read_many(check.reads()).await;
+            let errors = results.iter().filter_map(|result| result.as_ref().err()).cloned();
+            if let Some(error) = errors.reduce(|first, other| first.keep_more_severe(Some(other))) {
+                return Err(error);
             }
-            [Err(error), other] | [other, Err(error)] => Err(error.keep_more_severe(other.err())),
+            if let Some(is_member) = check.handle_reads(results.into_iter().flatten().collect()) {
+                return Ok(is_member);
+            }
         }
     }
 

@@ -1,19 +1,21 @@
 //! Records a check's responses in a file, and verifies that file offline.
 //!
-//! An allow through a group rests on the order of steps, which the transcript proves. Verification
+//! An allow rests on the order of steps, which the transcript proves. Verification
 //! repeats the recording, and accepts only a file that it reproduces field for field.
 
 use std::collections::BTreeMap;
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Identifier, Nonce, Principal, PublicKey, SignedManifest};
+use freshledger_protocol::{Identifier, Nonce, Principal, PublicKey, Read, SignedManifest};
 use serde::{Deserialize, Serialize};
 
+use super::check_v1::CheckV1;
 use super::transcript::{Recorder, Step, Transcript, replay_steps};
-use super::{Encoded, FileError, format_file};
-use crate::{Check, CheckResult, InvalidProof, TrustedManifest, VerifyError};
+use super::{Encoded, FileError, format_versioned_file};
+use crate::{Check, CheckResult, InvalidProof, ProvenRead, TrustedManifest, VerifyError};
 
 pub(super) const FORMAT: &str = "freshledger-check";
+pub(super) const FORMAT_VERSION: u32 = 2;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -35,13 +37,52 @@ pub struct SavedCheck {
     pub principal: Principal,
     /// The result, computed from the responses.
     pub result: CheckResult,
+    /// The file's `format_version`.
+    pub format_version: u32,
+    /// Whether the file is an allow that does not prove that the account was still active when the
+    /// grant and any membership held. Only a file of format version 1 can lack that proof.
+    pub is_account_unvalidated: bool,
     file: CheckFile,
 }
 
 impl SavedCheck {
     /// Returns the text of a file that [`verify_file`](crate::verify_file) accepts for `result.nonce`.
     pub fn to_json(&self) -> String {
-        format_file(FORMAT, &self.file)
+        format_versioned_file(FORMAT, self.format_version, &self.file)
+    }
+}
+
+/// The step rules of each format version.
+#[derive(Debug)]
+enum VersionedCheck {
+    V1(CheckV1),
+    V2(Check),
+}
+
+impl VersionedCheck {
+    fn format_version(&self) -> u32 {
+        match self {
+            Self::V1(_) => 1,
+            Self::V2(_) => FORMAT_VERSION,
+        }
+    }
+
+    fn reads(&self) -> &[Read] {
+        match self {
+            Self::V1(check) => check.reads(),
+            Self::V2(check) => check.reads(),
+        }
+    }
+
+    /// Returns the result and [`SavedCheck::is_account_unvalidated`] after the last step.
+    fn handle_reads(
+        &mut self,
+        results: &[ProvenRead],
+    ) -> Result<Option<(CheckResult, bool)>, InvalidProof> {
+        match self {
+            Self::V1(check) => check.handle_reads(results),
+            Self::V2(check) => Ok(check.handle_reads(results).map(|result| (result, false))),
+        }
     }
 }
 
@@ -50,14 +91,14 @@ impl SavedCheck {
 pub struct CheckRecorder {
     document: Identifier,
     principal: Principal,
-    check: Check,
+    check: VersionedCheck,
     transcript: Transcript,
 }
 
 impl CheckRecorder {
     /// Starts a check of `principal`'s access to `document`.
     pub fn new(manifest: TrustedManifest, document: Identifier, principal: Principal) -> Self {
-        let check = Check::new(&document, principal.clone());
+        let check = VersionedCheck::V2(Check::new(&document, principal.clone()));
         Self { document, principal, check, transcript: Transcript::new(manifest) }
     }
 }
@@ -94,7 +135,9 @@ impl Recorder for CheckRecorder {
             let reads = shards.map(|shard| shard_reads.get_mut(&shard)?.next());
             reads.collect::<Option<Vec<_>>>().ok_or(InvalidProof::FieldMismatch("responses"))
         })?;
-        let Some(result) = self.check.handle_reads(&reads) else { return Ok(None) };
+        let Some((result, is_account_unvalidated)) = self.check.handle_reads(&reads)? else {
+            return Ok(None);
+        };
         let (document, principal) = (self.document.clone(), self.principal.clone());
         let file = CheckFile {
             document: document.to_string(),
@@ -104,21 +147,34 @@ impl Recorder for CheckRecorder {
             manifest: Encoded(self.transcript.manifest().signed().clone()),
             steps: self.transcript.steps().to_vec(),
         };
-        Ok(Some(SavedCheck { document, principal, result, file }))
+        let format_version = self.check.format_version();
+        Ok(Some(SavedCheck {
+            document,
+            principal,
+            result,
+            format_version,
+            is_account_unvalidated,
+            file,
+        }))
     }
 }
 
-/// Recomputes the check in `file` for `nonce`.
+/// Recomputes the check in `file` for `nonce`, by the step rules of `format_version`.
 pub(super) fn verify_check(
     file: &CheckFile,
+    format_version: u32,
     root_key: &PublicKey,
     nonce: Nonce,
 ) -> Result<SavedCheck, FileError> {
-    let recorder = CheckRecorder::new(
+    let mut recorder = CheckRecorder::new(
         TrustedManifest::open(root_key, file.manifest.0.clone()).map_err(InvalidProof::from)?,
         Identifier::parse("document", &file.document)?,
         Principal::parse_listed(&file.principal)?,
     );
+    if format_version == 1 {
+        let check = CheckV1::new(&recorder.document, recorder.principal.clone());
+        recorder.check = VersionedCheck::V1(check);
+    }
     let saved = replay_steps(recorder, &file.steps, nonce)?;
     let expected = &saved.file;
     let comparisons = [

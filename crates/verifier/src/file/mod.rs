@@ -3,6 +3,7 @@
 //! Signed and hashed structures appear as the hex of their canonical encoding.
 
 mod check;
+mod check_v1;
 mod evidence;
 mod heads;
 mod history;
@@ -21,6 +22,7 @@ pub use transcript::Recorder;
 
 use crate::{ForkEvidence, ForkKind, InvalidProof, VerifyError};
 
+/// The version of every format except that of saved checks.
 const FORMAT_VERSION: u32 = 1;
 
 /// Why a file is not accepted.
@@ -88,8 +90,10 @@ pub fn verify_file(
             history::verify_history(&file, root_key, nonce.ok_or(FileError::MissingNonce)?)?;
         return Ok(VerifiedFile::History(Box::new(saved)));
     }
-    let file = envelope.into_body(check::FORMAT)?;
-    let saved = check::verify_check(&file, root_key, nonce.ok_or(FileError::MissingNonce)?)?;
+    let format_version = envelope.format_version;
+    let file = envelope.into_versioned_body(check::FORMAT, &[1, check::FORMAT_VERSION])?;
+    let nonce = nonce.ok_or(FileError::MissingNonce)?;
+    let saved = check::verify_check(&file, format_version, root_key, nonce)?;
     Ok(VerifiedFile::Check(Box::new(saved)))
 }
 
@@ -108,11 +112,21 @@ impl Envelope<serde_json::Value> {
     }
 
     fn into_body<T: DeserializeOwned>(self, expected_format: &str) -> Result<T, FileError> {
+        self.into_versioned_body(expected_format, &[FORMAT_VERSION])
+    }
+
+    fn into_versioned_body<T: DeserializeOwned>(
+        self,
+        expected_format: &str,
+        expected_versions: &[u32],
+    ) -> Result<T, FileError> {
         let Self { format, format_version, body } = self;
-        if format != expected_format || format_version != FORMAT_VERSION {
+        if format != expected_format || !expected_versions.contains(&format_version) {
+            let versions =
+                Vec::from_iter(expected_versions.iter().map(u32::to_string)).join(" or ");
             return Err(FileError::Malformed(format!(
                 "the format is {format} version {format_version}; \
-                 expected {expected_format} version {FORMAT_VERSION}"
+                 expected {expected_format} version {versions}"
             )));
         }
         Ok(serde_json::from_value(body)?)
@@ -120,7 +134,11 @@ impl Envelope<serde_json::Value> {
 }
 
 fn format_file(format: &str, body: &impl Serialize) -> String {
-    let envelope = Envelope { format: format.to_owned(), format_version: FORMAT_VERSION, body };
+    format_versioned_file(format, FORMAT_VERSION, body)
+}
+
+fn format_versioned_file(format: &str, format_version: u32, body: &impl Serialize) -> String {
+    let envelope = Envelope { format: format.to_owned(), format_version, body };
     serde_json::to_string_pretty(&envelope).expect("every key is a string") + "\n"
 }
 

@@ -49,6 +49,13 @@ fn record_check(script: &str, principal: &str) -> SavedCheck {
     run_recorder(&mut ledger, recorder)
 }
 
+fn verify_check(text: &str) -> Result<Box<SavedCheck>, FileError> {
+    match verify_file(text, &get_root_key(), Some(NONCE))? {
+        VerifiedFile::Check(saved) => Ok(saved),
+        other => panic!("expected a saved check, found {other:?}"),
+    }
+}
+
 fn record_history(script: &str) -> SavedHistory {
     let mut ledger = TestLedger::new(1, script);
     let recorder = HistoryRecorder::new(ledger.manifest.clone(), build_id("d"));
@@ -124,7 +131,7 @@ fn edited_fields_of_a_saved_check_are_rejected() {
         ("principal", json!("user:other")),
         ("document", json!("other")),
         ("comment", json!("unproven")),
-        ("format_version", json!(2)),
+        ("format_version", json!(3)),
         ("steps", json!(steps[..steps.len() - 1])),
         ("steps", json!([&steps[..], &steps[..1]].concat())),
     ] {
@@ -224,8 +231,10 @@ fn heads_without_a_certificate_convince_no_third_party() {
 #[test]
 fn files_of_format_version_1_still_verify() {
     let text = include_str!("../fixtures/check-v1.json");
-    let expected = VerifiedFile::Check(record_check(GROUP_SCRIPT, "user:u").into());
-    assert_eq!(verify_file(text, &get_root_key(), Some(NONCE)), Ok(expected));
+    let saved = verify_check(text).unwrap();
+    assert_eq!(saved.result, record_check(GROUP_SCRIPT, "user:u").result);
+    assert_eq!((saved.format_version, saved.is_account_unvalidated), (1, true));
+    assert_eq!(saved.to_json(), text);
     let text = include_str!("../fixtures/history-v1.json");
     let expected = VerifiedFile::History(record_history(HISTORY_SCRIPT).into());
     assert_eq!(verify_file(text, &get_root_key(), Some(NONCE)), Ok(expected));

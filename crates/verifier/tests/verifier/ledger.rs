@@ -118,6 +118,20 @@ impl TestLedger {
         ledger
     }
 
+    /// Creates a ledger in which document `d`, group `g` and account `user:u` are on three shards.
+    pub(crate) fn with_separate_shards(script: &str) -> Self {
+        let objects = [
+            ObjectKey::for_document(&build_id("d")),
+            ObjectKey::for_group(&build_id("g")),
+            ObjectKey::for_account(&Principal::User(build_id("u"))),
+        ];
+        let separates_objects = |shard_count: &u8| {
+            let [document, group, account] = objects.map(|key| key.compute_shard(*shard_count));
+            document != group && group != account && account != document
+        };
+        Self::new((3..=64).find(separates_objects).unwrap(), script)
+    }
+
     pub(crate) fn create_tracker(&self) -> HeadTracker {
         HeadTracker::new(self.manifest.clone())
     }

@@ -1,0 +1,46 @@
+//! Switches that each remove one safety rule, to prove that the tests detect its absence.
+//!
+//! Without the `broken-variants` feature, every check is the constant `false`.
+
+#[cfg(all(feature = "broken-variants", not(debug_assertions)))]
+compile_error!("the broken-variants feature removes safety rules and requires debug assertions");
+
+/// A version of the verifier that lacks one rule.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum BrokenVariant {
+    /// A check uses only its first read of the account, and allows without proof that the account
+    /// was active while the grant held.
+    UnvalidatedAccount,
+}
+
+#[cfg(feature = "broken-variants")]
+thread_local! {
+    static ENABLED: std::cell::Cell<Option<BrokenVariant>> = const { std::cell::Cell::new(None) };
+}
+
+impl BrokenVariant {
+    /// Every variant.
+    pub const ALL: &[Self] = &[Self::UnvalidatedAccount];
+
+    /// Returns the variant's identifier.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::UnvalidatedAccount => "UnvalidatedAccount",
+        }
+    }
+
+    /// Selects the variant that checks on the calling thread run; `None` is the real verifier.
+    #[cfg(feature = "broken-variants")]
+    pub fn set_enabled(variant: Option<Self>) {
+        ENABLED.set(variant);
+    }
+
+    /// Returns whether checks on the calling thread run this variant.
+    #[inline]
+    pub fn is_enabled(self) -> bool {
+        #[cfg(feature = "broken-variants")]
+        return ENABLED.get() == Some(self);
+        #[cfg(not(feature = "broken-variants"))]
+        false
+    }
+}

@@ -1,0 +1,54 @@
+//! Decides from proven records whether an active account is a member of a group.
+
+use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, Principal, Read};
+
+use crate::ProvenRead;
+use crate::interval::list_reads_to_repeat;
+
+/// One membership check in progress. Perform its steps like those of a [`Check`](crate::Check).
+///
+/// The result is `true` only if the membership and the active account held at one instant. A member
+/// who joined after the client's newest head of the group's shard takes a second step, which reads
+/// the account again.
+#[derive(Debug, Clone)]
+pub struct MembershipCheck {
+    reads: Vec<Read>,
+    /// The newest read of the membership and of the account, in any order.
+    records: Vec<ProvenRead>,
+}
+
+impl MembershipCheck {
+    /// Starts a check of `principal`'s membership of `group`.
+    pub fn new(group: &Identifier, principal: &Principal) -> Self {
+        let position = EntryPosition::for_principal(principal);
+        let reads = vec![
+            Read::Entry { object: ObjectKey::for_group(group), position },
+            Read::Header { object: ObjectKey::for_account(principal) },
+        ];
+        Self { reads, records: Vec::new() }
+    }
+
+    /// Returns the reads of the next step.
+    pub fn reads(&self) -> &[Read] {
+        &self.reads
+    }
+
+    /// Takes one step's results. Returns `None` if another step is needed.
+    ///
+    /// # Panics
+    /// If `results` do not answer [`Self::reads`] in order.
+    pub fn handle_reads(&mut self, mut results: Vec<ProvenRead>) -> Option<bool> {
+        assert!(results.iter().map(ProvenRead::read).eq(&self.reads), "results must match reads");
+        let is_satisfied = |record: &ProvenRead| match record.read() {
+            Read::Entry { .. } => !record.entries().is_empty(),
+            _ => record.status() == ObjectStatus::Active,
+        };
+        if !results.iter().all(is_satisfied) {
+            return Some(false);
+        }
+        results.extend(self.records.drain(..).filter(|old| !self.reads.contains(old.read())));
+        self.records = results;
+        self.reads = list_reads_to_repeat(self.records.iter()).copied().collect();
+        self.reads.is_empty().then_some(true)
+    }
+}
