@@ -151,5 +151,5 @@ def test_duplicate_key_is_refused_at_every_depth(agent):
 
 
 def test_authzen_context_holds_any_json_value(agent):
-    context = {"values": [None, True, -1, 1, 0.5, "text", {"values": []}]}
+    context = {"values": [None, True, -1, 1, 0.5, "text", {"values": [1]}]}
     assert not agent.post("/access/v1/evaluation", **EVALUATION, context=context)["decision"]

@@ -5,6 +5,8 @@
 //! stores the trusted heads. `docs/agent.md` is the manual, and `openapi.json` the interface.
 
 mod access;
+mod caller;
+mod deadline;
 mod endpoints;
 mod error;
 mod input;

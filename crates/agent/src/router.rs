@@ -6,6 +6,8 @@ use hyper::body::Incoming;
 use hyper::header::{ALLOW, HeaderName, HeaderValue};
 use hyper::{Method, Request, StatusCode};
 
+use crate::caller::Caller;
+use crate::endpoints::writes::Writer;
 use crate::endpoints::{State, authzen, changes, checks, reads, restore, writes};
 use crate::error::{ApiError, ErrorKind};
 use crate::request_body::receive_json;
@@ -19,14 +21,14 @@ const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 
 pub(crate) async fn handle_request(
     state: &Arc<State>,
-    peer_uid: Option<u32>,
+    caller: &Caller,
     request: Request<Incoming>,
 ) -> Response {
     let request_id = request.headers().get(REQUEST_ID).cloned();
     // AuthZEN defines the body of an error as a message string.
     let has_text_errors = request.uri().path().starts_with("/access/");
-    let result = if state.access.is_authenticated(peer_uid, request.headers()) {
-        route_request(state, request).await
+    let result = if state.access.is_authenticated(caller.peer_uid, request.headers()) {
+        route_request(state, caller, request).await
     } else {
         let message = "expected the header Authorization: Bearer TOKEN, with the agent's token";
         Err(ApiError::new(ErrorKind::Unauthenticated, message))
@@ -43,7 +45,11 @@ pub(crate) async fn handle_request(
     response
 }
 
-async fn route_request(state: &Arc<State>, request: Request<Incoming>) -> ApiResult {
+async fn route_request(
+    state: &Arc<State>,
+    caller: &Caller,
+    request: Request<Incoming>,
+) -> ApiResult {
     macro_rules! get {
         ($response:expr) => {
             match *request.method() {
@@ -54,15 +60,19 @@ async fn route_request(state: &Arc<State>, request: Request<Incoming>) -> ApiRes
     }
     // Reads are POSTs too: that keeps link tokens out of URLs, and answers out of caches.
     macro_rules! post {
-        ($handler:path) => {{
+        ($handler:path) => {
+            post!($handler, state)
+        };
+        ($handler:path, $context:expr) => {{
             if request.method() != Method::POST {
                 return Ok(refuse_method("POST"));
             }
             validate_post(&request)?;
             let (input, _permit) = receive_json(request.into_body(), &state.byte_budget).await?;
-            $handler(state, input).await
+            $handler($context, input).await
         }};
     }
+    let writer = Writer { state, caller };
     match request.uri().path() {
         "/v1/check" => post!(checks::handle_check),
         "/v1/checks" => post!(checks::handle_checks),
@@ -75,16 +85,16 @@ async fn route_request(state: &Arc<State>, request: Request<Incoming>) -> ApiRes
         "/v1/heads" => post!(restore::handle_heads),
         "/v1/reconcile" => post!(restore::handle_reconcile),
         "/v1/changes" => post!(changes::handle_changes),
-        "/v1/grant" => post!(writes::handle_grant),
-        "/v1/revoke" => post!(writes::handle_revoke),
-        "/v1/trash" => post!(writes::handle_trash),
-        "/v1/untrash" => post!(writes::handle_untrash),
-        "/v1/delete" => post!(writes::handle_delete),
-        "/v1/delete-account" => post!(writes::handle_delete_account),
-        "/v1/group/add" => post!(writes::handle_group_add),
-        "/v1/group/remove" => post!(writes::handle_group_remove),
-        "/v1/write" => post!(writes::handle_write),
-        "/v1/writes" => post!(writes::handle_writes),
+        "/v1/grant" => post!(writes::handle_grant, writer),
+        "/v1/revoke" => post!(writes::handle_revoke, writer),
+        "/v1/trash" => post!(writes::handle_trash, writer),
+        "/v1/untrash" => post!(writes::handle_untrash, writer),
+        "/v1/delete" => post!(writes::handle_delete, writer),
+        "/v1/delete-account" => post!(writes::handle_delete_account, writer),
+        "/v1/group/add" => post!(writes::handle_group_add, writer),
+        "/v1/group/remove" => post!(writes::handle_group_remove, writer),
+        "/v1/write" => post!(writes::handle_write, writer),
+        "/v1/writes" => post!(writes::handle_writes, writer),
         authzen::EVALUATION_PATH => post!(authzen::handle_evaluation),
         authzen::EVALUATIONS_PATH => post!(authzen::handle_evaluations),
         "/.well-known/authzen-configuration" => {

@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
+use crate::caller::Caller;
 use crate::endpoints::State;
 use crate::error::{ApiError, ErrorKind};
 use crate::limits::{
@@ -107,8 +108,8 @@ async fn serve_listener(state: Arc<State>, listener: Listener, drain_timeout: Du
                 refuse_connection(stream).await
             }
             Ok((stream, peer_uid)) => {
-                let state = Arc::clone(&state);
-                connections.spawn(serve_connection(state, stream, peer_uid, graceful.watcher()));
+                let (state, caller) = (Arc::clone(&state), Caller::new(stream, peer_uid));
+                connections.spawn(serve_connection(state, caller, graceful.watcher()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -123,21 +124,16 @@ async fn serve_listener(state: Arc<State>, listener: Listener, drain_timeout: Du
     connections.shutdown().await;
 }
 
-async fn serve_connection(
-    state: Arc<State>,
-    stream: Stream,
-    peer_uid: Option<u32>,
-    watcher: Watcher,
-) {
-    let state = &state;
+async fn serve_connection(state: Arc<State>, caller: Caller, watcher: Watcher) {
+    let (state, caller) = (&state, &caller);
     let service = service_fn(|request| async move {
-        Ok::<_, Infallible>(handle_request(state, peer_uid, request).await)
+        Ok::<_, Infallible>(handle_request(state, caller, request).await)
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
-        .serve_connection(TokioIo::new(stream), service);
+        .serve_connection(TokioIo::new(caller.clone()), service);
     // A disconnect, an idle timeout or malformed HTTP concerns only that caller.
     let _ = watcher.watch(connection).await;
 }

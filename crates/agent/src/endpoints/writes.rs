@@ -1,11 +1,15 @@
 //! The writes: one endpoint for each single change, `/v1/write` and `/v1/writes`.
 
-use freshledger_client::{Receipt, WriteRequest};
-use freshledger_protocol::{DocumentChange, GroupChange, Principal, ShardId, WriteBody};
+use freshledger_client::{Client, Receipt, WriteRequest};
+use freshledger_protocol::{
+    DocumentChange, GroupChange, InputError, Principal, ShardId, WriteBody,
+};
 use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::batch::build_batch_response;
+use crate::caller::Caller;
+use crate::deadline::Deadline;
 use crate::error::{ApiError, ErrorKind};
 use crate::input::{Account, Batch, Document, Grantee, Group, IfVersion, RoleName};
 use crate::json_types::StringObject;
@@ -19,6 +23,8 @@ pub(crate) struct GrantInput {
     role: RoleName,
     #[serde(default)]
     if_version: IfVersion,
+    #[serde(default)]
+    deadline_ms: Deadline,
 }
 
 #[derive(Deserialize)]
@@ -28,6 +34,8 @@ pub(crate) struct RevokeInput {
     principal: Grantee,
     #[serde(default)]
     if_version: IfVersion,
+    #[serde(default)]
+    deadline_ms: Deadline,
 }
 
 #[derive(Deserialize)]
@@ -36,6 +44,8 @@ pub(crate) struct StatusInput {
     document: Document,
     #[serde(default)]
     if_version: IfVersion,
+    #[serde(default)]
+    deadline_ms: Deadline,
 }
 
 #[derive(Deserialize)]
@@ -44,6 +54,8 @@ pub(crate) struct AccountInput {
     principal: Account,
     #[serde(default)]
     if_version: IfVersion,
+    #[serde(default)]
+    deadline_ms: Deadline,
 }
 
 #[derive(Deserialize)]
@@ -53,6 +65,8 @@ pub(crate) struct MemberInput {
     principal: Account,
     #[serde(default)]
     if_version: IfVersion,
+    #[serde(default)]
+    deadline_ms: Deadline,
 }
 
 /// One atomic write, in the form in which the change feed reports it.
@@ -64,17 +78,23 @@ pub(crate) enum WriteInput {
         changes: Vec<StringObject<DocumentAction>>,
         #[serde(default)]
         if_version: IfVersion,
+        #[serde(default)]
+        deadline_ms: Deadline,
     },
     Group {
         group: Group,
         changes: Vec<StringObject<GroupAction>>,
         #[serde(default)]
         if_version: IfVersion,
+        #[serde(default)]
+        deadline_ms: Deadline,
     },
     DeleteAccount {
         account: Account,
         #[serde(default)]
         if_version: IfVersion,
+        #[serde(default)]
+        deadline_ms: Deadline,
     },
 }
 
@@ -101,6 +121,8 @@ pub(crate) enum GroupAction {
 #[serde(deny_unknown_fields)]
 pub(crate) struct WritesInput {
     writes: Batch<WriteInput>,
+    #[serde(default)]
+    deadline_ms: Deadline,
 }
 
 #[derive(Serialize)]
@@ -139,98 +161,129 @@ impl From<GroupAction> for GroupChange {
 }
 
 impl WriteInput {
-    fn into_parts(self) -> (WriteBody, IfVersion) {
+    fn into_parts(self) -> (WriteBody, IfVersion, Deadline) {
         match self {
-            Self::Document { document, changes, if_version } => {
+            Self::Document { document, changes, if_version, deadline_ms } => {
                 let changes = changes.into_iter().map(|action| action.0.into()).collect();
-                (WriteBody::Document { document: document.0, changes }, if_version)
+                (WriteBody::Document { document: document.0, changes }, if_version, deadline_ms)
             }
-            Self::Group { group, changes, if_version } => {
+            Self::Group { group, changes, if_version, deadline_ms } => {
                 let changes = changes.into_iter().map(|action| action.0.into()).collect();
-                (WriteBody::Group { group: group.0, changes }, if_version)
+                (WriteBody::Group { group: group.0, changes }, if_version, deadline_ms)
             }
-            Self::DeleteAccount { account, if_version } => {
-                (WriteBody::DeleteAccount(account.0), if_version)
+            Self::DeleteAccount { account, if_version, deadline_ms } => {
+                (WriteBody::DeleteAccount(account.0), if_version, deadline_ms)
             }
         }
     }
 }
 
-pub(crate) async fn handle_grant(state: &State, input: GrantInput) -> ApiResult {
-    let change = DocumentChange::Grant(input.principal.0, input.role.0);
-    change_document(state, input.document, change, input.if_version).await
+pub(crate) async fn handle_grant(writer: Writer<'_>, input: GrantInput) -> ApiResult {
+    let changes = vec![DocumentChange::Grant(input.principal.0, input.role.0)];
+    let body = WriteBody::Document { document: input.document.0, changes };
+    writer.send_write(body, input.if_version, input.deadline_ms).await
 }
 
-pub(crate) async fn handle_revoke(state: &State, input: RevokeInput) -> ApiResult {
-    let change = DocumentChange::Revoke(input.principal.0);
-    change_document(state, input.document, change, input.if_version).await
+pub(crate) async fn handle_revoke(writer: Writer<'_>, input: RevokeInput) -> ApiResult {
+    let changes = vec![DocumentChange::Revoke(input.principal.0)];
+    let body = WriteBody::Document { document: input.document.0, changes };
+    writer.send_write(body, input.if_version, input.deadline_ms).await
 }
 
-pub(crate) async fn handle_trash(state: &State, input: StatusInput) -> ApiResult {
-    change_document(state, input.document, DocumentChange::Trash, input.if_version).await
+pub(crate) async fn handle_trash(writer: Writer<'_>, input: StatusInput) -> ApiResult {
+    writer.change_status(input, DocumentChange::Trash).await
 }
 
-pub(crate) async fn handle_untrash(state: &State, input: StatusInput) -> ApiResult {
-    change_document(state, input.document, DocumentChange::Untrash, input.if_version).await
+pub(crate) async fn handle_untrash(writer: Writer<'_>, input: StatusInput) -> ApiResult {
+    writer.change_status(input, DocumentChange::Untrash).await
 }
 
-pub(crate) async fn handle_delete(state: &State, input: StatusInput) -> ApiResult {
-    change_document(state, input.document, DocumentChange::Delete, input.if_version).await
+pub(crate) async fn handle_delete(writer: Writer<'_>, input: StatusInput) -> ApiResult {
+    writer.change_status(input, DocumentChange::Delete).await
 }
 
-pub(crate) async fn handle_delete_account(state: &State, input: AccountInput) -> ApiResult {
-    send_write(state, WriteBody::DeleteAccount(input.principal.0), input.if_version).await
+pub(crate) async fn handle_delete_account(writer: Writer<'_>, input: AccountInput) -> ApiResult {
+    let body = WriteBody::DeleteAccount(input.principal.0);
+    writer.send_write(body, input.if_version, input.deadline_ms).await
 }
 
-pub(crate) async fn handle_group_add(state: &State, input: MemberInput) -> ApiResult {
-    change_group(state, input, GroupChange::Add).await
+pub(crate) async fn handle_group_add(writer: Writer<'_>, input: MemberInput) -> ApiResult {
+    writer.change_group(input, GroupChange::Add).await
 }
 
-pub(crate) async fn handle_group_remove(state: &State, input: MemberInput) -> ApiResult {
-    change_group(state, input, GroupChange::Remove).await
+pub(crate) async fn handle_group_remove(writer: Writer<'_>, input: MemberInput) -> ApiResult {
+    writer.change_group(input, GroupChange::Remove).await
 }
 
-pub(crate) async fn handle_write(state: &State, input: WriteInput) -> ApiResult {
-    let (body, if_version) = input.into_parts();
-    send_write(state, body, if_version).await
+pub(crate) async fn handle_write(writer: Writer<'_>, input: WriteInput) -> ApiResult {
+    let (body, if_version, deadline) = input.into_parts();
+    writer.send_write(body, if_version, deadline).await
 }
 
 /// Validates every write before it sends any, so that invalid input changes nothing.
-pub(crate) async fn handle_writes(state: &State, input: WritesInput) -> ApiResult {
+pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> ApiResult {
     let mut requests = Vec::with_capacity(input.writes.0.len());
     for (index, write) in input.writes.0.into_iter().enumerate() {
-        let (body, if_version) = write.into_parts();
-        if let Err(error) = body.validate() {
-            return Err(ApiError::new(ErrorKind::BadInput, format!("writes[{index}]: {error}")));
-        }
-        requests.push(build_request(body, if_version));
+        requests.push(build_batch_item(write).map_err(|error| {
+            ApiError::new(ErrorKind::BadInput, format!("writes[{index}]: {error}"))
+        })?);
     }
-    let receipts = state.client.write_many(requests).await;
+    let receipts = writer.build_client(input.deadline_ms)?.write_many(requests).await;
     let outputs = receipts.into_iter().map(|receipt| Ok(WriteOutput::from(receipt?)));
-    Ok(build_batch_response(state, &Vec::from_iter(outputs)))
+    Ok(build_batch_response(writer.state, &Vec::from_iter(outputs)))
 }
 
-async fn change_document(
-    state: &State,
-    Document(document): Document,
-    change: DocumentChange,
-    if_version: IfVersion,
-) -> ApiResult {
-    send_write(state, WriteBody::Document { document, changes: vec![change] }, if_version).await
+/// Sends writes only while their caller waits for them.
+#[derive(Clone, Copy)]
+pub(crate) struct Writer<'a> {
+    pub(crate) state: &'a State,
+    pub(crate) caller: &'a Caller,
 }
 
-async fn change_group(
-    state: &State,
-    input: MemberInput,
-    build_change: fn(Principal) -> GroupChange,
-) -> ApiResult {
-    let changes = vec![build_change(input.principal.0)];
-    send_write(state, WriteBody::Group { group: input.group.0, changes }, input.if_version).await
+impl Writer<'_> {
+    async fn change_status(self, input: StatusInput, change: DocumentChange) -> ApiResult {
+        let body = WriteBody::Document { document: input.document.0, changes: vec![change] };
+        self.send_write(body, input.if_version, input.deadline_ms).await
+    }
+
+    async fn change_group(
+        self,
+        input: MemberInput,
+        build_change: fn(Principal) -> GroupChange,
+    ) -> ApiResult {
+        let changes = vec![build_change(input.principal.0)];
+        let body = WriteBody::Group { group: input.group.0, changes };
+        self.send_write(body, input.if_version, input.deadline_ms).await
+    }
+
+    async fn send_write(
+        self,
+        body: WriteBody,
+        if_version: IfVersion,
+        deadline: Deadline,
+    ) -> ApiResult {
+        let receipt = self.build_client(deadline)?.write(build_request(body, if_version)).await?;
+        Ok(build_success(&WriteOutput::from(receipt)))
+    }
+
+    fn build_client(self, deadline: Deadline) -> Result<Client, ApiError> {
+        let caller = self.caller.clone();
+        let is_caller_waiting = move || !deadline.has_passed() && caller.is_connected();
+        let client = self.state.client.with_caller_check(is_caller_waiting);
+        Ok(match deadline.to_instant()? {
+            Some(instant) => client.with_deadline(instant),
+            None => client,
+        })
+    }
 }
 
-async fn send_write(state: &State, body: WriteBody, if_version: IfVersion) -> ApiResult {
-    let receipt = state.client.write(build_request(body, if_version)).await?;
-    Ok(build_success(&WriteOutput::from(receipt)))
+fn build_batch_item(write: WriteInput) -> Result<WriteRequest, InputError> {
+    let (body, if_version, deadline) = write.into_parts();
+    if deadline.0.is_some() {
+        return Err(InputError::new("deadline_ms", "a batch has one deadline, beside `writes`"));
+    }
+    body.validate()?;
+    Ok(build_request(body, if_version))
 }
 
 fn build_request(body: WriteBody, if_version: IfVersion) -> WriteRequest {

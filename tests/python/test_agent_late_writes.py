@@ -1,0 +1,159 @@
+"""A write that waited in the agent's socket, or in a proxy, never undoes a later revocation."""
+
+import contextlib
+import http.client
+import json
+import os
+import signal
+import socket
+import struct
+import time
+
+import pytest
+
+from local_agent import OPENAPI, build_grant, build_write, start_agent
+from local_cluster import wait_until
+
+CONNECTION_COUNT = 32
+
+
+@contextlib.contextmanager
+def pause_agent(agent):
+    wait_until(lambda: agent.get("/ready").status == 200)
+    agent.process.send_signal(signal.SIGSTOP)
+    try:
+        os.waitpid(agent.process.pid, os.WUNTRACED)
+        yield
+    finally:
+        agent.process.send_signal(signal.SIGCONT)
+
+
+def encode_request(agent, path, **fields):
+    body, token = json.dumps(fields), agent.token_path.read_text().strip()
+    return (
+        f"POST {path} HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer {token}\r\n"
+        f"Content-Type: application/json\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+    ).encode()
+
+
+def read_statuses(sock, count):
+    statuses = []
+    with sock.makefile("rb") as stream:
+        for _ in range(count):
+            statuses.append(int(stream.readline().split()[1]))
+            stream.read(int(http.client.parse_headers(stream)["Content-Length"]))
+    return statuses
+
+
+def open_accepted_socket(agent, use_tcp):
+    connection = agent.open_connection(use_tcp)
+    connection.send(encode_request(agent, "/v1/checks", checks=[]))
+    assert read_statuses(connection.sock, 1) == [200]
+    return connection.sock
+
+
+def list_sockets(agent):
+    targets = set()
+    for entry in os.scandir(f"/proc/{agent.process.pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            targets.add(os.readlink(entry.path))
+    return {target for target in targets if target.startswith("socket:")}
+
+
+def get_time_ms():
+    return time.time_ns() // 1_000_000
+
+
+@pytest.mark.parametrize(
+    ("use_tcp", "ending"),
+    [
+        (False, "close"),
+        (False, "full buffers"),
+        (True, "close"),
+        (True, "full buffers"),
+        (True, "reset"),
+    ],
+)
+def test_grant_of_a_disconnected_caller_never_undoes_a_revocation(
+    agent, config_path, document, use_tcp, ending
+):
+    accesses = [
+        {"document": f"{document}-{index}", "principal": "user:ann"}
+        for index in range(CONNECTION_COUNT)
+    ]
+    for access in accesses:
+        agent.post("/v1/grant", **access, role="viewer")
+    with start_agent(config_path, "--listen", "127.0.0.1:0") as paused:
+        sockets = [open_accepted_socket(paused, use_tcp) for _ in accesses]
+        with pause_agent(paused):
+            open_sockets = list_sockets(paused)
+            for sock, access in zip(sockets, accesses, strict=True):
+                # The pipelined check keeps the HTTP server from reading the end of the input.
+                check = encode_request(paused, "/v1/check", **access)
+                sock.sendall(encode_request(paused, "/v1/grant", **access, role="owner") + check)
+                if ending == "reset":
+                    sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                elif ending == "full buffers":
+                    sock.setblocking(False)
+                    sock.send(check * 2_000)
+                sock.close()
+                agent.post("/v1/revoke", **access)
+            # The agent reuses a base for one second, and that base precedes the revocations.
+            time.sleep(1)
+        wait_until(lambda: len(open_sockets - list_sockets(paused)) >= CONNECTION_COUNT)
+        results = paused.post("/v1/checks", checks=accesses)["results"]
+        assert [result["decision"] for result in results].count("denied") == CONNECTION_COUNT
+
+
+@pytest.mark.parametrize("use_tcp", [False, True], ids=["unix", "tcp"])
+def test_connected_caller_can_pipeline_writes_across_a_pause(config_path, document, use_tcp):
+    with (
+        start_agent(config_path, "--listen", "127.0.0.1:0") as paused,
+        open_accepted_socket(paused, use_tcp) as sock,
+    ):
+        with pause_agent(paused):
+            for index in range(40):
+                grant = {"document": document, "principal": f"user:{index}", "role": "viewer"}
+                sock.sendall(encode_request(paused, "/v1/grant", **grant))
+        assert read_statuses(sock, 40) == [200] * 40
+        assert len(paused.post("/v1/acl", document=document)["entries"]) == 40
+
+
+def test_deadline_stops_a_grant_whose_proxy_stays_connected(agent, config_path, document):
+    access = {"document": document, "principal": "user:ann"}
+    with start_agent(config_path) as paused, open_accepted_socket(paused, False) as proxy:
+        with pause_agent(paused):
+            deadline_ms = get_time_ms() + 100
+            proxy.sendall(
+                encode_request(paused, "/v1/grant", **access, role="owner", deadline_ms=deadline_ms)
+            )
+            wait_until(lambda: get_time_ms() > deadline_ms)
+            agent.post("/v1/revoke", **access)
+        assert read_statuses(proxy, 1) == [408]
+        assert agent.get_decision(**access) == "denied"
+
+
+def test_every_write_takes_a_deadline(agent, document):
+    access = {"document": document, "principal": "user:ann"}
+    member = {"group": f"group:{document}", "principal": "user:ann"}
+    write = build_write(document, build_grant("user:bob"))
+    requests = {
+        "/v1/grant": access | {"role": "viewer"},
+        "/v1/revoke": access,
+        "/v1/group/add": member,
+        "/v1/group/remove": member,
+        "/v1/write": write,
+        "/v1/writes": {"writes": [write | {"document": f"{document}-2"}]},
+        "/v1/delete-account": {"principal": f"user:{document}"},
+    } | {f"/v1/{action}": {"document": document} for action in ("trash", "untrash", "delete")}
+    assert set(requests) == {
+        path for path, operations in OPENAPI["paths"].items() if "Receipt" in str(operations)
+    }
+    for path, fields in requests.items():
+        agent.post(path, 408, **fields, deadline_ms=get_time_ms() - 1)
+        for invalid in (None, "3s", -1, time.time_ns()):
+            agent.post(path, 400, **fields, deadline_ms=invalid)
+        result = agent.post(path, **fields, deadline_ms=get_time_ms() + 600_000)
+        assert result.get("results", [result])[0]["changed"], path
+    item = write | {"deadline_ms": get_time_ms() + 600_000}
+    assert "writes[0]" in agent.post("/v1/writes", 400, writes=[item])["message"]
