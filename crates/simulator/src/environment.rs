@@ -29,12 +29,14 @@ pub(crate) struct Environment {
 
 impl Environment {
     pub(crate) fn new(config: Config, random: Random) -> Self {
+        let (manifest, mut observer) = (build_manifest(&config), Observer::new(&config));
+        observer.record_members(&manifest.cells[0]);
         Self {
-            manifest: build_manifest(&config),
+            manifest,
             now: Duration::ZERO,
             random,
             network: Network::default(),
-            observer: Observer::new(&config),
+            observer,
             events: BTreeMap::new(),
             last_id: 0,
             config,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::ShardId;
+use freshledger_protocol::{ShardId, ShardMask};
 
 /// How a process ends. Either way, any suffix of its unsynced WAL records is lost.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -79,6 +79,18 @@ pub enum LinkState {
     Held,
 }
 
+/// How a coordinator deviates from the protocol. Its proposals hold true heads that may be stale.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CoordinatorFault {
+    /// It proposes old heads, and names itself and two reachable peers as a closed quorum.
+    RolledBack {
+        /// The largest size that it proposes.
+        size: u64,
+    },
+    /// It proposes several times in a round, with random shards, sizes and closed quorums.
+    Lying,
+}
+
 /// A fault, or the end of one. It has no effect where it does not apply, such as on a stopped node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Fault {
@@ -92,9 +104,11 @@ pub enum Fault {
     Pause(u32),
     /// Resumes a paused process.
     Resume(u32),
-    /// Suspends an idle node's host and starts the node on an empty second host, with the same key.
-    /// A repeat suspends the second host and resumes the first one's process.
+    /// Suspends a running node's host and starts the node on an empty second host, with the same
+    /// key, unless two other disks are bad. A repeat suspends that host and resumes the other.
     SwitchHost(u32),
+    /// Makes a running process coordinate an additional, faulty round for each request.
+    SetCoordinatorFault(u32, Option<CoordinatorFault>),
     /// Copies a node's disk for a later rollback.
     BackUpDisk(u32),
     /// Kills a node and damages its disk, unless two other disks are bad.
@@ -116,6 +130,9 @@ pub enum Fault {
     JumpClock(u32, Duration, u64),
     /// Makes a node's monotonic clock run this many times faster than true time.
     SetClockRate(u32, u32),
+    /// Makes the client with this index omit these shards from its requests, as if they were in an
+    /// unreachable cell. An empty mask ends that.
+    HoldRequests(usize, ShardMask),
     /// Copies the heads of the client with this index.
     BackUpClient(usize),
     /// Restarts that client from its backup, abandoning its calls.

@@ -1,6 +1,6 @@
 //! Applies faults to a world, and ends them.
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, ShardMask};
 
 use crate::event::HostEvent;
 use crate::host::Hosts;
@@ -28,7 +28,12 @@ impl World {
             Fault::Start(node) => hosts[node].start_process(environment)?,
             Fault::Pause(node) => hosts[node].pause_process(),
             Fault::Resume(node) => hosts[node].resume_process(environment),
-            Fault::SwitchHost(node) => hosts[node].switch_host(environment)?,
+            Fault::SwitchHost(node) => {
+                if may_damage_disk(hosts, node) && hosts[node].is_running() {
+                    hosts[node].switch_host(environment)?;
+                }
+            }
+            Fault::SetCoordinatorFault(node, fault) => hosts[node].set_coordinator_fault(fault),
             Fault::BackUpDisk(node) => hosts[node].back_up_disk(),
             Fault::DamageDisk(node, fault) => {
                 if may_damage_disk(hosts, node) {
@@ -65,6 +70,7 @@ impl World {
             Fault::SetClockRate(node, rate) => {
                 hosts[node].machine.clock.set_rate(environment.now, rate);
             }
+            Fault::HoldRequests(client, shards) => clients[client].held_shards = shards,
             Fault::BackUpClient(client) => clients[client].back_up_heads(),
             Fault::RestoreClient(client) => clients[client].restore_backup(environment),
         }
@@ -85,9 +91,11 @@ impl World {
         self.environment.config.disable_faults();
         self.environment.end_frame_delays();
         self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Open))?;
+        self.clients.iter_mut().for_each(|client| client.held_shards = ShardMask::EMPTY);
         for node in self.list_nodes() {
             let host = &mut self.hosts[node];
             host.machine.clear_faults(self.environment.now);
+            host.set_coordinator_fault(None);
             host.resume_process(&mut self.environment);
             host.start_process(&mut self.environment)?;
         }

@@ -22,7 +22,10 @@ mod observer;
 mod random;
 mod random_run;
 pub mod recovery_model;
+mod scenarios;
 mod statistics;
+#[cfg(feature = "broken-variants")]
+mod variant;
 mod violation;
 pub mod workload;
 mod world;
@@ -30,9 +33,11 @@ mod world;
 pub use client::{Call, CallResult};
 pub use config::Config;
 pub use event::CallId;
-pub use fault::{CrashKind, DiskFault, Fault, LinkState, StorageStep};
+pub use fault::{CoordinatorFault, CrashKind, DiskFault, Fault, LinkState, StorageStep};
 pub use membership::FIRST_MEMBERSHIP_SEED;
 pub use random_run::run_seed;
 pub use statistics::{Counter, Statistics};
+#[cfg(feature = "broken-variants")]
+pub use variant::Variant;
 pub use violation::{Property, Violation};
 pub use world::World;

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use clap::{Parser, Subcommand};
 #[cfg(feature = "broken-variants")]
-use freshledger_replica::BrokenVariant;
+use freshledger_simulator::Variant;
 use freshledger_simulator::membership_model::MembershipModel;
 use freshledger_simulator::model::{CertificationModel, ModelReport};
 use freshledger_simulator::recovery_model::{RecoveryModel, RecoveryRule};
@@ -26,7 +26,7 @@ struct Arguments {
     /// Removes one safety rule, to show that the checks notice
     #[cfg(feature = "broken-variants")]
     #[arg(long, global = true, value_parser = parse_variant)]
-    variant: Option<BrokenVariant>,
+    variant: Option<Variant>,
 }
 
 #[derive(Subcommand)]
@@ -72,9 +72,9 @@ enum Command {
 }
 
 #[cfg(feature = "broken-variants")]
-fn parse_variant(name: &str) -> Result<BrokenVariant, String> {
-    let variant = BrokenVariant::ALL.iter().find(|variant| variant.name() == name);
-    variant.copied().ok_or_else(|| format!("expected one of {:?}", BrokenVariant::ALL))
+fn parse_variant(name: &str) -> Result<Variant, String> {
+    let variants: std::collections::BTreeMap<_, _> = Variant::iter_all().collect();
+    variants.get(name).copied().ok_or_else(|| format!("expected one of {:?}", variants.keys()))
 }
 
 impl Arguments {
@@ -85,7 +85,7 @@ impl Arguments {
     /// Applies `--variant` to the calling thread.
     fn enable_variant(&self) {
         #[cfg(feature = "broken-variants")]
-        BrokenVariant::set_enabled(self.variant);
+        Variant::set_enabled(self.variant);
     }
 }
 
@@ -155,7 +155,7 @@ fn run_seeds(arguments: &Arguments, start: u64, count: u64) -> bool {
 
 fn check_model(arguments: &Arguments, size_max: u8) -> bool {
     let variant = CertificationModel::VARIANTS.into_iter().find(|variant| variant.is_enabled());
-    let model = CertificationModel { size_max, variant };
+    let model = CertificationModel { size_max, variant, property: None };
     print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
 }
 

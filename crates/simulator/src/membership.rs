@@ -32,6 +32,7 @@ impl World {
         self.environment.manifest =
             TrustedManifest::open(&root_key.public_key(), Signed::new(next, &root_key))
                 .expect("the root key signed the manifest");
+        self.environment.observer.record_members(&self.environment.manifest.cells[0]);
         self.environment.trace_line(format_args!("node {id} replaces node {retired}"));
         self.environment.increment_counter(Counter::Replacement);
         self.hosts.add_empty_host(&mut self.environment, id);

@@ -4,13 +4,15 @@
 //! The model follows one nonce, and permits more than the implementation does:
 //!
 //! - Before the nonce exists, an active replica may sign any applied head for other nonces. A client
-//!   accepts a head that three signed. It also accepts any head that the nonce's coordinator signed:
-//!   that stands for a closed round, whose other two signatures raise no floor.
-//! - Afterward, any head from the coordinator's floor up may be proposed to any replica at any time.
-//!   This covers every choice of a coordinator, and every loss, delay or replay of its messages.
-//! - Floors stop rising once the nonce is sent, as if every replica saw the round at that instant.
-//!   Seeing it later, or forgetting it, could only raise them.
+//!   accepts a head that three signed. A write may also be applied and never signed.
+//! - Afterward, any head may be proposed to any replica at any time. This covers every honest,
+//!   rolled-back or lying coordinator, and every loss, delay or replay of its messages.
 //! - A signature never expires, even if its signer restarts.
+//! - A replica restarts from an empty disk, and gets its ReadIndex at that instant. A newer disk is
+//!   the same as applying entries, and a later ReadIndex could only be higher.
+//!
+//! A replica stops once it has signed for the nonce, because a certificate holds one signature of
+//! each signer, and no signature enables another.
 //!
 //! Raft is reduced to its guarantees: the commit index never falls, replicas apply a prefix of the
 //! committed log, and a ReadIndex is at least the commit index at the time of the request. The
@@ -20,7 +22,14 @@ use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_replica::BrokenVariant;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-pub(crate) const FRESHNESS: &str = "no quorum signs below a head accepted before the nonce";
+/// The name of the property P2.
+pub const FRESHNESS: &str = "no quorum signs below a head accepted before the nonce";
+/// The name of the property R1.
+pub const COMMIT_POSITION: &str = "each signer was active after the nonce, at or below its head";
+/// The name of the property R2.
+pub const MAJORITY_APPLIED: &str = "no quorum signs below what a majority applied before the nonce";
+/// The name of the property R3.
+pub const SIGNER_INDEPENDENCE: &str = "no replica signs below what it applied before the nonce";
 pub(crate) const REACHABILITY: &str = "the goal of the model is reachable";
 
 /// The parameters of the model.
@@ -30,6 +39,8 @@ pub struct CertificationModel {
     pub size_max: u8,
     /// The rule to break, if any.
     pub variant: Option<BrokenVariant>,
+    /// The name of the only safety property to check, or `None` for all.
+    pub property: Option<&'static str>,
 }
 
 /// The result of a search.
@@ -52,32 +63,33 @@ pub struct State {
     /// The largest size that a client accepted before the nonce was created.
     accepted_size: u8,
     is_nonce_sent: bool,
-    /// The lowest floor with which the coordinator has started a round for the nonce.
-    proposal_size_min: Option<u8>,
-    /// The coordinator's replica, then the others. Those are sorted, being interchangeable.
+    /// Sorted, being interchangeable.
     replicas: [Replica; CELL_SIZE],
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
-    phase: Phase,
-    applied_size: u8,
-    /// The highest size signed, or applied on becoming active. A restart forgets it.
-    floor: u8,
+    process: Process,
+    /// The largest size ever applied before the nonce.
+    earlier_applied_size: u8,
     /// The largest size signed for earlier nonces. It is cleared once the nonce is sent.
     earlier_signed_size: u8,
-    /// The smallest size signed for the nonce.
+    /// The lowest commit position that the replica has had, while active, since the nonce.
+    active_size_min: Option<u8>,
+    /// The size signed for the nonce.
     signed_size: Option<u8>,
 }
 
+/// What a replica knows, and loses in a restart.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Phase {
-    #[default]
-    Active,
-    Restarted,
-    CatchingUp {
-        read_index: u8,
-    },
+struct Process {
+    applied_size: u8,
+    /// The ReadIndex that gate 2 waits for, or `None` if the replica is active.
+    read_index: Option<u8>,
+    /// The floor recorded for the nonce's round.
+    floor: Option<u8>,
+    /// `None`, except in [`BrokenVariant::SignedFloors`].
+    signed_floor: Option<u8>,
 }
 
 /// One transition.
@@ -89,8 +101,6 @@ pub enum Action {
     Accept(u8),
     /// A client creates and sends the nonce.
     SendNonce,
-    /// The coordinator starts a round for the nonce.
-    StartRound,
     /// The replica with this index acts.
     Replica(usize, ReplicaAction),
 }
@@ -100,10 +110,13 @@ pub enum Action {
 pub enum ReplicaAction {
     /// Applies the next committed write.
     Apply,
-    /// Restarts from a disk that holds this size.
-    Restart(u8),
-    /// Obtains the ReadIndex of gate 2.
-    GetReadIndex,
+    /// Restarts from an empty disk, and obtains the ReadIndex of gate 2.
+    Restart,
+    /// Receives a proposal for the nonce, and records a floor in place of any earlier one.
+    RecordFloor {
+        /// The proposed size, if the proposal names a closed quorum.
+        closed_size: Option<u8>,
+    },
     /// Signs the head of this size for an earlier nonce, or for the nonce once it is sent.
     Sign(u8),
 }
@@ -130,11 +143,13 @@ where
 
 impl CertificationModel {
     /// The variants that the model can express.
-    pub const VARIANTS: [BrokenVariant; 4] = [
+    pub const VARIANTS: [BrokenVariant; 6] = [
         BrokenVariant::AcknowledgeAtRaftCommit,
         BrokenVariant::NoGate2,
         BrokenVariant::NoFloorCheck,
         BrokenVariant::FloorWhileInactive,
+        BrokenVariant::SignedFloors,
+        BrokenVariant::ClosedRounds,
     ];
 
     /// Visits every reachable state, or stops at a counterexample.
@@ -148,9 +163,12 @@ impl CertificationModel {
 
     fn can_accept(&self, state: &State, size: u8) -> bool {
         let signers = state.replicas.iter().filter(|replica| replica.earlier_signed_size >= size);
-        signers.count() >= QUORUM
-            || state.replicas[0].earlier_signed_size >= size
-            || self.is_broken(BrokenVariant::AcknowledgeAtRaftCommit)
+        signers.count() >= QUORUM || self.is_broken(BrokenVariant::AcknowledgeAtRaftCommit)
+    }
+
+    fn choose_floor(&self, process: &Process, closed_size: Option<u8>) -> u8 {
+        let closed_size = closed_size.filter(|_| self.is_broken(BrokenVariant::ClosedRounds));
+        closed_size.or(process.signed_floor).unwrap_or(process.applied_size)
     }
 
     /// Returns the replica after `action`, or `None` if the protocol forbids the action.
@@ -160,47 +178,78 @@ impl CertificationModel {
         mut replica: Replica,
         action: ReplicaAction,
     ) -> Option<Replica> {
-        let is_active = replica.phase == Phase::Active;
+        let process = &mut replica.process;
+        let is_active = process.read_index.is_none();
         match action {
-            ReplicaAction::Apply if replica.applied_size < state.committed_size => {
-                replica.applied_size += 1;
+            _ if replica.signed_size.is_some() => return None,
+            ReplicaAction::Apply if process.applied_size < state.committed_size => {
+                process.applied_size += 1;
             }
-            ReplicaAction::Restart(size) if size <= replica.applied_size => {
-                let skips_gate = self.is_broken(BrokenVariant::NoGate2);
-                replica.phase = if skips_gate { Phase::Active } else { Phase::Restarted };
-                (replica.applied_size, replica.floor) = (size, if skips_gate { size } else { 0 });
+            ReplicaAction::Restart => {
+                let has_gate = !self.is_broken(BrokenVariant::NoGate2);
+                *process = Process {
+                    read_index: has_gate.then_some(state.committed_size),
+                    ..Process::default()
+                };
             }
-            ReplicaAction::GetReadIndex if replica.phase == Phase::Restarted => {
-                replica.phase = Phase::CatchingUp { read_index: state.committed_size };
+            ReplicaAction::RecordFloor { closed_size }
+                if state.is_nonce_sent
+                    && (is_active || self.is_broken(BrokenVariant::FloorWhileInactive)) =>
+            {
+                process.floor = Some(self.choose_floor(process, closed_size));
             }
-            ReplicaAction::Sign(size) if !is_active || size > replica.applied_size => return None,
+            ReplicaAction::Sign(size) if !is_active || size > process.applied_size => return None,
             ReplicaAction::Sign(size) if !state.is_nonce_sent => {
                 replica.earlier_signed_size = replica.earlier_signed_size.max(size);
-                replica.floor = replica.floor.max(size);
+                if self.is_broken(BrokenVariant::SignedFloors) {
+                    process.signed_floor =
+                        Some(process.signed_floor.unwrap_or(process.applied_size).max(size));
+                }
             }
-            ReplicaAction::Sign(size) if size < state.proposal_size_min? => return None,
             ReplicaAction::Sign(size)
-                if replica.floor <= size || self.is_broken(BrokenVariant::NoFloorCheck) =>
+                if process.floor? <= size || self.is_broken(BrokenVariant::NoFloorCheck) =>
             {
-                replica.signed_size = Some(replica.signed_size.unwrap_or(size).min(size));
+                return Some(Replica {
+                    process: Process::default(),
+                    signed_size: Some(size),
+                    ..replica
+                });
             }
             _ => return None,
         }
-        if let Phase::CatchingUp { read_index } = replica.phase
-            && read_index <= replica.applied_size
-        {
-            replica.phase = Phase::Active;
-            if !self.is_broken(BrokenVariant::FloorWhileInactive) {
-                replica.floor = replica.applied_size;
-            }
-        }
+        process.read_index.take_if(|read_index| *read_index <= process.applied_size);
+        replica.record_position(state.is_nonce_sent);
         Some(replica)
     }
 }
 
+impl Replica {
+    /// Updates the true history that the properties compare signatures with.
+    fn record_position(&mut self, is_nonce_sent: bool) {
+        let size = self.process.applied_size;
+        if !is_nonce_sent {
+            self.earlier_applied_size = self.earlier_applied_size.max(size);
+        } else if self.process.read_index.is_none() {
+            self.active_size_min = Some(self.active_size_min.unwrap_or(size).min(size));
+        }
+    }
+}
+
 impl State {
-    fn iter_signed_sizes(&self) -> impl Iterator<Item = u8> {
-        self.replicas.iter().filter_map(|replica| replica.signed_size)
+    fn iter_signatures(&self) -> impl Iterator<Item = (&Replica, u8)> {
+        self.replicas.iter().filter_map(|replica| Some((replica, replica.signed_size?)))
+    }
+
+    /// Stronger than needed: the three signatures need not be of the same head.
+    fn has_quorum_below(&self, size_min: u8) -> bool {
+        self.iter_signatures().filter(|(_, size)| *size < size_min).count() >= QUORUM
+    }
+
+    /// Returns the largest size that a majority had applied before the nonce.
+    fn compute_majority_size(&self) -> u8 {
+        let mut sizes = self.replicas.map(|replica| replica.earlier_applied_size);
+        sizes.sort_unstable();
+        sizes[CELL_SIZE - QUORUM]
     }
 }
 
@@ -213,15 +262,18 @@ impl Model for CertificationModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        use ReplicaAction::{Apply, GetReadIndex, Restart, Sign};
+        use ReplicaAction::{Apply, RecordFloor, Restart, Sign};
         let sizes = 0..=state.committed_size;
-        actions.extend([Action::Commit, Action::StartRound]);
+        actions.push(Action::Commit);
         if !state.is_nonce_sent {
             actions.extend(sizes.clone().map(Action::Accept).chain([Action::SendNonce]));
         }
         for index in 0..CELL_SIZE {
-            let sized_actions = sizes.clone().flat_map(|size| [Restart(size), Sign(size)]);
-            let replica_actions = sized_actions.chain([Apply, GetReadIndex]);
+            let sized_actions = sizes
+                .clone()
+                .flat_map(|size| [RecordFloor { closed_size: Some(size) }, Sign(size)]);
+            let replica_actions =
+                sized_actions.chain([Apply, Restart, RecordFloor { closed_size: None }]);
             actions.extend(replica_actions.map(|action| Action::Replica(index, action)));
         }
     }
@@ -235,34 +287,42 @@ impl Model for CertificationModel {
             }
             Action::SendNonce => {
                 next.is_nonce_sent = true;
-                next.replicas.iter_mut().for_each(|replica| replica.earlier_signed_size = 0);
-            }
-            Action::StartRound
-                if state.is_nonce_sent && state.replicas[0].phase == Phase::Active =>
-            {
-                let floor = state.replicas[0].floor;
-                next.proposal_size_min = Some(state.proposal_size_min.unwrap_or(floor).min(floor));
+                for replica in &mut next.replicas {
+                    replica.earlier_signed_size = 0;
+                    replica.record_position(true);
+                }
             }
             Action::Replica(index, action) => {
                 next.replicas[index] = self.step_replica(state, state.replicas[index], action)?;
             }
             _ => return None,
         }
-        next.replicas[1..].sort_unstable();
+        next.replicas.sort_unstable();
         (next != *state).then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
-            // Stronger than needed: the three stale signatures need not be of the same head.
+        let mut properties = vec![
             Property::always(FRESHNESS, |_, state: &State| {
-                state.iter_signed_sizes().filter(|size| *size < state.accepted_size).count()
-                    < QUORUM
+                !state.has_quorum_below(state.accepted_size)
             }),
-            Property::sometimes(REACHABILITY, |_, state: &State| {
-                let signers = state.iter_signed_sizes().filter(|size| *size == state.accepted_size);
-                state.accepted_size > 0 && signers.count() >= QUORUM
+            Property::always(COMMIT_POSITION, |_, state: &State| {
+                state.iter_signatures().all(|(signer, size)| {
+                    signer.active_size_min.is_some_and(|size_min| size_min <= size)
+                })
             }),
-        ]
+            Property::always(MAJORITY_APPLIED, |_, state: &State| {
+                !state.has_quorum_below(state.compute_majority_size())
+            }),
+            Property::always(SIGNER_INDEPENDENCE, |_, state: &State| {
+                state.iter_signatures().all(|(signer, size)| signer.earlier_applied_size <= size)
+            }),
+        ];
+        properties.retain(|property| self.property.is_none_or(|name| name == property.name));
+        properties.push(Property::sometimes(REACHABILITY, |_, state: &State| {
+            let signers = state.iter_signatures().filter(|(_, size)| *size == state.accepted_size);
+            state.accepted_size > 0 && signers.count() >= QUORUM
+        }));
+        properties
     }
 }

@@ -28,6 +28,14 @@ pub enum Counter {
     StartWithoutMark,
     /// The operator signed a manifest that replaces a member.
     Replacement,
+    /// A node moved between two hosts that share its key.
+    HostSwitch,
+    /// A peer signed a head for a lying or rolled-back coordinator.
+    SignatureForFaultyCoordinator,
+    /// An answer had to include a write that no client had seen when the nonce was created.
+    AnswerAfterUnacknowledgedWrite,
+    /// An account was deleted and then given access, while a read of its check was delayed.
+    AccountDeletionRace,
     /// A leader was elected.
     Election,
     /// A snapshot was installed.

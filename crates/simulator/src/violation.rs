@@ -13,6 +13,15 @@ pub enum Property {
     Revocation,
     /// P5: nothing is answered without a reachable majority, or accepted without a proof.
     Majority,
+    /// R1: each signer has applied the certified head, which is not below a commit position that
+    /// it had, while active, after the nonce was created.
+    CommitPosition,
+    /// R2: no node serves a head that lacks a write which a majority had applied before the nonce.
+    MajorityApplied,
+    /// R3: a signer enforces its own commit position against a lying or rolled-back coordinator.
+    SignerIndependence,
+    /// R4: an allow rests on records that all held at one instant of the call.
+    AtomicAllow,
     /// Results agree with one sequential history that respects real time.
     Linearizability,
     /// A write is applied at most once, inside its window, and never widens access when late.

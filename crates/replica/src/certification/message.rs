@@ -29,9 +29,11 @@ impl CertificationMessage {
 
 /// An applied head with its commit hint.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct CommittedHead {
-    pub(super) head: Head,
-    pub(super) position: RaftPosition,
+pub struct CommittedHead {
+    /// The head.
+    pub head: Head,
+    /// The position of the committed Raft entry that produced `head`.
+    pub position: RaftPosition,
 }
 
 impl From<&ShardVersion> for CommittedHead {
@@ -43,32 +45,37 @@ impl From<&ShardVersion> for CommittedHead {
 /// Asks a peer to sign `heads` for the nonces under `nonce_root`.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
-    pub(super) nonce_root: Hash,
+    /// The root of the round's nonce tree.
+    pub nonce_root: Hash,
     /// Kept for the frame format. This node sends `None`, and ignores what it receives: an older
     /// coordinator names three nodes here to ask them for lower floors.
-    pub(super) closed_quorum: Option<[NodeId; QUORUM]>,
+    pub closed_quorum: Option<[NodeId; QUORUM]>,
     /// In strictly ascending order of shard.
-    pub(super) heads: Vec<CommittedHead>,
+    pub heads: Vec<CommittedHead>,
 }
 
 /// Answers a [`Proposal`]. A peer that must first apply entries replies more than once.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Reply {
-    pub(super) nonce_root: Hash,
+    /// The proposal's `nonce_root`.
+    pub nonce_root: Hash,
     /// The floors of the sender's active replicas, in ascending order of shard. Only the first
     /// reply to a proposal has them. A floor is a whole head, so that the coordinator can propose
     /// it before applying it.
     pub(super) floors: Option<Vec<CommittedHead>>,
     /// The shards whose proposed head the sender does not expect to sign soon.
     pub(super) stalled_shards: ShardMask,
-    pub(super) signature: Option<ProposalSignature>,
+    /// `None` if the sender has no further shard to sign.
+    pub signature: Option<ProposalSignature>,
 }
 
 /// A signature with the fields of its statement that the enclosing [`Reply`] does not imply.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct ProposalSignature {
-    pub(super) heads_root: Hash,
-    pub(super) shard_mask: ShardMask,
+pub struct ProposalSignature {
+    /// The root of the tree of the proposal's heads.
+    pub heads_root: Hash,
+    /// The signed shards.
+    pub shard_mask: ShardMask,
     pub(super) signature: Signature,
 }
 

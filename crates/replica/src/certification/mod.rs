@@ -31,7 +31,7 @@ use std::time::Duration;
 pub use context::CertificationMetrics;
 pub(crate) use context::{Identity, RaftAccess};
 use freshledger_protocol::NodeId;
-pub use message::CertificationMessage;
+pub use message::{CertificationMessage, CommittedHead, Proposal, ProposalSignature, Reply};
 pub use tuning::CertificationTuning;
 
 use self::context::Context;

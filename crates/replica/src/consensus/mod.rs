@@ -6,6 +6,7 @@
 mod configuration;
 mod context;
 mod frame;
+mod frame_access;
 mod gate1;
 mod incarnation;
 mod log;
@@ -34,6 +35,7 @@ pub use self::context::ConsensusCounters;
 use self::context::Context;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame::{FrameError, PEER_FRAME_BYTES_MAX};
+pub use self::frame_access::{build_certification_frame, list_certification_messages};
 use self::incarnation::Incarnation;
 pub use self::membership::MembershipError;
 use self::recovery::RecoveryRound;

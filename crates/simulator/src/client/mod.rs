@@ -10,7 +10,7 @@ pub use call::{Call, CallResult};
 use freshledger_protocol::wire::{
     CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
-use freshledger_protocol::{NodeId, Nonce};
+use freshledger_protocol::{NodeId, Nonce, ShardMask};
 use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadPair, HeadTracker, PendingRequest, SignatureCache,
     TrustedManifest, UnlinkedAnswer, VerifiedAnswer, VerifyError,
@@ -56,6 +56,8 @@ pub(crate) struct Client {
     results: BTreeMap<CallId, CallResult>,
     requests: BTreeMap<u64, Rc<SentRequest>>,
     links: BTreeMap<u64, PendingLink>,
+    /// The shards that requests omit. A call's retries request them later.
+    pub(crate) held_shards: ShardMask,
     /// What the network may replay in answer to a later request.
     last_response: Option<CertifiedResponse>,
 }
@@ -82,6 +84,7 @@ impl Client {
             results: BTreeMap::new(),
             requests: BTreeMap::new(),
             links: BTreeMap::new(),
+            held_shards: ShardMask::EMPTY,
             last_response: None,
         }
     }
@@ -155,9 +158,14 @@ impl Client {
     /// Sends the unanswered shards of the call's current step under a new nonce.
     fn send_step(&mut self, environment: &mut Environment, call: CallId) -> Result<(), Violation> {
         let LiveCall { state, coordinators, .. } = &self.calls[&call];
-        let (nonce, shards) =
-            (Nonce(environment.random.random()), state.requests.values().cloned());
-        let pending = self.tracker.begin_request(nonce, false, shards.collect());
+        let shards =
+            state.requests.values().filter(|request| !self.held_shards.contains(request.shard));
+        let shards: Vec<_> = shards.cloned().collect();
+        if shards.is_empty() {
+            return Ok(());
+        }
+        let nonce = Nonce(environment.random.random());
+        let pending = self.tracker.begin_request(nonce, false, shards);
         if environment.random.random_bool(environment.config.replay_probability)
             && let Some(replayed) = self.last_response.take()
         {
@@ -210,7 +218,13 @@ impl Client {
             (Response::Certified(response), Some(request), _) => {
                 // Before the verifier, whose own newer head could mask a stale certificate.
                 for answer in &response.answers {
-                    environment.observer.check_head(request.sent_at, &answer.head)?;
+                    let observer = &mut environment.observer;
+                    observer.check_head(request.sent_at, &answer.head)?;
+                    observer.check_certificate(
+                        request.sent_at,
+                        &response.certificate,
+                        &answer.head,
+                    )?;
                 }
                 self.last_response = Some(response.clone());
                 let answers = match request.pending.verify_response(response, &self.signature_cache)

@@ -6,9 +6,11 @@ use std::ops::Range;
 use freshledger_protocol::{
     Head, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome, Rejection, Write, WriteBody,
 };
+use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{CommittedEntry, ShardVersion};
 
 use super::Timestamp;
+use super::positions::ShardPositions;
 use super::reference::{Effect, Object};
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
@@ -26,7 +28,6 @@ pub(super) struct TrueLeaf {
     /// `None` for the leaves of a membership change.
     pub(super) logged: Option<LoggedWrite>,
     raft_index: u64,
-    applied_at: Timestamp,
     /// When a client first accepted a head that includes the leaf.
     pub(super) accepted_at: Timestamp,
     /// When the writer first learned the outcome.
@@ -39,7 +40,8 @@ pub(super) struct ShardHistory {
     /// The head after each Raft entry.
     entry_heads: BTreeMap<u64, Head>,
     /// The same heads by size.
-    pub(super) heads: BTreeMap<u64, Head>,
+    pub(super) heads: BTreeMap<u64, CommittedHead>,
+    pub(super) positions: ShardPositions,
     pub(super) leaves: Vec<TrueLeaf>,
 }
 
@@ -51,14 +53,6 @@ impl ShardHistory {
     /// Returns the largest size that any client accepted before `time`.
     pub(super) fn find_accepted_size(&self, time: Timestamp) -> u64 {
         self.leaves.partition_point(|leaf| leaf.accepted_at < time) as u64
-    }
-
-    /// Returns when the state at `size` may be taken as current in a linearization: a write takes
-    /// effect at some time between its first apply and the first accepted head that includes it.
-    pub(super) fn find_validity(&self, size: u64) -> Range<Timestamp> {
-        let (included, excluded) = self.leaves.split_at(size as usize);
-        let start = included.last().map_or(Timestamp(0), |leaf| leaf.applied_at);
-        start..excluded.first().map_or(Timestamp::NEVER, |leaf| leaf.accepted_at)
     }
 
     fn iter_effects(&self, indexes: Range<u64>) -> impl DoubleEndedIterator<Item = &Effect> {
@@ -101,13 +95,16 @@ impl ShardHistory {
         let is_first = !self.entry_heads.contains_key(&position.index);
         for first in [
             self.entry_heads.entry(position.index).or_insert(*head),
-            self.heads.entry(head.size).or_insert(*head),
+            &mut self.heads.entry(head.size).or_insert(version.into()).head,
         ] {
             check_property!(
                 Agreement,
                 first == head,
                 "node {node} has {head:?} at {position:?}; expected {first:?}"
             );
+        }
+        if version.is_activated {
+            self.positions.record_activated_head(head.epoch, head.size);
         }
         Ok(is_first)
     }
@@ -117,7 +114,6 @@ impl ShardHistory {
         content: LeafContent,
         raft_index: u64,
         window: u64,
-        now: Timestamp,
     ) -> Result<(), Violation> {
         let logged = match content {
             LeafContent::Write { write, outcome, .. } => {
@@ -129,7 +125,6 @@ impl ShardHistory {
         self.leaves.push(TrueLeaf {
             logged,
             raft_index,
-            applied_at: now,
             accepted_at: Timestamp::NEVER,
             acknowledged_at: Timestamp::NEVER,
         });

@@ -7,7 +7,9 @@
 
 mod decision;
 mod history;
+mod positions;
 mod reference;
+mod signatures;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +19,7 @@ use freshledger_protocol::{
     EntryPosition, Head, Leaf, LeafContent, NodeId, Outcome, Read, Rejection, RequestId, ShardId,
     Write, decode,
 };
+use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
 use freshledger_verifier::{CertifiedAnswer, ProvenRead};
 
@@ -37,6 +40,7 @@ pub(crate) struct Observer {
     window: u64,
     now: Timestamp,
     shards: Vec<ShardHistory>,
+    epoch_members: BTreeMap<u64, Vec<NodeId>>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
     /// Writes that a client issued and that have no leaf yet.
     unlogged_writes: BTreeMap<RequestId, Write>,
@@ -49,6 +53,7 @@ impl Observer {
             window: config.window,
             now: Timestamp(0),
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
+            epoch_members: BTreeMap::new(),
             leaders: BTreeMap::new(),
             unlogged_writes: BTreeMap::new(),
         }
@@ -61,6 +66,15 @@ impl Observer {
 
     pub(crate) fn list_committed_sizes(&self) -> Vec<u64> {
         self.shards.iter().map(ShardHistory::size).collect()
+    }
+
+    /// Returns the newest true head of `shard` whose size is at most `size_max`.
+    pub(crate) fn find_committed_head(
+        &self,
+        shard: ShardId,
+        size_max: u64,
+    ) -> Option<CommittedHead> {
+        self.shards[shard.index()].heads.range(..=size_max).next_back().map(|(_, head)| *head)
     }
 
     pub(crate) fn record_write(&mut self, write: &Write) {
@@ -99,7 +113,7 @@ impl Observer {
         applied: &AppliedEntry,
         leaves: &[Bytes],
     ) -> Result<(), Violation> {
-        let (now, version) = (self.take_timestamp(), &applied.version);
+        let version = &applied.version;
         let history = &mut self.shards[version.head.shard.index()];
         let is_first = history.record_head(node, version)?;
         if !is_first {
@@ -119,7 +133,7 @@ impl Observer {
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
                 logged_count += 1;
             }
-            history.append_leaf(content, version.position.index, self.window, now)?;
+            history.append_leaf(content, version.position.index, self.window)?;
         }
         let expired_count =
             applied.results.iter().filter(|result| result.leaf_index.is_none()).count();
@@ -135,7 +149,7 @@ impl Observer {
         let history = &self.shards[shard.index()];
         check_property!(
             Consistency,
-            history.heads.get(&size).map_or(size == 0, |expected| expected == head),
+            history.heads.get(&size).map_or(size == 0, |expected| expected.head == *head),
             "{head:?} is not in the true history"
         );
         let accepted_size = history.find_accepted_size(sent_at);

@@ -3,24 +3,27 @@
 //! scripted in the replica crate's module of the same name.
 
 use freshledger_replica::BrokenVariant;
-use freshledger_simulator::{Property, run_seed};
+use freshledger_simulator::{Property, Variant, run_seed};
+use freshledger_verifier::BrokenVariant::UnvalidatedAccount;
 
+use crate::account_races::*;
+use crate::commit_positions::*;
 use crate::freshness_races::*;
 use crate::recovery_traces::*;
 use crate::script::ScriptResult;
 
 fn run_with_variant<T>(
-    variant: BrokenVariant,
+    variant: impl Into<Variant>,
     run: impl FnOnce() -> ScriptResult<T>,
 ) -> Option<Property> {
-    BrokenVariant::set_enabled(Some(variant));
+    Variant::set_enabled(Some(variant.into()));
     let result = run();
-    BrokenVariant::set_enabled(None);
+    Variant::set_enabled(None);
     result.err().map(|violation| violation.property)
 }
 
 #[track_caller]
-fn assert_violation(variant: BrokenVariant, expected: Property, script: fn() -> ScriptResult) {
+fn assert_violation(variant: impl Into<Variant>, expected: Property, script: fn() -> ScriptResult) {
     assert_eq!(run_with_variant(variant, script), Some(expected));
 }
 
@@ -34,6 +37,42 @@ fn acknowledging_at_raft_commit_shows_a_revoked_grant() {
 fn signing_below_the_floor_shows_a_revoked_grant() {
     let script = one_floor_overrides_two_lagging_replicas;
     assert_violation(BrokenVariant::NoFloorCheck, Property::Revocation, script);
+}
+
+#[test]
+fn signed_floors_omit_a_revocation_that_a_majority_applied() {
+    for script in [
+        a_slow_coordinator_does_not_omit_an_unacknowledged_revocation,
+        a_coordinator_without_a_link_to_the_leader_never_serves_an_idle_shard_stale,
+    ] {
+        assert_violation(BrokenVariant::SignedFloors, Property::MajorityApplied, script);
+    }
+}
+
+#[test]
+fn signed_floors_are_below_the_commit_positions_with_a_zone_down() {
+    let script = a_slow_coordinator_does_not_omit_what_its_signers_applied_with_a_zone_down;
+    assert_violation(BrokenVariant::SignedFloors, Property::CommitPosition, script);
+}
+
+#[test]
+fn closed_rounds_let_a_faulty_coordinator_choose_the_floor() {
+    for script in [
+        no_peer_signs_the_old_head_of_a_rolled_back_coordinator,
+        peers_sign_only_current_heads_for_a_lying_coordinator,
+    ] {
+        assert_violation(BrokenVariant::ClosedRounds, Property::SignerIndependence, script);
+    }
+}
+
+#[test]
+fn an_unvalidated_account_allows_a_user_who_never_had_access() {
+    for script in [
+        a_check_does_not_combine_an_account_with_an_anyone_grant_after_its_deletion,
+        a_check_does_not_combine_an_account_with_a_membership_after_its_deletion,
+    ] {
+        assert_violation(UnvalidatedAccount, Property::AtomicAllow, script);
+    }
 }
 
 #[test]
@@ -64,10 +103,13 @@ fn ignoring_a_higher_own_incarnation_excludes_the_node_forever() {
 #[test]
 fn random_seeds_find_the_variants_that_need_few_steps() {
     for (variant, expected) in [
-        (BrokenVariant::AcknowledgeAtRaftCommit, Property::Freshness),
-        (BrokenVariant::NoFloorCheck, Property::Freshness),
-        (BrokenVariant::NoGate2, Property::Freshness),
-        (BrokenVariant::NoRecoveryTarget, Property::Agreement),
+        (BrokenVariant::AcknowledgeAtRaftCommit.into(), Property::Freshness),
+        (BrokenVariant::NoFloorCheck.into(), Property::Freshness),
+        (BrokenVariant::NoGate2.into(), Property::Freshness),
+        (BrokenVariant::NoRecoveryTarget.into(), Property::Agreement),
+        (BrokenVariant::SignedFloors.into(), Property::MajorityApplied),
+        (BrokenVariant::ClosedRounds.into(), Property::SignerIndependence),
+        (Variant::from(UnvalidatedAccount), Property::AtomicAllow),
     ] {
         let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
         assert!((0..1_000).any(is_found), "{variant:?}");

@@ -1,10 +1,20 @@
 //! The certification model with one write. The `model` command checks it with more.
 
-use freshledger_simulator::model::CertificationModel;
+use freshledger_replica::BrokenVariant;
+use freshledger_simulator::model::{
+    COMMIT_POSITION, CertificationModel, FRESHNESS, MAJORITY_APPLIED, SIGNER_INDEPENDENCE,
+};
+
+fn is_violated(variant: BrokenVariant, property: &'static str) -> bool {
+    let model =
+        CertificationModel { size_max: 1, variant: Some(variant), property: Some(property) };
+    model.check_exhaustively(1).violated_property == Some(property)
+}
 
 #[test]
 fn no_state_certifies_a_stale_head() {
-    let report = CertificationModel { size_max: 1, variant: None }.check_exhaustively(1);
+    let model = CertificationModel { size_max: 1, variant: None, property: None };
+    let report = model.check_exhaustively(1);
     assert_eq!(report.counterexample, None);
     assert!(report.is_goal_reachable);
 }
@@ -12,7 +22,23 @@ fn no_state_certifies_a_stale_head() {
 #[test]
 fn broken_variants_of_certification_each_certify_a_stale_head() {
     for variant in CertificationModel::VARIANTS {
-        let model = CertificationModel { size_max: 1, variant: Some(variant) };
-        assert!(model.check_exhaustively(1).counterexample.is_some(), "{variant:?}");
+        // Signed floors omit only unacknowledged writes, and an early acknowledgement changes no floor.
+        assert_eq!(
+            is_violated(variant, FRESHNESS),
+            variant != BrokenVariant::SignedFloors,
+            "{variant:?}"
+        );
+        for property in [MAJORITY_APPLIED, SIGNER_INDEPENDENCE] {
+            let expected = variant != BrokenVariant::AcknowledgeAtRaftCommit;
+            assert_eq!(is_violated(variant, property), expected, "{variant:?}: {property}");
+        }
+    }
+}
+
+#[test]
+fn broken_variants_of_floors_each_sign_below_the_commit_position() {
+    use BrokenVariant::{ClosedRounds, FloorWhileInactive, NoFloorCheck, SignedFloors};
+    for variant in [NoFloorCheck, FloorWhileInactive, SignedFloors, ClosedRounds] {
+        assert!(is_violated(variant, COMMIT_POSITION), "{variant:?}");
     }
 }

@@ -13,7 +13,14 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
     let faults = [CrashAtStorageStep, CrashDuringRecovery, SecondBadDisk, RejectedReplay];
     let recoveries = [StartWithMark, StartWithoutMark, Election, Snapshot, WalTruncation];
     let writes = [AcknowledgedWrite, DuplicateWrite, StaleBaseWrite, ExpiredWrite];
-    for counter in [&faults[..], &recoveries, &writes, &[Decision, CrossedReply, Refusal]].concat()
+    let scenarios = [
+        HostSwitch,
+        SignatureForFaultyCoordinator,
+        AnswerAfterUnacknowledgedWrite,
+        AccountDeletionRace,
+    ];
+    for counter in
+        [&faults[..], &recoveries, &writes, &scenarios, &[Decision, CrossedReply, Refusal]].concat()
     {
         assert!(total.get_count(counter) >= 50, "too few of {counter:?}:\n{total}");
     }
