@@ -1,7 +1,10 @@
 //! Why an import fails.
 
 use freshledger_client::Error as ClientError;
+use freshledger_protocol::Identifier;
 use freshledger_transport::FileError;
+
+use crate::IdDamage;
 
 /// Why an import failed. Repeating it is always safe.
 #[derive(Debug, thiserror::Error)]
@@ -13,6 +16,39 @@ pub enum ImportError {
         line_number: u64,
         /// What is wrong with it.
         reason: String,
+    },
+    /// A row has values that the import does not understand, and nothing was written.
+    #[error(
+        "line {line_number}: unknown columns or keys hold a value: {names:?}; a value may revoke, \
+         expire or restrict its row, so remove such rows, then pass --ignore-column NAME for each"
+    )]
+    UnknownColumns {
+        /// The line, from 1.
+        line_number: u64,
+        /// The columns or keys. The Nth column is `column-N` if its header is blank.
+        names: Vec<String>,
+    },
+    /// An id looks damaged, and nothing was written.
+    #[error(
+        "line {line_number}: the {field} id {}{damage}; correct the file, or pass --verbatim-ids if \
+         its ids are meant as they are",
+        id.as_ref().map(|id| format!("\"{id}\" ")).unwrap_or_default()
+    )]
+    DamagedId {
+        /// The line, from 1.
+        line_number: u64,
+        /// `document` or `principal`.
+        field: &'static str,
+        /// The id, unless it may be a link's token or the damage is that of the whole column.
+        id: Option<Identifier>,
+        /// What is wrong with it.
+        damage: IdDamage,
+    },
+    /// The caller asked to ignore a column that every grant needs.
+    #[error("--ignore-column cannot name the required column {name}")]
+    RequiredColumnIgnored {
+        /// The column.
+        name: &'static str,
     },
     /// The input cannot be read.
     #[error(transparent)]
@@ -28,6 +64,15 @@ pub enum ImportError {
 impl ImportError {
     pub(crate) fn at_line(line_number: u64, reason: impl ToString) -> Self {
         Self::InvalidLine { line_number, reason: reason.to_string() }
+    }
+
+    pub(crate) fn get_line_number(&self) -> Option<u64> {
+        match self {
+            Self::InvalidLine { line_number, .. }
+            | Self::UnknownColumns { line_number, .. }
+            | Self::DamagedId { line_number, .. } => Some(*line_number),
+            _ => None,
+        }
     }
 
     pub(crate) fn is_verification_failure(&self) -> bool {

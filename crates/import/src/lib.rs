@@ -5,6 +5,7 @@
 //! state is involved, so neither the machine nor the file's name or other rows matter.
 //! Memory is bounded: rows and log changes spill to temporary files under `TMPDIR`.
 
+mod characters;
 mod error;
 mod history;
 mod input;
@@ -22,8 +23,9 @@ use freshledger_client::{Client, SavedHeads};
 use freshledger_protocol::ShardId;
 use tokio::task::{JoinSet, spawn_blocking};
 
+pub use crate::characters::{is_invisible, is_normalized};
 pub use crate::error::ImportError;
-pub use crate::input::{LineReader, open_text};
+pub use crate::input::{IdDamage, InputRules, LineReader, open_text};
 pub use crate::progress::{Progress, Summary};
 pub use crate::shard::ShardClient;
 use crate::shard::ShardImport;
@@ -36,6 +38,8 @@ use crate::validate::validate_file;
 pub struct ImportOptions {
     /// The CSV or JSON Lines file, or `-` for standard input. It is read once, so it may be a pipe.
     pub path: PathBuf,
+    /// Which ambiguous columns and ids are accepted.
+    pub rules: InputRules,
     /// What to do with rows that give one principal different roles on one document.
     pub conflict_policy: ConflictPolicy,
     /// Heads that the file is known to reflect. Its rows overwrite the changes before them.
@@ -77,9 +81,9 @@ async fn spawn_validation(
     options: &ImportOptions,
     progress: &Arc<Progress>,
 ) -> Result<Vec<Run>, ImportError> {
-    let (path, policy) = (options.path.clone(), options.conflict_policy);
+    let options = options.clone();
     let (shard_count, progress) = (client.manifest().shard_count, Arc::clone(progress));
-    let task = spawn_blocking(move || validate_file(&path, shard_count, policy, &progress));
+    let task = spawn_blocking(move || validate_file(&options, shard_count, &progress));
     task.await.expect("validation does not panic")
 }
 

@@ -14,9 +14,6 @@ pub struct Progress {
     pub read_row_count: AtomicU64,
     /// The number of distinct rows, set when validation has finished.
     pub total_row_count: OnceLock<u64>,
-    /// A line with an id that is not in Unicode NFC. Ids are opaque and stay as they are,
-    /// but a later check or revocation that a person types would not match this one.
-    pub unnormalized_line: OnceLock<u64>,
     /// Rows that are written or skipped.
     pub finished_row_count: AtomicU64,
 }

@@ -1,20 +1,19 @@
 //! Reads the whole input into one sorted run of distinct rows for each shard.
 
 use std::io::BufRead;
-use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::thread;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
-use freshledger_protocol::{Identifier, ObjectKey, Principal};
+use freshledger_protocol::{ObjectKey, Principal};
 use freshledger_transport::FileError;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::input::{Row, RowReader, open_text};
+use crate::input::{RoundingDetector, Row, RowReader, open_text};
 use crate::record::{GrantKey, Record};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
-use crate::{ImportError, Progress};
+use crate::{IdDamage, ImportError, ImportOptions, Progress};
 
 /// One thread at a time splits off a block of this size, and parses it beside the others.
 const BLOCK_BYTES: usize = 1 << 20;
@@ -33,20 +32,23 @@ pub enum ConflictPolicy {
 }
 
 pub(crate) fn validate_file(
-    path: &Path,
+    ImportOptions { path, rules, conflict_policy, .. }: &ImportOptions,
     shard_count: u8,
-    policy: ConflictPolicy,
     progress: &Progress,
 ) -> Result<Vec<Run>, ImportError> {
     let input = open_text(path).map_err(|error| FileError::new(path, error))?;
-    let reader = Mutex::new(Some(RowReader::new(input)?));
+    let reader = Mutex::new(Some(RowReader::new(input, rules)?));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
     let thread_count = thread::available_parallelism().map_or(1, usize::from).min(PARSER_COUNT_MAX);
-    map_in_parallel(0..thread_count, |_| {
+    let detectors = map_in_parallel(0..thread_count, |_| {
         // After an error no thread starts another block. Earlier blocks are still parsed.
         distribute_rows(&reader, &queues, progress).inspect_err(|_| *reader.lock() = None)
     })?;
-    let shard_rows = map_in_parallel(queues, |queue| sort_rows(queue.into_inner(), policy))?;
+    if !rules.has_verbatim_ids {
+        require_exact_numbers(&detectors)?;
+    }
+    let shard_rows =
+        map_in_parallel(queues, |queue| sort_rows(queue.into_inner(), *conflict_policy))?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(Run::remaining_count).sum());
     Ok(shard_rows)
 }
@@ -60,9 +62,8 @@ fn map_in_parallel<T: Send, U: Send>(
         let threads: Vec<_> = items.into_iter().map(|item| scope.spawn(|| task(item))).collect();
         threads.into_iter().map(|thread| thread.join().expect("the task does not panic")).collect()
     });
-    results.sort_by_key(|result| match result {
-        Err(ImportError::InvalidLine { line_number, .. }) => *line_number,
-        _ => u64::MAX,
+    results.sort_by_key(|result| {
+        result.as_ref().err().and_then(ImportError::get_line_number).unwrap_or(u64::MAX)
     });
     results.into_iter().collect()
 }
@@ -72,13 +73,16 @@ fn distribute_rows(
     reader: &Mutex<Option<RowReader<impl BufRead>>>,
     queues: &[Mutex<SpillQueue>],
     progress: &Progress,
-) -> Result<(), ImportError> {
+) -> Result<[RoundingDetector; 2], ImportError> {
+    let [mut document_detector, mut principal_detector] = [RoundingDetector::default(); 2];
     let read_block = || reader.lock().as_mut().map_or(Ok(None), |it| it.read_block(BLOCK_BYTES));
     let mut shard_rows = vec![Vec::new(); queues.len()];
     while let Some(mut block) = read_block()? {
         while let Some(Row { line_number, document, principal, role }) = block.read_row()? {
-            if !is_normalized(&document, &principal) {
-                progress.unnormalized_line.get_or_init(|| line_number);
+            document_detector.record_id(line_number, document.as_str());
+            if let Principal::User(id) | Principal::Service(id) | Principal::Group(id) = &principal
+            {
+                principal_detector.record_id(line_number, id.as_str());
             }
             let object = ObjectKey::for_document(&document);
             let key = GrantKey::new(&object, &document, &principal);
@@ -93,17 +97,19 @@ fn distribute_rows(
             shard_rows[index].drain(..).try_for_each(|row| queue.push(row))?;
         }
     }
-    Ok(())
+    Ok([document_detector, principal_detector])
 }
 
-fn is_normalized(document: &Identifier, principal: &Principal) -> bool {
-    let is_nfc =
-        |id: &Identifier| id.as_str().is_ascii() || unicode_normalization::is_nfc(id.as_str());
-    is_nfc(document)
-        && match principal {
-            Principal::User(id) | Principal::Service(id) | Principal::Group(id) => is_nfc(id),
-            Principal::Anyone | Principal::Link(_) => true,
+/// Fails if a spreadsheet has rounded the ids of documents or of principals.
+fn require_exact_numbers(thread_detectors: &[[RoundingDetector; 2]]) -> Result<(), ImportError> {
+    for (index, field) in ["document", "principal"].into_iter().enumerate() {
+        let column_detectors = thread_detectors.iter().map(|detectors| detectors[index]);
+        if let Some(line_number) = RoundingDetector::find_rounded_line(column_detectors) {
+            let damage = IdDamage::RoundedNumber;
+            return Err(ImportError::DamagedId { line_number, field, id: None, damage });
         }
+    }
+    Ok(())
 }
 
 /// Returns one shard's distinct rows in order.

@@ -8,13 +8,13 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Args;
 use freshledger_import::{
-    ConflictPolicy, ImportError, ImportOptions, Progress, Summary, prepare_import,
+    ConflictPolicy, ImportError, ImportOptions, InputRules, Progress, Summary, prepare_import,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
-use crate::output::{Report, print_diagnostic};
+use crate::output::Report;
 use crate::values::parse_keyword;
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,6 +23,12 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct ImportArguments {
     /// CSV with the columns document,principal,role, or JSON Lines; - is standard input
     file: PathBuf,
+    /// Accept values in this other column or key; its rows are granted whatever it holds
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    /// Accept ids that look damaged, such as 1.2E+17, NULL or one with an invisible character
+    #[arg(long)]
+    verbatim_ids: bool,
     /// If rows give one principal two roles on a document: reject, last or highest
     #[arg(long, value_name = "POLICY", default_value = "reject", value_parser = parse_keyword::<ConflictPolicy>)]
     on_conflict: ConflictPolicy,
@@ -37,6 +43,10 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
     let file = &arguments.file;
     let options = ImportOptions {
         path: file.clone(),
+        rules: InputRules {
+            ignored_columns: arguments.ignore_column.clone(),
+            has_verbatim_ids: arguments.verbatim_ids,
+        },
         conflict_policy: arguments.on_conflict,
         since: arguments.client.load_cursor(arguments.since.as_deref())?,
     };
@@ -45,12 +55,6 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
         let describe_failure =
             |error| convert_error(error).context(format!("nothing was imported from {file:?}"));
         let import = prepare_import(client, &options, &progress).await.map_err(describe_failure)?;
-        if let Some(line_number) = progress.unnormalized_line.get() {
-            print_diagnostic(&format!(
-                "warning: an id on line {line_number} is not in Unicode NFC; ids are compared byte \
-                 for byte, so it differs from the same text with composed accents"
-            ));
-        }
         let summary = import.write_rows(client).await.map_err(|error| {
             convert_error(error)
                 .context("the import is incomplete; repeat the command to resume it")

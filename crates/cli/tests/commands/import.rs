@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use freshledger_client::{Client, Error, Receipt, load_cursor};
 use freshledger_cluster::InitOptions;
 use freshledger_import::{
-    ConflictPolicy, ImportError, ImportOptions, ShardClient, Summary, prepare_import,
+    ConflictPolicy, ImportError, ImportOptions, InputRules, ShardClient, Summary, prepare_import,
 };
 use freshledger_protocol::{Identifier, Principal, Write};
 use serde_json::json;
@@ -87,11 +87,50 @@ fn standard_input_may_be_a_socket() {
 }
 
 #[test]
-fn decomposed_accents_are_kept_with_a_warning() {
-    let cluster = TestCluster::start();
-    cluster.write_file("grants.csv", format!("{HEADER}a,user:zoë,owner\na,user:zoe\u{308},viewer"));
-    cluster.run_json("import grants.csv").expect_error(0, "line 3 is not in Unicode NFC");
-    assert_eq!(cluster.check_access("a user:zoe\u{308}"), "viewer");
+fn unknown_column_is_refused_before_any_write_until_it_is_ignored() {
+    let cluster = TestCluster::start_one_shard();
+    let table =
+        "document,principal,role,author,ended_at\na,anyone,viewer,,\nb,anyone,viewer,eve,2020";
+    cluster.write_file("grants.csv", table);
+    let event =
+        json!({ "document": "c", "principal": "anyone", "role": "owner", "event": "remove" });
+    cluster.write_file("events.jsonl", event.to_string());
+    for (arguments, expected) in [
+        ("grants.csv", r#"line 3: unknown columns or keys hold a value: ["author", "ended_at"]"#),
+        ("grants.csv --ignore-column author", r#"["ended_at"]"#),
+        ("grants.csv --verbatim-ids", "ended_at"),
+        ("grants.csv --ignore-column Role", "required column role"),
+        ("events.jsonl", r#"["event"]"#),
+    ] {
+        cluster.run_json(&format!("import {arguments}")).expect_error(2, expected);
+    }
+    assert_eq!(count_leaves(&cluster), 0);
+    cluster.run_successfully("import grants.csv --ignore-column author --ignore-column ended_at");
+    assert_eq!(cluster.check_access("b anyone"), "viewer");
+}
+
+#[test]
+fn damaged_id_is_refused_before_any_write_unless_ids_are_verbatim() {
+    let cluster = TestCluster::start_one_shard();
+    let cases = [
+        ("4.5E+16,anyone", "line 3: the document id \"4.5E+16\" is a number in scientific"),
+        ("a,user:\\N", "line 3: the principal id \"\\N\" is an export's marker"),
+        ("b,user:eve\u{2060}", "invisible character U+2060"),
+        ("c,user:zoe\u{308}", "not in Unicode NFC"),
+        ("987654321098765000,anyone", "line 3: the document id is a number rounded to 15 digits"),
+    ];
+    for (index, (row, expected)) in cases.iter().enumerate() {
+        cluster.write_file(&format!("{index}.csv"), format!("{}{row},owner", build_table(1)));
+        cluster.run_json(&format!("import {index}.csv")).expect_error(2, expected);
+    }
+    assert_eq!(count_leaves(&cluster), 0);
+    for (index, (row, _)) in cases.iter().enumerate() {
+        cluster.run_successfully(&format!("import {index}.csv --verbatim-ids"));
+        assert_eq!(cluster.check_access(&row.replace(',', " ")), "owner");
+    }
+    let rows = "187654321098765000,anyone,owner\n187654321098765001,anyone,owner";
+    cluster.write_file("exact.csv", format!("{HEADER}{rows}"));
+    assert_eq!(cluster.run_successfully("import exact.csv")["imported_count"], 2);
 }
 
 #[test]
@@ -223,7 +262,12 @@ async fn import_with_fault(
 ) -> Result<Summary, ImportError> {
     let client = cluster.open_client().await;
     let path = cluster.path().join("grants.csv");
-    let options = ImportOptions { path, conflict_policy: ConflictPolicy::Reject, since: None };
+    let options = ImportOptions {
+        path,
+        rules: InputRules::default(),
+        conflict_policy: ConflictPolicy::Reject,
+        since: None,
+    };
     let import = prepare_import(&client, &options, &Arc::default()).await?;
     import
         .write_rows(&FaultyClient { client, batch_count: Arc::default(), revoked_count, error })

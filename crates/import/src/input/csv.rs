@@ -1,15 +1,16 @@
 //! CSV: finding the header and the separator, and reading the three fields of each row.
 
+use std::borrow::Cow;
 use std::io::BufRead;
 
 use csv_core::{ReadFieldResult, ReaderBuilder};
 use freshledger_protocol::{Principal, Role};
 
 use super::lines::{LineReader, ROW_BYTES_MAX};
-use super::{Row, parse_row};
+use super::rules::{COLUMN_NAMES, holds_value, is_column_name, trim_column_name};
+use super::{InputRules, Row};
 use crate::ImportError;
 
-const COLUMN_NAMES: [&str; 3] = ["document", "principal", "role"];
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must be within this many lines of the start.
 const HEADER_LINE_MAX: u64 = 100;
@@ -19,7 +20,8 @@ pub(super) struct CsvTable {
     record: CsvRecord,
     /// The index of each of [`COLUMN_NAMES`].
     column_indexes: [usize; 3],
-    column_count: usize,
+    /// The name of every column.
+    header: Vec<String>,
 }
 
 impl CsvTable {
@@ -39,11 +41,13 @@ impl CsvTable {
                     .map(Vec::as_slice)
                 {
                     [&[document], &[principal], &[role]] => {
-                        let column_count = record.count_used_fields();
+                        let header = (0..record.count_used_fields())
+                            .map(|index| trim_column_name(record.get_field(index)).to_owned())
+                            .collect();
                         return Ok(Self {
                             record,
                             column_indexes: [document, principal, role],
-                            column_count,
+                            header,
                         });
                     }
                     // Skipping a grant as if it were a title would lose it silently.
@@ -73,34 +77,67 @@ impl CsvTable {
     pub(super) fn read_row(
         &mut self,
         lines: &mut LineReader<impl BufRead>,
+        rules: &InputRules,
     ) -> Result<Option<Row>, ImportError> {
         while lines.read_nonblank_line()? {
             let line_number = lines.line_number;
-            let build_error = |reason: &str| ImportError::at_line(line_number, reason);
             self.record.read_lines(lines)?;
-            let (field_count, column_count) = (self.record.count_used_fields(), self.column_count);
-            if field_count > column_count {
-                return Err(build_error(&format!(
-                    "the row has {field_count} fields and the header {column_count}; quote a \
-                     field that contains the separator"
-                )));
-            }
-            if field_count > 0 && self.column_indexes.iter().any(|index| *index >= field_count) {
-                let reason =
-                    format!("the row has only {field_count} of the header's {column_count} fields");
-                return Err(build_error(&reason));
-            }
-            let [document, principal, role] =
-                self.column_indexes.map(|index| self.record.get_value(index).map_err(build_error));
-            let fields = [document?, principal?, role?];
-            // Concatenated files repeat their header.
-            let is_header =
-                fields.iter().zip(COLUMN_NAMES).all(|(field, name)| is_column_name(field, name));
-            if field_count > 0 && !is_header {
-                return parse_row(line_number, fields).map(Some);
+            let fields = self
+                .get_grant_fields()
+                .map_err(|reason| ImportError::at_line(line_number, reason))?;
+            if let Some(fields) = fields {
+                return rules
+                    .parse_row(line_number, fields, self.list_unknown_columns(rules))
+                    .map(Some);
             }
         }
         Ok(None)
+    }
+
+    /// Returns the current record's values of [`COLUMN_NAMES`], unless it is blank or a header.
+    fn get_grant_fields(&self) -> Result<Option<[&str; 3]>, String> {
+        let (field_count, column_count) = (self.record.count_used_fields(), self.header.len());
+        if field_count == 0 {
+            return Ok(None);
+        }
+        // Concatenated files repeat their header. A changed one could rename an ignored column.
+        let repeats_name =
+            |index| is_column_name(self.record.get_field(index), &self.header[index]);
+        if self.column_indexes.into_iter().all(repeats_name) {
+            let is_same = field_count <= column_count && (0..field_count).all(repeats_name);
+            let reason = "this header differs from the first one; import each table by itself";
+            return if is_same { Ok(None) } else { Err(reason.to_owned()) };
+        }
+        if field_count > column_count {
+            return Err(format!(
+                "the row has {field_count} fields and the header {column_count}; name every \
+                 column, and quote a field that contains the separator"
+            ));
+        }
+        if self.column_indexes.iter().any(|index| *index >= field_count) {
+            return Err(format!(
+                "the row has only {field_count} of the header's {column_count} fields"
+            ));
+        }
+        let [document, principal, role] =
+            self.column_indexes.map(|index| self.record.get_value(index));
+        Ok(Some([document?, principal?, role?]))
+    }
+
+    /// Lists the other columns that hold a value in the current record and are not ignored.
+    fn list_unknown_columns(&self, rules: &InputRules) -> Vec<String> {
+        let columns = self.header.iter().enumerate().take(self.record.field_ends.len());
+        columns
+            .filter(|(index, _)| {
+                !self.column_indexes.contains(index) && holds_value(self.record.get_field(*index))
+            })
+            .map(|(index, name)| match name.as_str() {
+                "" => Cow::Owned(format!("column-{}", index + 1)),
+                name => Cow::Borrowed(name),
+            })
+            .filter(|name| !rules.is_ignored(name))
+            .map(Cow::into_owned)
+            .collect()
     }
 }
 
@@ -110,10 +147,6 @@ fn describe_partial_header(line_number: u64, columns: [&[usize]; 3]) -> ImportEr
         columns.find(|(_, indexes)| indexes.len() != 1).expect("the header is partial");
     let quantity = if indexes.is_empty() { "no" } else { "more than one" };
     ImportError::at_line(line_number, format!("the header has {quantity} column named {name}"))
-}
-
-fn is_column_name(field: &str, name: &str) -> bool {
-    field.trim().trim_matches('"').eq_ignore_ascii_case(name)
 }
 
 /// One record. It is parsed line by line, so that line numbers are exact and its size is bounded.
@@ -190,9 +223,12 @@ impl CsvRecord {
     /// Returns a field without the spaces around it, unless quotes make them part of the value.
     fn get_value(&self, index: usize) -> Result<&str, &'static str> {
         let field = self.get_field(index);
-        let trimmed = field.trim();
+        let trimmed = field.trim_ascii();
         let is_quoted = || self.raw_text.contains(&format!("\"{}\"", field.replace('"', "\"\"")));
-        if trimmed.len() == field.len() || is_quoted() {
+        // The parser reads `"a" b` as `a b`, which is in neither form in the file.
+        if self.raw_text.contains('"') && !self.raw_text.contains(trimmed) && !is_quoted() {
+            Err("text follows a closing quote; quote the whole field, and double each quote in it")
+        } else if trimmed.len() == field.len() || is_quoted() {
             Ok(field)
         } else if trimmed.starts_with('"') {
             Err("a space precedes an opening quote; remove the space")

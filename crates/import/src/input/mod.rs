@@ -1,21 +1,26 @@
 //! Reads grants from CSV or JSON Lines. The contents decide the format, not the file's name.
 
 mod csv;
+mod damaged_id;
+mod json_lines;
 mod lines;
+mod rules;
 #[cfg(test)]
 mod tests;
 
-use std::borrow::Cow;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use freshledger_protocol::{Identifier, InputError, Principal, Role};
-use serde::Deserialize;
+use freshledger_protocol::{Identifier, Principal, Role};
 
 use self::csv::CsvTable;
+pub use self::damaged_id::IdDamage;
+pub(crate) use self::damaged_id::RoundingDetector;
+use self::json_lines::parse_json_line;
 pub use self::lines::LineReader;
+pub use self::rules::InputRules;
 use crate::ImportError;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -33,23 +38,15 @@ enum Format {
     JsonLines,
 }
 
-#[derive(Deserialize)]
-struct JsonRow<'a> {
-    #[serde(borrow)]
-    document: Cow<'a, str>,
-    #[serde(borrow)]
-    principal: Cow<'a, str>,
-    #[serde(borrow)]
-    role: Cow<'a, str>,
-}
-
-pub(crate) struct RowReader<R> {
+pub(crate) struct RowReader<'a, R> {
+    rules: &'a InputRules,
     lines: LineReader<R>,
     format: Format,
 }
 
-impl<R: BufRead> RowReader<R> {
-    pub(crate) fn new(input: R) -> Result<Self, ImportError> {
+impl<'a, R: BufRead> RowReader<'a, R> {
+    pub(crate) fn new(input: R, rules: &'a InputRules) -> Result<Self, ImportError> {
+        rules.validate()?;
         let mut lines = LineReader::new(input, 1);
         if !lines.read_nonblank_line()? {
             return Err(ImportError::at_line(1, "the file is empty"));
@@ -60,14 +57,14 @@ impl<R: BufRead> RowReader<R> {
         } else {
             Format::Csv(CsvTable::read_header(&mut lines)?)
         };
-        Ok(Self { lines, format })
+        Ok(Self { rules, lines, format })
     }
 
     /// Splits off the next whole rows, about `block_bytes` of them, without validating them.
     pub(crate) fn read_block(
         &mut self,
         block_bytes: usize,
-    ) -> Result<Option<RowReader<Cursor<String>>>, ImportError> {
+    ) -> Result<Option<RowReader<'a, Cursor<String>>>, ImportError> {
         if !self.lines.read_nonblank_line()? {
             return Ok(None);
         }
@@ -80,7 +77,11 @@ impl<R: BufRead> RowReader<R> {
             };
             if text.len() >= block_bytes || !self.lines.read_line()? {
                 let lines = LineReader::new(Cursor::new(text), first_line_number);
-                return Ok(Some(RowReader { lines, format: self.format.clone() }));
+                return Ok(Some(RowReader {
+                    rules: self.rules,
+                    lines,
+                    format: self.format.clone(),
+                }));
             }
         }
     }
@@ -88,9 +89,9 @@ impl<R: BufRead> RowReader<R> {
     pub(crate) fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
         let lines = &mut self.lines;
         match &mut self.format {
-            Format::Csv(table) => table.read_row(lines),
+            Format::Csv(table) => table.read_row(lines, self.rules),
             Format::JsonLines if lines.read_nonblank_line()? => {
-                parse_json_line(lines.line_number, &lines.line).map(Some)
+                parse_json_line(lines.line_number, &lines.line, self.rules).map(Some)
             }
             Format::JsonLines => Ok(None),
         }
@@ -110,25 +111,4 @@ pub fn open_text(path: &Path) -> io::Result<Box<dyn BufRead + Send>> {
 fn decode_text(input: impl Read) -> impl BufRead {
     let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
     BufReader::with_capacity(READ_BUFFER_BYTES, decoder)
-}
-
-fn parse_json_line(line_number: u64, line: &str) -> Result<Row, ImportError> {
-    let JsonRow { document, principal, role } =
-        serde_json::from_str(line.trim_end()).map_err(|error| {
-            let cause = error.to_string().replace(" at line 1 column ", " at column ");
-            ImportError::at_line(line_number, format!("not a JSON object of a grant: {cause}"))
-        })?;
-    parse_row(line_number, [&document, &principal, &role])
-}
-
-fn parse_row(line_number: u64, [document, principal, role]: [&str; 3]) -> Result<Row, ImportError> {
-    let parse_fields = || {
-        let document = Identifier::parse("document", document)?;
-        let principal = Principal::parse_listed(principal)?;
-        if let Principal::Link(link) = &principal {
-            link.validate_new_grant()?;
-        }
-        Ok(Row { line_number, document, principal, role: role.trim().parse()? })
-    };
-    parse_fields().map_err(|error: InputError| ImportError::at_line(line_number, error))
 }

@@ -4,8 +4,18 @@ const HEADER: &str = "document,principal,role\n";
 const CLEAN: &str = "document,principal,role\nplan,user:zoë,editor\nnotes,anyone,viewer\n";
 
 fn read_rows(input: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
+    let rules = InputRules { ignored_columns: vec!["note".to_owned()], has_verbatim_ids: false };
+    read_with_rules(input, &rules)
+}
+
+fn read_verbatim_rows(input: &str) -> Vec<String> {
+    read_with_rules(input, &InputRules { has_verbatim_ids: true, ..InputRules::default() }).unwrap()
+}
+
+fn read_with_rules(input: impl AsRef<[u8]>, rules: &InputRules) -> Result<Vec<String>, String> {
     let read_blocks = |block_bytes| -> Result<_, ImportError> {
-        let (mut reader, mut rows) = (RowReader::new(decode_text(input.as_ref()))?, Vec::new());
+        let (mut reader, mut rows) =
+            (RowReader::new(decode_text(input.as_ref()), rules)?, Vec::new());
         while let Some(mut block) = reader.read_block(block_bytes)? {
             while let Some(row) = block.read_row()? {
                 rows.push(format!("{}|{}|{}", row.document, row.principal, row.role));
@@ -46,8 +56,8 @@ fn files_as_people_save_them_equal_the_clean_one() {
 
 #[test]
 fn quotes_preserve_spaces_separators_and_quotes() {
-    let rows = read_rows(format!("{HEADER}\" a,\"\"b\"\" \",anyone,owner"));
-    assert_eq!(rows.unwrap(), [" a,\"b\" |anyone|owner"]);
+    let rows = read_verbatim_rows(&format!("{HEADER}\" a,\"\"b\"\" \",anyone,owner"));
+    assert_eq!(rows, [" a,\"b\" |anyone|owner"]);
 }
 
 #[test]
@@ -73,6 +83,20 @@ fn errors_name_the_line_and_the_cause() {
             append_row("a,user:a,viewer,\"note\nb,user:b,viewer"),
             "line 5: a quoted field is not closed",
         ),
+        (append_row("\"Q3\" plan,user:a,viewer"), "line 5: text follows a closing quote"),
+        (append_row("a,link:1,viewer"), "line 5: invalid principal: a new link grant needs"),
+        (
+            append_row(&format!("a,link:sha256:{},viewer", "ab".repeat(32))),
+            "line 5: invalid principal: a new link grant needs",
+        ),
+        (
+            "document,principal,role,note\ndocument,principal,role,revoked_at".to_owned(),
+            "line 2: this header differs",
+        ),
+        (
+            r#"{"role":"viewer","Role":"owner"}"#.to_owned(),
+            "line 1: not a JSON object of a grant: duplicate field `role`",
+        ),
         (append_row(&"a".repeat(2 << 20)), "line 5: the line exceeds the limit"),
         (
             "\n{\"document\":\"a\",\"role\":\"viewer\"}".to_owned(),
@@ -84,4 +108,112 @@ fn errors_name_the_line_and_the_cause() {
     }
     let latin1 = [HEADER.as_bytes(), b"plan,user:zo\xeb,editor"].concat();
     assert!(read_rows(latin1).unwrap_err().starts_with("line 2: the text is not UTF-8"));
+}
+
+fn build_json_row(other_members: &str) -> String {
+    format!(r#"{{"Document":"a","principal":"anyone","role":"viewer",{other_members}}}"#)
+}
+
+#[test]
+fn unknown_column_with_a_value_is_refused_until_it_is_ignored() {
+    for (text, line_number, name) in [
+        (
+            "document,principal,role, Ended \na,anyone,viewer,\na,anyone,viewer,0".to_owned(),
+            3,
+            "Ended",
+        ),
+        (",document,principal,role\n7,a,anyone,viewer".to_owned(), 2, "column-1"),
+        ("x,document,principal,role,x\n,a,anyone,viewer,1".to_owned(), 2, "x"),
+        (build_json_row(r#""active":false"#), 1, "active"),
+        (build_json_row(r#""networks":[]"#), 1, "networks"),
+        (build_json_row(r#""effect":"deny","effect":null"#), 1, "effect"),
+    ] {
+        let error = read_rows(&text).unwrap_err();
+        let expected =
+            format!("line {line_number}: unknown columns or keys hold a value: [{name:?}]");
+        assert!(error.starts_with(&expected), "{error}");
+        let rules =
+            InputRules { ignored_columns: vec![name.to_uppercase()], has_verbatim_ids: false };
+        assert_eq!(read_with_rules(&text, &rules).unwrap()[0], "a|anyone|viewer");
+    }
+}
+
+#[test]
+fn unknown_column_without_a_value_is_accepted() {
+    for text in [
+        "document,principal,role,x,y,z\na,anyone,viewer, ,\\N,NULL",
+        &build_json_row(r#""x":null,"y":"""#),
+    ] {
+        assert_eq!(read_rows(text).unwrap(), ["a|anyone|viewer"]);
+    }
+}
+
+#[test]
+fn damaged_id_is_refused_unless_ids_are_verbatim() {
+    for (id, expected) in [
+        ("9.87654E+18", "scientific notation"),
+        ("9,87654E+18", "scientific notation"),
+        ("1e+21", "scientific notation"),
+        ("1.5E17", "scientific notation"),
+        ("42.0", "added decimals"),
+        ("1,234,567", "thousands separators"),
+        ("2-Sep", "a date"),
+        ("\\N", "null"),
+        ("NULL", "null"),
+        ("undefined", "null"),
+        ("#N/A", "error value"),
+        ("#REF!", "error value"),
+        ("=\"007\"", "text prefix"),
+        ("corp\\\\tom", "doubled"),
+        ("zoÃ«", "encoding"),
+        ("zo\u{fffd}", "encoding"),
+        ("eve ", "a space"),
+        (" eve", "a space"),
+        ("eve\u{a0}", "U+00A0"),
+        ("e\u{200d}ve", "U+200D"),
+        ("eve\u{202e}", "U+202E"),
+        ("eve\u{3164}", "U+3164"),
+        ("eve\u{e0041}", "U+E0041"),
+        ("zoe\u{308}", "NFC"),
+    ] {
+        for (document, principal) in [(id, "anyone"), ("a", &*format!("group:{id}"))] {
+            let json = serde_json::json!({ "document": document, "principal": principal, "role": "owner" });
+            let fields = [document, principal].map(|field| field.replace('"', "\"\""));
+            for text in [format!("\n{json}"), format!("{HEADER}\"{}\",owner", fields.join("\",\""))]
+            {
+                let error = read_rows(&text).unwrap_err();
+                assert!(error.starts_with("line 2: ") && error.contains(expected), "{error}");
+                assert_eq!(read_verbatim_rows(&text), [format!("{document}|{principal}|owner")]);
+            }
+        }
+    }
+}
+
+#[test]
+fn ordinary_ids_are_not_mistaken_for_damaged_ones() {
+    for id in [
+        "007",
+        "1e17",
+        "12345e-678",
+        "1.2",
+        "10.0.0.0",
+        "nullable",
+        "#general",
+        "Q3 plan",
+        "corp\\tom",
+        "2027-01-08",
+        "SÃO",
+        "計画",
+    ] {
+        assert_eq!(
+            read_rows(format!("{HEADER}{id},user:{id},owner")).unwrap(),
+            [format!("{id}|user:{id}|owner")]
+        );
+    }
+}
+
+#[test]
+fn damaged_link_token_is_not_quoted() {
+    let error = read_rows(format!("{HEADER}a,link:secret-0123456789\u{a0},owner")).unwrap_err();
+    assert!(error.contains("U+00A0") && !error.contains("secret"), "{error}");
 }
