@@ -7,6 +7,7 @@ use freshledger_audit::Change;
 use freshledger_protocol::{DocumentChange, GroupChange, LeafContent, Outcome, WriteBody};
 
 use crate::output::format_value;
+use crate::quoting::quote_id;
 
 /// The end of the year 9999, after which a time has no RFC 3339 form.
 const TIMESTAMP_MS_MAX: u64 = 253_402_300_799_999;
@@ -40,22 +41,28 @@ fn format_body(body: &WriteBody) -> String {
     match body {
         WriteBody::Document { document, changes } => {
             let changes = changes.iter().map(|change| match change {
-                DocumentChange::Grant(principal, role) => format!("grant {principal} {role}"),
-                DocumentChange::Revoke(principal) => format!("revoke {principal}"),
+                DocumentChange::Grant(principal, role) => {
+                    format!("grant {} {role}", quote_id(principal))
+                }
+                DocumentChange::Revoke(principal) => format!("revoke {}", quote_id(principal)),
                 DocumentChange::Trash => "trash".to_owned(),
                 DocumentChange::Untrash => "untrash".to_owned(),
                 DocumentChange::Delete => "delete".to_owned(),
             });
-            format!("{document}\t{}", Vec::from_iter(changes).join(", "))
+            format!("{}\t{}", quote_id(document), Vec::from_iter(changes).join(", "))
         }
         WriteBody::Group { group, changes } => {
             let changes = changes.iter().map(|change| match change {
-                GroupChange::Add(member) => format!("add {member}"),
-                GroupChange::Remove(member) => format!("remove {member}"),
+                GroupChange::Add(member) => format!("add {}", quote_id(member)),
+                GroupChange::Remove(member) => format!("remove {}", quote_id(member)),
             });
-            format!("group:{group}\t{}", Vec::from_iter(changes).join(", "))
+            format!(
+                "{}\t{}",
+                quote_id(format!("group:{group}")),
+                Vec::from_iter(changes).join(", ")
+            )
         }
-        WriteBody::DeleteAccount(account) => format!("{account}\tdelete-account"),
+        WriteBody::DeleteAccount(account) => format!("{}\tdelete-account", quote_id(account)),
         WriteBody::RevokeCredential { credential, .. } => {
             format!("credential {credential}\trevoke-credential")
         }

@@ -6,6 +6,8 @@ mod cluster_arguments;
 mod commands;
 mod exit;
 mod output;
+mod quoting;
+mod unknown_target;
 mod values;
 
 use std::process::ExitCode;

@@ -3,11 +3,15 @@
 use std::io::{self, ErrorKind, Write};
 
 use anyhow::Context;
+use freshledger_client::TargetStatus;
+use freshledger_import::is_invisible;
+use freshledger_protocol::Version;
 use serde::Serialize;
 use serde_json::{Value, json};
 use tabwriter::TabWriter;
 
 use crate::exit::{ExitStatus, classify_error};
+use crate::unknown_target::ReadTarget;
 
 /// The result of a command, in both output formats. `main` prints it after the command has
 /// returned, and so after the trusted heads are stored.
@@ -27,6 +31,26 @@ impl Report {
     /// Creates the report of a command that has nothing more to print.
     pub(crate) fn empty() -> Self {
         Self::new("", Value::Null)
+    }
+
+    /// Adds the JSON field `target`, and a line of text if there is a `description`.
+    pub(crate) fn with_target(
+        mut self,
+        status: impl Serialize,
+        description: Option<String>,
+    ) -> Self {
+        self.json["target"] = json!(status);
+        self.text.extend(description.map(|line| format!("\n{line}")));
+        self
+    }
+
+    /// Says whether `target`, which a read found at `version`, is known.
+    pub(crate) fn with_read_target(self, target: ReadTarget, version: Version) -> Self {
+        if version.is_some() {
+            return self.with_target(TargetStatus::Known, None);
+        }
+        let (status, description) = target.describe_unknown();
+        self.with_target(status, Some(description))
     }
 
     pub(crate) fn with_status(self, status: ExitStatus) -> Self {
@@ -72,14 +96,19 @@ pub(crate) fn print_diagnostic(text: &str) {
     let _ = io::stderr().write_all(build_safe_line(text).as_bytes());
 }
 
-/// Escapes control characters, in JSON's notation, so that no text can drive the terminal.
+/// Escapes control and invisible characters, in JSON's notation, so that no text can drive the
+/// terminal or pass for other text.
 fn build_safe_line(text: &str) -> String {
     let mut line = String::with_capacity(text.len() + 1);
     let mut start = 0;
-    let is_unsafe = |character: char| character.is_control() && !matches!(character, '\n' | '\t');
+    let is_unsafe = |character: char| {
+        (character.is_control() && !matches!(character, '\n' | '\t')) || is_invisible(character)
+    };
     for (offset, character) in text.char_indices().filter(|(_, character)| is_unsafe(*character)) {
         line += &text[start..offset];
-        line += &format!("\\u{:04x}", u32::from(character));
+        for code_unit in character.encode_utf16(&mut [0; 2]) {
+            line += &format!("\\u{code_unit:04x}");
+        }
         start = offset + character.len_utf8();
     }
     line += &text[start..];

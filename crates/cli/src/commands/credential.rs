@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use freshledger_client::{Client, Error};
+use freshledger_client::{Client, Error, TargetStatus};
 use freshledger_cluster::ClusterDirectory;
 use freshledger_protocol::{CredentialId, CredentialRole, ObjectStatus};
 use futures_util::future::try_join_all;
@@ -86,7 +86,8 @@ fn issue_credential(arguments: &IssueArguments) -> anyhow::Result<Report> {
 fn revoke_credential(name_or_id: &str, arguments: &AdminArguments) -> anyhow::Result<Report> {
     let (cluster, admin) = arguments.open_cluster()?;
     // An id need not be listed: it may come from the log, after the directory was restored.
-    let listed = cluster.list_credentials()?.into_iter().find(|record| record.name == name_or_id);
+    let records = cluster.list_credentials()?;
+    let listed = records.iter().find(|record| record.name == name_or_id);
     let id = listed.map(|record| record.id).or(name_or_id.parse().ok().map(CredentialId));
     let id = id.with_context(|| format!("no credential is named {name_or_id:?}"))?;
     ensure!(
@@ -97,7 +98,17 @@ fn revoke_credential(name_or_id: &str, arguments: &AdminArguments) -> anyhow::Re
         let receipts: Result<Vec<_>, _> = client.revoke_credential(id).await.into_iter().collect();
         receipts.context("the credential is not revoked on every shard; repeat the command")
     })?;
-    Ok(Report::new(format!("Credential {id} is revoked on every shard."), json!({ "revoked": id })))
+    let report = Report::new(
+        format!("Credential {id} is revoked on every shard."),
+        json!({ "revoked": id }),
+    );
+    if records.iter().any(|record| record.id == id) {
+        return Ok(report.with_target(TargetStatus::Known, None));
+    }
+    let description = format!(
+        "unknown credential: this directory has no record of id {id}; `credential list` lists the ids"
+    );
+    Ok(report.with_target("unknown_credential", Some(description)))
 }
 
 fn list_credentials(arguments: &AdminArguments) -> anyhow::Result<Report> {

@@ -9,6 +9,7 @@ use super::write::{WriteCondition, submit_write};
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
+use crate::unknown_target::ReadTarget;
 
 #[derive(Debug, Args)]
 pub(crate) struct GroupArguments {
@@ -59,7 +60,7 @@ pub(crate) fn run_group_command(
             let group = Identifier::parse_group(&group)?;
             let listing =
                 client.run_operation(async |client| Ok(client.list_members(&group).await?))?;
-            Ok(build_listing_report(&listing))
+            Ok(build_listing_report(&listing, ReadTarget::Group(&group)))
         }
         GroupCommand::Check(arguments) => check_membership(&client, &arguments),
     }

@@ -12,6 +12,8 @@ use serde::Serialize;
 use crate::change_row::format_change_row;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, print_line};
+use crate::quoting::quote_id;
+use crate::unknown_target::ReadTarget;
 use crate::values::parse_document;
 
 #[derive(Debug, Args)]
@@ -39,7 +41,13 @@ pub(crate) fn run_history(arguments: &HistoryArguments, is_json: bool) -> anyhow
     let history =
         arguments.client.run_operation(async |client| Ok(read_history(client, object).await?))?;
     // A report holds both formats, which would multiply the memory of a long history.
-    let text = if is_json { serde_json::to_string(&history)? } else { format_history(&history) };
+    let text = if is_json {
+        serde_json::to_string(&history)?
+    } else if history.entries.is_empty() {
+        ReadTarget::Document(&document).describe_unknown().1
+    } else {
+        format_history(&history)
+    };
     print_line(&text).map(|_| Report::empty())
 }
 
@@ -59,6 +67,7 @@ pub(crate) fn print_saved_history(saved: &SavedHistory, is_json: bool) -> anyhow
         serde_json::to_string(&Output { valid: true, document, nonce, history })?
     } else {
         let (shard, size, table) = (history.shard, history.size, format_history(history));
+        let document = quote_id(document);
         format!("valid: history of {document} (shard {shard}, size {size}, nonce {nonce})\n{table}")
     };
     print_line(&text).map(|_| Report::empty())

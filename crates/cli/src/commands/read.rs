@@ -3,12 +3,14 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_client::{Listing, save_cursor};
+use freshledger_client::{Listing, ObjectSummary, save_cursor};
 use freshledger_protocol::{Head, ObjectKey, Principal, Role};
 use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, format_value};
+use crate::quoting::quote_id;
+use crate::unknown_target::ReadTarget;
 use crate::values::parse_document;
 
 #[derive(Debug, Args)]
@@ -41,10 +43,10 @@ pub(crate) fn run_acl(
 ) -> anyhow::Result<Report> {
     let document = parse_document(document)?;
     let listing = client.run_operation(async |client| Ok(client.list_acl(&document).await?))?;
-    Ok(build_listing_report(&listing))
+    Ok(build_listing_report(&listing, ReadTarget::Document(&document)))
 }
 
-pub(crate) fn build_listing_report(listing: &Listing) -> Report {
+pub(crate) fn build_listing_report(listing: &Listing, target: ReadTarget) -> Report {
     let summary = format!(
         "{} (shard {}, version {}), entries: {}",
         format_value(listing.status),
@@ -54,24 +56,34 @@ pub(crate) fn build_listing_report(listing: &Listing) -> Report {
     );
     let rows = listing.entries.iter().map(|entry| {
         let note = if entry.is_deleted { "account deleted" } else { "" };
-        format!("{}\t{}\t{note}", entry.principal, entry.role.map_or("member", Role::as_str))
+        format!(
+            "{}\t{}\t{note}",
+            quote_id(&entry.principal),
+            entry.role.map_or("member", Role::as_str)
+        )
     });
-    Report::new(format_table(&summary, rows), listing)
+    Report::new(format_table(&summary, rows), listing).with_read_target(target, listing.version)
 }
 
 pub(crate) fn run_document_status(arguments: &DocumentArguments) -> anyhow::Result<Report> {
-    read_status(&arguments.client, ObjectKey::for_document(&parse_document(&arguments.document)?))
+    let document = parse_document(&arguments.document)?;
+    let summary = read_summary(&arguments.client, ObjectKey::for_document(&document))?;
+    Ok(build_status_report(summary)
+        .with_read_target(ReadTarget::Document(&document), summary.version))
 }
 
 pub(crate) fn run_account_status(arguments: &AccountArguments) -> anyhow::Result<Report> {
     let account = Principal::parse_account(&arguments.principal)?;
-    read_status(&arguments.client, ObjectKey::for_account(&account))
+    read_summary(&arguments.client, ObjectKey::for_account(&account)).map(build_status_report)
 }
 
-fn read_status(client: &ClientArguments, object: ObjectKey) -> anyhow::Result<Report> {
-    let summary = client.run_operation(async |client| Ok(client.read_summary(object).await?))?;
+fn read_summary(client: &ClientArguments, object: ObjectKey) -> anyhow::Result<ObjectSummary> {
+    client.run_operation(async |client| Ok(client.read_summary(object).await?))
+}
+
+fn build_status_report(summary: ObjectSummary) -> Report {
     let (status, version) = (format_value(summary.status), format_value(summary.version));
-    Ok(Report::new(format!("{status} (shard {}, version {version})", summary.shard), summary))
+    Report::new(format!("{status} (shard {}, version {version})", summary.shard), summary)
 }
 
 pub(crate) fn run_heads(

@@ -13,6 +13,7 @@ use tempfile::SpooledTempFile;
 use super::reconcile_input::DocumentReader;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, print_diagnostic, print_line};
+use crate::quoting::quote_ambiguous_id;
 
 /// A longer JSON list waits in a temporary file.
 const LIST_MEMORY_BYTES_MAX: usize = 1 << 20;
@@ -128,7 +129,8 @@ impl Output {
             let result = ids.iter().try_for_each(|id| list.append_element(id));
             return result.context("cannot write a temporary file under TMPDIR");
         }
-        let lines = Vec::from_iter(ids.iter().map(|id| format!("{name}\t{id}")));
+        let lines =
+            Vec::from_iter(ids.iter().map(|id| format!("{name}\t{}", quote_ambiguous_id(id))));
         self.is_open &= lines.is_empty() || print_line(&lines.join("\n"))?;
         Ok(())
     }

@@ -14,6 +14,7 @@ use super::history::print_saved_history;
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
+use crate::quoting::quote_id;
 
 const UNVALIDATED_ACCOUNT_NOTE: &str = "this file of format version 1 proves that the account was \
     active after the nonce was sent, but not that it was still active when the grant applied; \
@@ -42,7 +43,11 @@ fn build_check_report(saved: &SavedCheck) -> Report {
     json["valid"] = true.into();
     json["format_version"] = saved.format_version.into();
     let decision = describe_decision(saved.result.decision);
-    let mut text = format!("valid: {} on {}: {decision}", saved.principal, saved.document);
+    let mut text = format!(
+        "valid: {} on {}: {decision}",
+        quote_id(&saved.principal),
+        quote_id(&saved.document)
+    );
     if saved.is_account_unvalidated {
         json["limitation"] = UNVALIDATED_ACCOUNT_NOTE.into();
         text = format!("{text}\nlimitation: {UNVALIDATED_ACCOUNT_NOTE}");

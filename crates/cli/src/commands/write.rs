@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::client_arguments::ClientArguments;
 use crate::output::Report;
+use crate::unknown_target::describe_write_target;
 use crate::values::parse_document;
 
 #[derive(Debug, Args)]
@@ -100,7 +101,7 @@ pub(crate) fn submit_write(
     condition: &WriteCondition,
     body: WriteBody,
 ) -> anyhow::Result<Report> {
-    let mut request = WriteRequest::from(body);
+    let mut request = WriteRequest::from(body.clone());
     if let Some(ExpectedVersion(version)) = condition.if_version {
         request = request.if_version(version);
     }
@@ -111,6 +112,7 @@ pub(crate) fn submit_write(
     } else {
         format!("saved, no change (shard {shard}, leaf {leaf_index})")
     };
-    let json = json!({ "changed": is_changed, "shard": shard, "leaf_index": leaf_index, "size": size, "target": target });
-    Ok(Report::new(text, json))
+    let json =
+        json!({ "changed": is_changed, "shard": shard, "leaf_index": leaf_index, "size": size });
+    Ok(Report::new(text, json).with_target(target, describe_write_target(&body, target)))
 }

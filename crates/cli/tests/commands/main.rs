@@ -17,5 +17,6 @@ mod replace;
 mod storage;
 mod stored_formats;
 mod support;
+mod targets;
 mod wire_refusals;
 mod wire_responses;
