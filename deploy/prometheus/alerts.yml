@@ -92,7 +92,23 @@ groups:
         for: 20m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot archive its log, so its disk fills."
+          summary: "{{ $labels.instance }} cannot write, read or identify its archive, so its disk may fill."
+
+      - alert: FreshledgerFilesDamaged
+        expr: sum by (instance) (freshledger_damaged_files) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged files that it cannot repair, and may not survive a restart."
+
+      - alert: FreshledgerDiskLosingData
+        expr: |
+          sum by (instance) (
+            increase(freshledger_repaired_files_total[1h]) + increase(freshledger_repaired_pages_total[1h])
+          ) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has repaired damaged data, so its disk may be failing."
 
       - alert: FreshledgerSegmentsMissing
         expr: |

@@ -122,3 +122,22 @@ tests:
       - expr: *firing
         eval_time: 31m
         exp_samples: []
+
+  - name: node a repairs a file, and later finds one that it cannot repair
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_repaired_files_total{instance="a"}', values: 0x4 1x20}
+      - {series: 'freshledger_repaired_pages_total{instance="a"}', values: 0x25}
+      - {series: 'freshledger_damaged_files{instance="a"}', values: 0x9 1x15}
+      - {series: 'freshledger_repaired_files_total{instance="b"}', values: 2x25}
+      - {series: 'freshledger_repaired_pages_total{instance="b"}', values: 0x25}
+      - {series: 'freshledger_damaged_files{instance="b"}', values: 0x25}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerDiskLosingData"}', value: 1}
+          - {labels: '{alertname="FreshledgerFilesDamaged"}', value: 1}

@@ -47,6 +47,9 @@ pub struct NodeConfig {
     /// Caches, checkpoints and the archive.
     #[serde(default)]
     pub storage: StorageSettings,
+    /// The file from which the configuration was loaded.
+    #[serde(skip)]
+    pub(crate) source_file: Option<PathBuf>,
 }
 
 /// The `[clients]` table of a node's configuration.
@@ -87,6 +90,7 @@ impl NodeConfig {
             *field = directory.join(&*field);
         }
         config.storage.resolve_paths(directory);
+        config.source_file = Some(path.to_owned());
         Ok(config)
     }
 }

@@ -209,7 +209,7 @@ impl CoreLoop {
     fn build_status(&self) -> NodeStatus {
         let (mut status, shards) = (self.node.status(), &self.context.shards);
         status.missing_segment_count = shards.count_missing_segments();
-        for replica in status.replicas.iter_mut().filter(|it| !shards.is_log_replicated(it.shard)) {
+        for replica in status.replicas.iter_mut().filter(|it| !shards.is_disk_good(it.shard)) {
             replica.state = replica.state.min(ReplicaState::Backfilling);
         }
         status

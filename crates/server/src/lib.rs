@@ -14,6 +14,7 @@ mod logging;
 mod manifest_store;
 mod metrics;
 mod monitoring;
+mod node_scrub;
 mod peers;
 mod process;
 mod shards;

@@ -43,6 +43,15 @@ impl ManifestStore {
         });
     }
 
+    /// Rewrites the file unless it holds a validly signed manifest, and returns whether it did.
+    pub(crate) fn scrub_file(&self) -> Result<bool, FileError> {
+        let path = self.path.lock();
+        if Self::load(path.clone(), &self.root_key).is_ok() {
+            return Ok(false);
+        }
+        self.get_newest().signed.save(&path).map(|()| true)
+    }
+
     pub(crate) fn get_newest(&self) -> Arc<VerifiedManifest> {
         Arc::clone(&self.newest.read())
     }

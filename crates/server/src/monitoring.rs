@@ -162,10 +162,10 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
         ("snapshots_installed", "Snapshots installed", &storage.installed_snapshot_count),
         ("transfer_received_bytes", "Bytes copied from peers", &storage.transfer_received_bytes),
         ("archived_files", "Files moved to the archive", &storage.archived_file_count),
-        ("archive_errors", "Failed archive operations", &storage.archive_error_count),
         ("fetched_segments", "Segments backfilled or repaired", &storage.fetched_segment_count),
         ("scrubbed_bytes", "Bytes checked by the scrub", &storage.scrubbed_bytes),
         ("repaired_pages", "State pages repaired", &storage.repaired_page_count),
+        ("repaired_files", "Other files repaired by the scrub", &storage.repaired_file_count),
     ];
     register_counters(
         registry,
@@ -174,6 +174,7 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
     register_counters(
         registry,
         [
+            ("archive_errors", "Failed archive operations", context.shards.count_archive_errors()),
             ("cache_hits", "State pages found in memory", cache.hit_count),
             ("cache_misses", "State pages read from disk", cache.miss_count),
             ("state_written_bytes", "Bytes of state pages written", cache.written_bytes),
@@ -186,6 +187,11 @@ fn register_storage_metrics(registry: &mut Registry, context: &NodeContext) {
                 "missing_segments",
                 "Awaiting backfill or repair",
                 context.shards.count_missing_segments(),
+            ),
+            (
+                "damaged_files",
+                "Found by the scrub, not repaired",
+                context.shards.count_damaged_files(),
             ),
             ("cache_budget_bytes", "Configured size of the page cache", cache.budget_bytes),
             ("cache_resident_bytes", "Stored pages in memory", cache.resident_bytes),

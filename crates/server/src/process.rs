@@ -23,6 +23,7 @@ use crate::logging::install_logging;
 use crate::manifest_store::ManifestStore;
 use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
+use crate::node_scrub::NodeScrub;
 use crate::peers::{PeerDialer, PeerLinks, accept_peers};
 use crate::shards::{Shards, ShardsConfig};
 use crate::wal_writer::WalWriter;
@@ -55,6 +56,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     }
     let file_count_max = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let signing_key = PrivateKey::load(&config.signing_key_file)?.to_signing_key();
+    let public_key = signing_key.public_key();
     let dialer = build_dialer(&config)?;
     let lock = lock_data_directory(&config)?;
     let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
@@ -81,6 +83,14 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
         .spawn()?;
     spawn_watcher("tls-reload", &config, &context, watch_tls_identity)?;
     spawn_watcher("disk-space", &config, &context, watch_disk_space)?;
+    NodeScrub {
+        config: config.clone(),
+        context: Arc::clone(&context),
+        wal: wal.clone(),
+        public_key,
+        check_tls_identity: |config| load_tls(config).map(drop),
+    }
+    .spawn()?;
 
     // The ports open last: until now a client is better served by a refused connection.
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
@@ -105,7 +115,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
 }
 
 fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
-    let NodeConfig { id, root_public_key, manifest_file, tls_identity_file, .. } = config;
+    let NodeConfig { id, root_public_key, manifest_file, .. } = config;
     let manifests = Arc::new(ManifestStore::load(manifest_file.clone(), root_public_key)?);
     let cell_index = manifests
         .get_newest()
@@ -114,9 +124,13 @@ fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
         .iter()
         .position(|cell| cell.find_member_of_any_epoch(*id).is_some())
         .ok_or_else(|| FileError::new(manifest_file, format!("node {id} is not a member")))?;
-    let tls = NodeTls::new(root_public_key, &load_tls_identity(config)?)
-        .map_err(|error| FileError::new(tls_identity_file, error))?;
+    let tls = load_tls(config)?;
     Ok(PeerDialer { node: *id, cell_index, manifests, tls, connect_times: Arc::default() })
+}
+
+fn load_tls(config: &NodeConfig) -> Result<NodeTls, FileError> {
+    NodeTls::new(&config.root_public_key, &load_tls_identity(config)?)
+        .map_err(|error| FileError::new(&config.tls_identity_file, error))
 }
 
 fn load_tls_identity(config: &NodeConfig) -> Result<TlsIdentity, FileError> {

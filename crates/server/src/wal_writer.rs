@@ -7,7 +7,7 @@ use std::{io, iter, thread};
 use freshledger_replica::Mark;
 use freshledger_storage::StorageError;
 use freshledger_storage::mark::{self, MarkFile};
-use freshledger_storage::wal::{SEGMENT_BYTES, Wal};
+use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalSegment};
 
 use crate::core_loop::{CoreHandle, Event};
 use crate::metrics::Metrics;
@@ -19,6 +19,8 @@ const CHECKPOINT_TRIGGER_BYTES: usize = 512 << 20;
 pub(crate) enum WalCommand {
     Append { sequence: u64, record: Vec<u8>, mark: Mark },
     Truncate { sequence: u64 },
+    ListSegments(mpsc::Sender<Vec<WalSegment>>),
+    CloseSegment { number: u64 },
 }
 
 pub(crate) struct WalWriter {
@@ -61,6 +63,8 @@ impl WalWriter {
                     newest_mark = Some(mark);
                 }
                 WalCommand::Truncate { sequence } => first_needed_sequence = sequence,
+                WalCommand::ListSegments(reply) => drop(reply.send(self.wal.list_segments())),
+                WalCommand::CloseSegment { number } => self.wal.close_segment(number),
             }
         }
         let previous_bytes = self.count_bytes();

@@ -33,6 +33,31 @@ pub enum StorageError {
         /// The version that this program reads.
         supported: u32,
     },
+    /// The archive's location holds no identity, so it is not known to be the node's archive.
+    #[error("the archive has no identity at {path:?}; mount its volume, or correct its location")]
+    MissingArchiveIdentity {
+        /// The identity object.
+        path: PathBuf,
+    },
+    /// The archive's location holds another archive than the one that the node has used.
+    #[error("the archive's identity {path:?} differs from the node's copy {local_path:?}")]
+    WrongArchiveIdentity {
+        /// The identity object.
+        path: PathBuf,
+        /// The node's copy.
+        local_path: PathBuf,
+    },
+    /// An archived segment may be the only copy of another history, so it is not overwritten.
+    #[error(
+        "{path:?} may belong to another history of the log; to archive this node's segment, move it \
+         and {index_path:?} elsewhere"
+    )]
+    ArchiveConflict {
+        /// The archived leaves.
+        path: PathBuf,
+        /// Their index.
+        index_path: PathBuf,
+    },
 }
 
 impl StorageError {

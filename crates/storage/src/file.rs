@@ -1,10 +1,12 @@
 //! Versioned file headers, checksums, and small files that hold one record.
 
 use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Seek, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tempfile::{NamedTempFile, TempPath};
 
 use crate::StorageError;
 use crate::error::WithPath;
@@ -74,11 +76,30 @@ impl FileFormat {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.with_path(path)?,
         };
-        let body = strip_checksum(self.strip_header(&bytes, path)?, 0)
+        self.decode_record(&bytes, path).map(Some)
+    }
+
+    /// Rewrites the file at `path` unless it holds `record`, and returns whether it did.
+    pub(crate) fn scrub_record(
+        self,
+        path: &Path,
+        record: &impl BorshSerialize,
+    ) -> Result<bool, StorageError> {
+        evict_cached_pages(path);
+        if fs::read(path).is_ok_and(|bytes| bytes == self.encode_record(record)) {
+            return Ok(false);
+        }
+        self.write_record(path, record).map(|()| true)
+    }
+
+    pub(crate) fn decode_record<T: BorshDeserialize>(
+        self,
+        bytes: &[u8],
+        path: &Path,
+    ) -> Result<T, StorageError> {
+        let body = strip_checksum(self.strip_header(bytes, path)?, 0)
             .ok_or_else(|| StorageError::corrupt(path, "the record checksum does not match"))?;
-        borsh::from_slice(body)
-            .map(Some)
-            .map_err(|error| StorageError::corrupt(path, error.to_string()))
+        borsh::from_slice(body).map_err(|error| StorageError::corrupt(path, error.to_string()))
     }
 }
 
@@ -102,9 +123,51 @@ pub(crate) fn disable_access_time(file: &File) {
     let _ = file;
 }
 
+/// Makes the next read of `path` come from the disk, whose damage the kernel's cache would hide.
+pub(crate) fn evict_cached_pages(path: &Path) {
+    // The read that follows reports any error.
+    #[cfg(target_os = "linux")]
+    let _ = File::open(path)
+        .map(|file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed));
+    #[cfg(not(target_os = "linux"))]
+    let _ = path;
+}
+
 /// Opens or creates a file for positioned writes, and keeps its contents.
 pub(crate) fn open_for_writing(path: &Path) -> Result<File, StorageError> {
-    File::options().write(true).create(true).truncate(false).open(path).with_path(path)
+    File::options().read(true).write(true).create(true).truncate(false).open(path).with_path(path)
+}
+
+/// If `path` was removed or replaced while `file` was open, durably copies `file` there and returns
+/// the copy. Nothing may write to `file` during the call.
+pub(crate) fn restore_unlinked_file(
+    mut file: &File,
+    path: &Path,
+) -> Result<Option<File>, StorageError> {
+    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    let expected_inode = file.metadata().map(get_inode).with_path(path)?;
+    if fs::metadata(path).map(get_inode).is_ok_and(|inode| inode == expected_inode) {
+        return Ok(None);
+    }
+    file.rewind().with_path(path)?;
+    let copy = copy_to_temporary_file(file, path)?.persist(path).map_err(io::Error::from);
+    let copy = copy.with_path(path)?;
+    sync_parent_directory(path).map(|()| Some(copy))
+}
+
+/// Returns a synced copy of `source` beside `path`. Unless it is persisted, it is removed, so a
+/// failure on a full disk takes no space.
+pub(crate) fn copy_to_temporary_file(
+    mut source: impl Read,
+    path: &Path,
+) -> Result<NamedTempFile, StorageError> {
+    // The name is fixed, so the next attempt reuses what a crash has left.
+    let path = path.with_added_extension("tmp");
+    remove_file_if_present(&path)?;
+    let temporary_path = TempPath::try_from_path(&path).with_path(&path)?;
+    let mut copy = NamedTempFile::from_parts(open_for_writing(&path)?, temporary_path);
+    io::copy(&mut source, copy.as_file_mut()).with_path(&path)?;
+    copy.as_file().sync_data().with_path(&path).map(|()| copy)
 }
 
 pub(crate) fn remove_file_if_present(path: &Path) -> Result<(), StorageError> {

@@ -30,7 +30,8 @@ impl ShardReplay<'_> {
     /// Continues at the first unverified segment, and returns the number of leaves that it read.
     pub(super) fn replay_archive(&mut self) -> Result<u64, ShardError> {
         let Some(root) = &self.context.options.archive else { return Ok(0) };
-        let archive = root.join_shard(&self.target.manifest().cluster_id.0, self.target.shard.0);
+        let archive =
+            root.join_cluster(&self.target.manifest().cluster_id.0).join_shard(self.target.shard.0);
         let location = archive.location().to_string_lossy().into_owned();
         if self.archive_position.location != location {
             self.archive_position.location = location;

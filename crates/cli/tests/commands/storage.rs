@@ -6,10 +6,13 @@ use std::path::{Path, PathBuf};
 
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
-use freshledger_protocol::{Head, Identifier, LeafRead, NodeId, Principal, ShardId, encode};
+use freshledger_protocol::{
+    Head, Identifier, LeafRead, NodeId, Principal, ReplicaState, ShardId, encode,
+};
 use futures_util::future::join_all;
 use rustix::fs::{Advice, fadvise};
 
+use crate::raw_connection::fetch_node_metric;
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
 const NODE: NodeId = NodeId(1);
@@ -190,4 +193,74 @@ fn consecutive_wipes_of_active_nodes_lose_no_log_segment() {
         assert!(tolerated_failure_count < (1..=5).filter(|&node| has_segment(node)).count());
     }
     wait_until(|| (1..=5).all(has_segment));
+}
+
+#[test]
+fn segments_stay_local_while_the_archive_is_unmounted() {
+    let directory = tempfile::tempdir().unwrap();
+    let [mount_point, device] = ["mount", "device"].map(|name| directory.path().join(name));
+    fs::create_dir(&mount_point).unwrap();
+    let cluster =
+        start_cluster(&format!("local_leaves_mib = 0\narchive.directory = {mount_point:?}"));
+    fs::rename(&mount_point, &device).unwrap();
+    fs::create_dir(&mount_point).unwrap();
+    import_documents(&cluster, SEALING_ROW_COUNT);
+    let has_segment = |node| {
+        get_data_directory(&cluster, node).join("shards/00/log/000000000000.leaves").exists()
+    };
+    let nodes = [1, 2, 3, 4, 5].map(NodeId);
+    let count_errors = |node| fetch_node_metric(&cluster, node, "archive_errors_total");
+    for (node, error_count) in nodes.map(|node| (node, count_errors(node))) {
+        wait_until(|| count_errors(node) > error_count || !has_segment(node));
+        assert!(has_segment(node));
+    }
+
+    // The rename fails if a node has written below the mount point.
+    fs::rename(&device, &mount_point).unwrap();
+    wait_until(|| !nodes.into_iter().any(has_segment));
+    let report = cluster.run_successfully(&format!("audit --archive {}", mount_point.display()));
+    assert_eq!(report["archived_leaf_count"], 65_536);
+}
+
+#[test]
+fn scrub_repairs_the_wal_and_the_manifest_of_an_idle_majority() {
+    let cluster = start_cluster("scrub_interval_seconds = 1");
+    cluster.run_script("grant a user:a owner; grant a user:b owner; revoke a user:a");
+    let nodes = [1, 2, 3].map(NodeId);
+    for node in nodes {
+        let config = cluster.load_node_config(node).unwrap();
+        let segments = config.data_directory.join("wal").read_dir().unwrap();
+        let segment_path = segments.map(|entry| entry.unwrap().path()).min().unwrap();
+        for path in [&segment_path, &config.manifest_file] {
+            // A regular truncation may remove the segment first.
+            let file = fs::File::options().write(true).open(path);
+            file.iter().for_each(|file| file.write_all_at(b"damage", 40).unwrap());
+        }
+        let is_manifest_intact =
+            || !fs::read_to_string(&config.manifest_file).unwrap().contains("damage");
+        wait_until(|| !segment_path.exists() && is_manifest_intact());
+    }
+    cluster.kill_nodes(&nodes).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(cluster.check_access(&format!("a user:a --node {NODE}")), "denied");
+    assert!(!fs::read_to_string(cluster.node_log_path(NODE)).unwrap().contains("WAL is unusable"));
+}
+
+#[test]
+fn node_is_not_active_while_it_could_not_restart_from_its_key_or_configuration() {
+    let cluster = start_cluster("scrub_interval_seconds = 1");
+    let config = cluster.load_node_config(NODE).unwrap();
+    let is_active = || {
+        let status = run_with_client(&cluster, async |client| client.get_node_status(NODE).await);
+        status.unwrap().replicas[0].state == ReplicaState::Active
+    };
+    for path in [config.signing_key_file, config.tls_identity_file, cluster.node_config_path(NODE)]
+    {
+        let original = fs::read(&path).unwrap();
+        fs::write(&path, &original[..20]).unwrap();
+        wait_until(|| !is_active());
+        assert_eq!(fs::read(&path).unwrap(), original[..20]);
+        fs::write(&path, original).unwrap();
+        wait_until(is_active);
+    }
 }

@@ -32,7 +32,7 @@ pub(crate) type Answer = Result<ShardAnswer, Refusal>;
 impl AnswerJob {
     /// Returns `None` if the answer needs a disk read.
     fn prove_cached(&self, service: &ClientService) -> Option<Answer> {
-        match self.prove(service, PageAccess::CachedOnly) {
+        match self.prove(service, PageAccess::CachedOnly, &|| false) {
             Err(error) if error.is_not_cached() => None,
             result => {
                 Some(result.unwrap_or_else(|error| Err(report_failure(self.request.shard, &error))))
@@ -40,12 +40,22 @@ impl AnswerJob {
         }
     }
 
-    pub(super) fn prove_blocking(&self, service: &ClientService) -> Answer {
-        self.prove(service, PageAccess::Load)
+    /// Its archive reads end once `is_cancelled` returns true.
+    pub(super) fn prove_blocking(
+        &self,
+        service: &ClientService,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Answer {
+        self.prove(service, PageAccess::Load, is_cancelled)
             .map_err(|error| report_failure(self.request.shard, &error))?
     }
 
-    fn prove(&self, service: &ClientService, access: PageAccess) -> Result<Answer, ProveError> {
+    fn prove(
+        &self,
+        service: &ClientService,
+        access: PageAccess,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Answer, ProveError> {
         let Self { credential, credential_key, request, version, write_leaf_indexes, linked_size } =
             self;
         if let Err(refusal) = service.credentials.authorize_in_state(
@@ -59,7 +69,7 @@ impl AnswerJob {
         let log = service.context.shards.get_log(request.shard);
         let reader = match access {
             PageAccess::CachedOnly => log.cached_reader(),
-            PageAccess::Load => log.blocking_reader(),
+            PageAccess::Load => log.blocking_reader().with_cancellation(is_cancelled),
         };
         prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
     }
@@ -120,8 +130,10 @@ pub(super) fn build_consistency_response(
     shard: ShardId,
     from: u64,
     to: u64,
+    is_cancelled: &dyn Fn() -> bool,
 ) -> Response {
-    match prove_prefix(&service.context.shards.get_log(shard).blocking_reader(), from, to) {
+    let reader = service.context.shards.get_log(shard).blocking_reader();
+    match prove_prefix(&reader.with_cancellation(is_cancelled), from, to) {
         Ok(proof) => Response::ConsistencyProof(proof),
         Err(error) => Response::Refused(ShardMask::EMPTY, report_failure(shard, &error)),
     }

@@ -201,8 +201,10 @@ impl Session {
         if to > self.service.certified_sizes[shard.index()].load(Ordering::Relaxed) {
             return Err(Refusal::Lagging);
         }
-        let service = Arc::clone(&self.service);
-        let prove = move || build_consistency_response(&service, shard, from, to);
+        let (service, completions) = (Arc::clone(&self.service), self.completions.clone());
+        let prove = move || {
+            build_consistency_response(&service, shard, from, to, &|| completions.is_closed())
+        };
         self.defer_response(id, shard.into(), permit, async { spawn_blocking(prove).await.ok() });
         Ok(())
     }
@@ -355,7 +357,7 @@ impl Session {
             // The job stays admitted even if the connection closes.
             let permit = Arc::clone(&permit);
             spawn_blocking(move || {
-                let answer = job.prove_blocking(&service);
+                let answer = job.prove_blocking(&service, &|| completions.is_closed());
                 drop((
                     completions.send(Completion::Proven(batch_id, job.request.shard, answer)),
                     permit,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
-use freshledger_merkle::log::{EMPTY_ROOT, read_frontier};
+use freshledger_merkle::log::EMPTY_ROOT;
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::{ClusterId, Head, decode, encode};
 use freshledger_replica::{RaftPosition, ShardVersion};
@@ -144,9 +144,8 @@ impl CheckpointStore {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(ShardError::EarlierCheckpointFailed);
         }
-        let log_size = self.log.size();
+        let (log_size, log_root) = self.log.get_size_and_root();
         assert!(log_size >= version.head.size, "log size {log_size} is below {:?}", version.head);
-        let log_root = read_frontier(&self.log.blocking_reader(), log_size)?.root();
         self.log.sync()?;
         let (cluster_id, position, head) = (self.cluster_id, version.position, version.head);
         let metadata = Metadata::V1 { cluster_id, position, head, log_size, log_root };

@@ -1,6 +1,7 @@
 //! The state that the apply pool and the background threads share.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
@@ -8,6 +9,8 @@ use freshledger_protocol::ShardId;
 use freshledger_storage::state::PageCache;
 use tokio_util::sync::CancellationToken;
 
+use super::damage::DamageSet;
+use super::node_archive::NodeArchive;
 use super::rate_limit::RateLimit;
 use super::shard::Shard;
 use super::transfer::PinnedVersions;
@@ -21,16 +24,19 @@ pub(crate) struct StorageCounters {
     pub(crate) transfer_received_bytes: AtomicU64,
     /// Segment files that were removed locally after their archived copy was verified.
     pub(crate) archived_file_count: AtomicU64,
-    pub(crate) archive_error_count: AtomicU64,
     /// Segments that were backfilled or repaired from a peer.
     pub(crate) fetched_segment_count: AtomicU64,
     pub(crate) scrubbed_bytes: AtomicU64,
     pub(crate) repaired_page_count: AtomicU64,
+    /// Files that a start needs, other than state pages and log segments.
+    pub(crate) repaired_file_count: AtomicU64,
 }
 
 pub(super) struct Context {
     /// In ascending order of id.
     pub(super) shards: Vec<Shard>,
+    pub(super) archive: NodeArchive,
+    pub(super) damage: DamageSet,
     pub(super) settings: StorageSettings,
     pub(super) cache: Arc<PageCache>,
     pub(super) peers: Arc<dyn PeerConnector>,
@@ -52,7 +58,7 @@ pub(super) struct Context {
 /// The node is shutting down, so a wait ended early.
 #[derive(Debug, thiserror::Error)]
 #[error("the node is shutting down")]
-pub(super) struct Cancelled;
+pub(crate) struct Cancelled;
 
 impl Context {
     pub(super) fn find_shard(&self, id: ShardId) -> Option<&Shard> {
@@ -86,6 +92,11 @@ impl Context {
                 tokio::time::sleep(duration).await;
             }
         })
+    }
+
+    pub(super) fn throttle_scrub(&self, byte_count: u64) -> Result<(), Cancelled> {
+        self.counters.scrubbed_bytes.fetch_add(byte_count, Relaxed);
+        self.throttle_bytes(&self.scrub_limit, byte_count)
     }
 
     /// Counts `byte_count` against `limit`, and waits as long as the limit requires.

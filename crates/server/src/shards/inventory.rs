@@ -28,6 +28,11 @@ impl Inventory {
         self.generation += 1;
     }
 
+    /// Requires a new listing, because the archive of the last one is gone.
+    pub(super) fn discard_listing(&mut self) {
+        self.is_listed = false;
+    }
+
     pub(super) fn get_generation(&self) -> u64 {
         self.generation
     }

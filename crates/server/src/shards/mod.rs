@@ -5,7 +5,10 @@ mod cache_size;
 mod checkpoint_store;
 mod checkpoints;
 mod context;
+mod damage;
+mod file_scrub;
 mod inventory;
+mod node_archive;
 mod page_scrub;
 mod rate_limit;
 mod replication_check;
@@ -23,7 +26,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use freshledger_merkle::log::ReadError;
 use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
@@ -32,9 +34,11 @@ use freshledger_storage::state::{CacheStatistics, PageCache};
 use tokio::sync::Semaphore;
 
 use self::apply_pool::ApplyPool;
-pub(crate) use self::context::StorageCounters;
-use self::context::{Cancelled, Context};
+use self::context::Context;
+pub(crate) use self::context::{Cancelled, StorageCounters};
+pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
+use self::node_archive::NodeArchive;
 use self::rate_limit::RateLimit;
 use self::settings::convert_mib_to_bytes;
 pub use self::settings::{ArchiveSettings, StorageSettings};
@@ -83,9 +87,6 @@ pub enum ShardError {
     /// A write or fsync failed, or a file has an unsupported format.
     #[error(transparent)]
     Storage(#[from] StorageError),
-    /// The newest hashes of a log cannot be read.
-    #[error(transparent)]
-    Read(#[from] ReadError),
     /// An intact checkpoint does not belong in its directory, so it is not overwritten.
     #[error("{directory:?} holds a checkpoint of another cluster, shard or format version")]
     ForeignCheckpoint {
@@ -100,8 +101,8 @@ pub enum ShardError {
     Thread(io::Error),
 }
 
-/// All shards of a node. Except for `open` and `drop`, which must run outside an async runtime,
-/// no method blocks.
+/// All shards of a node. Only `open`, `drop` and the methods for the scrub block; they must run
+/// outside an async runtime.
 pub(crate) struct Shards {
     context: Arc<Context>,
     pool: Arc<ApplyPool>,
@@ -123,12 +124,16 @@ impl Shards {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
         let runtime = builder.build().map_err(ShardError::Thread)?;
-        let archive = settings.open_archive(config.data_directory, runtime.handle().clone())?;
+        let mut archive = NodeArchive::open(&config, runtime.handle().clone())?;
         let choose_default = || cache_size::choose_cache_bytes(config.manifest, config.node);
         let cache =
             PageCache::new(settings.cache_mib.map_or_else(choose_default, convert_mib_to_bytes));
+        let shards = shard::open_shards(&config, &archive.objects, &cache)?;
+        archive.attach_shards(&config, &shards)?;
         let context = Context {
-            shards: shard::open_shards(&config, &archive, &cache)?,
+            shards,
+            archive,
+            damage: Default::default(),
             settings: settings.clone(),
             cache,
             peers,
@@ -164,6 +169,8 @@ impl Shards {
         shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
         shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
+        shards.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
+        shards.spawn_thread("archive-check", segment_maintenance::run_archive_check)?;
         Ok((shards, versions))
     }
 
@@ -230,6 +237,40 @@ impl Shards {
     /// Returns whether enough peers hold each log segment of `shard` that this node lacks.
     pub(crate) fn is_log_replicated(&self, shard: ShardId) -> bool {
         self.context.get_shard(shard).read_inventory(Inventory::is_replicated)
+    }
+
+    /// Returns whether the replica of `shard` may report itself active, as far as storage goes.
+    pub(crate) fn is_disk_good(&self, shard: ShardId) -> bool {
+        self.count_damaged_files() == 0 && self.is_log_replicated(shard)
+    }
+
+    /// Returns a lower bound on the files whose damage the scrub has found and not repaired.
+    pub(crate) fn count_damaged_files(&self) -> u64 {
+        self.context.damage.len() as u64
+    }
+
+    pub(crate) fn count_archive_errors(&self) -> u64 {
+        self.context.archive.objects.get_error_count()
+    }
+
+    /// Scrubs `targets` on the calling thread, until the node stops.
+    pub(crate) fn run_file_scrub(&self, targets: Vec<ScrubTarget>) -> Result<(), Cancelled> {
+        file_scrub::run_file_scrub(&self.context, targets)
+    }
+
+    /// Counts `byte_count` scrubbed bytes, and waits as long as the scrub's rate limit requires.
+    pub(crate) fn throttle_scrub(&self, byte_count: u64) -> Result<(), Cancelled> {
+        self.context.throttle_scrub(byte_count)
+    }
+
+    /// Makes the WAL's records obsolete for the scrub, even on an idle node: the core answers any
+    /// checkpoint event with a base record and a truncation.
+    pub(crate) fn request_wal_truncation(&self) {
+        self.request_checkpoints();
+        if let Some(shard) = self.context.shards.first() {
+            let store = shard.store.lock();
+            self.context.send_event(ShardEvent::CheckpointSaved(shard.id, store.saved_position));
+        }
     }
 
     pub(crate) fn get_counters(&self) -> &StorageCounters {

@@ -12,7 +12,6 @@ use freshledger_merkle::state::{
 };
 
 use super::context::{Cancelled, Context};
-use super::segment_maintenance::FIRST_SCRUB_DELAY_MAX;
 use super::shard::Shard;
 use super::transfer::{PeerClient, TransferError, try_each_peer};
 
@@ -22,8 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const PAGES_PER_BATCH: usize = 256;
 
 pub(super) fn run_page_scrub(context: &Context) -> Result<(), Cancelled> {
-    let interval = Duration::from_secs(context.settings.scrub_interval_seconds.get().into());
-    let mut next_pass_at = Instant::now() + interval.min(FIRST_SCRUB_DELAY_MAX);
+    let mut next_pass_at = Instant::now() + context.settings.get_first_scrub_delay();
     loop {
         context.sleep(POLL_INTERVAL)?;
         repair_damaged_pages(context)?;
@@ -37,7 +35,7 @@ pub(super) fn run_page_scrub(context: &Context) -> Result<(), Cancelled> {
                 repair_damaged_pages(context)?;
             }
         }
-        next_pass_at = Instant::now() + interval;
+        next_pass_at = Instant::now() + context.settings.get_scrub_interval();
     }
 }
 
@@ -48,9 +46,7 @@ fn scrub_batch(context: &Context, shard: &Shard, first: &Key) -> Result<Option<K
     for error in pages.iter().filter_map(|page| page.verify_stored_copy().err()) {
         tracing::warn!(shard = shard.id.0, %error, "the scrub found a damaged state page");
     }
-    let byte_count = (pages.len() * PAGE_BYTES) as u64;
-    context.counters.scrubbed_bytes.fetch_add(byte_count, Relaxed);
-    context.throttle_bytes(&context.scrub_limit, byte_count)?;
+    context.throttle_scrub((pages.len() * PAGE_BYTES) as u64)?;
     Ok(pages.last().and_then(|page| increment_key(&page.summary().prefix.last_key())))
 }
 
@@ -59,7 +55,8 @@ fn repair_damaged_pages(context: &Context) -> Result<(), Cancelled> {
     for shard in &context.shards {
         // A shard that is saving a checkpoint keeps its queue for the next call.
         let pages = shard.store.try_lock().map(|store| store.state.list_damaged_pages());
-        let mut repair = Repair { context, shard, pages: pages.unwrap_or_default() };
+        let Some(pages) = pages else { continue };
+        let mut repair = Repair { context, shard, pages };
         repair.repair_from_memory()?;
         if !repair.pages.is_empty() {
             let result = try_each_peer(context, shard, None, |peer| repair.repair_from_peer(peer));
@@ -67,6 +64,11 @@ fn repair_damaged_pages(context: &Context) -> Result<(), Cancelled> {
                 return Err(cancelled);
             }
             unrepaired_count += repair.pages.len();
+        }
+        let name = format!("the pages of shard {}", shard.id);
+        match repair.pages.is_empty() {
+            true => context.damage.remove(&name),
+            false => context.damage.insert(&name, &TransferError::NoSource),
         }
     }
     if unrepaired_count > 0 {

@@ -29,8 +29,9 @@ pub(super) fn run_replication_check(context: &Context) -> Result<(), Cancelled> 
     let mut checks: Vec<_> = (context.shards.iter())
         .map(|shard| Check { context, shard, listed_generation: 0, list_at: now, query_at: now })
         .collect();
-    let mut previous_peers = Vec::new();
+    let (mut previous_peers, mut was_archive_replaced) = (Vec::new(), false);
     loop {
+        let is_archive_replaced = context.archive.is_replaced();
         let peers = context.peers.list_peers();
         // An unreachable peer costs one timeout for each pass, not one for each shard.
         let mut reachable_peers = peers.iter().copied().collect();
@@ -39,10 +40,13 @@ pub(super) fn run_replication_check(context: &Context) -> Result<(), Cancelled> 
                 // A member may have confirmed after it was retired.
                 check.shard.inventory.lock().clear_confirmations();
             }
+            if is_archive_replaced != was_archive_replaced {
+                check.list_at = Instant::now();
+            }
             check.find_missing_segments();
             check.confirm_segments(&mut reachable_peers);
         }
-        previous_peers = peers;
+        (previous_peers, was_archive_replaced) = (peers, is_archive_replaced);
         context.sleep(POLL_INTERVAL)?;
     }
 }
@@ -71,6 +75,8 @@ impl Check<'_> {
         inventory.lock().add_missing(missing.segments);
         if missing.is_complete {
             inventory.lock().mark_listed(generation);
+        } else if self.context.archive.is_replaced() {
+            inventory.lock().discard_listing();
         }
         self.listed_generation = generation;
         self.list_at =

@@ -14,14 +14,14 @@ use super::shard::Shard;
 use super::transfer::{TransferError, try_each_peer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Retention also runs whenever a checkpoint releases a segment. The interval is for segments that
-/// reads restored, hashes that left the horizon, and retries after an archive outage.
+/// Retention also runs whenever a checkpoint releases a segment. The interval is for hashes that
+/// left the horizon, and retries after an archive outage.
 const RETENTION_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Shards take turns with this many segments, so that all of them get their newest segments first.
 const REPAIR_BATCH_COUNT: usize = 8;
-/// The first pass starts early, so that a node that restarts daily is scrubbed too.
-pub(super) const FIRST_SCRUB_DELAY_MAX: Duration = Duration::from_secs(600);
+/// Uploads and removals make their own checks. This one only informs the status and the metrics.
+const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
     let mut tasks: Vec<_> =
@@ -39,10 +39,16 @@ pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
     }
 }
 
+pub(super) fn run_archive_check(context: &Context) -> Result<(), Cancelled> {
+    loop {
+        context.archive.check_identity();
+        context.sleep(ARCHIVE_CHECK_INTERVAL)?;
+    }
+}
+
 /// Verifies every segment, local or archived, newest first, and reports the damaged ones.
 pub(super) fn run_scrub(context: &Context) -> Result<(), Cancelled> {
-    let interval = Duration::from_secs(context.settings.scrub_interval_seconds.get().into());
-    context.sleep(interval.min(FIRST_SCRUB_DELAY_MAX))?;
+    context.sleep(context.settings.get_first_scrub_delay())?;
     loop {
         let segment_counts: Vec<u64> = context
             .shards
@@ -56,20 +62,19 @@ pub(super) fn run_scrub(context: &Context) -> Result<(), Cancelled> {
                 }
             }
         }
-        context.sleep(interval)?;
+        context.sleep(context.settings.get_scrub_interval())?;
     }
 }
 
 fn scrub_segment(context: &Context, shard: &Shard, segment: u64) -> Result<(), Cancelled> {
     match shard.log.scrub_segment(segment, context.settings.compute_horizon_unix_seconds()) {
-        Ok(byte_count) => {
-            context.counters.scrubbed_bytes.fetch_add(byte_count, Relaxed);
-            context.throttle_bytes(&context.scrub_limit, byte_count)
-        }
+        Ok(byte_count) => context.throttle_scrub(byte_count),
         Err(error) => {
             tracing::warn!(shard = shard.id.0, segment, %error, "cannot verify a log segment");
             if matches!(error, StorageError::Corrupt { .. }) {
                 shard.log.report_damaged_segment(segment);
+            } else {
+                context.archive.objects.record_error();
             }
             context.sleep(POLL_INTERVAL)
         }
@@ -151,7 +156,12 @@ impl<'a> Maintenance<'a> {
     }
 
     fn apply_retention(&mut self) {
-        let Context { settings, counters, shards, .. } = self.context;
+        let Context { settings, counters, shards, archive, .. } = self.context;
+        if archive.is_replaced() {
+            // The archive check counts that error, and retention resumes as soon as it ends.
+            self.retention_at = Instant::now();
+            return;
+        }
         // A restart rebuilds the duplicate window from the leaves before the checkpoint.
         let first_required_index =
             self.shard.store.lock().saved_size.saturating_sub(self.shard.get_window());
@@ -168,12 +178,12 @@ impl<'a> Maintenance<'a> {
             horizon_unix_seconds: settings.compute_horizon_unix_seconds(),
         };
         match self.shard.log.apply_retention(&retention) {
-            Ok(removed_count) => counters.archived_file_count.fetch_add(removed_count, Relaxed),
+            Ok(removed_count) => _ = counters.archived_file_count.fetch_add(removed_count, Relaxed),
             Err(error) => {
                 tracing::warn!(shard = self.shard.id.0, %error, "cannot archive log segments");
-                counters.archive_error_count.fetch_add(1, Relaxed)
+                archive.objects.record_error();
             }
-        };
+        }
         self.first_required_segment = first_required_segment;
         self.retention_at = Instant::now() + RETENTION_INTERVAL;
     }

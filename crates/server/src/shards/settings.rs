@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
-use freshledger_storage::StorageError;
-use freshledger_storage::archive::Archive;
 use serde::{Deserialize, Serialize};
 
 const APPLY_THREAD_COUNT_DEFAULT_MAX: usize = 8;
 const SECONDS_PER_DAY: u32 = 24 * 60 * 60;
+/// The first pass starts early, so that a node that restarts daily is scrubbed too.
+const FIRST_SCRUB_DELAY_MAX: Duration = Duration::from_secs(600);
 
 /// The `[storage]` table of a node's configuration.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -77,18 +77,12 @@ impl StorageSettings {
         }
     }
 
-    pub(super) fn open_archive(
-        &self,
-        data_directory: &Path,
-        runtime: tokio::runtime::Handle,
-    ) -> Result<Archive, StorageError> {
-        match &self.archive {
-            None => Archive::open_directory(&data_directory.join("archive"), runtime),
-            Some(ArchiveSettings::Directory(directory)) => {
-                Archive::open_directory(directory, runtime)
-            }
-            Some(ArchiveSettings::S3 { url, options }) => Archive::open_s3(url, options, runtime),
-        }
+    pub(super) fn get_scrub_interval(&self) -> Duration {
+        Duration::from_secs(self.scrub_interval_seconds.get().into())
+    }
+
+    pub(super) fn get_first_scrub_delay(&self) -> Duration {
+        self.get_scrub_interval().min(FIRST_SCRUB_DELAY_MAX)
     }
 
     pub(super) fn get_apply_thread_count(&self) -> usize {

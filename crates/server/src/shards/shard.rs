@@ -104,7 +104,7 @@ impl Shard {
         let location = ShardLocation {
             cluster_id: manifest.cluster_id,
             directory: &node.data_directory.join(SHARDS_DIRECTORY).join(&name),
-            archive: archive.join_shard(&manifest.cluster_id.0, id.0),
+            archive: archive.join_shard(id.0),
             cache,
         };
         let config = StateMachineConfig {

@@ -12,6 +12,7 @@ use std::path::{Path, PathBuf};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{Frontier, Subtree, hash_children, hash_leaf};
 
+use super::block_index::{BLOCK_LEVEL, BlockEntry};
 use super::{SEGMENT_LEAF_COUNT, SEGMENT_LEVEL};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -169,6 +170,8 @@ pub(super) struct TileEncoder {
     pub(super) leaves_bytes: u64,
     /// The bytes of the hashes file that the caller has not yet taken.
     pub(super) output: Vec<u8>,
+    /// The complete blocks, for the segment's index in the archive.
+    pub(super) blocks: Vec<BlockEntry>,
     tile_leaves_offset: u64,
     partial_tiles: Box<[[Hash; TILE_NODE_COUNT]; TIER_COUNT]>,
 }
@@ -180,6 +183,7 @@ impl TileEncoder {
             frontier: Frontier::default(),
             leaves_bytes: HEADER_BYTES as u64,
             output: FileKind::Hashes.format().encode_header(),
+            blocks: Vec::new(),
             tile_leaves_offset: HEADER_BYTES as u64,
             partial_tiles: Box::default(),
         }
@@ -197,6 +201,9 @@ impl TileEncoder {
         let leaf_index = self.segment * SEGMENT_LEAF_COUNT + self.frontier.size();
         self.leaves_bytes += (LENGTH_PREFIX_BYTES + leaf_bytes) as u64;
         self.frontier.append_and_visit(leaf_hash, |subtree, hash| {
+            if subtree.level == BLOCK_LEVEL {
+                self.blocks.push(BlockEntry { root: *hash, end_offset: self.leaves_bytes });
+            }
             if subtree.level < SEGMENT_LEVEL {
                 self.partial_tiles[TileId::from_subtree(subtree).tier][get_node_index(subtree)] =
                     *hash;
@@ -245,4 +252,12 @@ pub(super) fn scan_leaves(
         visit(&leaf, hash_leaf(&leaf));
     }
     Ok(())
+}
+
+/// Yields the length-prefixed leaves in `bytes`, up to the first that is truncated.
+pub(super) fn split_leaves(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let prefix = bytes.split_off(..LENGTH_PREFIX_BYTES)?.first_chunk()?;
+        bytes.split_off(..u32::from_le_bytes(*prefix) as usize)
+    })
 }

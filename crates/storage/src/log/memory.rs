@@ -98,6 +98,15 @@ impl Memory {
         Some(hashes[subtree.index.checked_sub(first_index)? as usize])
     }
 
+    pub(super) fn compute_root(&self) -> Hash {
+        let levels = (0..u64::BITS).rev().filter(|level| self.size >> level & 1 == 1);
+        let hashes = levels.map(|level| {
+            self.get_hash(Subtree { level, index: (self.size >> level) - 1 })
+                .expect("the newest hash of each level is in memory")
+        });
+        Frontier::from_hashes(self.size, hashes.collect()).expect("each set bit has a hash").root()
+    }
+
     /// Returns the leaves from index `start`, which must not exceed `size`, if they are in memory.
     pub(super) fn get_leaves(&self, start: u64) -> Option<impl Iterator<Item = &Bytes>> {
         Some(self.recent_leaves.range(start.checked_sub(self.get_first_recent_index())? as usize..))

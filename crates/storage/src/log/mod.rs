@@ -5,7 +5,9 @@
 //! copy. Only committed leaves are appended, so stored leaves are never replaced by different ones.
 //! `docs/storage-formats.md` defines the formats.
 
+mod archive_reader;
 mod archived;
+mod block_index;
 mod file_cache;
 mod format;
 mod memory;
@@ -13,6 +15,7 @@ mod reader;
 mod repair;
 mod retention;
 mod roots;
+mod upload;
 mod writer;
 
 use std::ops::Range;
@@ -123,14 +126,20 @@ impl Log {
         self.shared.memory.read().size
     }
 
+    /// Returns the number of leaves and their root, without a read that could fail.
+    pub fn get_size_and_root(&self) -> (u64, Hash) {
+        let memory = self.shared.memory.read();
+        (memory.size, memory.compute_root())
+    }
+
     /// Returns a reader that may wait for the disk or the archive. It must not run in an async task.
     pub fn blocking_reader(&self) -> LogReader<'_> {
-        LogReader { log: self, mode: ReadMode::Blocking }
+        LogReader::new(self, ReadMode::Blocking)
     }
 
     /// Returns a reader that fails with `ReadError::NotCached` instead of waiting for the disk.
     pub fn cached_reader(&self) -> LogReader<'_> {
-        LogReader { log: self, mode: ReadMode::CachedOnly }
+        LogReader::new(self, ReadMode::CachedOnly)
     }
 
     /// Appends a leaf, whose hash must be `leaf_hash`. Readers see it at once; it is written in a

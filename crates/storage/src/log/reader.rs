@@ -1,27 +1,27 @@
 //! Concurrent reads of a stored log. Every tile is checked against its checksum and every leaf
 //! against its hash, so a damaged disk causes a refusal and never an invalid proof.
 
+use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{HashReader, LeafReader, ReadError, Subtree, hash_leaf};
 
 use super::Log;
+use super::archive_reader::{ArchiveReadError, ArchiveReader, CancellationCheck};
 use super::file_cache::ReadMode;
-use super::format::{FileKind, TIER_COUNT, TILE_WIDTH, Tile, TileId};
+use super::format::{FileKind, TIER_COUNT, TILE_WIDTH, Tile, TileId, split_leaves};
+use crate::StorageError;
 
-/// Bounds the wait behind another reader's download, so that an unreachable archive cannot occupy
-/// all blocking threads.
-const RESTORE_LOCK_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// A cheaply cloneable reader. It sees every leaf whose [`Log::append`] has returned.
-#[derive(Clone)]
+/// A reader for one thread. It sees every leaf whose [`Log::append`] has returned.
 pub struct LogReader<'a> {
-    pub(super) log: &'a Log,
-    pub(super) mode: ReadMode,
+    log: &'a Log,
+    mode: ReadMode,
+    is_cancelled: CancellationCheck<'a>,
+    /// The archived segment that was read last.
+    archive_reader: RefCell<Option<Box<ArchiveReader<'a>>>>,
 }
 
 impl HashReader for LogReader<'_> {
@@ -44,12 +44,13 @@ impl HashReader for LogReader<'_> {
         drop(memory);
         let mut tiles: [Option<Tile>; TIER_COUNT] = Default::default();
         for index in missing_indexes {
-            let id = TileId::from_subtree(subtrees[index]);
-            let tile = match &mut tiles[id.tier] {
-                Some(tile) if tile.id == id => tile,
-                slot => slot.insert(self.read_or_restore(id.segment(), || self.read_tile(id))?),
+            let (subtree, id) = (subtrees[index], TileId::from_subtree(subtrees[index]));
+            let read_local = || match &mut tiles[id.tier] {
+                Some(tile) if tile.id == id => Ok(tile.get_hash(subtree)),
+                slot => Ok(slot.insert(self.read_tile(id)?).get_hash(subtree)),
             };
-            hashes[index] = tile.get_hash(subtrees[index]);
+            hashes[index] =
+                self.read_segment(id.segment(), read_local, |archive| archive.read_hash(subtree))?;
         }
         Ok(hashes)
     }
@@ -74,8 +75,11 @@ impl LeafReader for LogReader<'_> {
                 break;
             }
             let id = TileId::from_subtree(Subtree { level: 0, index: batch.remaining.start });
-            let leaves =
-                self.read_or_restore(id.segment(), || self.read_tile_leaves(id, &batch.remaining))?;
+            let leaves = self.read_segment(
+                id.segment(),
+                || self.read_tile_leaves(id, &batch.remaining),
+                |archive| archive.read_leaves(batch.remaining.start),
+            )?;
             batch.extend(leaves.into_iter());
         }
         Ok(batch.leaves)
@@ -102,7 +106,17 @@ impl LeafBatch {
     }
 }
 
-impl LogReader<'_> {
+impl<'a> LogReader<'a> {
+    pub(super) fn new(log: &'a Log, mode: ReadMode) -> Self {
+        Self { log, mode, is_cancelled: &|| false, archive_reader: RefCell::default() }
+    }
+
+    /// Makes the reader stop its archive reads once `is_cancelled` returns true.
+    #[must_use]
+    pub fn with_cancellation(self, is_cancelled: &'a dyn Fn() -> bool) -> Self {
+        Self { is_cancelled, ..Self::new(self.log, self.mode) }
+    }
+
     fn read_file(
         &self,
         kind: FileKind,
@@ -128,15 +142,11 @@ impl LogReader<'_> {
         let mut buffer = vec![0; (range.end - range.start) as usize];
         self.read_file(FileKind::Leaves, id.segment(), &mut buffer, range.start)?;
         let buffer = Bytes::from(buffer);
-        let mut remaining = &buffer[..];
+        let mut stored_leaves = split_leaves(&buffer);
         let mut leaves = Vec::with_capacity(TILE_WIDTH as usize);
         for index in id.index * TILE_WIDTH..indexes.end.min((id.index + 1) * TILE_WIDTH) {
             let make_error = || io::Error::other(format!("leaf {index} does not match its hash"));
-            let (prefix, rest) = remaining.split_first_chunk().ok_or_else(make_error)?;
-            let leaf;
-            (leaf, remaining) = rest
-                .split_at_checked(u32::from_le_bytes(*prefix) as usize)
-                .ok_or_else(make_error)?;
+            let leaf = stored_leaves.next().ok_or_else(make_error)?;
             if index >= indexes.start {
                 if hash_leaf(leaf) != tile.get_hash(Subtree { level: 0, index }) {
                     return Err(make_error());
@@ -147,36 +157,53 @@ impl LogReader<'_> {
         Ok(leaves)
     }
 
-    /// Runs `read`. If that fails, a blocking reader restores `segment` from the archive and runs
-    /// it again, and otherwise reports the segment for repair.
-    fn read_or_restore<T>(
+    /// Runs `read_local`. If that fails, a blocking reader runs `read_archived`, and reports
+    /// `segment` for repair if either copy is damaged.
+    fn read_segment<T>(
         &self,
         segment: u64,
-        read: impl Fn() -> io::Result<T>,
+        mut read_local: impl FnMut() -> io::Result<T>,
+        read_archived: impl FnOnce(&mut ArchiveReader) -> Result<T, ArchiveReadError>,
     ) -> Result<T, ReadError> {
-        match read() {
+        let shared = &self.log.shared;
+        match read_local() {
             Ok(value) => return Ok(value),
             Err(_) if self.mode == ReadMode::CachedOnly => return Err(ReadError::NotCached),
-            Err(_) => {}
+            // A repair may have replaced the open files.
+            Err(_) => shared.files.evict_segment(segment),
         }
-        let make_error = |cause: &dyn std::fmt::Display| ReadError::Unavailable {
-            reason: format!("segment {segment}: {cause}"),
-        };
-        let shared = &self.log.shared;
-        let _guard = shared
-            .restore_lock
-            .try_lock_for(RESTORE_LOCK_TIMEOUT)
-            .ok_or_else(|| make_error(&"another archive read is in progress"))?;
-        // Another reader may have restored the segment in the meantime.
-        shared.files.evict_segment(segment);
-        read().or_else(|read_error| {
-            if let Err(archive_error) = self.log.restore_segment(segment) {
-                if self.log.report_damaged_segment(segment) {
-                    tracing::warn!(directory = ?shared.directory, segment, %read_error, %archive_error, "cannot read a log segment");
-                }
-                return Err(make_error(&read_error));
+        read_local().or_else(|local_error| {
+            let result = self.read_archive(segment, read_archived);
+            let archive_error = result.as_ref().err();
+            let is_local_copy_absent = local_error.kind() == io::ErrorKind::NotFound;
+            if is_local_copy_absent && matches!(archive_error, Some(ArchiveReadError::Storage(_))) {
+                shared.archive.record_error();
             }
-            read().map_err(|error| make_error(&error))
+            // An outage is no damage: a repair would copy each requested segment to the local disk.
+            let is_damaged = !is_local_copy_absent
+                || matches!(
+                    archive_error,
+                    Some(ArchiveReadError::NotSealed | ArchiveReadError::Storage(StorageError::Corrupt { .. }))
+                );
+            if is_damaged && self.log.report_damaged_segment(segment) {
+                tracing::warn!(directory = ?shared.directory, segment, %local_error, "a log segment is damaged");
+            }
+            result.map_err(|error| ReadError::Unavailable {
+                reason: format!("segment {segment}: {local_error}; in the archive: {error}"),
+            })
         })
+    }
+
+    fn read_archive<T>(
+        &self,
+        segment: u64,
+        read: impl FnOnce(&mut ArchiveReader) -> Result<T, ArchiveReadError>,
+    ) -> Result<T, ArchiveReadError> {
+        match &mut *self.archive_reader.borrow_mut() {
+            Some(reader) if reader.segment() == segment => read(reader),
+            slot => {
+                read(slot.insert(ArchiveReader::open(self.log, segment, self.is_cancelled)?.into()))
+            }
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! Verification of whole segments against their roots, and repair from the archive.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, BufReader, Read};
 use std::path::Path;
 
@@ -8,10 +8,10 @@ use freshledger_merkle::Hash;
 
 use super::format::{FileKind, TileEncoder, scan_leaves};
 use super::writer::repair_hashes_file;
-use super::{Log, SEGMENT_LEAF_COUNT};
+use super::{Log, SEGMENT_LEAF_COUNT, roots};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::sync_path;
+use crate::file::{copy_to_temporary_file, evict_cached_pages, sync_path};
 
 const SCAN_BUFFER_BYTES: usize = 256 << 10;
 
@@ -27,22 +27,45 @@ impl Log {
         segment: u64,
         horizon_unix_seconds: u64,
     ) -> Result<u64, StorageError> {
+        // Otherwise a repair would create files to which the appender does not write.
+        self.restore_unlinked_files()?;
         if !self.get_path(FileKind::Leaves, segment).exists() {
             let encoder = self.verify_archived_leaves(segment)?;
+            self.repair_archived_index(&encoder);
             if self.is_within_horizon(segment, horizon_unix_seconds) {
                 self.store_hashes(&encoder)?;
             }
             return Ok(encoder.leaves_bytes);
         }
+        evict_cached_pages(&self.get_path(FileKind::Leaves, segment));
+        let build_error =
+            |cause: StorageError| StorageError::corrupt(&self.shared.directory, cause.to_string());
         match self.verify_local_leaves(segment) {
-            Ok(encoder) => self.store_hashes(&encoder).map(|()| encoder.leaves_bytes),
+            Ok(encoder) => {
+                self.store_hashes(&encoder).map(|()| encoder.leaves_bytes).map_err(build_error)
+            }
             Err(error @ StorageError::UnsupportedVersion { .. }) => Err(error),
+            // The appender has the file open, so a peer must repair it in place.
+            Err(error) if segment == self.size() / SEGMENT_LEAF_COUNT => Err(build_error(error)),
             Err(error) => {
                 let _guard = self.shared.restore_lock.lock();
-                self.restore_segment(segment)
-                    .map_err(|_| StorageError::corrupt(&self.shared.directory, error.to_string()))
+                self.restore_segment(segment).map_err(|_| build_error(error))
             }
         }
+    }
+
+    /// Repairs the roots file from memory, and the active segment's files if they were removed or
+    /// replaced while open. Returns the number of repaired files.
+    pub fn scrub_startup_files(&self) -> Result<u64, StorageError> {
+        let synced_segment_count = self.shared.synced_segment_count.lock();
+        let segments = self.list_sealed_segments(0..*synced_segment_count);
+        let is_repaired = roots::scrub_roots(&self.shared.directory, &segments)?;
+        drop(synced_segment_count);
+        Ok(u64::from(is_repaired) + self.restore_unlinked_files()?)
+    }
+
+    fn restore_unlinked_files(&self) -> Result<u64, StorageError> {
+        self.shared.appender.lock().writer.restore_unlinked_files()
     }
 
     /// Records that `segment` is missing or damaged, and returns whether that was unknown. Reads
@@ -58,18 +81,14 @@ impl Log {
 
     /// Replaces the local files of `segment` with the verified archived copy, and returns its
     /// length. The caller holds `restore_lock`.
-    pub(super) fn restore_segment(&self, segment: u64) -> Result<u64, StorageError> {
+    fn restore_segment(&self, segment: u64) -> Result<u64, StorageError> {
         let name = FileKind::Leaves.get_name(segment);
-        let mut object = self.shared.archive.open_object(&name)?;
-        let temporary_path = self.shared.directory.join("restore.tmp");
-        let mut file = File::create(&temporary_path).with_path(&temporary_path)?;
-        io::copy(&mut object, &mut file)
-            .and_then(|_| file.sync_data())
-            .with_path(&temporary_path)?;
+        let path = self.get_path(FileKind::Leaves, segment);
+        let copy = copy_to_temporary_file(self.shared.archive.open_object(&name)?, &path)?;
         let location = self.shared.archive.get_location(&name);
-        let encoder = self.verify_leaves(segment, open_for_scan(&temporary_path)?, &location)?;
-        fs::rename(&temporary_path, self.get_path(FileKind::Leaves, segment))
-            .with_path(&temporary_path)?;
+        let encoder = self.verify_leaves(segment, open_for_scan(copy.path())?, &location)?;
+        copy.persist(&path).map_err(io::Error::from).with_path(&path)?;
+        sync_path(&self.shared.directory)?;
         self.store_hashes(&encoder)?;
         self.shared.files.evict_segment(segment);
         Ok(encoder.leaves_bytes)
@@ -85,7 +104,7 @@ impl Log {
         self.verify_leaves(segment, archive.open_object(&name)?, &archive.get_location(&name))
     }
 
-    fn verify_leaves(
+    pub(super) fn verify_leaves(
         &self,
         segment: u64,
         file: impl Read,

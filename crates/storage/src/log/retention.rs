@@ -4,7 +4,6 @@ use std::cell::{Cell, LazyCell};
 use std::fs;
 
 use super::format::{FileKind, get_sealed_hashes_bytes};
-use super::repair::open_for_scan;
 use super::{Log, SEGMENT_LEAF_COUNT, list_archived_segments};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -68,6 +67,7 @@ impl Log {
         let archived = LazyCell::new(|| {
             list_archived_segments(&self.shared.archive).inspect_err(|error| {
                 tracing::warn!(%error, "cannot list the archive");
+                self.shared.archive.record_error();
                 is_complete.set(false);
             })
         });
@@ -85,18 +85,28 @@ impl Log {
         Ok(MissingSegments { segments, is_complete: is_complete.get() })
     }
 
+    /// Returns whether the leaves file of every sealed segment is on the local disk.
+    pub fn are_all_segments_local(&self) -> Result<bool, StorageError> {
+        let local = self.list_local_segments(FileKind::Leaves)?;
+        Ok((0..self.size() / SEGMENT_LEAF_COUNT)
+            .all(|segment| local.binary_search(&segment).is_ok()))
+    }
+
     pub(super) fn is_within_horizon(&self, segment: u64, horizon_unix_seconds: u64) -> bool {
         let sealed = self.shared.memory.read().sealed.get(segment);
         sealed.is_none_or(|sealed| sealed.sealed_unix_seconds >= horizon_unix_seconds)
     }
 
     /// Returns whether the file was removed. A segment without an intact copy is reported for
-    /// repair instead.
+    /// repair instead. Neither that nor a conflict holds back the other segments.
     fn archive_and_remove(&self, kind: FileKind, segment: u64) -> Result<bool, StorageError> {
         match self.archive_segment(segment) {
-            Err(error @ StorageError::Corrupt { .. }) => {
+            Err(error @ (StorageError::Corrupt { .. } | StorageError::ArchiveConflict { .. })) => {
                 tracing::warn!(%error, "cannot archive a log segment");
-                self.report_damaged_segment(segment);
+                self.shared.archive.record_error();
+                if matches!(error, StorageError::Corrupt { .. }) {
+                    self.report_damaged_segment(segment);
+                }
                 return Ok(false);
             }
             result => result?,
@@ -105,18 +115,6 @@ impl Log {
         remove_file_if_present(&self.get_path(kind, segment))?;
         self.shared.files.evict_segment(segment);
         Ok(true)
-    }
-
-    fn archive_segment(&self, segment: u64) -> Result<(), StorageError> {
-        match self.verify_archived_leaves(segment) {
-            Err(StorageError::Corrupt { .. }) => {}
-            result => return result.map(drop),
-        }
-        // Replicas may share an archive, so a damaged local copy must never be uploaded.
-        self.verify_local_leaves(segment)?;
-        let mut file = open_for_scan(&self.get_path(FileKind::Leaves, segment))?;
-        self.shared.archive.write_object(&FileKind::Leaves.get_name(segment), &mut file)?;
-        self.verify_archived_leaves(segment).map(drop)
     }
 
     fn list_local_segments(&self, kind: FileKind) -> Result<Vec<u64>, StorageError> {

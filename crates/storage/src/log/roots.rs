@@ -10,7 +10,8 @@ use super::memory::SealedSegments;
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{
-    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, open_for_writing, strip_checksum,
+    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, evict_cached_pages,
+    open_for_writing, strip_checksum, sync_path,
 };
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGROOT", version: 1 };
@@ -51,6 +52,28 @@ pub(super) fn write_roots(
     first_segment: u64,
     records: &[SealedSegment],
 ) -> Result<(), StorageError> {
+    let (offset, bytes) = encode_roots(first_segment, records);
+    let path = directory.join(FILE_NAME);
+    let file = open_for_writing(&path)?;
+    file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()).with_path(&path)
+}
+
+/// Rewrites the file unless it starts with `records`, and returns whether it did.
+pub(super) fn scrub_roots(
+    directory: &Path,
+    records: &[SealedSegment],
+) -> Result<bool, StorageError> {
+    let (path, (_, expected)) = (directory.join(FILE_NAME), encode_roots(0, records));
+    evict_cached_pages(&path);
+    if records.is_empty() || std::fs::read(&path).is_ok_and(|bytes| bytes.starts_with(&expected)) {
+        return Ok(false);
+    }
+    write_roots(directory, 0, records)?;
+    sync_path(directory).map(|()| true)
+}
+
+/// Returns the file offset and the bytes of the records that start at `first_segment`.
+fn encode_roots(first_segment: u64, records: &[SealedSegment]) -> (u64, Vec<u8>) {
     let mut bytes = if first_segment == 0 { FORMAT.encode_header() } else { Vec::new() };
     let offset = (HEADER_BYTES - bytes.len()) as u64 + first_segment * RECORD_BYTES as u64;
     for record in records {
@@ -58,7 +81,5 @@ pub(super) fn write_roots(
         record.serialize(&mut bytes).expect("writing to a Vec cannot fail");
         append_checksum(&mut bytes, start, 0);
     }
-    let path = directory.join(FILE_NAME);
-    let file = open_for_writing(&path)?;
-    file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()).with_path(&path)
+    (offset, bytes)
 }

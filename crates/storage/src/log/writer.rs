@@ -12,7 +12,7 @@ use super::format::{FileKind, TILE_WIDTH, TileEncoder};
 use super::{LEAF_BYTES_MAX, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{open_for_writing, sync_parent_directory};
+use crate::file::{open_for_writing, restore_unlinked_file, sync_parent_directory};
 
 /// The buffers are written at each multiple of this leaf count, or at [`FLUSH_BYTES`].
 pub(super) const FLUSH_LEAF_COUNT: u64 = 512;
@@ -103,6 +103,18 @@ impl SegmentWriter {
         self.flush()?;
         self.hashes_file.sync()?;
         sync_parent_directory(&self.hashes_file.path)
+    }
+
+    /// Returns the number of files that were no longer at their paths.
+    pub(super) fn restore_unlinked_files(&mut self) -> Result<u64, StorageError> {
+        let mut restored_count = 0;
+        for output in [&mut self.leaves_file, &mut self.hashes_file] {
+            if let Some(file) = restore_unlinked_file(&output.file, &output.path)? {
+                *output = Arc::new(OutputFile { file, path: output.path.clone() });
+                restored_count += 1;
+            }
+        }
+        Ok(restored_count)
     }
 
     pub(super) fn buffer_leaf(

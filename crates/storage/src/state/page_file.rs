@@ -9,12 +9,14 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use freshledger_merkle::state::{PAGE_BYTES, PageHandle, PageSource};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 
 use super::{PageCache, sync_file};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{FileFormat, HEADER_BYTES, disable_access_time, remove_file_if_present};
+use crate::file::{
+    FileFormat, HEADER_BYTES, disable_access_time, remove_file_if_present, restore_unlinked_file,
+};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTPAGE", version: 1 };
 
@@ -48,7 +50,8 @@ impl SlotAllocator {
 }
 
 pub(super) struct PageFile {
-    file: File,
+    /// Locked for writing only to replace a file that was unlinked.
+    file: RwLock<File>,
     path: PathBuf,
     allocator: Mutex<SlotAllocator>,
     /// The pages that await a repair, by slot.
@@ -58,6 +61,14 @@ pub(super) struct PageFile {
 
 fn get_slot_offset(slot: u32) -> u64 {
     u64::from(slot) * PAGE_BYTES as u64
+}
+
+fn configure_reads(file: &File) -> io::Result<()> {
+    disable_access_time(file);
+    // Adjacent slots hold unrelated pages, so readahead would only waste bandwidth.
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::Random)?;
+    Ok(())
 }
 
 impl PageFile {
@@ -79,12 +90,7 @@ impl PageFile {
         is_slot_used: &[bool],
     ) -> Result<Arc<Self>, StorageError> {
         let file = File::options().read(true).write(true).open(&path).with_required_path(&path)?;
-        disable_access_time(&file);
-        // Adjacent slots hold unrelated pages, so readahead would only waste bandwidth.
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)
-            .map_err(io::Error::from)
-            .with_path(&path)?;
+        configure_reads(&file).with_path(&path)?;
         let mut header = [0; HEADER_BYTES];
         file.read_exact_at(&mut header, 0).with_required_path(&path)?;
         FORMAT.strip_header(&header, &path)?;
@@ -100,12 +106,34 @@ impl PageFile {
             slot_count,
         };
         Ok(Arc::new(Self {
-            file,
+            file: RwLock::new(file),
             path,
             allocator: Mutex::new(allocator),
             damaged_pages: Mutex::default(),
             cache: cache.clone(),
         }))
+    }
+
+    /// Repairs what [`Self::open`] checks for `slot_count` slots: the file's path, header and length.
+    /// Returns whether any was wrong. No page may be written during the call.
+    pub(super) fn scrub_file(&self, slot_count: u32) -> Result<bool, StorageError> {
+        let copy = restore_unlinked_file(&self.file.read(), &self.path)?;
+        let was_unlinked = copy.is_some();
+        if let Some(copy) = copy {
+            let _unlinked = std::mem::replace(&mut *self.file.write(), copy);
+            configure_reads(&self.file.read()).with_path(&self.path)?;
+        }
+        let (file, mut header) = (self.file.read(), [0; HEADER_BYTES]);
+        let length = file.metadata().with_path(&self.path)?.len();
+        let length_min = get_slot_offset(slot_count.max(FIRST_SLOT));
+        let expected = FORMAT.encode_header();
+        if length >= length_min && file.read_exact_at(&mut header, 0).is_ok() && expected == header
+        {
+            return Ok(was_unlinked);
+        }
+        file.set_len(length.max(length_min)).with_path(&self.path)?;
+        file.write_all_at(&expected, 0).with_path(&self.path)?;
+        sync_file(&file, &self.path).map(|()| true)
     }
 
     /// Makes dirty `pages` durable and evictable. After an error the unwritten pages stay dirty.
@@ -146,7 +174,7 @@ impl PageFile {
         slots.sort_unstable();
         let (excess, mut holes) = (slots.split_off(reserved_count), Vec::new());
         for run in excess.chunk_by(|&slot, &next_slot| slot + 1 == next_slot) {
-            let is_hole = run.len() >= HOLE_SLOTS_MIN && punch_hole(&self.file, run).is_ok();
+            let is_hole = run.len() >= HOLE_SLOTS_MIN && punch_hole(&self.file.read(), run).is_ok();
             if is_hole { &mut holes } else { &mut slots }.extend_from_slice(run);
         }
         let mut allocator = self.allocator.lock();
@@ -163,13 +191,13 @@ impl PageFile {
         self.cache.record_write(encoded.len());
         for run in slots.chunk_by(|&slot, &next_slot| slot + 1 == next_slot) {
             let bytes = encoded.split_off(..run.len() * PAGE_BYTES).expect("each slot has a page");
-            self.file.write_all_at(bytes, get_slot_offset(run[0])).with_path(&self.path)?;
+            self.file.read().write_all_at(bytes, get_slot_offset(run[0])).with_path(&self.path)?;
         }
         Ok(())
     }
 
     pub(super) fn sync_pages(&self) -> Result<(), StorageError> {
-        sync_file(&self.file, &self.path)
+        sync_file(&self.file.read(), &self.path)
     }
 }
 
@@ -189,11 +217,11 @@ fn punch_hole(_file: &File, _adjacent_slots: &[u32]) -> io::Result<()> {
 impl PageSource for PageFile {
     fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> io::Result<()> {
         self.cache.record_miss();
-        self.file.read_exact_at(buffer, get_slot_offset(slot))
+        self.file.read().read_exact_at(buffer, get_slot_offset(slot))
     }
 
     fn try_read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> bool {
-        let result = crate::nonblocking::read_at(&self.file, buffer, get_slot_offset(slot));
+        let result = crate::nonblocking::read_at(&self.file.read(), buffer, get_slot_offset(slot));
         result.inspect(|()| self.cache.record_miss()).is_ok()
     }
 
@@ -202,7 +230,7 @@ impl PageSource for PageFile {
         use rustix::fs::{Advice, fadvise};
         let length = std::num::NonZero::new(PAGE_BYTES as u64);
         // The read that follows reports any error.
-        let _ = fadvise(&self.file, get_slot_offset(slot), length, Advice::WillNeed);
+        let _ = fadvise(&*self.file.read(), get_slot_offset(slot), length, Advice::WillNeed);
     }
 
     #[cfg(not(target_os = "linux"))]

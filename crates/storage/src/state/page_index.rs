@@ -41,10 +41,14 @@ impl PageIndex {
     pub(super) fn plan_compaction(&self, diff: &PageDiff) -> Option<Self> {
         let added_page_count = self.added_page_count + diff.added.len() as u64;
         let removed_page_count = self.removed_page_count + diff.removed.len() as u64;
-        (2 * removed_page_count > added_page_count).then(|| Self::new(self.generation + 1))
+        (2 * removed_page_count > added_page_count).then(|| self.start_next_generation())
     }
 
-    fn get_path(&self, directory: &Path) -> PathBuf {
+    pub(super) fn start_next_generation(&self) -> Self {
+        Self::new(self.generation + 1)
+    }
+
+    pub(super) fn get_path(&self, directory: &Path) -> PathBuf {
         directory.join(format_file_name(self.generation, EXTENSION))
     }
 

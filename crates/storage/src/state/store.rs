@@ -17,7 +17,7 @@ use super::page_file::PageFile;
 use super::page_index::PageIndex;
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{FileFormat, remove_file_if_present, sync_parent_directory};
+use crate::file::{FileFormat, evict_cached_pages, remove_file_if_present, sync_parent_directory};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTCKPT", version: 1 };
 pub(super) const CHECKPOINT_FILE_NAME: &str = "checkpoint";
@@ -36,7 +36,8 @@ struct CheckpointRecord {
 pub struct StateStore {
     directory: PathBuf,
     page_file: Arc<PageFile>,
-    index: PageIndex,
+    /// The contents of the checkpoint file.
+    record: CheckpointRecord,
     checkpoint_tree: StateTree,
     /// The last tree whose pages were all written; the next write skips what it shares with it.
     written_tree: StateTree,
@@ -99,7 +100,7 @@ impl StateStore {
         let store = Self {
             directory: directory.to_owned(),
             page_file,
-            index,
+            record: CheckpointRecord { root, index, metadata: metadata.clone() },
             checkpoint_tree: tree.clone(),
             written_tree: tree.clone(),
             is_commit_uncertain: false,
@@ -128,12 +129,17 @@ impl StateStore {
         self.write_added_pages(tree, &tree.diff_pages(&self.written_tree))
     }
 
-    fn write_added_pages(&mut self, tree: &StateTree, diff: &PageDiff) -> Result<(), StorageError> {
+    fn check_last_commit(&self) -> Result<(), StorageError> {
         if self.is_commit_uncertain {
             let error =
                 io::Error::other("an earlier checkpoint failed to commit; reopen the store");
             return Err(error).with_path(&self.directory);
         }
+        Ok(())
+    }
+
+    fn write_added_pages(&mut self, tree: &StateTree, diff: &PageDiff) -> Result<(), StorageError> {
+        self.check_last_commit()?;
         self.page_file.cache.register_dirty_gauge(tree.dirty_bytes());
         let pages = Vec::from_iter(diff.added.iter().filter(|page| !self.holds_page(page)));
         assert!(pages.iter().all(|page| page.slot().is_none()), "tree belongs to another store");
@@ -165,13 +171,21 @@ impl StateStore {
     ) -> Result<(), StorageError> {
         let diff = tree.diff_pages(&self.checkpoint_tree);
         self.write_added_pages(tree, &diff)?;
-        let (base_index, delta) = match self.index.plan_compaction(&diff) {
+        let (base_index, delta) = match self.record.index.plan_compaction(&diff) {
             Some(empty_index) => (empty_index, tree.diff_pages(&StateTree::new())),
-            None => (self.index, diff),
+            None => (self.record.index, diff),
         };
         let index = base_index.append_delta(&self.directory, &delta, &self.page_file.cache)?;
+        self.commit_checkpoint(tree.clone(), index, metadata.to_vec())
+    }
 
-        let record = CheckpointRecord { root: tree.root(), index, metadata: metadata.to_vec() };
+    fn commit_checkpoint(
+        &mut self,
+        tree: StateTree,
+        index: PageIndex,
+        metadata: Vec<u8>,
+    ) -> Result<(), StorageError> {
+        let record = CheckpointRecord { root: tree.root(), index, metadata };
         self.is_commit_uncertain = true;
         if self.is_sync_deferred {
             self.page_file.sync_pages()?;
@@ -179,9 +193,32 @@ impl StateStore {
         FORMAT.write_record(&self.directory.join(CHECKPOINT_FILE_NAME), &record)?;
         self.is_commit_uncertain = false;
 
-        self.index = index;
-        self.checkpoint_tree = tree.clone();
+        self.record = record;
+        self.checkpoint_tree = tree;
         index.remove_other_generations(&self.directory)
+    }
+
+    /// Verifies what [`Self::open`] reads, and repairs it from memory. Returns the number of
+    /// repaired files.
+    pub fn scrub_startup_files(&mut self) -> Result<u64, StorageError> {
+        self.check_last_commit()?;
+        let mut repaired_count = 0;
+        evict_cached_pages(&self.record.index.get_path(&self.directory));
+        let slots = self.record.index.read_slots(&self.directory).or_else(|_| {
+            repaired_count += 1;
+            self.rewrite_index()?;
+            self.record.index.read_slots(&self.directory)
+        })?;
+        repaired_count += u64::from(self.page_file.scrub_file(slots.len() as u32)?);
+        let checkpoint_path = self.directory.join(CHECKPOINT_FILE_NAME);
+        Ok(repaired_count + u64::from(FORMAT.scrub_record(&checkpoint_path, &self.record)?))
+    }
+
+    fn rewrite_index(&mut self) -> Result<(), StorageError> {
+        let delta = self.checkpoint_tree.diff_pages(&StateTree::new());
+        let empty_index = self.record.index.start_next_generation();
+        let index = empty_index.append_delta(&self.directory, &delta, &self.page_file.cache)?;
+        self.commit_checkpoint(self.checkpoint_tree.clone(), index, self.record.metadata.clone())
     }
 
     /// Returns the pages that failed a read or a verification, and await [`Self::repair_page`].

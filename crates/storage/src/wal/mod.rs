@@ -6,6 +6,7 @@
 mod allocator;
 mod frame;
 mod replay;
+mod scrub;
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
@@ -19,6 +20,7 @@ use freshledger_merkle::Hash;
 use self::allocator::Allocator;
 use self::frame::{ALIGNMENT_BYTES, FrameHeader, WalId, encode_frame};
 pub use self::replay::{WalRecord, WalReplay};
+pub use self::scrub::WalSegment;
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{

@@ -15,11 +15,12 @@ pub(crate) fn assert_round_trip(fixture: &Fixture) {
     assert!(log.find_missing_segments(u64::MAX).unwrap().segments.is_empty());
     assert_eq!(prove_consistency(&log.cached_reader(), 3, SIZE), Err(ReadError::NotCached));
     assert_readable(&log.blocking_reader(), 0..SIZE);
-    assert_eq!(log.apply_retention(&MINIMAL_RETENTION).unwrap(), 4);
+    // Only the roots and the two files of the active segment.
+    assert_eq!(fixture.directory.path().join("log").read_dir().unwrap().count(), 3);
 }
 
 #[test]
-fn archived_segments_are_restored_on_demand() {
+fn archived_segments_are_read_without_local_files() {
     assert_round_trip(&Fixture::new());
 }
 

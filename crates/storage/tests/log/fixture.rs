@@ -70,6 +70,10 @@ impl Fixture {
         self.directory.path().join(format!("log/{segment:012}.{extension}"))
     }
 
+    pub(crate) fn get_index_path(&self, segment: u64) -> PathBuf {
+        self.directory.path().join(format!("archive/shard/index/{segment:012}.index"))
+    }
+
     pub(crate) fn get_archived_path(&self, segment: u64) -> PathBuf {
         self.directory.path().join(format!("archive/shard/{segment:012}.leaves"))
     }

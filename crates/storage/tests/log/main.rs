@@ -1,6 +1,8 @@
 //! The stored log, compared with a log in memory.
 
 mod archive;
+mod archive_conflicts;
+mod archive_reads;
 mod fixture;
 mod s3;
 mod segments;

@@ -13,6 +13,7 @@ use freshledger_storage::archive::Archive;
 use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
 
 use crate::archive::assert_round_trip;
+use crate::archive_conflicts::assert_one_of_concurrent_histories_is_archived;
 use crate::fixture::*;
 
 const PROGRAM_VARIABLE: &str = "FRESHLEDGER_SEAWEEDFS";
@@ -77,9 +78,8 @@ impl Drop for Server {
 
 fn create_s3_fixture(port: u16) -> Fixture {
     let endpoint = format!("http://127.0.0.1:{port}");
-    // The S3-specific endpoint takes precedence over any endpoint in the environment.
     let options = [
-        ("aws_endpoint_url_s3", &*endpoint),
+        ("endpoint", &*endpoint),
         ("allow_http", "true"),
         ("access_key_id", "test"),
         ("secret_access_key", "test-secret"),
@@ -116,6 +116,20 @@ fn segment_stays_local_if_its_acknowledged_upload_cannot_be_read_back() {
     assert!(fixture.get_path(0, "leaves").exists());
 }
 
+/// Repeats the test above in a process whose environment names a store that closes each connection.
+#[test]
+fn configured_endpoint_overrides_the_environment() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let output = Command::new(std::env::current_exe().unwrap())
+        .arg("segment_stays_local_if_its_acknowledged_upload_cannot_be_read_back")
+        .envs([("AWS_ENDPOINT_URL_S3", &endpoint), ("AWS_ENDPOINT_URL", &endpoint)])
+        .output()
+        .unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+}
+
 #[test]
 fn segments_survive_a_round_trip_through_s3() {
     let Some(program) = std::env::var_os(PROGRAM_VARIABLE) else {
@@ -126,7 +140,11 @@ fn segments_survive_a_round_trip_through_s3() {
     let server = Server::start(&program, server_directory.path());
     let fixture = create_s3_fixture(server.s3_port);
     assert_round_trip(&fixture);
+    let archive = fixture.archive.join("conflicts");
+    assert_one_of_concurrent_histories_is_archived(&Fixture { archive, ..Fixture::new() });
 
+    // A new client has an empty cache.
+    let fixture = Fixture { archive: create_s3_fixture(server.s3_port).archive, ..fixture };
     drop(server);
     assert!(is_unavailable(prove_consistency(
         &fixture.open_log(SIZE).unwrap().blocking_reader(),

@@ -16,11 +16,13 @@ fn restart_at_each_checkpoint_discards_later_leaves() {
         [0, 1, 16, 17, 512, 5000, boundary - 1, boundary, boundary + 1, boundary + 150, SIZE]
     {
         append_until(&log, size);
+        assert_eq!(log.get_size_and_root(), (size, get_root(size)));
         assert_readable(&log.blocking_reader(), 0..size);
         log.sync().unwrap();
         append_until(&log, SIZE.min(size + 700));
         drop(log);
         log = fixture.open_log(size).unwrap();
+        assert_eq!(log.get_size_and_root(), (size, get_root(size)));
         assert_readable(&log.blocking_reader(), 0..size);
         let expected = Err(ReadError::OutOfRange { index: size, size });
         assert_eq!(log.blocking_reader().read_leaves(size, 1, 0), expected);

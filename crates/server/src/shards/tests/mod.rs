@@ -1,6 +1,8 @@
 //! Shards on real files, with in-memory connections between them.
 
+mod file_scrub;
 mod harness;
+mod node_archive;
 mod page_scrub;
 mod replication_check;
 mod restart;

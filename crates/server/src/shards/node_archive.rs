@@ -1,0 +1,155 @@
+//! A node's archive, and the rules for giving a location its first identity.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::{fs, io};
+
+use freshledger_protocol::ShardId;
+use freshledger_storage::StorageError;
+use freshledger_storage::archive::{Archive, ArchiveIdentity};
+use freshledger_storage::file::sync_parent_directory;
+use freshledger_storage::log::list_archived_segments;
+use tokio::runtime::Handle;
+
+use super::shard::Shard;
+use super::{ArchiveSettings, ShardsConfig};
+
+const DEFAULT_DIRECTORY: &str = "archive";
+const IDENTITY_FILE: &str = "archive-identity";
+
+#[derive(Debug, thiserror::Error)]
+enum CheckError {
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(
+        "the archive {directory:?} does not exist, and {ancestor:?} may be an unmounted mount \
+         point; mount the volume, or create the directory"
+    )]
+    Unmounted { directory: PathBuf, ancestor: PathBuf },
+}
+
+pub(super) struct NodeArchive {
+    pub(super) identity: Arc<ArchiveIdentity>,
+    /// The cluster's prefix.
+    pub(super) objects: Archive,
+    /// The same prefix, for a listing before it has an identity.
+    unchecked_objects: Archive,
+    /// `None` for S3.
+    directory: Option<PathBuf>,
+    /// The shards that may have archived segments before archives had identities.
+    archived_shards: Vec<ShardId>,
+    /// Whether the location was last seen without the expected identity. An outage changes nothing.
+    is_replaced: AtomicBool,
+}
+
+impl NodeArchive {
+    pub(super) fn open(config: &ShardsConfig, runtime: Handle) -> Result<Self, StorageError> {
+        let default = ArchiveSettings::Directory(config.data_directory.join(DEFAULT_DIRECTORY));
+        let (root, directory) = match config.settings.archive.as_ref().unwrap_or(&default) {
+            ArchiveSettings::Directory(path) => {
+                (Archive::open_directory(path, runtime)?, Some(path.clone()))
+            }
+            ArchiveSettings::S3 { url, options } => {
+                (Archive::open_s3(url, options, runtime)?, None)
+            }
+        };
+        let unchecked_objects = root.join_cluster(&config.manifest.cluster_id.0);
+        let identity = ArchiveIdentity::open(
+            unchecked_objects.clone(),
+            config.data_directory.join(IDENTITY_FILE),
+        )?;
+        let objects = identity.get_archive();
+        Ok(Self {
+            identity,
+            objects,
+            unchecked_objects,
+            directory,
+            archived_shards: Vec::new(),
+            is_replaced: false.into(),
+        })
+    }
+
+    /// Completes the start, before any snapshot makes `shards` skip segments.
+    pub(super) fn attach_shards(
+        &mut self,
+        config: &ShardsConfig,
+        shards: &[Shard],
+    ) -> Result<(), StorageError> {
+        // The default archive is present whenever the shards are.
+        if config.settings.archive.is_some() && !self.identity.is_known() {
+            for shard in shards {
+                if !shard.log.are_all_segments_local()? {
+                    self.archived_shards.push(shard.id);
+                }
+            }
+        }
+        // A start never waits for S3.
+        if self.directory.is_some() {
+            self.check_identity();
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_replaced(&self) -> bool {
+        self.is_replaced.load(Relaxed)
+    }
+
+    /// Checks the archive's identity, or creates its first one. A failure is logged and counted.
+    pub(super) fn check_identity(&self) {
+        let result = match self.identity.check_archive() {
+            Err(error @ StorageError::MissingArchiveIdentity { .. })
+                if !self.identity.is_known() =>
+            {
+                self.initialize_archive(error)
+            }
+            result => result.map_err(CheckError::from),
+        };
+        if !matches!(result, Err(CheckError::Storage(StorageError::Io { .. }))) {
+            self.is_replaced.store(result.is_err(), Relaxed);
+        }
+        if let Err(error) = result {
+            tracing::error!(%error, "cannot use the archive, so no segment leaves the local disk");
+            self.objects.record_error();
+        }
+    }
+
+    /// Fails with `refusal` if the location lacks what this node has archived.
+    fn initialize_archive(&self, refusal: StorageError) -> Result<(), CheckError> {
+        if !self.archived_shards.is_empty() && !self.has_archived_segments()? {
+            return Err(refusal.into());
+        }
+        self.directory.as_deref().map_or(Ok(()), create_directory)?;
+        Ok(self.identity.initialize_archive()?)
+    }
+
+    fn has_archived_segments(&self) -> Result<bool, StorageError> {
+        for shard in &self.archived_shards {
+            if !list_archived_segments(&self.unchecked_objects.join_shard(shard.0))?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Durably creates `directory` if it is missing, unless that may be because of a missing volume.
+fn create_directory(directory: &Path) -> Result<(), CheckError> {
+    let convert_error = |error| StorageError::Io { path: directory.to_owned(), error };
+    let directory = std::path::absolute(directory).map_err(convert_error)?;
+    let missing_paths = Vec::from_iter(directory.ancestors().take_while(|path| !path.exists()));
+    if let Some(ancestor) = missing_paths.last().and_then(|path| path.parent())
+        && is_empty_and_unmounted(ancestor).map_err(convert_error)?
+    {
+        return Err(CheckError::Unmounted { ancestor: ancestor.to_owned(), directory });
+    }
+    fs::create_dir_all(&directory).map_err(convert_error)?;
+    Ok(missing_paths.into_iter().try_for_each(sync_parent_directory)?)
+}
+
+fn is_empty_and_unmounted(directory: &Path) -> io::Result<bool> {
+    let is_mounted = directory.metadata()?.dev() != directory.join("..").metadata()?.dev();
+    Ok(!is_mounted && directory.read_dir()?.next().is_none())
+}

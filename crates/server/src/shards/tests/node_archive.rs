@@ -1,0 +1,143 @@
+//! The archive's identity, on a volume that a rename mounts and unmounts.
+
+use std::fs;
+use std::path::PathBuf;
+
+use freshledger_protocol::ClusterId;
+use freshledger_storage::StorageError;
+use freshledger_storage::log::Retention;
+
+use super::harness::*;
+use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
+use crate::ArchiveSettings;
+
+const LOCAL_IDENTITY_FILE: &str = "../../archive-identity";
+
+struct Volume(tempfile::TempDir);
+
+impl Volume {
+    fn create_mounted() -> Self {
+        let volume = Self(tempfile::tempdir().unwrap());
+        fs::create_dir_all(volume.get_mount_point().join("lost+found")).unwrap();
+        volume
+    }
+
+    fn get_mount_point(&self) -> PathBuf {
+        self.0.path().join("mount")
+    }
+
+    fn unmount_volume(&self) {
+        fs::rename(self.get_mount_point(), self.0.path().join("device")).unwrap();
+        fs::create_dir(self.get_mount_point()).unwrap();
+    }
+
+    /// Panics if anything was written below the mount point.
+    fn mount_volume(&self) {
+        fs::rename(self.0.path().join("device"), self.get_mount_point()).unwrap();
+    }
+
+    fn create_disk(&self, subdirectory: &str) -> Disk {
+        let mut disk = Disk::new();
+        disk.settings.local_leaves_mib = 0;
+        disk.settings.archive =
+            Some(ArchiveSettings::Directory(self.get_mount_point().join(subdirectory)));
+        disk
+    }
+
+    fn get_identity_path(&self) -> PathBuf {
+        self.get_mount_point().join("01".repeat(32)).join("identity")
+    }
+}
+
+fn wait_until_archived(disk: &Disk) {
+    wait_until(|| !disk.get_path(FIRST_LEAVES_FILE).exists());
+}
+
+fn apply_retention(node: &TestNode) -> Result<u64, StorageError> {
+    let retention = Retention {
+        local_leaves_bytes_max: 0,
+        first_required_index: u64::MAX,
+        horizon_unix_seconds: u64::MAX,
+    };
+    node.shards.get_log(SHARD).apply_retention(&retention)
+}
+
+#[test]
+fn first_start_waits_for_an_unmounted_volume() {
+    let volume = Volume::create_mounted();
+    volume.unmount_volume();
+    let disk = volume.create_disk("archive");
+    let node = disk.start_node(LARGE_INDEX);
+    assert!(apply_retention(&node).is_err() && node.shards.count_archive_errors() > 0);
+    volume.mount_volume();
+    wait_until_archived(&disk);
+    assert!(node.is_log_complete());
+}
+
+#[test]
+fn restart_waits_for_an_unmounted_volume_with_or_without_an_identity() {
+    let volume = Volume::create_mounted();
+    let disk = volume.create_disk("");
+    let node = disk.start_node(LARGE_INDEX);
+    wait_until_archived(&disk);
+    drop(node);
+    for is_format_version_1 in [false, true] {
+        if is_format_version_1 {
+            fs::remove_file(volume.get_identity_path()).unwrap();
+            fs::remove_file(disk.get_path(LOCAL_IDENTITY_FILE)).unwrap();
+        }
+        volume.unmount_volume();
+        let node = disk.start_node(0);
+        assert!(apply_retention(&node).is_err() && !node.shards.is_disk_good(SHARD));
+        volume.mount_volume();
+        wait_until(|| node.shards.is_disk_good(SHARD));
+        assert!(node.is_log_complete() && volume.get_identity_path().exists());
+    }
+}
+
+#[test]
+fn other_archive_at_the_location_is_refused_and_a_moved_archive_is_accepted() {
+    let volume = Volume::create_mounted();
+    let mut disk = volume.create_disk("");
+    let node = disk.start_node(LARGE_INDEX);
+    wait_until_archived(&disk);
+    volume.unmount_volume();
+    // A node with an empty disk cannot tell the mount point from a new directory.
+    drop(volume.create_disk("").start_node(0));
+    assert!(matches!(apply_retention(&node), Err(StorageError::WrongArchiveIdentity { .. })));
+    wait_until(|| !node.shards.is_disk_good(SHARD));
+    drop(node);
+
+    disk.settings.archive = Some(ArchiveSettings::Directory(volume.0.path().join("device")));
+    let node = disk.start_node(0);
+    assert_eq!(apply_retention(&node).unwrap(), 1);
+    assert!(node.is_log_complete() && node.shards.count_archive_errors() == 0);
+}
+
+#[test]
+fn empty_disk_adopts_the_identity_of_its_own_cluster() {
+    let volume = Volume::create_mounted();
+    let identities = [1, 2, 1].map(|cluster| {
+        let mut disk = volume.create_disk("");
+        disk.manifest.cluster_id = ClusterId([cluster; 32]);
+        assert_eq!(disk.start_node(0).shards.count_archive_errors(), 0);
+        fs::read(disk.get_path(LOCAL_IDENTITY_FILE)).unwrap()
+    });
+    assert!(identities[0] == identities[2] && identities[0] != identities[1]);
+}
+
+#[test]
+fn lost_archive_is_refilled_once_the_operator_copies_the_identity() {
+    let (volume, peer_disk) = (Volume::create_mounted(), Disk::new());
+    let disk = volume.create_disk("");
+    let (node, peer) = (disk.start_node(LARGE_INDEX), peer_disk.start_node(LARGE_INDEX));
+    node.add_peer(&peer, Link::Intact);
+    wait_until_archived(&disk);
+    volume.unmount_volume();
+    wait_until(|| !node.shards.is_disk_good(SHARD));
+    let identity_path = volume.get_identity_path();
+    fs::create_dir(identity_path.parent().unwrap()).unwrap();
+    fs::copy(disk.get_path(LOCAL_IDENTITY_FILE), &identity_path).unwrap();
+    wait_until(|| identity_path.with_file_name("00/000000000000.leaves").exists());
+    wait_until(|| node.shards.is_disk_good(SHARD));
+}

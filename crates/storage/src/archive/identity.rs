@@ -1,0 +1,89 @@
+//! The identity of an archive, which tells it from an empty mount point or another store.
+//!
+//! The archive holds a random identifier, and each node keeps a copy of that file on its own disk.
+//! A node that has a copy never writes an identity to the archive, so no outage makes it accept
+//! another location.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use super::Archive;
+use super::store::WriteMode;
+use crate::StorageError;
+use crate::file::FileFormat;
+
+const FORMAT: FileFormat = FileFormat { magic: *b"FLDGARCH", version: 2 };
+const OBJECT_NAME: &str = "identity";
+
+type ArchiveId = [u8; 16];
+
+/// Ties a node to one archive.
+#[derive(Debug)]
+pub struct ArchiveIdentity {
+    /// The prefix that holds the identity object. Its operations check no identity.
+    archive: Archive,
+    local_path: PathBuf,
+    /// The contents of `local_path`, or `None` until the node has seen an identity.
+    expected_id: Mutex<Option<ArchiveId>>,
+}
+
+impl ArchiveIdentity {
+    /// Loads the node's copy of the identity from `local_path`, without contacting `archive`.
+    pub fn open(archive: Archive, local_path: PathBuf) -> Result<Arc<Self>, StorageError> {
+        let expected_id = match FORMAT.read_record(&local_path) {
+            Err(error @ StorageError::Corrupt { .. }) => {
+                tracing::warn!(%error, "the node will copy the identity from its archive");
+                None
+            }
+            result => result?,
+        };
+        Ok(Arc::new(Self { archive, local_path, expected_id: Mutex::new(expected_id) }))
+    }
+
+    /// Returns the archive, with operations that check this identity.
+    pub fn get_archive(self: &Arc<Self>) -> Archive {
+        Archive { identity: Some(self.clone()), ..self.archive.clone() }
+    }
+
+    /// Returns whether the node has a copy of an identity.
+    pub fn is_known(&self) -> bool {
+        self.expected_id.lock().is_some()
+    }
+
+    /// Gives the archive an identity, unless it has one or the node knows one.
+    pub fn initialize_archive(&self) -> Result<(), StorageError> {
+        if !self.is_known() {
+            let bytes = FORMAT.encode_record(&rand::random::<ArchiveId>());
+            self.archive.write_object(OBJECT_NAME, &mut &bytes[..], WriteMode::Create)?;
+        }
+        self.check_archive()
+    }
+
+    /// Fails unless the archive has the identity that the node knows. A node that knows none adopts
+    /// the archive's.
+    pub fn check_archive(&self) -> Result<(), StorageError> {
+        let path = self.archive.get_location(OBJECT_NAME);
+        let local_path = self.local_path.clone();
+        let Some(bytes) = self.archive.read_small_object(OBJECT_NAME)? else {
+            return Err(StorageError::MissingArchiveIdentity { path });
+        };
+        let mut expected_id = self.expected_id.lock();
+        match *expected_id {
+            Some(id) if bytes == FORMAT.encode_record(&id) => {}
+            Some(_) => return Err(StorageError::WrongArchiveIdentity { path, local_path }),
+            None => {
+                let id = FORMAT.decode_record(&bytes, &path)?;
+                FORMAT.write_record(&local_path, &id)?;
+                *expected_id = Some(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Rewrites the node's copy if it is missing or damaged, and returns whether it was.
+    pub fn scrub_local_copy(&self) -> Result<bool, StorageError> {
+        self.expected_id.lock().map_or(Ok(false), |id| FORMAT.scrub_record(&self.local_path, &id))
+    }
+}

@@ -1,0 +1,74 @@
+//! Copies a sealed segment to the archive, and never overwrites other contents.
+//!
+//! An object that fails verification is either a damaged copy of this segment, or a segment of
+//! another history, as after a restore of all five disks. The segment's index tells them apart. An
+//! uploader creates it first, with a conditional write, and writes leaves only if the stored index
+//! is its own. So all uploaders that write one name write the same bytes, even if they race.
+
+use super::Log;
+use super::block_index::{INDEX_PREFIX, encode_index, get_index_name};
+use super::format::{FileKind, TileEncoder};
+use super::repair::open_for_scan;
+use crate::StorageError;
+
+impl Log {
+    /// Succeeds only if the archive with the expected identity holds a verified copy of `segment`.
+    pub(super) fn archive_segment(&self, segment: u64) -> Result<(), StorageError> {
+        let archive = &self.shared.archive;
+        archive.check_identity()?;
+        if archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none() {
+            self.create_archived_leaves(segment)?;
+        } else {
+            match self.verify_archived_leaves(segment) {
+                Err(StorageError::Corrupt { .. }) => self.repair_archived_leaves(segment)?,
+                result => self.repair_archived_index(&result?),
+            }
+        }
+        archive.check_identity()
+    }
+
+    fn create_archived_leaves(&self, segment: u64) -> Result<(), StorageError> {
+        let archive = &self.shared.archive;
+        // Replicas may share an archive, so a damaged local copy must never be uploaded.
+        let index = encode_index(&self.verify_local_leaves(segment)?.blocks);
+        archive.join(INDEX_PREFIX).create_object(&get_index_name(segment), &index[..])?;
+        self.check_archived_index(segment, &index)?;
+        let file = open_for_scan(&self.get_path(FileKind::Leaves, segment))?;
+        archive.create_object(&FileKind::Leaves.get_name(segment), file)?;
+        self.verify_archived_leaves(segment).map(drop)
+    }
+
+    fn repair_archived_leaves(&self, segment: u64) -> Result<(), StorageError> {
+        let index = encode_index(&self.verify_local_leaves(segment)?.blocks);
+        self.check_archived_index(segment, &index)?;
+        let file = open_for_scan(&self.get_path(FileKind::Leaves, segment))?;
+        self.shared.archive.repair_object(&FileKind::Leaves.get_name(segment), file)?;
+        self.verify_archived_leaves(segment).map(drop)
+    }
+
+    fn check_archived_index(&self, segment: u64, expected: &[u8]) -> Result<(), StorageError> {
+        let (archive, name) = (&self.shared.archive, get_index_name(segment));
+        let indexes = archive.join(INDEX_PREFIX);
+        if indexes.read_small_object(&name)?.as_deref() == Some(expected) {
+            return Ok(());
+        }
+        let path = archive.get_location(&FileKind::Leaves.get_name(segment));
+        Err(StorageError::ArchiveConflict { path, index_path: indexes.get_location(&name) })
+    }
+
+    /// Stores the index of the archived leaves that `encoder` has verified. A failure is only
+    /// counted, because a reader can compute the index from the leaves.
+    pub(super) fn repair_archived_index(&self, encoder: &TileEncoder) {
+        let indexes = self.shared.archive.join(INDEX_PREFIX);
+        let (name, expected) = (get_index_name(encoder.segment), encode_index(&encoder.blocks));
+        let result = indexes.read_small_object(&name).and_then(|stored| match stored {
+            None => indexes.create_object(&name, &expected[..]),
+            Some(stored) if stored == expected => Ok(()),
+            Some(_) => indexes.repair_object(&name, &expected[..]),
+        });
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot store the index of an archived segment");
+            indexes.record_error();
+        }
+    }
+}
