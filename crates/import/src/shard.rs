@@ -9,12 +9,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshledger_client::{Client, Error as ClientError, ProvenLeaf, Receipt};
+use freshledger_client::{Client, Error as ClientError, ProvenLeaf, Receipt, WriteRequest};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::{
     DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Principal, Read, Rejection,
-    RequestId, Role, ShardId, Write, WriteBody,
+    RequestId, Role, ShardId, Write, WriteBody, encode,
 };
+use sha2::{Digest, Sha256};
 
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
@@ -36,7 +37,7 @@ pub trait ShardClient: Clone + Send + Sync + 'static {
     /// Returns the client that performs the reads.
     fn get_reader(&self) -> Client;
 
-    /// Sends `writes` exactly as they are, and returns a result for each.
+    /// Sends `writes` without changing their bases, and returns a result for each.
     fn submit_writes(
         &self,
         writes: Vec<Write>,
@@ -49,7 +50,11 @@ impl ShardClient for Client {
     }
 
     async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
-        self.with_bulk_priority().write_many(writes.into_iter().map(Into::into).collect()).await
+        let requests = writes.into_iter().map(|write| {
+            let reissue_id = compute_reissue_id(&write);
+            WriteRequest::from(write).with_reissue_id(reissue_id)
+        });
+        self.with_bulk_priority().write_many(requests.collect()).await
     }
 }
 
@@ -187,15 +192,15 @@ impl<C: ShardClient> ShardImport<C> {
 
     fn record_changes(&mut self, leaf: &ProvenLeaf) -> Result<(), ImportError> {
         // An `Unchanged` revocation counts: it may have come before the import reached the row.
-        let LeafContent::Write {
-            write: Write { request_id, body: WriteBody::Document { document, changes }, .. },
-            outcome: Outcome::Changed | Outcome::Unchanged,
-            ..
-        } = leaf.decode().map_err(ClientError::InvalidProof)?.content
+        let LeafContent::Write { write, outcome: Outcome::Changed | Outcome::Unchanged, .. } =
+            leaf.decode().map_err(ClientError::InvalidProof)?.content
         else {
             return Ok(());
         };
-        let is_import = request_id.0.starts_with(REQUEST_ID_PREFIX);
+        let id_prefix = &write.request_id.0[..REQUEST_ID_PREFIX.len()];
+        let is_import =
+            id_prefix == REQUEST_ID_PREFIX || compute_reissue_id(&write).0.starts_with(id_prefix);
+        let WriteBody::Document { document, changes } = write.body else { return Ok(()) };
         let object = ObjectKey::for_document(&document);
         for change in changes {
             let (principal, role) = match change {
@@ -299,4 +304,11 @@ fn build_write(rows: &[PendingRow], base_size: u64) -> Write {
     let mut request_id = RequestId(rand::random());
     request_id.0[..REQUEST_ID_PREFIX.len()].copy_from_slice(REQUEST_ID_PREFIX);
     Write { request_id, base_size, if_version: None, body }
+}
+
+/// Returns the id of the reissue of `write`. An expiry replaces its last 8 bytes, so the first 8
+/// must both be unique and mark the write as an import's.
+fn compute_reissue_id(write: &Write) -> RequestId {
+    let digest = Sha256::digest(encode(&(REQUEST_ID_PREFIX, write.base_size, &write.body)));
+    RequestId(*digest.first_chunk().expect("a digest has 32 bytes"))
 }

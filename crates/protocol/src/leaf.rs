@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{ClusterId, CredentialId, NodeId, ShardId, Signable, Signature, SignedManifest, Write};
+use crate::{
+    ClusterId, CredentialId, FormatVersion, NodeId, ShardId, Signable, Signature, SignedManifest,
+    Write,
+};
 
 /// An input of a shard's state machine. It adds at most one leaf.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,23 +17,23 @@ pub enum Command {
     Epoch(SignedManifest),
     /// Activates an epoch, given a quorum of old members' signatures of its [`EpochStatement`].
     Activation(u64, Vec<(NodeId, Signature)>),
+    /// Applies the rest of its Raft entry under at least this version. It adds no leaf, and has a
+    /// lasting effect only through the `format_version` of the entry's leaves.
+    Upgrade(FormatVersion),
 }
 
 /// One entry of a shard's log tree. Its encoding is the RFC 6962 leaf input.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Leaf {
-    /// Always [`Leaf::FORMAT_VERSION`].
-    pub format_version: u8,
-    /// The leader's Unix time in milliseconds. For audit only: no rule depends on it.
+    /// The version of the rules that decided this leaf.
+    pub format_version: FormatVersion,
+    /// The leader's Unix time in milliseconds. Only a write's expiry is compared with it.
     pub timestamp_ms: u64,
     /// What happened.
     pub content: LeafContent,
 }
 
 impl Leaf {
-    /// The version of the leaf encoding.
-    pub const FORMAT_VERSION: u8 = 1;
-
     /// Returns the index of the previous leaf of the object that this leaf wrote, if there is one.
     pub fn previous_leaf_index(&self) -> Option<u64> {
         match self.content {
@@ -86,7 +89,8 @@ pub enum Rejection {
     /// The object's version differs from `if_version`.
     #[error("the object's version differs from if_version")]
     VersionMismatch,
-    /// The write would widen access through a key that was written at or after `base_size`.
+    /// The write would widen access through a key that was written at or after `base_size`, or it
+    /// has expired and would widen an object that was narrowed since then.
     /// The client also reports this, without a leaf, for a write whose window ended before it arrived.
     #[error(
         "the write's base_size is outside the duplicate window, or precedes a conflicting write"

@@ -1,5 +1,7 @@
 //! Fixed sizes of the protocol, and the limits on one request.
 
+use std::time::Duration;
+
 /// Replicas of a shard, which is also the number of nodes in a cell.
 pub const CELL_SIZE: usize = 5;
 /// Distinct members whose signatures certify a head.
@@ -12,6 +14,12 @@ pub const FIRST_EPOCH: u64 = 1;
 pub const WINDOW_DEFAULT: u64 = 131_072;
 /// Largest duplicate window in leaves. It takes at least 900 MB for each shard.
 pub const WINDOW_MAX: u64 = 1 << 24;
+
+/// The assumed bound on the error between nodes' clocks: the time between two leaves exceeds the
+/// difference of their timestamps by at most this. Only a write's expiry depends on it.
+pub const CLOCK_ERROR_MAX: Duration = Duration::from_millis(250);
+/// How far a write's expiry may be after its leaf's timestamp. Outcomes depend on it.
+pub const WRITE_LIFETIME_MS_MAX: u64 = 8_192;
 
 /// Bytes of UTF-8 in an identifier.
 pub const IDENTIFIER_BYTES_MAX: usize = 256;

@@ -11,7 +11,8 @@ use crate::{
 /// A write as a client sends it. A retry repeats it byte for byte.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Write {
-    /// Random; identifies the write and its retries.
+    /// Identifies the write and its retries. It is random, except for any
+    /// [expiry](RequestId::with_expiry).
     pub request_id: RequestId,
     /// A size of the shard's log that the writer has seen. The write applies only while
     /// `base_size <= size < base_size + window`.

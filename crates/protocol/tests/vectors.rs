@@ -99,7 +99,7 @@ fn write_leaves_match_their_vectors() {
         previous_leaf_index: Some(4),
     };
     assert_hex(
-        encode(&Leaf { format_version: Leaf::FORMAT_VERSION, timestamp_ms: 1000, content }),
+        encode(&Leaf { format_version: FormatVersion::V1, timestamp_ms: 1000, content }),
         "01e8030000000000000007000000aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa0500000000000000010104000000\
          0000000000060000007265706f727401000000000105000000616c6963650200010400000000000000",
     );
@@ -278,4 +278,10 @@ fn certified_response_matches_its_vector() {
          09090909090909090909010000000a0200000001020000000000000000010000000200000000000000010000\
          000b010000000c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c",
     );
+}
+
+#[test]
+fn expiry_and_upgrade_command_have_fixed_bytes() {
+    assert_hex(RequestId([0xaa; 16]).with_expiry(1000).0, "aaaaaaaaaaaaaaaae803000000000000");
+    assert_hex(encode(&Command::Upgrade(FormatVersion::V2)), "0302");
 }

@@ -59,6 +59,8 @@ define_variants! {
     AnswerHeartbeatsBeforeTerm,
     /// Recovery answers are kept when a newer incarnation becomes known.
     KeepAnswersAcrossIncarnations,
+    /// A widening write may follow a narrowing of another key of its object at any time.
+    WritesNeverExpire,
     /// A node that sees a higher incarnation of itself does not repeat gate 1.
     IgnoreHigherOwnIncarnation,
 }

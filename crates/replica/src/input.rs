@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use freshledger_protocol::{Nonce, RequestId, ShardId, ShardMask};
 
-/// A reading of the runtime's clocks. No safety rule depends on either.
+/// A reading of the runtime's clocks. Only the expiry of writes depends on one for safety.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Time {
     /// Time since an arbitrary origin, for timeouts.
     pub monotonic: Duration,
-    /// Unix time in milliseconds, for the timestamps of leaves.
+    /// Unix time in milliseconds, for the timestamps of leaves. It must be read after the inputs
+    /// of its batch have arrived, so that a pause cannot make a leaf older than its commands.
     pub unix_ms: u64,
 }
 

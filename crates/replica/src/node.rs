@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Cell, NodeId, NodeStatus, ShardId, SignedManifest};
+use freshledger_protocol::{Cell, FormatVersion, NodeId, NodeStatus, ShardId, SignedManifest};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationMetrics, CertificationTuning, Identity,
@@ -31,6 +31,8 @@ pub struct NodeMetrics {
     pub consensus: ConsensusCounters,
     /// Rounds, nonces and signatures.
     pub certification: CertificationMetrics,
+    /// The format version that the node has activated.
+    pub format_version: FormatVersion,
 }
 
 impl Node {
@@ -159,6 +161,7 @@ impl Node {
         NodeMetrics {
             consensus: self.consensus.counters(),
             certification: self.certification.metrics(),
+            format_version: self.consensus.format_version(),
         }
     }
 

@@ -132,7 +132,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
 }
 
 fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
-    let NodeMetrics { certification: rounds, consensus: raft } = metrics;
+    let NodeMetrics { certification: rounds, consensus: raft, format_version } = metrics;
     register_counters(
         registry,
         [
@@ -151,7 +151,10 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
     );
     register_gauges(
         registry,
-        [("live_requests", "Requests being certified", rounds.live_request_count)],
+        [
+            ("live_requests", "Requests being certified", rounds.live_request_count),
+            ("format_version", "The active format version", format_version.0.into()),
+        ],
     );
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshledger_protocol::FormatVersion;
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::Tuning;
 
@@ -16,6 +17,8 @@ pub struct Config {
     pub client_count: usize,
     /// The duplicate window in leaves.
     pub window: u64,
+    /// The version that the founding disks are formatted with. The cell upgrades by itself.
+    pub format_version: FormatVersion,
     /// Settings of each node's Raft driver.
     pub consensus: Tuning,
     /// Settings of each node's certification.
@@ -46,6 +49,7 @@ impl Default for Config {
             shard_count: 1,
             client_count: 3,
             window: 1_024,
+            format_version: FormatVersion::NEWEST,
             consensus: Tuning::default(),
             certification: CertificationTuning::default(),
             network_delay: Duration::from_millis(1),
@@ -84,6 +88,7 @@ impl Config {
             shard_count: random.choose_from(&[1, 1, 2, 3]),
             client_count: random.choose_from(&[2, 4]),
             window: random.choose_from(&[3, 8, 1_024]),
+            format_version: FormatVersion::NEWEST,
             consensus,
             certification,
             network_delay: Duration::from_micros(random.choose_from(&[100, 1_000, 10_000])),

@@ -65,6 +65,7 @@ impl World {
             Fault::DelaySyncs(node, delay) => hosts[node].machine.extra_sync_delay = delay,
             Fault::DelayApplies(node, delay) => hosts[node].machine.extra_apply_delay = delay,
             Fault::JumpClock(node, jump, unix_ms) => {
+                environment.observer.deadlines.record_clock(environment.now, unix_ms);
                 hosts[node].machine.clock.jump_forward(environment.now, jump, unix_ms);
             }
             Fault::SetClockRate(node, rate) => {

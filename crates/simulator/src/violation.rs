@@ -26,6 +26,8 @@ pub enum Property {
     Linearizability,
     /// A write is applied at most once, inside its window, and never widens access when late.
     LateWrite,
+    /// R7: no widening write follows a narrowing of its object that began after its deadline.
+    WriteDeadline,
     /// A term has one leader, and all replicas apply the same entries with the same results.
     Agreement,
     /// An unaltered response verifies.

@@ -16,6 +16,8 @@ pub struct WriteReceipt {
     pub outcome: Outcome,
     /// Whether that leaf is the first one of its object.
     pub is_first_write: bool,
+    /// The timestamp of that leaf.
+    pub timestamp_ms: u64,
 }
 
 /// A leaf that is proven to be in a certified log.
@@ -88,7 +90,8 @@ impl IncludedLeaves {
         let shard = self.shard;
         let bytes =
             self.find_leaf(leaf_index).ok_or(InvalidProof::MissingLeaf(shard, leaf_index))?;
-        match decode::<Leaf>(bytes)?.content {
+        let Leaf { timestamp_ms, content, .. } = decode(bytes)?;
+        match content {
             LeafContent::Write { write, outcome, previous_leaf_index, .. }
                 if write == *expected =>
             {
@@ -96,6 +99,7 @@ impl IncludedLeaves {
                     leaf_index,
                     outcome,
                     is_first_write: previous_leaf_index.is_none(),
+                    timestamp_ms,
                 })
             }
             _ => Err(InvalidProof::WriteMismatch(shard)),

@@ -8,6 +8,7 @@ mod credentials;
 mod deploy;
 mod import;
 mod init;
+mod late_writes;
 mod name_lookup;
 mod node_process;
 mod proxy;

@@ -8,10 +8,11 @@ use std::process::Command;
 use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
-    DocumentChange, Identifier, RequestId, Role, ShardId, Write, WriteBody,
+    DocumentChange, FormatVersion, Identifier, RequestId, Role, ShardId, Write, WriteBody,
 };
 use serde_json::Value;
 
+use crate::late_writes::assert_expired_grant_is_rejected;
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
 use crate::storage::get_archived_path;
 use crate::support::{TestCluster, wait_until};
@@ -105,6 +106,17 @@ fn check_fixture(path: &Path) {
     assert_eq!(cluster.check_access("imported user:bob"), "denied");
     cluster.run_script("grant plan user:erin owner; cluster replace --dir . --node 4");
     assert_eq!(cluster.check_access("plan user:erin"), "owner");
+    check_upgrade(&cluster);
+}
+
+/// The newest rules hold on every member, and an audit replays the log across their first leaf.
+fn check_upgrade(cluster: &TestCluster) {
+    let expected = Some(FormatVersion::NEWEST.0.into());
+    for node in cluster.list_node_ids().unwrap() {
+        wait_until(|| fetch_node_metric(cluster, node, "format_version") == expected);
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(assert_expired_grant_is_rejected(cluster));
+    cluster.run_script("grant plan user:erin viewer; audit --state audit");
 }
 
 /// Compares JSON values, and allows objects to gain fields.

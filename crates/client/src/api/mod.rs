@@ -5,6 +5,7 @@ mod heads;
 mod link_grants;
 mod listings;
 mod nodes;
+mod pending_write;
 mod proofs;
 mod reads;
 mod target;

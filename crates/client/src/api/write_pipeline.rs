@@ -3,7 +3,7 @@
 //! The driver retries a write byte for byte. A write gets a new identity in just two cases, and in
 //! both no copy of the old one was or can be applied:
 //!
-//! - Its leaf records [`Rejection::StaleBase`], which every duplicate gets too.
+//! - Its leaf records a stale base, which every duplicate gets too.
 //! - A certified head is beyond its window, and the object's history since its base lacks it.
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
@@ -11,15 +11,17 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::SHARD_WRITES_MAX;
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, LeafContent, LeafRead, Outcome, Principal, Read,
-    Rejection, RequestId, ShardId, Write, WriteBody,
+    DocumentChange, GroupChange, Identifier, LeafContent, LeafRead, Principal, Read, RequestId,
+    ShardId, Write, WriteBody,
 };
+use freshledger_verifier::WriteReceipt;
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
-use super::{Receipt, TargetStatus, WriteRequest, unwrap_results, unwrap_single};
+use super::pending_write::{Decided, PendingWrite};
+use super::{Receipt, WriteRequest, unwrap_results, unwrap_single};
 use crate::call::Scope;
 use crate::client::CallerCheck;
 use crate::job::{Output, Work, count_bytes};
@@ -36,17 +38,7 @@ const REISSUE_DELAY_MAX: Duration = Duration::from_secs(1);
 /// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
 const CHUNK_BYTES: usize = 192 << 10;
 
-/// A write with its index in the caller's batch.
-type IndexedRequest = (usize, WriteRequest);
 type IndexedResult = (usize, Result<Receipt, Error>);
-
-/// A write's proven leaf.
-struct Decided {
-    leaf_index: u64,
-    outcome: Outcome,
-    size: u64,
-    is_first_write: bool,
-}
 
 /// The writes of one call.
 #[derive(Clone, Copy)]
@@ -67,7 +59,7 @@ impl<'a> WritePipeline<'a> {
         {
             return Err(error);
         }
-        unwrap_single(self.write_to_shard(shard, [(0, request)].into()).await).1
+        unwrap_single(self.write_to_shard(shard, [PendingWrite::new(0, request)].into()).await).1
     }
 
     pub(super) async fn write_many(
@@ -75,11 +67,13 @@ impl<'a> WritePipeline<'a> {
         requests: Vec<WriteRequest>,
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
-        let mut queues: BTreeMap<ShardId, VecDeque<IndexedRequest>> = BTreeMap::new();
+        let mut queues: BTreeMap<ShardId, VecDeque<PendingWrite>> = BTreeMap::new();
         let mut link_errors = self.scope.find_link_errors(&requests).await;
         for (index, request) in requests.into_iter().enumerate() {
             match link_errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
-                Ok(shard) => queues.entry(shard).or_default().push_back((index, request)),
+                Ok(shard) => {
+                    queues.entry(shard).or_default().push_back(PendingWrite::new(index, request))
+                }
                 Err(error) => results[index] = Some(Err(error)),
             }
         }
@@ -100,29 +94,38 @@ impl<'a> WritePipeline<'a> {
     async fn write_to_shard(
         self,
         shard: ShardId,
-        mut queue: VecDeque<IndexedRequest>,
+        mut queue: VecDeque<PendingWrite>,
     ) -> Vec<IndexedResult> {
         let count_max = (self.scope.shared.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         let mut results = Vec::with_capacity(queue.len());
         // Consecutive chunks of which every write must be reissued.
         let mut rejection_count = 0;
+        let mut expired_at = None;
         while !queue.is_empty() {
-            let chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
+            let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (started_at, result_count) = (Instant::now(), results.len());
             // A head from before the backoff would be rejected for any write during it.
             let has_backed_off = rejection_count > IMMEDIATE_REISSUE_COUNT;
             let base_age_max = if has_backed_off { Duration::ZERO } else { BASE_AGE_MAX };
-            let decisions = self.decide_chunk(shard, &chunk, base_age_max).await;
-            for ((index, request), decision) in chunk.into_iter().zip(decisions).rev() {
-                match build_result(shard, &request.body, decision, request.identity.is_none()) {
-                    Some(result) => results.push((index, result)),
-                    None => queue.push_front((index, request)),
+            let decisions = self.decide_chunk(shard, &mut chunk, base_age_max).await;
+            let attempt = started_at..Instant::now();
+            for (mut pending, decision) in chunk.into_iter().zip(decisions).rev() {
+                if matches!(decision, Err(Error::OutcomeUnknown(_))) {
+                    expired_at = expired_at.max(pending.expired_at);
+                }
+                match pending.handle_decision(shard, decision, &attempt) {
+                    Some(result) => results.push((pending.index, result)),
+                    None => queue.push_front(pending),
                 }
             }
             rejection_count = if results.len() == result_count { rejection_count + 1 } else { 0 };
             if rejection_count > IMMEDIATE_REISSUE_COUNT {
                 sleep(self.compute_reissue_delay(started_at.elapsed(), rejection_count)).await;
             }
+        }
+        // No write of this call may follow a narrowing that begins after the call has returned.
+        if let Some(expired_at) = expired_at {
+            sleep_until(expired_at).await;
         }
         results
     }
@@ -139,11 +142,12 @@ impl<'a> WritePipeline<'a> {
     async fn decide_chunk(
         self,
         shard: ShardId,
-        chunk: &[IndexedRequest],
+        chunk: &mut [PendingWrite],
         base_age_max: Duration,
     ) -> Vec<Result<Option<Decided>, Error>> {
-        let fail_all = |error: Error| chunk.iter().map(|_| Err(error.clone())).collect();
-        let needs_base = chunk.iter().any(|(_, request)| request.identity.is_none());
+        let write_count = chunk.len();
+        let fail_all = |error: Error| vec![Err(error); write_count];
+        let needs_base = chunk.iter().any(|pending| pending.request.identity.is_none());
         let base = match needs_base {
             true => self.get_base_size(shard, base_age_max).await,
             false => Ok((0, false)),
@@ -153,26 +157,43 @@ impl<'a> WritePipeline<'a> {
             Ok(base) => base,
             Err(error) => return fail_all(error),
         };
-        let seed = generate_seed();
-        let work = Work::Writes(build_writes(chunk, base_size, seed));
+        let (mut generator, now) = (StdRng::from_seed(generate_seed()), Instant::now());
+        let begin_attempt = |pending: &mut PendingWrite| {
+            pending.begin_attempt(
+                RequestId(generator.random()),
+                base_size,
+                now,
+                self.scope.deadline,
+            )
+        };
+        let identities: Vec<_> = chunk.iter_mut().map(begin_attempt).collect();
+        let build_writes = || {
+            Vec::from_iter(
+                chunk
+                    .iter()
+                    .zip(&identities)
+                    .map(|(pending, identity)| pending.build_write(*identity)),
+            )
+        };
+        let work = Work::Writes(build_writes());
         let (size, receipts) = match self.scope.run_write_step(shard, work, is_fetched).await {
             Ok(Output::Writes(head, receipts)) => (head.size, receipts),
             Ok(_) => unreachable!("the output matches the work"),
             Err(error) => return fail_all(error),
         };
-        let decisions = receipts.iter().map(|receipt| {
-            receipt.map(|it| Decided {
-                leaf_index: it.leaf_index,
-                outcome: it.outcome,
-                size,
-                is_first_write: it.is_first_write,
-            })
-        });
+        let decisions =
+            receipts.iter().map(|receipt| {
+                receipt.map(
+                    |WriteReceipt { leaf_index, outcome, timestamp_ms, is_first_write, .. }| {
+                        Decided { leaf_index, outcome, timestamp_ms, size, is_first_write }
+                    },
+                )
+            });
         if receipts.iter().all(Option::is_some) {
             return decisions.map(Ok).collect();
         }
         let mut searches = Vec::new();
-        for (decision, write) in decisions.zip(build_writes(chunk, base_size, seed)) {
+        for (decision, write) in decisions.zip(build_writes()) {
             searches.push(async move {
                 let None = decision else { return Ok(decision) };
                 let found = self.search_history(shard, &write).await;
@@ -234,6 +255,7 @@ impl<'a> WritePipeline<'a> {
                 {
                     return Ok(Some(Decided {
                         leaf_index: leaf.index,
+                        timestamp_ms: decoded.timestamp_ms,
                         outcome,
                         size,
                         is_first_write: next_index.is_none(),
@@ -247,9 +269,9 @@ impl<'a> WritePipeline<'a> {
 
 /// Returns the length of the next chunk, which ends before a second write to any key. A chunk is
 /// applied and reissued in any order, so a grant in it could undo a revocation that follows it.
-fn count_chunk_writes(queue: &VecDeque<IndexedRequest>, count_max: usize) -> usize {
+fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
     let (mut chunk_bytes, mut written_keys) = (0, HashSet::new());
-    let requests = queue.iter().take(count_max).map(|(_, request)| request);
+    let requests = queue.iter().take(count_max).map(|pending| &pending.request);
     let fitting = requests.clone().zip(requests.skip(1)).take_while(|(previous, next)| {
         chunk_bytes += count_bytes(&previous.body);
         // A caller that chooses the base decides the order itself, and gets no reissue.
@@ -279,38 +301,5 @@ fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = (&Identifier, Opt
             Some((group, Some(member)))
         }
         WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => None,
-    })
-}
-
-/// Builds the writes of `chunk`. The same `seed` yields the same request ids.
-fn build_writes(chunk: &[IndexedRequest], base_size: u64, seed: [u8; 32]) -> Vec<Write> {
-    let mut generator = StdRng::from_seed(seed);
-    let build_write = |(_, request): &IndexedRequest| {
-        let WriteRequest { body, if_version, identity } = request.clone();
-        let (request_id, base_size) =
-            identity.unwrap_or_else(|| (RequestId(generator.random()), base_size));
-        Write { request_id, base_size, if_version, body }
-    };
-    chunk.iter().map(build_write).collect()
-}
-
-/// Returns the caller's result for `decision`, or `None` if the write is to be reissued.
-fn build_result(
-    shard: ShardId,
-    body: &WriteBody,
-    decision: Result<Option<Decided>, Error>,
-    may_reissue: bool,
-) -> Option<Result<Receipt, Error>> {
-    let Decided { leaf_index, outcome, size, is_first_write } = match decision {
-        Ok(Some(decided)) if decided.outcome != Outcome::Rejected(Rejection::StaleBase) => decided,
-        Ok(_) => return (!may_reissue).then_some(Err(Error::Rejected(Rejection::StaleBase))),
-        Err(error) => return Some(Err(error)),
-    };
-    let target = TargetStatus::new(body, outcome, is_first_write);
-    Some(match outcome {
-        Outcome::Rejected(rejection) => Err(Error::Rejected(rejection)),
-        _ => {
-            Ok(Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed, target })
-        }
     })
 }

@@ -1,14 +1,15 @@
 //! The state behind the mock nodes: one copy of each shard, certified without consensus.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use freshledger_client::TrustedManifest;
 use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardAnswer};
 use freshledger_protocol::{
-    Certificate, Command, CredentialId, NodeId, NodeSignature, RequestId, RoundStatement,
-    ShardMask, SigningKey, Write, WriteBody, build_heads_tree, encode,
+    Certificate, Command, CredentialId, FormatVersion, NodeId, NodeSignature, RequestId,
+    RoundStatement, ShardMask, SigningKey, Write, WriteBody, build_heads_tree, encode,
 };
 use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
@@ -21,14 +22,18 @@ pub(crate) fn derive_node_key(node: NodeId) -> SigningKey {
 struct Shard {
     machine: StateMachine,
     log: MemoryLog,
+    /// The origin of the leaves' timestamps.
+    created_at: Instant,
 }
 
 impl Shard {
     /// Returns the leaf index of each write.
     fn apply_writes(&mut self, writes: &[Write]) -> Vec<Option<u64>> {
         let encode_write = |write: &Write| encode(&Command::Write(CredentialId(1), write.clone()));
+        let mut commands = vec![encode(&Command::Upgrade(FormatVersion::NEWEST))];
+        commands.extend(writes.iter().map(encode_write));
         let data =
-            EntryData { timestamp_ms: 0, commands: writes.iter().map(encode_write).collect() };
+            EntryData { timestamp_ms: self.created_at.elapsed().as_millis() as u64, commands };
         let entry =
             CommittedEntry { position: RaftPosition::default(), data: encode(&data).into() };
         let applied = self.machine.apply(&entry, |leaf, _| self.log.append(leaf.to_vec().into()));
@@ -48,6 +53,7 @@ impl Ledger {
         let shards = manifest.shards().iter().map(|shard| Shard {
             machine: StateMachine::new(StateMachineConfig { root_key, shard, shard_count, window }),
             log: MemoryLog::default(),
+            created_at: Instant::now(),
         });
         Self { shards: shards.collect(), manifest }
     }

@@ -32,6 +32,13 @@ fn handle_first_write(cluster: &Cluster, handler: impl FnOnce(Exchange) + Send +
     });
 }
 
+fn move_write_outside_window(exchange: &mut Exchange) {
+    let freshledger_protocol::wire::Request::Certified(request) = &mut exchange.request else {
+        unreachable!("the request holds a write");
+    };
+    request.shards[0].writes[0].base_size = u64::MAX / 2;
+}
+
 #[tokio::test]
 async fn retry_repeats_the_write_byte_for_byte_with_a_new_nonce() {
     let cluster = Cluster::start(1).await;
@@ -175,10 +182,7 @@ async fn write_outside_the_window_is_reissued_only_if_it_was_never_applied() {
 async fn false_claim_of_an_expired_window_leaves_the_outcome_unknown() {
     let cluster = Cluster::start(1).await;
     handle_first_write(&cluster, |mut exchange| {
-        let freshledger_protocol::wire::Request::Certified(request) = &mut exchange.request else {
-            unreachable!("the request holds a write");
-        };
-        request.shards[0].writes[0].base_size = u64::MAX / 2;
+        move_write_outside_window(&mut exchange);
         let response = exchange.build_response();
         assert!(
             matches!(&response, Response::Certified(it) if it.answers[0].write_leaf_indexes == [None])
@@ -241,4 +245,45 @@ async fn write_is_not_sent_after_the_stated_deadline() {
     let result = client.with_deadline(Instant::now()).write(build_grant(0, 0)).await;
     assert!(matches!(result, Err(Error::Unavailable(_))), "{result:?}");
     assert_eq!(client.fetch_head(ShardId(0)).await.unwrap().size, 0);
+}
+
+#[tokio::test]
+async fn grant_succeeds_although_another_principal_is_revoked_before_each_attempt() {
+    let cluster = Cluster::start(1).await;
+    cluster.set_handler(|exchange| {
+        exchange.ledger.lock().write(build_revocation());
+        exchange.send_answer();
+    });
+    assert!(cluster.create_pinned_client().write(build_grant(0, 1)).await.unwrap().is_changed);
+}
+
+#[tokio::test]
+async fn reissued_grant_has_expired_when_its_call_returns_an_unknown_outcome() {
+    // A false claim that the window has ended makes the call fail long before its deadline.
+    for is_answered in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let client = cluster.create_pinned_client();
+        client.fetch_heads().await.unwrap();
+        let writer = client.with_timeout(if is_answered { OPTIONS.timeout } else { SHORT_TIMEOUT });
+        let mut writes = cluster.intercept_requests(|exchange| exchange.get_write().is_some());
+        let run_node = async {
+            let first = writes.recv().await.unwrap();
+            cluster.ledger.lock().write(build_revocation());
+            first.send_answer();
+            let mut reissue = writes.recv().await.unwrap();
+            if is_answered {
+                let request = reissue.request.clone();
+                move_write_outside_window(&mut reissue);
+                reissue.send_answer();
+                reissue.request = request;
+            }
+            reissue
+        };
+        let (result, reissue) = tokio::join!(writer.write(build_grant(0, 1)), run_node);
+        assert!(matches!(result, Err(Error::OutcomeUnknown(_))), "{result:?}");
+        cluster.ledger.lock().write(build_revocation());
+        reissue.build_response();
+        let check = client.check(&build_id(0), &build_user(1)).await.unwrap();
+        assert_eq!(check.decision, Decision::Denied, "is_answered is {is_answered}");
+    }
 }

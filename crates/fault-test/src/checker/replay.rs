@@ -32,6 +32,10 @@ struct ObjectLog {
     last_leaf_index: Option<u64>,
     /// For each slot, and last for the status, the log size after the newest write that named it.
     written_sizes: [u64; SLOT_COUNT as usize + 1],
+    /// The log size after the newest narrowing.
+    narrowed_size: u64,
+    /// The index of the newest leaf that lowered a role.
+    lowering_index: Option<u64>,
 }
 
 fn get_key_index(change: Change) -> usize {
@@ -42,8 +46,9 @@ fn get_key_index(change: Change) -> usize {
 }
 
 impl ObjectLog {
-    /// Applies `call` as the leaf at `index`, and returns the outcome that the rules demand.
-    fn apply_write(&mut self, index: u64, call: &WriteCall, base_size: u64) -> Outcome {
+    /// Applies `call` as `leaf`, and returns the outcome that the rules demand.
+    fn apply_write(&mut self, leaf: &WriteLeaf, call: &WriteCall) -> Outcome {
+        let WriteLeaf { index, write: Write { request_id, base_size, .. }, .. } = *leaf;
         let (version, state) = self.changes.last().copied().unzip();
         let state = state.unwrap_or_default();
         self.last_leaf_index = Some(index);
@@ -53,11 +58,23 @@ impl ObjectLog {
         if call.if_version.is_some_and(|expected| expected != version) {
             return Outcome::Rejected(Rejection::VersionMismatch);
         }
-        let is_late = |change| self.written_sizes[get_key_index(change)] > base_size;
+        let is_narrowed =
+            self.narrowed_size > base_size && !request_id.is_unexpired_at(leaf.timestamp_ms);
+        let is_late = |change| is_narrowed || self.written_sizes[get_key_index(change)] > base_size;
         if call.iter_changes().any(|change| state.is_widened_by(change) && is_late(change)) {
             return STALE_BASE;
         }
         call.iter_changes().for_each(|it| self.written_sizes[get_key_index(it)] = index + 1);
+        let is_lowering = |change| matches!(change, Change::Grant(slot, role) if Some(role) < state.get_role(slot));
+        let is_removal =
+            |change| matches!(change, Change::Revoke(_) | Change::SetStatus(ObjectStatus::Trashed));
+        if call.iter_changes().any(is_lowering) {
+            (self.lowering_index, self.narrowed_size) = (Some(index), index + 1);
+        }
+        // The tag of a write without a fixed base is a revocation.
+        if call.base_size.is_none() || call.iter_changes().any(is_removal) {
+            self.narrowed_size = index + 1;
+        }
         let new_state = call.iter_changes().fold(state, ObjectState::apply_change);
         if new_state == state {
             return Outcome::Unchanged;
@@ -72,6 +89,9 @@ impl ObjectLog {
         let state = state.unwrap_or_default();
         let header = (state.status, self.last_leaf_index.expect("it has a leaf"), version);
         let mut records = vec![(encode(&(key, EntryPosition::HEADER)), encode(&header))];
+        if let Some(index) = self.lowering_index.filter(|_| state.status != ObjectStatus::Deleted) {
+            records.push((encode(&(key, [0xff_u8; 33])), encode(&index)));
+        }
         for slot in (0..SLOT_COUNT).filter(|slot| state.get_role(*slot).is_some()) {
             let principal = namespace.build_principal(object, slot);
             let (role, added_index) = if object.kind == Kind::Group {
@@ -113,6 +133,7 @@ pub(super) struct Replay {
 struct WriteLeaf {
     shard: ShardId,
     index: u64,
+    timestamp_ms: u64,
     write: Write,
     outcome: Outcome,
     previous_leaf_index: Option<u64>,
@@ -140,7 +161,9 @@ impl Replay {
                 has_foreign_write = true;
                 continue;
             };
-            let leaf = WriteLeaf { shard, index, write, outcome, previous_leaf_index };
+            let timestamp_ms = leaf.timestamp_ms;
+            let leaf =
+                WriteLeaf { shard, index, timestamp_ms, write, outcome, previous_leaf_index };
             match find_sender(history, operation_id, &leaf) {
                 Some((operation, call)) => {
                     replay.check_identity(history, operation, &leaf, violations);
@@ -191,7 +214,7 @@ impl Replay {
     fn apply_leaf(&mut self, call: &WriteCall, leaf: &WriteLeaf, violations: &Violations) {
         let object = self.objects.entry(call.object).or_default();
         let previous_leaf_index = object.last_leaf_index;
-        let outcome = object.apply_write(leaf.index, call, leaf.write.base_size);
+        let outcome = object.apply_write(leaf, call);
         self.stale_base_count += usize::from(outcome == STALE_BASE);
         let expected = (outcome, previous_leaf_index);
         if (leaf.outcome, leaf.previous_leaf_index) != expected {

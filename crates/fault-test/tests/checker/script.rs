@@ -6,8 +6,8 @@ use freshledger_fault_test::history::{Call, History, HistoryHeader, Operation, R
 use freshledger_fault_test::model::{Change, Kind, ObjectId, WriteCall};
 use freshledger_fault_test::namespace::Namespace;
 use freshledger_protocol::{
-    CredentialId, Head, Leaf, LeafContent, ObjectStatus, Outcome, Role, ShardId, Version, Write,
-    encode,
+    CredentialId, FormatVersion, Head, Leaf, LeafContent, ObjectStatus, Outcome, Role, ShardId,
+    Version, Write, encode,
 };
 
 pub(crate) const DOCUMENT: ObjectId = ObjectId { tenant: 0, kind: Kind::Document, index: 0 };
@@ -61,7 +61,11 @@ impl Script {
             outcome,
             previous_leaf_index: previous_index.map(|index| index as u64),
         };
-        self.log.leaves.push(encode(&Leaf { format_version: 1, timestamp_ms: 0, content }));
+        self.log.leaves.push(encode(&Leaf {
+            format_version: FormatVersion::V2,
+            timestamp_ms: 0,
+            content,
+        }));
         self.leaf_objects.push(call.object);
         self
     }

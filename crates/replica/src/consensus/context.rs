@@ -1,6 +1,6 @@
 //! The state that all replicas of a node share.
 
-use freshledger_protocol::{Cell, NodeId, PublicKey, SignedManifest, SigningKey};
+use freshledger_protocol::{Cell, FormatVersion, NodeId, PublicKey, SignedManifest, SigningKey};
 use rand::rngs::StdRng;
 
 use super::Tuning;
@@ -34,6 +34,8 @@ pub(super) struct Context {
     pub(super) cell: Cell,
     /// Whether `cell` has replaced this node.
     pub(super) is_retired: bool,
+    /// The version that the node has activated.
+    pub(super) format_version: FormatVersion,
     pub(super) tuning: Tuning,
     pub(super) rng: StdRng,
     pub(super) now: Time,

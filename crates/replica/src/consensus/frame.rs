@@ -1,8 +1,10 @@
 //! The peer frame: the sender's incarnation vector and messages for any number of shards.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    DecodeError, NodeId, ShardId, ShardMask, Signature, SignedManifest, decode,
+    DecodeError, FormatVersion, NodeId, ShardId, ShardMask, Signature, SignedManifest, decode,
 };
 
 use super::incarnation::IncarnationVector;
@@ -21,6 +23,9 @@ pub enum FrameError {
     /// The bytes are not a frame.
     #[error(transparent)]
     Malformed(#[from] DecodeError),
+    /// The sender has activated a version that this program does not implement.
+    #[error("the cell uses format version {0}; upgrade this node")]
+    UnsupportedVersion(u8),
     /// The sender is not a peer of this node.
     #[error("node {0} is not a peer in this cell")]
     UnknownPeer(NodeId),
@@ -72,17 +77,43 @@ pub(super) struct ManifestStamp {
     pub(super) cell_digest: [u8; 8],
 }
 
+/// The sender's format versions.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct VersionStamp {
+    pub(super) active: FormatVersion,
+    pub(super) supported: FormatVersion,
+}
+
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Frame {
     pub(super) manifest: ManifestStamp,
     pub(super) incarnations: IncarnationVector,
     pub(super) messages: Vec<PeerMessage>,
+    /// It has no tag: a frame of version 1 ends after `messages`.
+    #[borsh(serialize_with = "serialize_stamp", deserialize_with = "deserialize_stamp")]
+    pub(super) versions: Option<VersionStamp>,
+}
+
+fn serialize_stamp(stamp: &Option<VersionStamp>, writer: &mut impl io::Write) -> io::Result<()> {
+    stamp.iter().try_for_each(|stamp| stamp.serialize(writer))
+}
+
+fn deserialize_stamp(reader: &mut impl io::Read) -> io::Result<Option<VersionStamp>> {
+    let mut active = [0];
+    if reader.read(&mut active)? == 0 {
+        return Ok(None);
+    }
+    let supported = FormatVersion::deserialize_reader(reader)?;
+    Ok(Some(VersionStamp { active: FormatVersion(active[0]), supported }))
 }
 
 impl Frame {
     /// Decodes a frame whose messages are all well formed and concern only `shards`.
     pub(super) fn decode(bytes: &[u8], shards: ShardMask) -> Result<Self, FrameError> {
         let frame: Self = decode(bytes)?;
+        if let Some(stamp) = frame.versions.filter(|stamp| !stamp.active.is_supported()) {
+            return Err(FrameError::UnsupportedVersion(stamp.active.0));
+        }
         let check_shard = |shard: ShardId, is_valid: bool| match shards.contains(shard) {
             false => Err(FrameError::UnknownShard(shard)),
             true if !is_valid => Err(FrameError::InvalidPosition(shard)),

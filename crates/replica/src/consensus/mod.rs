@@ -22,6 +22,7 @@ mod startup;
 #[cfg(test)]
 mod tests;
 mod tuning;
+mod upgrade;
 mod wal_record;
 mod wal_tracker;
 
@@ -43,6 +44,7 @@ use self::replica_set::ReplicaSet;
 pub use self::startup::{Startup, StartupError};
 pub use self::tuning::Tuning;
 use self::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, RETRY_TICKS};
+use self::upgrade::SupportTicks;
 use self::wal_record::{NodeState, WalRecord};
 pub use self::wal_record::{WalError, WalReplay, format_record};
 use self::wal_tracker::UnsyncedRecord;
@@ -67,6 +69,7 @@ pub struct Consensus {
     is_base_record_due: bool,
     manifest_stamp: ManifestStamp,
     peers: Vec<NodeId>,
+    support_ticks: SupportTicks,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
 }
@@ -89,6 +92,7 @@ impl Consensus {
         self.replicas.compact_logs(self.context.tuning.retained_bytes_max);
         if tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.broadcast(&PeerMessage::Ping { tick });
+            self.announce_support();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
@@ -119,6 +123,9 @@ impl Consensus {
         if !self.is_peer(from) {
             let retired = self.context.cell.find_member_of_any_epoch(from);
             return retired.map(|_| Vec::new()).ok_or(FrameError::UnknownPeer(from));
+        }
+        if let Some(stamp) = frame.versions {
+            self.handle_version_stamp(from, stamp);
         }
         if !self.admit_frame(from, &frame) {
             return Ok(Vec::new());
@@ -271,6 +278,7 @@ impl Consensus {
         if is_incarnation_durable {
             self.context.outbox.emit_frames(
                 self.manifest_stamp,
+                self.context.format_version,
                 &self.node_state.incarnations,
                 outputs,
             );
@@ -327,7 +335,7 @@ impl Consensus {
 
     fn emit_record(&mut self, record: &WalRecord, outputs: &mut Vec<Output>) {
         let sequence = self.context.wal.next_sequence();
-        let bytes = record.encode();
+        let bytes = record.encode(self.format_version());
         let shards = record.updates.iter().map(|update| update.shard);
         self.context.wal.push(UnsyncedRecord {
             byte_count: bytes.len() as u64,

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, encode};
+use freshledger_protocol::{FormatVersion, NodeId, encode};
 
-use super::frame::{ManifestStamp, PeerMessage};
+use super::frame::{ManifestStamp, PeerMessage, VersionStamp};
 use super::incarnation::IncarnationVector;
 use crate::Output;
 
@@ -24,6 +24,8 @@ struct PeerQueue {
     awaiting_flush: Option<PeerMessage>,
     /// Whether the next flush sends a frame, even one without messages.
     is_frame_due: bool,
+    /// Whether the next flush sends a separate frame with only a [`VersionStamp`].
+    is_stamp_due: bool,
     /// When the last frame was sent.
     sent_at: Duration,
 }
@@ -77,6 +79,10 @@ impl Outbox {
         self.queues.entry(to).or_default().is_frame_due = true;
     }
 
+    pub(super) fn send_version_stamp(&mut self, to: NodeId) {
+        self.queues.entry(to).or_default().is_stamp_due = true;
+    }
+
     pub(super) fn release_synced(&mut self, sequence: u64) {
         self.synced_sequence = sequence;
         for queue in self.queues.values_mut() {
@@ -120,10 +126,22 @@ impl Outbox {
     pub(super) fn emit_frames(
         &mut self,
         manifest: ManifestStamp,
+        active: FormatVersion,
         vector: &IncarnationVector,
         outputs: &mut Vec<Output>,
     ) {
-        for (&to, queue) in self.queues.iter_mut().filter(|(_, queue)| queue.is_frame_due) {
+        let stamp = VersionStamp { active, supported: FormatVersion::NEWEST };
+        let encode_frame = |messages: &[PeerMessage], has_stamp| match has_stamp {
+            true => encode(&(manifest, vector, messages, stamp)),
+            false => encode(&(manifest, vector, messages)),
+        };
+        for (&to, queue) in &mut self.queues {
+            if std::mem::take(&mut queue.is_stamp_due) {
+                outputs.push(Output::Send { to, frame: encode_frame(&[], true) });
+            }
+            if !queue.is_frame_due {
+                continue;
+            }
             let mut remaining = &queue.sendable[..];
             while std::mem::take(&mut queue.is_frame_due) || !remaining.is_empty() {
                 let mut byte_count = 0;
@@ -134,7 +152,8 @@ impl Outbox {
                 };
                 let (messages, rest) =
                     remaining.split_at(remaining.iter().take_while(fits).count());
-                outputs.push(Output::Send { to, frame: encode(&(manifest, vector, messages)) });
+                let frame = encode_frame(messages, active > FormatVersion::V1);
+                outputs.push(Output::Send { to, frame });
                 remaining = rest;
             }
             queue.sendable.clear();

@@ -110,6 +110,7 @@ impl Startup {
             manifest: self.manifest.clone(),
             cell: cell.clone(),
             is_retired: cell.find_member(self.node).is_none(),
+            format_version: self.wal.format_version,
             tuning: self.tuning,
             // Certification publishes values that it derives from the same seed.
             rng: StdRng::from_seed(hash_leaf(&[&b"consensus"[..], &self.seed].concat())),
@@ -153,6 +154,7 @@ impl Consensus {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
             manifest_stamp: ManifestStamp::new(manifest_version, &context.cell),
             peers: Vec::new(),
+            support_ticks: Default::default(),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,

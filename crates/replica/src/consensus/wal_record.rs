@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    ClusterId, DecodeError, NodeId, ShardId, ShardMask, SignedManifest, decode, encode,
+    ClusterId, DecodeError, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest, decode,
+    encode,
 };
 
 use super::incarnation::IncarnationVector;
@@ -15,8 +16,6 @@ use super::log::{LogEntry, MemoryLog};
 use super::raft_message::COUNTER_MAX;
 use super::wal_tracker::EntryLocations;
 use crate::RaftPosition;
-
-const FORMAT_VERSION: u8 = 1;
 
 /// Durable state that belongs to no single shard.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -64,8 +63,9 @@ pub(super) struct WalRecord {
 }
 
 impl WalRecord {
-    pub(super) fn encode(&self) -> Vec<u8> {
-        encode(&(FORMAT_VERSION, self))
+    /// Prefixes the node's active `version`, so that a program without it refuses the WAL.
+    pub(super) fn encode(&self, version: FormatVersion) -> Vec<u8> {
+        encode(&(version, self))
     }
 }
 
@@ -73,14 +73,15 @@ impl WalRecord {
 /// may write it: it asserts that the node has never acknowledged anything.
 pub fn format_record(cluster_id: ClusterId, node: NodeId) -> Vec<u8> {
     let state = NodeState::new(cluster_id, node);
-    WalRecord { is_base: true, node_state: Some(state), ..WalRecord::default() }.encode()
+    WalRecord { is_base: true, node_state: Some(state), ..WalRecord::default() }
+        .encode(FormatVersion::NEWEST)
 }
 
 /// A WAL record that cannot be replayed.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum WalError {
     /// Another version of the program wrote the record.
-    #[error("WAL record {0} has format version {1}; expected {FORMAT_VERSION}")]
+    #[error("WAL record {0} has format version {1}; expected 1 to {newest}", newest = FormatVersion::NEWEST.0)]
     UnsupportedVersion(u64, u8),
     /// The bytes are not a record.
     #[error("WAL record {0}: {1}")]
@@ -102,6 +103,8 @@ pub(super) struct ReplayedShard {
 #[derive(Debug, Clone, Default)]
 pub struct WalReplay {
     pub(super) has_base: bool,
+    /// The highest version of any record.
+    pub(super) format_version: FormatVersion,
     pub(super) node_state: Option<NodeState>,
     pub(super) manifest: Option<SignedManifest>,
     pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
@@ -110,14 +113,16 @@ pub struct WalReplay {
 impl WalReplay {
     /// Replays the next record, whose WAL sequence number is `sequence`.
     pub fn push(&mut self, sequence: u64, record: &[u8]) -> Result<(), WalError> {
-        if let Some(&version) = record.first().filter(|&&version| version != FORMAT_VERSION) {
+        if let Some(&version) = record.first().filter(|&&byte| !FormatVersion(byte).is_supported())
+        {
             return Err(WalError::UnsupportedVersion(sequence, version));
         }
-        let (_, record): (u8, WalRecord) =
+        let (version, record): (FormatVersion, WalRecord) =
             decode(record).map_err(|error| WalError::Malformed(sequence, error))?;
         if record.updates.iter().any(|update| update.previous.index >= COUNTER_MAX) {
             return Err(WalError::InvalidIndex(sequence));
         }
+        self.format_version = self.format_version.max(version);
         self.has_base |= record.is_base;
         self.node_state = record.node_state.or(self.node_state.take());
         self.manifest = record.manifest.or(self.manifest.take());

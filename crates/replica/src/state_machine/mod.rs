@@ -4,6 +4,7 @@
 //! entries. `docs/records.md` describes the rules.
 
 mod membership;
+mod narrowing;
 mod plan;
 mod prefetch;
 mod replay;
@@ -18,7 +19,7 @@ use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
-use freshledger_protocol::{Command, Head, Leaf, PublicKey, ShardId, decode};
+use freshledger_protocol::{Command, FormatVersion, Head, Leaf, PublicKey, ShardId, decode};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::RestoreError;
@@ -56,7 +57,17 @@ struct Batch {
     editor: Editor,
     epoch: u64,
     is_activated: bool,
+    /// The version of the next leaf.
+    format_version: FormatVersion,
     results: Vec<WriteResult>,
+}
+
+impl Batch {
+    fn raise_format_version(&mut self, version: FormatVersion) {
+        if version.is_supported() {
+            self.format_version = self.format_version.max(version);
+        }
+    }
 }
 
 impl StateMachine {
@@ -128,6 +139,7 @@ impl StateMachine {
             editor: state.edit(),
             epoch: head.epoch,
             is_activated: *is_activated,
+            format_version: self.window.get_format_version(),
             results: Vec::new(),
         }
     }
@@ -141,25 +153,30 @@ impl StateMachine {
     ) -> Result<Option<Hash>, PageError> {
         let content = match command {
             Command::Write(credential, write) => {
-                self.execute_write(batch, credential, object, write)?
+                self.execute_write(batch, credential, object, write, timestamp_ms)?
             }
             Command::Epoch(manifest) => self.execute_epoch(batch, manifest)?,
             Command::Activation(epoch, signatures) => {
                 self.execute_activation(batch, epoch, signatures)?
             }
+            Command::Upgrade(version) => {
+                batch.raise_format_version(version);
+                None
+            }
         };
         let Some(content) = content else { return Ok(None) };
-        let leaf = Leaf { format_version: Leaf::FORMAT_VERSION, timestamp_ms, content };
+        let leaf = Leaf { format_version: batch.format_version, timestamp_ms, content };
         self.leaf_bytes.clear();
         leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");
         let hash = log::hash_leaf(&self.leaf_bytes);
+        self.window.record_format_version(self.frontier.size(), leaf.format_version);
         self.frontier.append(hash);
         self.window.advance_size(self.frontier.size());
         Ok(Some(hash))
     }
 
     fn finish_batch(&mut self, batch: Batch, position: RaftPosition) -> AppliedEntry {
-        let Batch { editor, epoch, is_activated, results } = batch;
+        let Batch { editor, epoch, is_activated, results, .. } = batch;
         let size = self.frontier.size();
         self.version = Arc::new(if size == self.version.head.size {
             ShardVersion { position, ..ShardVersion::clone(&self.version) }

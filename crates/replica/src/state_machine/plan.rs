@@ -7,13 +7,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::state::{Editor, Key, PageError};
 use freshledger_protocol::limits::{DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX};
 use freshledger_protocol::{
-    DocumentChange, Entry, EntryPosition, GroupChange, ObjectKey, ObjectStatus, Principal, Role,
-    WriteBody, decode,
+    DocumentChange, Entry, EntryPosition, FormatVersion, GroupChange, ObjectKey, ObjectStatus,
+    Principal, Role, WriteBody, decode,
 };
 use smallvec::SmallVec;
 
 /// An identifier, and space for the fixed fields of an [`Entry`].
 const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
+
+/// The position that stands for an object's narrowings, in the window and in the state. No read
+/// covers its section.
+pub(super) const NARROWING_POSITION: EntryPosition =
+    EntryPosition { section: u8::MAX, digest: [0xff; 32] };
 
 /// What an entry gives its principal. A greater value is wider access.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,9 +74,20 @@ impl<'a> Assignments<'a> {
     }
 
     /// Lists the written positions, whether or not their values change.
-    pub(super) fn list_positions(&self) -> impl Iterator<Item = &EntryPosition> {
+    pub(super) fn list_positions(
+        &self,
+        version: FormatVersion,
+    ) -> impl Iterator<Item = &EntryPosition> {
         let header = self.status.map(|_| &EntryPosition::HEADER);
-        header.into_iter().chain(self.entries.iter().map(|entry| &entry.position))
+        let narrowing =
+            (version >= FormatVersion::V2 && self.has_removal()).then_some(&NARROWING_POSITION);
+        header.into_iter().chain(self.entries.iter().map(|entry| &entry.position)).chain(narrowing)
+    }
+
+    /// Returns whether the write revokes a grant, removes a member or trashes the document.
+    fn has_removal(&self) -> bool {
+        self.status == Some(ObjectStatus::Trashed)
+            || self.entries.iter().any(|entry| entry.access == Access::Absent)
     }
 }
 
@@ -118,6 +134,13 @@ impl<'a> Plan<'a> {
         widened
             .map(|(entry, _)| &entry.position)
             .chain(is_untrashed.then_some(&EntryPosition::HEADER))
+    }
+
+    /// Returns whether a grant replaces a higher role.
+    pub(super) fn lowers_role(&self) -> bool {
+        self.changes
+            .iter()
+            .any(|(entry, old_access)| Access::Absent < entry.access && entry.access < *old_access)
     }
 
     pub(super) fn exceeds_group_limit(&self, editor: &Editor) -> Result<bool, PageError> {

@@ -42,6 +42,7 @@ impl StateMachine {
         for bytes in leaves.iter().map(AsRef::as_ref) {
             let index = self.frontier.size();
             let leaf: Leaf = decode(bytes).map_err(|_| ReplayError::Malformed { index })?;
+            batch.raise_format_version(leaf.format_version);
             let command = match leaf.content {
                 LeafContent::Write { credential, write, .. } => Command::Write(credential, write),
                 LeafContent::Epoch(manifest) => Command::Epoch(manifest),

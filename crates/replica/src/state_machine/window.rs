@@ -1,11 +1,11 @@
-//! The duplicate window: the request ids and written keys of the last `window` leaves.
+//! The duplicate window: the request ids, written keys and format version of the last `window` leaves.
 //!
 //! Every answer is a function of those leaves alone, so a checkpoint does not store the window.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 
-use freshledger_protocol::{EntryPosition, ObjectKey, Outcome, RequestId};
+use freshledger_protocol::{EntryPosition, FormatVersion, ObjectKey, Outcome, RequestId};
 use hashbrown::{DefaultHashBuilder, HashTable};
 
 /// Keys remembered for each leaf of the window. Without a bound, writes of 1,000 changes would need
@@ -26,6 +26,10 @@ pub(super) struct Window {
     keys: RecentKeys<Fingerprint>,
     /// Keys of leaves below this index may have been dropped for lack of capacity.
     keys_start_index: u64,
+    /// The version of the newest leaf.
+    format_version: FormatVersion,
+    /// The leaves of the window have that version from this index on.
+    upgrade_index: u64,
 }
 
 impl Window {
@@ -37,6 +41,24 @@ impl Window {
             requests: RecentKeys::new(),
             keys: RecentKeys::new(),
             keys_start_index: 0,
+            format_version: FormatVersion::default(),
+            upgrade_index: 0,
+        }
+    }
+
+    pub(super) fn get_format_version(&self) -> FormatVersion {
+        self.format_version
+    }
+
+    /// Returns whether every leaf at or after `base_size`, which is in the window, has `version`.
+    pub(super) fn has_version_since(&self, version: FormatVersion, base_size: u64) -> bool {
+        self.format_version == version && self.upgrade_index <= base_size
+    }
+
+    /// Remembers the `version` of the newest leaf.
+    pub(super) fn record_format_version(&mut self, leaf_index: u64, version: FormatVersion) {
+        if version != self.format_version {
+            (self.format_version, self.upgrade_index) = (version, leaf_index);
         }
     }
 

@@ -1,6 +1,6 @@
 //! Decides a write's outcome and stores its effect.
 
-use freshledger_merkle::state::{Editor, PageError};
+use freshledger_merkle::state::PageError;
 use freshledger_protocol::{
     CredentialId, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Rejection,
     Write, WriteBody,
@@ -8,7 +8,7 @@ use freshledger_protocol::{
 
 use super::plan::{Assignments, Plan, read_record, write_record};
 use super::{Batch, StateMachine};
-use crate::WriteResult;
+use crate::{BrokenVariant, WriteResult};
 
 impl StateMachine {
     /// Returns the content of the leaf that `write` adds, if it adds one.
@@ -18,6 +18,7 @@ impl StateMachine {
         credential: CredentialId,
         object: ObjectKey,
         write: Write,
+        timestamp_ms: u64,
     ) -> Result<Option<LeafContent>, PageError> {
         let shard = match write.body {
             WriteBody::RevokeCredential { shard, .. } => shard,
@@ -35,7 +36,7 @@ impl StateMachine {
         }
         batch.results.push(WriteResult { request_id, leaf_index: Some(size) });
 
-        let editor = &mut batch.editor;
+        let editor = &batch.editor;
         let old_header: Option<Header> = read_record(editor, &object.to_header_key())?;
         let mut header = Header {
             status: old_header.map(|header| header.status).unwrap_or_default(),
@@ -44,17 +45,21 @@ impl StateMachine {
         };
         let assignments = Assignments::new(&write.body);
         let plan = Plan::new(editor, object, header.status, &assignments)?;
-        let outcome = match self.find_rejection(editor, credential, &write, old_header, &plan)? {
+        let rejection =
+            self.find_rejection(batch, credential, &write, old_header, &plan, timestamp_ms)?;
+        let outcome = match rejection {
             Some(rejection) => Outcome::Rejected(rejection),
             None if plan.is_empty() => Outcome::Unchanged,
             None => {
-                plan.store_entries(editor, size)?;
+                plan.store_entries(&mut batch.editor, size)?;
+                batch.store_lowering(&plan, size)?;
                 (header.status, header.version) = (plan.new_status, Some(size));
                 Outcome::Changed
             }
         };
-        write_record(editor, object.to_header_key(), &header)?;
-        self.window.record_write(size, request_id, outcome, &object, assignments.list_positions());
+        write_record(&mut batch.editor, object.to_header_key(), &header)?;
+        let positions = assignments.list_positions(batch.format_version);
+        self.window.record_write(size, request_id, outcome, &object, positions);
         let previous_leaf_index = old_header.map(|header| header.last_leaf_index);
         drop(plan);
         drop(assignments);
@@ -64,12 +69,14 @@ impl StateMachine {
     /// Returns the first reason, in the order of [`Rejection`]'s variants, to reject `write`.
     fn find_rejection(
         &self,
-        editor: &Editor,
+        batch: &Batch,
         credential: CredentialId,
         write: &Write,
         header: Option<Header>,
         plan: &Plan,
+        timestamp_ms: u64,
     ) -> Result<Option<Rejection>, PageError> {
+        let editor = &batch.editor;
         let is_deleted = |header: Option<Header>| {
             header.is_some_and(|header| header.status == ObjectStatus::Deleted)
         };
@@ -84,13 +91,31 @@ impl StateMachine {
         if write.if_version.is_some_and(|expected| expected != version) {
             return Ok(Some(Rejection::VersionMismatch));
         }
-        let is_stale =
-            |position| self.window.may_be_written(&plan.object, position, write.base_size);
         if header.is_some_and(|header| header.last_leaf_index >= write.base_size)
-            && plan.list_widened_positions().any(is_stale)
+            && self.is_late_widening(batch, write, plan, timestamp_ms)?
         {
             return Ok(Some(Rejection::StaleBase));
         }
         Ok(plan.exceeds_group_limit(editor)?.then_some(Rejection::TooManyGroups))
+    }
+
+    /// Returns whether `write` widens access in conflict with its object's leaves since its base.
+    fn is_late_widening(
+        &self,
+        batch: &Batch,
+        write: &Write,
+        plan: &Plan,
+        timestamp_ms: u64,
+    ) -> Result<bool, PageError> {
+        let is_overwritten =
+            |position| self.window.may_be_written(&plan.object, position, write.base_size);
+        if plan.list_widened_positions().any(is_overwritten) {
+            return Ok(true);
+        }
+        let is_unexpired = write.request_id.is_unexpired_at(timestamp_ms)
+            || BrokenVariant::WritesNeverExpire.is_enabled();
+        Ok(!is_unexpired
+            && plan.list_widened_positions().next().is_some()
+            && self.is_narrowed_since(batch, &plan.object, write.base_size)?)
     }
 }

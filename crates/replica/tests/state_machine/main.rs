@@ -1,5 +1,6 @@
 //! Tests of the state machine: single rules, a plain-map model, replay and restore.
 
+mod expiry;
 mod model;
 mod recovery;
 mod rules;

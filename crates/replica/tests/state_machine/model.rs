@@ -4,22 +4,23 @@ use std::collections::BTreeMap;
 
 use freshledger_merkle::state::{KEY_MAX, KEY_MIN, Key};
 use freshledger_protocol::{
-    Command, CredentialId, DocumentChange, Entry, EntryPosition, GroupChange, Header, LeafContent,
-    ObjectKey, ObjectKind, ObjectStatus, Outcome, Principal, Rejection, Role, ShardId, Version,
-    Write, WriteBody, encode,
+    Command, CredentialId, DocumentChange, Entry, EntryPosition, FormatVersion, GroupChange,
+    Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Principal, Rejection, Role,
+    ShardId, Version, Write, WriteBody, encode,
 };
 use freshledger_replica::state_machine::StateMachine;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use crate::shard::{TestShard, build_body, build_id, build_user};
+use crate::shard::{TIMESTAMP_MS, TestShard, build_body, build_id, build_user};
 
 #[derive(Clone, Default, PartialEq)]
 struct Object {
     status: ObjectStatus,
     last_leaf_index: Option<u64>,
     version: Version,
+    lowering_index: Option<u64>,
     entries: BTreeMap<Principal, Entry>,
 }
 
@@ -79,6 +80,11 @@ impl Object {
         let get_role = |object: &Self| object.entries.get(principal).map(|entry| entry.role);
         get_role(self) > get_role(old)
     }
+
+    fn is_removed(&self, key: &WrittenKey) -> bool {
+        key.as_ref()
+            .map_or(self.status == ObjectStatus::Trashed, |it| !self.entries.contains_key(it))
+    }
 }
 
 #[derive(Default)]
@@ -86,6 +92,10 @@ struct Model {
     objects: BTreeMap<ObjectKey, Object>,
     leaves: Vec<LeafContent>,
     last_written: BTreeMap<(ObjectKey, WrittenKey), u64>,
+    last_narrowed: BTreeMap<ObjectKey, u64>,
+    is_upgraded: bool,
+    /// The number of leaves of version 1.
+    old_leaf_count: u64,
 }
 
 impl Model {
@@ -102,8 +112,20 @@ impl Model {
         let get_object = |key| self.objects.get(&key).cloned().unwrap_or_default();
         let mut object = get_object(object_key);
         let (next, keys) = object.apply_body(&write.body, size);
+        self.old_leaf_count += u64::from(!self.is_upgraded);
+        let narrowing_index = match write.base_size < self.old_leaf_count {
+            true => object.last_leaf_index,
+            false => self.last_narrowed.get(&object_key).copied(),
+        };
+        let is_narrowed = self.is_upgraded
+            && !write.request_id.is_unexpired_at(TIMESTAMP_MS)
+            && narrowing_index >= Some(write.base_size);
+        let is_lowering = keys
+            .iter()
+            .any(|key| key.is_some() && !next.is_removed(key) && object.is_wider_than(&next, key));
         let is_stale = |key: &WrittenKey| {
-            self.last_written.get(&(object_key, key.clone())) >= Some(&write.base_size)
+            is_narrowed
+                || self.last_written.get(&(object_key, key.clone())) >= Some(&write.base_size)
         };
         let outcome = if get_object(ObjectKey::for_credential(credential)).status
             == ObjectStatus::Deleted
@@ -117,11 +139,17 @@ impl Model {
         } else if keys.iter().any(|key| next.is_wider_than(&object, key) && is_stale(key)) {
             Outcome::Rejected(Rejection::StaleBase)
         } else {
-            self.last_written.extend(keys.into_iter().map(|key| ((object_key, key), size)));
+            self.last_written.extend(keys.iter().map(|key| ((object_key, key.clone()), size)));
             if next == object { Outcome::Unchanged } else { Outcome::Changed }
         };
+        let is_narrowing = is_lowering || keys.iter().any(|key| next.is_removed(key));
+        if is_narrowing && !matches!(outcome, Outcome::Rejected(_)) {
+            self.last_narrowed.insert(object_key, size);
+        }
         if outcome == Outcome::Changed {
-            object = Object { version: Some(size), ..next };
+            let lowering_index =
+                (self.is_upgraded && is_lowering).then_some(size).or(next.lowering_index);
+            object = Object { version: Some(size), lowering_index, ..next };
         }
         let previous_leaf_index = object.last_leaf_index.replace(size);
         self.objects.insert(object_key, object);
@@ -136,7 +164,12 @@ impl Model {
 
     fn list_records(&self) -> BTreeMap<Key, Vec<u8>> {
         let mut records = BTreeMap::new();
-        for (key, Object { status, last_leaf_index, version, entries }) in self.objects.clone() {
+        for (key, object) in self.objects.clone() {
+            let Object { status, last_leaf_index, version, lowering_index, entries } = object;
+            if let Some(index) = lowering_index.filter(|_| status != ObjectStatus::Deleted) {
+                let position = EntryPosition { section: 0xff, digest: [0xff; 32] };
+                records.insert(key.to_entry_key(&position), encode(&index));
+            }
             let header = Header { status, last_leaf_index: last_leaf_index.unwrap(), version };
             records.insert(key.to_header_key(), encode(&header));
             for (principal, entry) in entries {
@@ -152,8 +185,16 @@ impl Model {
 
 #[derive(Debug, Clone)]
 enum Operation {
-    Write { credential: u32, base_age: i64, if_version: Option<bool>, body: WriteBody },
-    Retry { age: usize },
+    Write {
+        credential: u32,
+        base_age: i64,
+        if_version: Option<bool>,
+        body: WriteBody,
+        is_expired: bool,
+    },
+    Retry {
+        age: usize,
+    },
 }
 
 fn generate_body() -> impl Strategy<Value = WriteBody> {
@@ -184,28 +225,39 @@ fn generate_body() -> impl Strategy<Value = WriteBody> {
 fn generate_operation() -> impl Strategy<Value = Operation> {
     let write = (0..4u32, -1..8i64, prop::option::weighted(0.2, any::<bool>()), generate_body());
     prop_oneof![
-        5 => write.prop_map(|(credential, base_age, if_version, body)| {
-            Operation::Write { credential, base_age, if_version, body }
+        5 => (write, any::<bool>()).prop_map(|((credential, base_age, if_version, body), is_expired)| {
+            Operation::Write { credential, base_age, if_version, body, is_expired }
         }),
         1 => (0..16usize).prop_map(|age| Operation::Retry { age }),
     ]
 }
 
 /// Each element of `entries` holds an entry's operations, and whether a restart follows it.
-fn compare_with_model(window: u64, entries: Vec<(Vec<Operation>, bool)>, chunk_size: usize) {
+/// The first `old_entry_count` entries have version 1.
+fn compare_with_model(
+    window: u64,
+    entries: Vec<(Vec<Operation>, bool)>,
+    chunk_size: usize,
+    old_entry_count: usize,
+) {
     let (mut shard, mut model, mut sent) = (TestShard::new(window), Model::default(), Vec::new());
-    for (operations, is_restarted) in entries {
+    for (index, (operations, is_restarted)) in entries.into_iter().enumerate() {
+        model.is_upgraded = index >= old_entry_count;
+        shard.leader_version =
+            if model.is_upgraded { FormatVersion::V2 } else { FormatVersion::V1 };
         let (mut commands, mut expected_indexes) = (Vec::new(), Vec::new());
         for operation in operations {
             let mut age = 0;
             match operation {
                 Operation::Retry { age: retry_age } => age = retry_age,
-                Operation::Write { credential, base_age, if_version, body } => {
+                Operation::Write { credential, base_age, if_version, body, is_expired } => {
                     let object = model.objects.get(&body.compute_object_key());
                     let if_version =
                         if_version.map(|is_current| object.filter(|_| is_current)?.version);
                     let base_size = (model.leaves.len() as u64).saturating_add_signed(-base_age);
-                    let write = Write { base_size, if_version, ..shard.build_write(body) };
+                    let mut write = Write { base_size, if_version, ..shard.build_write(body) };
+                    write.request_id =
+                        write.request_id.with_expiry(TIMESTAMP_MS + u64::from(!is_expired));
                     sent.push((CredentialId(credential), write));
                 }
             }
@@ -237,7 +289,8 @@ proptest! {
         window in 1..12u64,
         entries in vec((vec(generate_operation(), 0..6), prop::bool::weighted(0.2)), 1..40),
         chunk_size in 1..20usize,
+        old_entry_count in 0..20usize,
     ) {
-        compare_with_model(window, entries, chunk_size);
+        compare_with_model(window, entries, chunk_size, old_entry_count);
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshledger_merkle::log::MemoryLog;
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::DocumentChange::Grant;
-use freshledger_protocol::{Leaf, LeafContent, Outcome, Role, Write, encode};
+use freshledger_protocol::{FormatVersion, Leaf, LeafContent, Outcome, Role, Write, encode};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::state_machine::{ReplayError, RestoreError, StateMachine};
 
@@ -34,7 +34,7 @@ fn replay_names_the_first_altered_dropped_reordered_or_repeated_leaf() {
     if let LeafContent::Write { outcome, .. } = &mut wrong_outcome.content {
         *outcome = Outcome::Unchanged;
     }
-    let wrong_version = Leaf { format_version: 2, ..shard.decode_leaf(2) };
+    let wrong_version = Leaf { format_version: FormatVersion(3), ..shard.decode_leaf(2) };
     let mismatch = Err(ReplayError::Mismatch { index: 2 });
     assert_eq!(replay_edited(&|_| {}), Ok(()));
     assert_eq!(replay_edited(&|leaves| leaves[2] = encode(&wrong_outcome).into()), mismatch);

@@ -3,18 +3,22 @@
 use bytes::Bytes;
 use freshledger_merkle::log::{self, MemoryLog};
 use freshledger_protocol::{
-    Command, CredentialId, DocumentChange, Identifier, Leaf, LeafContent, Outcome, Principal,
-    PublicKey, RequestId, ShardId, Write, WriteBody, decode, encode,
+    Command, CredentialId, DocumentChange, FormatVersion, Identifier, Leaf, LeafContent, Outcome,
+    Principal, PublicKey, RequestId, ShardId, Write, WriteBody, decode, encode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CommittedEntry, EntryData, RaftPosition};
 
 pub(crate) const WRITER: CredentialId = CredentialId(1);
+/// The timestamp of every entry.
+pub(crate) const TIMESTAMP_MS: u64 = 7;
 
 pub(crate) struct TestShard {
     pub(crate) config: StateMachineConfig,
     pub(crate) machine: StateMachine,
     pub(crate) log: MemoryLog,
+    /// The version that the leader has activated.
+    pub(crate) leader_version: FormatVersion,
     request_count: u128,
 }
 
@@ -23,7 +27,13 @@ impl TestShard {
         let (root_key, shard) = (PublicKey([0; 32]), ShardId(0));
         let config = StateMachineConfig { root_key, shard, shard_count: 1, window };
         let machine = StateMachine::new(config.clone());
-        Self { config, machine, log: MemoryLog::default(), request_count: 0 }
+        Self {
+            config,
+            machine,
+            log: MemoryLog::default(),
+            leader_version: FormatVersion::NEWEST,
+            request_count: 0,
+        }
     }
 
     /// Builds a write with a new id, based on the current size.
@@ -50,8 +60,9 @@ impl TestShard {
     }
 
     pub(crate) fn apply_commands(&mut self, commands: &[Command]) -> Vec<Option<u64>> {
-        let commands = commands.iter().map(encode).collect();
-        self.apply_data(encode(&EntryData { timestamp_ms: 7, commands }))
+        let upgrade = [Command::Upgrade(self.leader_version)];
+        let commands = upgrade.iter().chain(commands).map(encode).collect();
+        self.apply_data(encode(&EntryData { timestamp_ms: TIMESTAMP_MS, commands }))
     }
 
     /// Returns the outcome of `write`, or `None` if it is outside the window.

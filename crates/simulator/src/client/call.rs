@@ -1,9 +1,12 @@
 //! An application's calls, and the requests that each still needs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Identifier, Outcome, Principal, RequestId, ShardId, Write, WriteBody};
+use freshledger_protocol::{
+    Identifier, Outcome, Principal, RequestId, ShardId, Write, WriteBody, compute_expiry,
+};
 use freshledger_verifier::{Check, Decision, HeadTracker, ProvenRead, ProvenResults};
 use rand::RngExt;
 
@@ -48,7 +51,12 @@ pub(super) struct CallState {
 }
 
 impl CallState {
-    pub(super) fn new(environment: &mut Environment, tracker: &HeadTracker, call: Call) -> Self {
+    pub(super) fn new(
+        environment: &mut Environment,
+        tracker: &HeadTracker,
+        call: Call,
+        timeout: Duration,
+    ) -> Self {
         let shard_count = environment.config.shard_count;
         let mut state = Self {
             call: call.clone(),
@@ -66,12 +74,14 @@ impl CallState {
                 state.start_step(Check::new(&document, principal), shard_count);
             }
             Call::Write(bodies) => {
+                let now = environment.now;
+                let expiry_ms = compute_expiry(now.as_millis() as u64, timeout).unwrap_or(0);
                 for body in bodies {
                     let shard = body.compute_shard(shard_count);
-                    let request_id = RequestId(environment.random.random());
+                    let request_id = RequestId(environment.random.random()).with_expiry(expiry_ms);
                     let base_size = tracker.get_head(shard).map_or(0, |head| head.size);
                     let write = Write { request_id, base_size, if_version: None, body };
-                    environment.observer.record_write(&write);
+                    environment.observer.record_write(&write, now..now + timeout);
                     state.get_request(shard).writes.push(write);
                 }
             }

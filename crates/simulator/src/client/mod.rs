@@ -119,7 +119,7 @@ impl Client {
     ) -> CallId {
         let id = CallId { client: self.index, number: environment.allocate_id() };
         environment.trace_line(format_args!("{id:?} starts: {call:?}"));
-        let state = CallState::new(environment, &self.tracker, call);
+        let state = CallState::new(environment, &self.tracker, call, timeout);
         self.calls
             .insert(id, LiveCall { state, coordinators, deadline: environment.now + timeout });
         environment

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use freshledger_protocol::{
-    Head, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome, Rejection, Write, WriteBody,
+    FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectKey, ObjectStatus, Outcome, Rejection,
+    Write, WriteBody,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{CommittedEntry, ShardVersion};
@@ -111,13 +112,15 @@ impl ShardHistory {
 
     pub(super) fn append_leaf(
         &mut self,
-        content: LeafContent,
+        Leaf { format_version, timestamp_ms, content }: Leaf,
         raft_index: u64,
         window: u64,
     ) -> Result<(), Violation> {
         let logged = match content {
             LeafContent::Write { write, outcome, .. } => {
-                let effect = self.check_outcome(&write, outcome, window)?;
+                let is_expired = format_version >= FormatVersion::V2
+                    && !write.request_id.is_unexpired_at(timestamp_ms);
+                let effect = self.check_outcome(&write, outcome, window, is_expired)?;
                 Some(LoggedWrite { write, outcome, effect })
             }
             LeafContent::Epoch(_) | LeafContent::Activation(..) => None,
@@ -137,6 +140,7 @@ impl ShardHistory {
         write: &Write,
         outcome: Outcome,
         window: u64,
+        is_expired: bool,
     ) -> Result<Option<Effect>, Violation> {
         let index = self.size();
         let is_in_window = (write.base_size..write.base_size + window).contains(&index);
@@ -146,10 +150,16 @@ impl ShardHistory {
         let is_late = self.iter_effects(write.base_size..index).any(|other| {
             (other.object_key, other.position) == (effect.object_key, effect.position)
         });
+        // `Deadlines` decides when an expired write must be rejected. This decides when it may be.
+        let mut later_writes =
+            self.leaves[write.base_size as usize..].iter().flat_map(|leaf| &leaf.logged);
+        let is_rejected_as_expired = is_expired
+            && outcome == Outcome::Rejected(Rejection::StaleBase)
+            && later_writes.any(|later| later.write.body.compute_object_key() == effect.object_key);
         let is_document = matches!(write.body, WriteBody::Document { .. });
         let expected = if is_document && previous.status == ObjectStatus::Deleted {
             Outcome::Rejected(Rejection::DocumentDeleted)
-        } else if is_late && effect.is_widening {
+        } else if (is_late || is_rejected_as_expired) && effect.is_widening {
             let expected = Outcome::Rejected(Rejection::StaleBase);
             check_property!(
                 LateWrite,

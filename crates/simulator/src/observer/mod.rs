@@ -5,6 +5,7 @@
 //! The order respects real time if every head includes all heads accepted before its nonce was
 //! sent, and if no leaf exists before its write was issued.
 
+mod deadlines;
 mod decision;
 mod history;
 mod positions;
@@ -12,6 +13,8 @@ mod reference;
 mod signatures;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshledger_protocol::wire::ShardRequest;
@@ -23,6 +26,7 @@ use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
 use freshledger_verifier::{CertifiedAnswer, ProvenRead};
 
+use self::deadlines::Deadlines;
 use self::history::{LoggedWrite, ShardHistory};
 use crate::violation::{build_violation, check_property};
 use crate::{Config, Counter, Statistics, Violation};
@@ -37,6 +41,7 @@ impl Timestamp {
 
 pub(crate) struct Observer {
     pub(crate) statistics: Statistics,
+    pub(crate) deadlines: Deadlines,
     window: u64,
     now: Timestamp,
     shards: Vec<ShardHistory>,
@@ -50,6 +55,7 @@ impl Observer {
     pub(crate) fn new(config: &Config) -> Self {
         Self {
             statistics: Statistics::default(),
+            deadlines: Deadlines::default(),
             window: config.window,
             now: Timestamp(0),
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
@@ -77,7 +83,8 @@ impl Observer {
         self.shards[shard.index()].heads.range(..=size_max).next_back().map(|(_, head)| *head)
     }
 
-    pub(crate) fn record_write(&mut self, write: &Write) {
+    pub(crate) fn record_write(&mut self, write: &Write, call: Range<Duration>) {
+        self.deadlines.record_call(write.request_id, call);
         self.unlogged_writes.insert(write.request_id, write.clone());
     }
 
@@ -121,8 +128,8 @@ impl Observer {
         }
         let mut logged_count = 0;
         for bytes in &leaves[history.leaves.len()..] {
-            let Leaf { content, .. } = decode(bytes).expect("the state machine encoded the leaf");
-            if let LeafContent::Write { write, outcome, .. } = &content {
+            let leaf: Leaf = decode(bytes).expect("the state machine encoded the leaf");
+            if let LeafContent::Write { write, outcome, .. } = &leaf.content {
                 let issued = self.unlogged_writes.remove(&write.request_id);
                 check_property!(
                     LateWrite,
@@ -133,7 +140,11 @@ impl Observer {
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
                 logged_count += 1;
             }
-            history.append_leaf(content, version.position.index, self.window)?;
+            let format_version = leaf.format_version;
+            history.append_leaf(leaf, version.position.index, self.window)?;
+            if let Some(logged) = history.leaves.last().and_then(|leaf| leaf.logged.as_ref()) {
+                self.deadlines.check_write(logged, format_version)?;
+            }
         }
         let expired_count =
             applied.results.iter().filter(|result| result.leaf_index.is_none()).count();

@@ -21,6 +21,8 @@ pub(super) struct Effect {
     /// The written record.
     pub(super) position: EntryPosition,
     pub(super) is_widening: bool,
+    /// Whether it lowers a role, or removes an entry or trashes, even if that changes nothing.
+    pub(super) is_narrowing: bool,
     pub(super) object: Object,
 }
 
@@ -51,7 +53,19 @@ impl Object {
                 object.set_status(ObjectStatus::Deleted)
             }
         };
-        Effect { object_key: body.compute_object_key(), position, is_widening, object }
+        let [old_role, new_role] =
+            [self, &object].map(|it| it.entries.get(&position).map(|(_, role)| *role));
+        let is_narrowing = match position {
+            EntryPosition::HEADER => object.status != ObjectStatus::Active,
+            _ => new_role.is_none() || new_role < old_role,
+        };
+        Effect {
+            object_key: body.compute_object_key(),
+            position,
+            is_widening,
+            is_narrowing,
+            object,
+        }
     }
 
     fn insert_entry(&mut self, principal: &Principal, role: Option<Role>) -> (EntryPosition, bool) {

@@ -9,6 +9,7 @@ use freshledger_verifier::BrokenVariant::UnvalidatedAccount;
 use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
+use crate::late_writes::*;
 use crate::recovery_traces::*;
 use crate::script::ScriptResult;
 
@@ -85,6 +86,15 @@ fn skipping_gate_2_shows_a_revoked_grant() {
 fn recording_a_floor_while_inactive_shows_a_revoked_grant() {
     let script = a_round_first_seen_before_gate_2_gets_its_floor_after_gate_2;
     assert_violation(BrokenVariant::FloorWhileInactive, Property::Revocation, script);
+}
+
+#[test]
+fn a_write_that_never_expires_follows_a_later_narrowing() {
+    let (variant, expected) = (BrokenVariant::WritesNeverExpire, Property::WriteDeadline);
+    let script = an_expired_grant_does_not_follow_the_revocation_of_another_principal;
+    assert_violation(variant, expected, script);
+    let found = (0..1_000).find_map(|seed| run_with_variant(variant, || run_seed(seed, false)));
+    assert_eq!(found, Some(expected));
 }
 
 #[test]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use freshledger_simulator::{CallResult, Config, Counter, CrashKind, Fault, World};
+use freshledger_protocol::limits::CLOCK_ERROR_MAX;
+use freshledger_protocol::{DocumentChange, FormatVersion, Outcome, Principal, Role};
+use freshledger_simulator::{Call, CallResult, Config, Counter, CrashKind, Fault, World};
 
 use crate::script::*;
 
@@ -65,4 +67,62 @@ fn a_late_copy_of_an_acknowledged_grant_is_a_duplicate() -> ScriptResult {
     }
     complete_change(&mut world, &[1], build_revocation())?;
     assert_late_grant_ends_as(&mut world, Counter::DuplicateWrite)
+}
+
+fn build_public_grant() -> Call {
+    build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor))
+}
+
+/// Leaves a grant to `anyone` in the paused node 5, and revokes user 0 right after its deadline.
+fn revoke_after_public_grant_expires(world: &mut World) -> ScriptResult {
+    world.inject_fault(Fault::Pause(5))?;
+    let grant = world.start_call(WRITER, &[5], build_public_grant(), Duration::from_secs(1));
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
+    world.run_for(Duration::from_millis(1))?;
+    complete_change(world, &[1], build_revocation())
+}
+
+#[test]
+pub(crate) fn an_expired_grant_does_not_follow_the_revocation_of_another_principal() -> ScriptResult
+{
+    for format_version in [FormatVersion::V1, FormatVersion::V2] {
+        let mut world = start_with_grant(Config { format_version, ..Config::default() })?;
+        revoke_after_public_grant_expires(&mut world)?;
+        assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_expired_grant_is_rejected_after_a_restart_of_an_upgraded_cell() -> ScriptResult {
+    let format_version = FormatVersion::V1;
+    let config = Config { format_version, checkpoint_probability: 1.0, ..Config::default() };
+    let mut world = start_with_grant(config)?;
+    revoke_after_public_grant_expires(&mut world)?;
+    world.run_for(Duration::from_secs(1))?;
+    restart_nodes(&mut world, &[1, 2, 3, 4], CrashKind::Kill)?;
+    world.wait_until_active(&[1, 2, 3, 4])?;
+    assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
+}
+
+#[test]
+fn an_expired_grant_is_rejected_by_a_leader_whose_clock_is_slow_by_the_bound() -> ScriptResult {
+    let mut world = start_with_grant(Config::default())?;
+    world.run_for(CLOCK_ERROR_MAX)?;
+    let now_ms = world.collect_statistics().get_count(Counter::VirtualMillisecond);
+    let slow_ms = now_ms + 1 - CLOCK_ERROR_MAX.as_millis() as u64;
+    world.inject_fault(Fault::JumpClock(1, Duration::ZERO, slow_ms))?;
+    revoke_after_public_grant_expires(&mut world)?;
+    assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
+}
+
+#[test]
+fn an_unexpired_grant_follows_the_revocation_of_another_principal() -> ScriptResult {
+    let mut world = start_with_grant(Config::default())?;
+    world.inject_fault(Fault::Pause(5))?;
+    let grant = world.start_call(WRITER, &[5], build_public_grant(), CALL_TIMEOUT);
+    complete_change(&mut world, &[1], build_revocation())?;
+    world.inject_fault(Fault::Resume(5))?;
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Written(vec![Outcome::Changed]));
+    Ok(())
 }

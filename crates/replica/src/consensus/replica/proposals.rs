@@ -1,6 +1,6 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
-use freshledger_protocol::encode;
+use freshledger_protocol::{Command, FormatVersion, encode};
 
 use super::Replica;
 use crate::EntryData;
@@ -76,10 +76,13 @@ impl Replica {
     pub(super) fn append_commands(
         &mut self,
         context: &mut Context,
-        commands: Vec<Vec<u8>>,
+        mut commands: Vec<Vec<u8>>,
         epoch: Option<u64>,
     ) {
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
+        if context.format_version > FormatVersion::V1 {
+            commands.insert(0, encode(&Command::Upgrade(context.format_version)));
+        }
         let data = encode(&EntryData { timestamp_ms: context.now.unix_ms, commands }).into();
         let entry = LogEntry { term: self.raft.term, epoch, data };
         let index = self.raft.raft_log.last_index() + 1;

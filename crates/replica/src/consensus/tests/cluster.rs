@@ -37,6 +37,8 @@ pub(super) struct Cluster {
     router: Router,
     in_flight: Vec<(u32, u32, Frame)>,
     delayed: Vec<(u32, u32, Frame)>,
+    /// Nodes that act as a program of version 1: they neither send nor accept a stamped frame.
+    pub(super) old_nodes: Vec<u32>,
     /// Every frame that was sent.
     pub(super) trace: Vec<Vec<u8>>,
 }
@@ -85,6 +87,7 @@ impl Cluster {
             router: Box::new(|_, _, _| Route::Deliver),
             in_flight: Vec::new(),
             delayed: Vec::new(),
+            old_nodes: Vec::new(),
             trace: Vec::new(),
         }
     }
@@ -294,6 +297,9 @@ impl Cluster {
     }
 
     fn route_frame(&mut self, from: u32, to: u32, frame: &Frame) {
+        if frame.versions.is_some() && [from, to].iter().any(|node| self.old_nodes.contains(node)) {
+            return;
+        }
         let queues = [(Route::Deliver, &mut self.in_flight), (Route::Delay, &mut self.delayed)];
         for (route, queue) in queues {
             let is_routed = |message: &PeerMessage| (self.router)(from, to, message) == route;

@@ -19,7 +19,12 @@ fn encode_frame(cluster: &Cluster, shard: ShardId, term: u64, body: RaftBody) ->
 fn encode_message(cluster: &Cluster, message: PeerMessage) -> Vec<u8> {
     let incarnations = cluster.driver(1).node_state.incarnations.clone();
     let messages = vec![message];
-    encode(&Frame { manifest: cluster.driver(1).manifest_stamp, incarnations, messages })
+    encode(&Frame {
+        manifest: cluster.driver(1).manifest_stamp,
+        incarnations,
+        messages,
+        versions: None,
+    })
 }
 
 #[test]
@@ -90,8 +95,8 @@ fn truncated_records_and_other_format_versions_are_rejected() {
         let result = WalReplay::default().push(7, &record[..length]);
         assert!(matches!(result, Err(WalError::Malformed(7, _))));
     }
-    record[0] = 2;
-    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 2)));
+    record[0] = 3;
+    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 3)));
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{Head, NodeId, ShardId, decode};
+use freshledger_protocol::{Command, FormatVersion, Head, NodeId, ShardId, decode};
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};
@@ -13,6 +13,7 @@ use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion}
 pub(super) struct Machine {
     pub(super) position: RaftPosition,
     pub(super) commands: Vec<Vec<u8>>,
+    pub(super) format_version: FormatVersion,
 }
 
 impl Machine {
@@ -30,8 +31,14 @@ impl Machine {
     fn apply_entry(&mut self, entry: &CommittedEntry) {
         assert_eq!(entry.position.index, self.position.index + 1, "entries are consecutive");
         self.position = entry.position;
-        if !entry.data.is_empty() {
-            self.commands.extend(decode::<EntryData>(&entry.data).unwrap().commands);
+        if entry.data.is_empty() {
+            return;
+        }
+        for command in decode::<EntryData>(&entry.data).unwrap().commands {
+            match decode(&command) {
+                Ok(Command::Upgrade(version)) => self.format_version = version,
+                _ => self.commands.push(command),
+            }
         }
     }
 }

@@ -130,6 +130,7 @@ fn conflicting_manifests_are_refused_and_their_holders_ignore_each_other() {
         assert_eq!(result, Err(MembershipError::Conflict { offered, current: 2 }));
     }
     let frame = Frame {
+        versions: None,
         manifest: cluster.driver(3).manifest_stamp,
         incarnations: cluster.driver(3).node_state.incarnations.clone(),
         messages: vec![PeerMessage::Ping { tick: 0 }],

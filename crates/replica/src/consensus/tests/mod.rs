@@ -10,3 +10,4 @@ mod leadership;
 mod membership;
 mod recovery;
 mod replication;
+mod upgrade;

@@ -1,0 +1,79 @@
+//! Widening writes that reach the log after a narrowing of another key of their object.
+
+use std::time::Duration;
+
+use freshledger_client::{Client, ClientOptions, Error};
+use freshledger_protocol::{Identifier, NodeId, Principal, Role};
+use futures_util::future::join_all;
+use serde_json::json;
+use tokio::task::JoinSet;
+
+use crate::support::{TIMEOUT, TestCluster, wait_until};
+
+/// Leaves a grant to `anyone` in a paused coordinator until its call has timed out and the
+/// document's ACL was emptied.
+pub(crate) async fn assert_expired_grant_is_rejected(cluster: &TestCluster) {
+    let document = Identifier::parse("document", "late").unwrap();
+    let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NodeId(3)) };
+    let client = Client::open(&cluster.load_client_config(), options).await.unwrap();
+    let alice = "user:alice".parse().unwrap();
+    // The grant is sent without a request for its base only if the previous write is recent.
+    let receipt = loop {
+        let receipt = client.grant(&document, &alice, Role::Owner).await.unwrap();
+        cluster.pause_node(NodeId(3)).unwrap();
+        let writer = client.with_timeout(Duration::from_millis(500));
+        match writer.grant(&document, &Principal::Anyone, Role::Viewer).await.unwrap_err() {
+            Error::OutcomeUnknown(_) => break receipt,
+            _ => cluster.resume_node(NodeId(3)).unwrap(),
+        }
+    };
+    cluster.run_successfully("revoke late user:alice --node 1");
+    let fetch_size = || {
+        cluster.run_successfully("heads --node 1")["heads"][receipt.shard.index()]["size"].as_u64()
+    };
+    let revoked_size = fetch_size();
+    cluster.resume_node(NodeId(3)).unwrap();
+    wait_until(|| fetch_size() > revoked_size);
+    assert_eq!(cluster.run_successfully("acl late")["entries"], json!([]));
+}
+
+#[tokio::test]
+async fn grant_in_a_paused_coordinator_does_not_follow_a_later_revocation() {
+    assert_expired_grant_is_rejected(&TestCluster::start_one_shard()).await;
+}
+
+/// Starts a revocation on `document` each millisecond, until the task is aborted.
+async fn revoke_continuously(client: Client, document: Identifier) {
+    const PENDING_COUNT_MAX: usize = 256;
+    let (mut interval, mut calls) =
+        (tokio::time::interval(Duration::from_millis(1)), JoinSet::new());
+    for index in 0_u64.. {
+        interval.tick().await;
+        let (client, document) = (client.clone(), document.clone());
+        let user = format!("user:revoked-{index}").parse().unwrap();
+        calls.spawn(async move { client.revoke(&document, &user).await });
+        if calls.len() == PENDING_COUNT_MAX {
+            calls.join_next().await.unwrap().unwrap().unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn grants_and_imports_succeed_beside_1000_revocations_a_second() {
+    let cluster = TestCluster::start_one_shard();
+    let document = Identifier::parse("document", "busy").unwrap();
+    let revoker = tokio::spawn(revoke_continuously(cluster.open_client().await, document.clone()));
+    wait_until(|| cluster.run_successfully("heads")["heads"][0]["size"].as_u64() > Some(100));
+    let client = cluster.open_client().await;
+    let users = Vec::from_iter((0..50).map(|index| format!("user:{index}").parse().unwrap()));
+    let results = join_all(users.iter().map(|user| client.grant(&document, user, Role::Viewer)));
+    assert!(results.await.into_iter().all(|result| result.unwrap().is_changed));
+    cluster.run_successfully("grant busy anyone viewer");
+    cluster.write_file("grants.csv", "document,principal,role\nbusy,user:imported,editor\n");
+    assert_eq!(cluster.run_successfully("import grants.csv")["imported_count"], 1);
+    assert!(!revoker.is_finished());
+    revoker.abort();
+    assert_eq!(cluster.run_successfully("import grants.csv")["already_imported_count"], 1);
+    assert_eq!(cluster.run_successfully("acl busy")["entries"].as_array().unwrap().len(), 52);
+    cluster.run_successfully("audit");
+}

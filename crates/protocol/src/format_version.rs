@@ -1,0 +1,28 @@
+//! The version of the replicated rules and formats.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// Selects the rules that decide a leaf. It never decreases along a shard's log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct FormatVersion(pub u8);
+
+impl FormatVersion {
+    /// Rejects a late widening write only after a write to the same key.
+    pub const V1: Self = Self(1);
+    /// Also rejects it after any narrowing of its object.
+    pub const V2: Self = Self(2);
+    /// The newest version that this program supports. It supports all earlier ones too.
+    pub const NEWEST: Self = Self::V2;
+
+    /// Returns whether this program implements the version.
+    pub fn is_supported(self) -> bool {
+        (Self::V1..=Self::NEWEST).contains(&self)
+    }
+}
+
+/// The version of an empty log, and of a node that has lost its disk.
+impl Default for FormatVersion {
+    fn default() -> Self {
+        Self::V1
+    }
+}

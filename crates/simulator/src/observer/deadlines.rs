@@ -1,0 +1,54 @@
+//! Checks, in true time, that no widening write follows a narrowing that began after its deadline.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use freshledger_protocol::limits::CLOCK_ERROR_MAX;
+use freshledger_protocol::{FormatVersion, ObjectKey, RequestId};
+
+use super::history::LoggedWrite;
+use crate::Violation;
+use crate::violation::check_property;
+
+#[derive(Default)]
+pub(crate) struct Deadlines {
+    /// The start and the deadline of each write's call.
+    calls: BTreeMap<RequestId, Range<Duration>>,
+    /// The latest start of a logged narrowing of each object.
+    narrowing_starts: BTreeMap<ObjectKey, Duration>,
+    /// Whether a clock was set back by more than the property assumes.
+    has_slow_clock: bool,
+}
+
+impl Deadlines {
+    pub(super) fn record_call(&mut self, request_id: RequestId, call: Range<Duration>) {
+        self.calls.insert(request_id, call);
+    }
+
+    /// Notes that a clock was set to `unix_ms` at the true time `now`.
+    pub(crate) fn record_clock(&mut self, now: Duration, unix_ms: u64) {
+        self.has_slow_clock |= now.saturating_sub(Duration::from_millis(unix_ms)) > CLOCK_ERROR_MAX;
+    }
+
+    /// Checks the next write in its shard's log, whose leaf has `version`.
+    pub(super) fn check_write(
+        &mut self,
+        LoggedWrite { write, effect, .. }: &LoggedWrite,
+        version: FormatVersion,
+    ) -> Result<(), Violation> {
+        let Some(effect) = effect else { return Ok(()) };
+        let call = &self.calls[&write.request_id];
+        let narrowing_start = self.narrowing_starts.entry(effect.object_key).or_default();
+        let is_covered = effect.is_widening && version >= FormatVersion::V2 && !self.has_slow_clock;
+        check_property!(
+            WriteDeadline,
+            !is_covered || *narrowing_start <= call.end,
+            "{write:?} of the call at {call:?} follows a narrowing that began at {narrowing_start:?}"
+        );
+        if effect.is_narrowing {
+            *narrowing_start = call.start.max(*narrowing_start);
+        }
+        Ok(())
+    }
+}
