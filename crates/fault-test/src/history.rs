@@ -3,6 +3,7 @@
 //! The file is a [`HistoryHeader`] and then [`Event`]s, in Borsh. All times are nanoseconds since
 //! the start of the recording, on one monotonic clock.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
@@ -158,6 +159,30 @@ pub struct Condition {
     pub end_ns: u64,
 }
 
+/// The commit positions that a node reported in its status.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PositionSample {
+    /// The node.
+    pub node: NodeId,
+    /// A time after it reported them.
+    pub time_ns: u64,
+    /// The size of the newest head that each of its replicas had applied, in order of shard.
+    pub sizes: Vec<(ShardId, u64)>,
+}
+
+/// A head that a client accepted for a nonce of one operation.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedHead {
+    /// The operation.
+    pub operation_id: u64,
+    /// The head's shard.
+    pub shard: ShardId,
+    /// The head's size.
+    pub size: u64,
+    /// The nodes whose signatures in the certificate cover that shard.
+    pub signers: Vec<NodeId>,
+}
+
 /// The parameters of a recording.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct HistoryHeader {
@@ -172,7 +197,8 @@ pub struct HistoryHeader {
 }
 
 impl HistoryHeader {
-    pub(crate) fn compute_shard(&self, object: ObjectId) -> ShardId {
+    /// Returns the shard of `object`.
+    pub fn compute_shard(&self, object: ObjectId) -> ShardId {
         self.namespace.compute_key(object).compute_shard(self.shard_count)
     }
 }
@@ -188,6 +214,19 @@ pub enum Event {
     Condition(Condition),
     /// Every operation has returned.
     End,
+    /// The members of all cells at the start of the recording.
+    InitialMembers(Vec<NodeId>),
+    /// A node reported its commit positions.
+    PositionSample(PositionSample),
+    /// An operation returned whose certificates are known.
+    SignedHeads(Vec<SignedHead>),
+    /// A write returned with an unknown outcome.
+    WriteDeadline {
+        /// The write.
+        operation_id: u64,
+        /// A time at or after the deadline of its call.
+        deadline_ns: u64,
+    },
 }
 
 /// A complete recording.
@@ -201,12 +240,29 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// What those faults imply.
     pub conditions: Vec<Condition>,
+    /// The members of all cells at the start. The log holds the later ones.
+    pub initial_members: Vec<NodeId>,
+    /// The nodes' commit positions, in ascending order of time.
+    pub position_samples: Vec<PositionSample>,
+    /// The heads whose signers are known.
+    pub signed_heads: Vec<SignedHead>,
+    /// By operation id, a time at or after the deadline of each write with an unknown outcome.
+    pub write_deadlines_ns: HashMap<u64, u64>,
 }
 
 impl History {
     /// Creates a history without events.
     pub fn new(header: HistoryHeader) -> Self {
-        Self { header, operations: Vec::new(), faults: Vec::new(), conditions: Vec::new() }
+        Self {
+            header,
+            operations: Vec::new(),
+            faults: Vec::new(),
+            conditions: Vec::new(),
+            initial_members: Vec::new(),
+            position_samples: Vec::new(),
+            signed_heads: Vec::new(),
+            write_deadlines_ns: HashMap::new(),
+        }
     }
 
     /// Reads the history file at `path`.
@@ -225,8 +281,15 @@ impl History {
                 Event::Fault(fault) => history.faults.push(fault),
                 Event::Condition(condition) => history.conditions.push(condition),
                 Event::End => break,
+                Event::InitialMembers(members) => history.initial_members = members,
+                Event::PositionSample(sample) => history.position_samples.push(sample),
+                Event::SignedHeads(heads) => history.signed_heads.extend(heads),
+                Event::WriteDeadline { operation_id, deadline_ns } => {
+                    history.write_deadlines_ns.insert(operation_id, deadline_ns);
+                }
             }
         }
+        history.position_samples.sort_unstable_by_key(|sample| sample.time_ns);
         history.operations.sort_unstable_by_key(|operation| operation.id);
         for (operation, expected_id) in history.operations.iter().zip(0..) {
             ensure!(operation.id == expected_id, "operation {expected_id} is missing");

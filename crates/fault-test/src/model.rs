@@ -41,6 +41,12 @@ impl ObjectId {
     pub const fn to_sibling(self, kind: Kind, index: u8) -> Self {
         Self { kind, index, ..self }
     }
+
+    /// Iterates over the account and the groups that a check of this document for `slot` may read.
+    pub(crate) fn iter_dependencies(self, slot: u8) -> impl Iterator<Item = Self> {
+        let groups = (0..GROUP_COUNT).map(move |index| self.to_sibling(Kind::Group, index));
+        groups.chain([self.to_sibling(Kind::Account, slot)]).filter(move |_| slot < ACCOUNT_COUNT)
+    }
 }
 
 /// One change to an object.

@@ -31,6 +31,7 @@ fn check_scenario(scenario: Scenario) {
     println!("{report}");
     scenario_result.unwrap();
     assert!(report.violations.is_empty());
+    assert!(report.position_sample_count > 0);
     assert_eq!(report.state_root_count, usize::from(SHARD_COUNT));
     output_directory.disable_cleanup(false);
 }
@@ -77,4 +78,11 @@ define_scenario_tests! {
     replacement_survives_a_partition: ReplaceWithPartition,
     replacement_survives_a_crash_of_all_nodes: ReplaceWithCrash,
     overlapping_random_faults_break_no_promise: Mixed,
+    replica_cut_from_its_leader_hides_no_unacknowledged_write: UnacknowledgedWrite,
+    last_write_of_a_quiet_shard_is_in_every_answer: QuietShard,
+    signers_enforce_their_positions_for_a_lagging_coordinator_with_a_zone_down: LagWithZoneDown,
+    rolled_back_coordinator_gets_no_stale_head_signed: RolledBackCoordinator,
+    superseded_process_and_lagging_peers_certify_nothing: DuplicateProcess,
+    delayed_read_never_allows_an_account_deleted_before_its_grant: DeletionDuringCheck,
+    check_never_allows_after_it_proved_the_revocation: RevocationDuringCheck,
 }

@@ -1,26 +1,32 @@
-//! Checks a history against the promises P1 to P5, and for linearizability.
+//! Checks a history against P1 to P5, R1 to R4 and R7, and for linearizability.
 //!
 //! The final log is the witness, so no search is needed. It orders a shard's writes, including
 //! those with an unknown outcome, and each read names the log size at which it holds. The history
 //! is linearizable if each result equals that of a sequential replay at its position, and no
 //! position is below one that an operation had returned before this one began.
 
+mod allows;
 mod availability;
 mod hashing;
+mod positions;
 mod reads;
 mod replay;
 mod report;
 mod timeline;
 mod writes;
 
+use std::ops::RangeInclusive;
+
 use freshledger_protocol::{Head, ShardId};
 use rayon::prelude::*;
 
-use self::replay::Replay;
+use self::positions::Positions;
+use self::replay::{Replay, Revision};
 use self::report::Violations;
 pub use self::report::{FaultSummary, Property, Report, ViolationSummary};
 use self::timeline::Timeline;
 use crate::history::{History, Operation, Reply};
+use crate::model::ObjectId;
 
 /// The log of one shard, read after the recording ended.
 #[derive(Debug, Clone, Default)]
@@ -37,7 +43,40 @@ struct Shard<'a> {
     /// The operations on the shard's objects, and those that fetched all heads.
     operations: Vec<&'a Operation>,
     replay: Replay,
+    /// The sizes that clients had received.
     timeline: Timeline,
+    /// The sizes that a majority had applied, according to certificates and position samples.
+    applied_timeline: Timeline,
+}
+
+impl Shard<'_> {
+    /// Returns the times at which `revision` can have been current. A leaf takes effect when a
+    /// majority has applied it.
+    fn compute_lifetime(&self, revision: &Revision) -> RangeInclusive<u64> {
+        let first_size = revision.version.map_or(0, |index| index + 1);
+        let end_ns =
+            revision.next_version.and_then(|it| self.applied_timeline.find_visible_time_ns(it));
+        self.replay.get_earliest_time_ns(first_size)..=end_ns.unwrap_or(u64::MAX)
+    }
+
+    /// Iterates over the revisions of `object`, each with those of `times` at which it can have been
+    /// current. It omits revisions without such a time.
+    fn iter_current_revisions(
+        &self,
+        object: ObjectId,
+        times: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = (Revision, RangeInclusive<u64>)> {
+        let (start_ns, end_ns) = times.into_inner();
+        let size = self.applied_timeline.find_floor(start_ns).size;
+        self.replay
+            .iter_revisions(object, size)
+            .map_while(move |revision| {
+                let (first_ns, last_ns) = self.compute_lifetime(&revision).into_inner();
+                (first_ns <= end_ns)
+                    .then_some((revision, first_ns.max(start_ns)..=last_ns.min(end_ns)))
+            })
+            .filter(|(_, times)| !times.is_empty())
+    }
 }
 
 /// Checks `history`. `fetch_log` is called once for each shard, from several threads.
@@ -51,14 +90,18 @@ pub fn check_history(
         let log = fetch_log(id)?;
         hashing::check_heads(id, &operations, &log, &violations);
         let replay = Replay::new(history, id, &log, &violations)?;
-        let timeline = Timeline::new(id, &operations, &replay);
-        Ok(Shard { id, operations, replay, timeline })
+        let timeline = Timeline::from_operations(id, &operations, &replay);
+        let positions = Positions::new(history, id, &replay.membership_leaves);
+        positions.check_answers(history, &operations, &violations);
+        let applied_timeline = timeline.merge_with(&positions.majority_timeline);
+        Ok(Shard { id, operations, replay, timeline, applied_timeline })
     };
     let shards = group_by_shard(history).into_par_iter().enumerate().map(build_shard);
     let shards = shards.collect::<anyhow::Result<Vec<_>>>()?;
     shards.par_iter().for_each(|shard| {
         writes::check_writes(shard, history.header.window, &violations);
         reads::check_reads(history, shard, &shards, &violations);
+        allows::check_allows(history, shard, &shards, &violations);
     });
     availability::check_failures(history, &violations);
     let no_majority_count = availability::check_majority(history, &violations);
@@ -74,6 +117,8 @@ pub fn check_history(
         failed_count: count_replies(|it| matches!(it, Reply::Failed(_)).into()),
         head_count: count_replies(|it| if let Reply::Heads(heads) = it { heads.len() } else { 0 }),
         no_majority_count,
+        position_sample_count: history.position_samples.len(),
+        signed_head_count: history.signed_heads.len(),
         leaf_count: shards.iter().map(|shard| shard.replay.get_size()).sum(),
         stale_base_count: shards.iter().map(|shard| shard.replay.stale_base_count).sum(),
         state_root_count: shards.iter().filter(|it| it.replay.is_state_root_checked).count(),

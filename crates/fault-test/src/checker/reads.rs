@@ -45,7 +45,7 @@ pub(super) fn check_reads(
                 report_violation(Property::P4, &format!("the state precedes {fresh:?}"));
             }
         }
-        let lifetime = shard.compute_lifetime(revision.version, revision.next_version);
+        let lifetime = shard.compute_lifetime(&revision);
         let context =
             ReadContext { history, shards, operation, object, state: revision.state, lifetime };
         if version != revision.version || !context.is_value_valid(value) {
@@ -53,15 +53,6 @@ pub(super) fn check_reads(
             let property = if is_allowed { Property::P4 } else { Property::Linearizability };
             report_violation(property, &format!("the answer does not follow from {revision:?}"));
         }
-    }
-}
-
-impl Shard<'_> {
-    /// Returns the times at which the revision between two leaves can have been current.
-    fn compute_lifetime(&self, version: Option<u64>, next: Option<u64>) -> RangeInclusive<u64> {
-        let start_ns = self.replay.get_earliest_time_ns(version.map_or(0, |index| index + 1));
-        let end_ns = next.and_then(|index| self.timeline.find_visible_time_ns(index));
-        start_ns..=end_ns.unwrap_or(u64::MAX)
     }
 }
 
@@ -142,10 +133,7 @@ impl ReadContext<'_> {
         let start_ns = self.operation.start_ns.max(*times.start());
         let end_ns = self.operation.end_ns.min(*times.end());
         let shard = &self.shards[self.history.header.compute_shard(object).index()];
-        let revisions =
-            shard.replay.iter_revisions(object, shard.timeline.find_floor(start_ns).size);
-        revisions
-            .take_while(|it| *shard.compute_lifetime(it.version, None).start() <= end_ns)
-            .any(|revision| start_ns <= end_ns && predicate(&revision.state))
+        let mut revisions = shard.iter_current_revisions(object, start_ns..=end_ns);
+        revisions.any(|(revision, _)| predicate(&revision.state))
     }
 }

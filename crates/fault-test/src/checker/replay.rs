@@ -124,6 +124,8 @@ pub(super) struct Replay {
     pub(super) writes: HashMap<u64, LoggedWrite>,
     /// For each leaf, the latest start of an operation that wrote it or an earlier leaf.
     earliest_times_ns: Vec<u64>,
+    /// The epoch and activation leaves, with their indexes.
+    pub(super) membership_leaves: Vec<(u64, LeafContent)>,
     pub(super) stale_base_count: usize,
     pub(super) is_state_root_checked: bool,
 }
@@ -153,6 +155,9 @@ impl Replay {
             let leaf: Leaf =
                 decode(bytes).with_context(|| format!("leaf {index} of shard {shard}"))?;
             replay.earliest_times_ns.push(replay.get_earliest_time_ns(index));
+            if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
+                replay.membership_leaves.push((index, leaf.content.clone()));
+            }
             let LeafContent::Write { write, outcome, previous_leaf_index, .. } = leaf.content
             else {
                 continue;
@@ -222,6 +227,9 @@ impl Replay {
                 && matches!(outcome, STALE_BASE | Outcome::Rejected(Rejection::DocumentDeleted));
             let property = if restores_access { Property::P4 } else { Property::Linearizability };
             violations.add(property, format_args!("expected {expected:?} in {leaf:?}"));
+            if (leaf.outcome, outcome) == (Outcome::Changed, STALE_BASE) {
+                violations.add(Property::R7, format_args!("a late write widens access: {leaf:?}"));
+            }
         }
     }
 

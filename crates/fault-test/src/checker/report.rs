@@ -21,6 +21,17 @@ pub enum Property {
     P4,
     /// Nothing is answered without a majority, and no node sends an invalid proof.
     P5,
+    /// An answer includes every write that a majority had applied before the call began.
+    R1,
+    /// A node that is behind such a write does not answer from its own state.
+    R2,
+    /// No node signs a head below the commit position that it had before the call began.
+    R3,
+    /// An allow rests on records that held at one instant, and on the newest proven document.
+    R4,
+    /// A widening write follows neither a change to its key since its base, nor a narrowing of its
+    /// object that began after its deadline.
+    R7,
     /// Every result equals that of one sequential execution that respects real time.
     Linearizability,
 }
@@ -83,6 +94,10 @@ pub struct Report {
     pub head_count: usize,
     /// Operations that began while their client could reach no majority.
     pub no_majority_count: usize,
+    /// Reports of one node's commit positions.
+    pub position_sample_count: usize,
+    /// Heads that were compared with the commit positions of their signers.
+    pub signed_head_count: usize,
     /// Leaves in the final logs.
     pub leaf_count: u64,
     /// Those of them that hold a write which was rejected as late.
@@ -105,6 +120,8 @@ impl fmt::Display for Report {
             ("  unknown outcomes", self.unknown_count),
             ("  failed without effect", self.failed_count),
             ("begun without a majority", self.no_majority_count),
+            ("position samples", self.position_sample_count),
+            ("heads with known signers", self.signed_head_count),
             ("replayed leaves", self.leaf_count as usize),
             ("  rejected as late", self.stale_base_count),
             ("recomputed log roots", self.head_count),
@@ -123,6 +140,6 @@ impl fmt::Display for Report {
             examples.iter().try_for_each(|example| writeln!(formatter, "  {example}"))?;
         }
         let verdict = if self.violations.is_empty() { "no violation" } else { "FAILED" };
-        write!(formatter, "\nP1 to P5 and linearizability: {verdict}")
+        write!(formatter, "\nP1 to P5, R1 to R4, R7 and linearizability: {verdict}")
     }
 }

@@ -46,17 +46,7 @@ impl Disk {
     /// Copies the data directory. The node must be stopped or paused.
     pub(crate) fn save_backup(&self) -> io::Result<()> {
         fs::remove_dir_all(&self.backup_directory)?;
-        for entry in WalkDir::new(&self.data_directory) {
-            let entry = entry?;
-            let relative_path = entry.path().strip_prefix(&self.data_directory);
-            let copy_path = self.backup_directory.join(relative_path.map_err(io::Error::other)?);
-            if entry.file_type().is_dir() {
-                fs::create_dir(copy_path)?;
-            } else {
-                fs::copy(entry.path(), copy_path)?;
-            }
-        }
-        Ok(())
+        copy_directory(&self.data_directory, &self.backup_directory)
     }
 
     pub(crate) fn apply_damage(&self, damage: Damage, rng: &mut SmallRng) -> io::Result<()> {
@@ -99,6 +89,22 @@ impl Disk {
         }
         Ok(())
     }
+}
+
+/// Copies the tree at `source` to `destination`, which must not exist.
+pub(super) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    for entry in WalkDir::new(source) {
+        let entry = entry?;
+        let relative_path = entry.path().strip_prefix(source);
+        let copy_path = destination.join(relative_path.map_err(io::Error::other)?);
+        if entry.file_type().is_dir() {
+            fs::create_dir(&copy_path)?;
+            fs::set_permissions(copy_path, entry.metadata()?.permissions())?;
+        } else {
+            fs::copy(entry.path(), copy_path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Lists the regular files below `directory`, in a fixed order.

@@ -2,12 +2,14 @@
 
 mod disk_damage;
 mod disk_shim;
+mod duplicate_process;
 mod network;
 mod raw_connection;
 mod tampering;
 
 pub(crate) use disk_damage::{Damage, Disk};
 pub(crate) use disk_shim::{DiskMode, DiskShim};
+pub(crate) use duplicate_process::{DuplicateProcess, InitialState};
 pub(crate) use network::{Link, Network};
 pub(crate) use raw_connection::RawConnection;
 pub(crate) use tampering::{Tampering, TamperingProxy};

@@ -4,6 +4,7 @@
 //! The proxy terminates TLS, because only the handshake tells which peer is connecting.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
@@ -41,6 +42,8 @@ struct Shared {
     identities: RwLock<BTreeMap<NodeId, NodeTls>>,
     faulty_links: watch::Sender<BTreeMap<Direction, Link>>,
     reset: Notify,
+    /// A node whose inbound connections go to another process, and the address of that process.
+    redirect: RwLock<Option<(NodeId, SocketAddr)>>,
 }
 
 pub(crate) struct Network {
@@ -98,6 +101,22 @@ impl Network {
         self.shared.reset.notify_waiters();
     }
 
+    /// Replaces the redirect of one node's inbound connections. A change closes every connection.
+    pub(crate) fn set_redirect(&self, redirect: Option<(NodeId, SocketAddr)>) {
+        if std::mem::replace(&mut *self.shared.redirect.write(), redirect) != redirect {
+            self.reset_connections();
+        }
+    }
+
+    /// Ends the faults of the links whose sender and receiver are both in `nodes`.
+    pub(crate) fn heal_links_among(&self, nodes: &[NodeId]) {
+        self.shared.faulty_links.send_modify(|links| {
+            links.retain(|(sender, receiver), _| {
+                !nodes.contains(sender) || !nodes.contains(receiver)
+            });
+        });
+    }
+
     /// Ends all faults, which delivers the bytes that were blocked or delayed.
     pub(crate) fn heal_links(&self) {
         self.shared.faulty_links.send_modify(BTreeMap::clear);
@@ -111,14 +130,18 @@ impl Shared {
         target: NodeId,
         target_address: String,
     ) -> io::Result<()> {
+        // Created first, so that a reset also closes a connection that is in its handshake.
+        let reset = self.reset.notified();
         let get_identity = |node| self.identities.read()[&node].clone();
         let (source, inbound) = get_identity(target).accept_peer(stream).await?;
+        let redirect = self.redirect.read().filter(|(node, _)| *node == target);
+        let target_address = redirect.map_or(target_address, |(_, address)| address.to_string());
         let outbound = get_identity(source).connect_peer(&target_address, target).await?;
         let (source_reader, source_writer) = split(inbound);
         let (target_reader, target_writer) = split(outbound);
         tokio::select! {
             biased;
-            () = self.reset.notified() => Ok(()),
+            () = reset => Ok(()),
             result = self.relay_bytes((source, target), source_reader, target_writer) => result,
             result = self.relay_bytes((target, source), target_reader, source_writer) => result,
         }

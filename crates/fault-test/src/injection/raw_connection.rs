@@ -1,10 +1,12 @@
 //! A client connection without the client's batching, retries and verification.
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use freshledger_client::ClientParts;
-use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
-use freshledger_protocol::wire::{Hello, WIRE_VERSION};
+use freshledger_protocol::wire::{
+    Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
+};
+use freshledger_protocol::{NodeId, NodeStatus};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf, split};
 use tokio::net::TcpStream;
@@ -26,11 +28,30 @@ impl RawConnection {
         let manifest = parts.heads.manifest();
         let member = manifest.members().find(|member| member.id == node);
         let address = &member.with_context(|| format!("node {node} is not a member"))?.address;
+        Self::connect_to_address(parts, node, address).await
+    }
+
+    /// Like [`Self::connect`], for a process of `node` that listens on `address`.
+    pub(super) async fn connect_to_address(
+        parts: &ClientParts,
+        node: NodeId,
+        address: &str,
+    ) -> anyhow::Result<Self> {
         let stream = TcpStream::connect(address).await?;
-        let stream = ClientTls::new(manifest.root_key()).connect(stream, Some(node)).await?;
+        let stream =
+            ClientTls::new(parts.heads.manifest().root_key()).connect(stream, Some(node)).await?;
         let mut connection = Self::new(stream);
         let hello = Hello { wire_version: WIRE_VERSION, credential: parts.credential.clone() };
         connection.writer.send_message(&hello).await?;
         Ok(connection)
+    }
+
+    /// Requests the node's status under the request id `id`. No other request may be in progress.
+    pub(crate) async fn fetch_status(&mut self, id: u64) -> anyhow::Result<NodeStatus> {
+        self.writer.send_message(&RequestFrame { id, request: Request::GetStatus }).await?;
+        match self.reader.read_message().await? {
+            Some(ResponseFrame { response: Response::Status(status), .. }) => Ok(status),
+            frame => bail!("expected a status, received {frame:?}"),
+        }
     }
 }

@@ -2,19 +2,23 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshledger_client::{ClientParts, SavedHeads, TrustedManifest};
 use freshledger_cluster::ClusterDirectory;
 use freshledger_protocol::wire::{
-    CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
+    CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
+    ResponseFrame,
 };
-use freshledger_protocol::{Manifest, NodeId, Read, ShardId, Signed};
+use freshledger_protocol::{Manifest, NodeId, Read, ShardId, ShardMask, Signed};
 use freshledger_transport::{NodeTls, PrivateKey, TextFile};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::{RawConnection, load_node_tls};
+
+const DELAY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// What the proxy does. An *old* response is the first one that it saw for the same reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -37,6 +41,12 @@ pub(crate) enum Tampering {
     DuplicateRequest,
     /// Keeps requests that hold writes, and does not send them to the node.
     HoldWrites,
+    /// Delays the part of each request that is for `shard`, until the tampering ends.
+    DelayShard {
+        shard: ShardId,
+        /// The number of such parts that pass first.
+        read_index: u8,
+    },
 }
 
 /// For each answered shard, its reads and its number of writes.
@@ -48,6 +58,8 @@ struct State {
     old_responses: HashMap<ResponseKey, CertifiedResponse>,
     held_requests: Vec<RequestFrame>,
     tampered_count: usize,
+    /// The parts of requests that [`Tampering::DelayShard`] let pass, and that have no answer yet.
+    unanswered_shards: ShardMask,
 }
 
 pub(crate) struct TamperingProxy {
@@ -95,6 +107,12 @@ impl TamperingProxy {
         self.state.lock().tampered_count
     }
 
+    /// Returns whether the proxy delays a part of a request, and all other parts are answered.
+    pub(crate) fn has_only_delayed_requests(&self) -> bool {
+        let state = self.state.lock();
+        state.tampered_count > 0 && state.unanswered_shards.is_empty()
+    }
+
     pub(crate) fn take_held_request(&self) -> Option<RequestFrame> {
         self.state.lock().held_requests.pop()
     }
@@ -119,12 +137,22 @@ impl Relay {
         client.reader.read_message::<Hello>().await?;
         let mut node = RawConnection::connect(&self.parts, self.node).await?;
         let mut request_keys = HashMap::new();
+        let mut delayed_frames = Vec::new();
         loop {
             tokio::select! {
+                () = tokio::time::sleep(DELAY_POLL_INTERVAL), if !delayed_frames.is_empty() => {
+                    if self.state.lock().tampering.is_none() {
+                        node.writer.send_message(&delayed_frames.remove(0)).await?;
+                    }
+                }
                 frame = client.reader.read_message::<RequestFrame>() => {
-                    let Some(frame) = frame? else { return Ok(()) };
+                    let Some(mut frame) = frame? else { return Ok(()) };
                     let key = build_key(&frame.request);
-                    let frames = self.state.lock().alter_request(&key, &frame);
+                    let frames = {
+                        let mut state = self.state.lock();
+                        delayed_frames.extend(state.split_delayed_part(&mut frame));
+                        state.alter_request(&key, &frame)
+                    };
                     request_keys.insert(frame.id, key);
                     for frame in frames {
                         node.writer.send_message(&frame).await?;
@@ -156,6 +184,24 @@ fn has_writes(key: &ResponseKey) -> bool {
 }
 
 impl State {
+    /// Removes the part that [`Tampering::DelayShard`] delays from `frame`, and returns it as a
+    /// request with the same id and nonce.
+    fn split_delayed_part(&mut self, frame: &mut RequestFrame) -> Option<RequestFrame> {
+        let Some(Tampering::DelayShard { shard, read_index }) = &mut self.tampering else {
+            return None;
+        };
+        let Request::Certified(request) = &mut frame.request else { return None };
+        let index = request.shards.iter().position(|part| part.shard == *shard)?;
+        if *read_index > 0 {
+            *read_index -= 1;
+            return None;
+        }
+        self.tampered_count += 1;
+        let shards = vec![request.shards.remove(index)];
+        let request = Request::Certified(CertifiedRequest { shards, ..request.clone() });
+        Some(RequestFrame { id: frame.id, request })
+    }
+
     fn alter_request(&mut self, key: &ResponseKey, frame: &RequestFrame) -> Vec<RequestFrame> {
         let frames = match self.tampering {
             Some(Tampering::DuplicateRequest) => {
@@ -164,6 +210,12 @@ impl State {
             Some(Tampering::HoldWrites) if has_writes(key) => {
                 self.held_requests.push(frame.clone());
                 Vec::new()
+            }
+            Some(Tampering::DelayShard { .. }) => {
+                let shards: ShardMask =
+                    build_key(&frame.request).iter().map(|(shard, ..)| *shard).collect();
+                self.unanswered_shards = self.unanswered_shards | shards;
+                return Vec::from_iter((!shards.is_empty()).then(|| frame.clone()));
             }
             _ => return vec![frame.clone()],
         };
@@ -179,12 +231,16 @@ impl State {
         fresh: CertifiedResponse,
     ) -> Option<Response> {
         key.retain(|(shard, ..)| fresh.answers.iter().any(|answer| answer.head.shard == *shard));
+        key.iter().for_each(|(shard, ..)| self.unanswered_shards.remove(*shard));
         let old = self.old_responses.entry(key.clone()).or_insert_with(|| fresh.clone()).clone();
         let mut altered = fresh.clone();
         // A client needs a bare head as its base before it sends a write.
         let is_bare_head = !has_writes(&key) && key.iter().all(|(_, reads, _)| reads.is_empty());
         match self.tampering.filter(|_| !is_bare_head) {
-            None | Some(Tampering::DuplicateRequest | Tampering::HoldWrites) => {
+            None
+            | Some(
+                Tampering::DuplicateRequest | Tampering::HoldWrites | Tampering::DelayShard { .. },
+            ) => {
                 return Some(Response::Certified(fresh));
             }
             Some(Tampering::ReplayResponse) => altered = old,

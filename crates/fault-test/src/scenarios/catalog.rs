@@ -2,7 +2,7 @@
 
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
-use super::{disk, load, mixed, network, process, proxy};
+use super::{check_races, disk, duplicate, freshness, load, mixed, network, process, proxy};
 use crate::injection::{Damage, DiskMode};
 
 /// A fault with its expectations. Each begins on a healthy cluster under load.
@@ -72,6 +72,20 @@ pub enum Scenario {
     ReplaceWithCrash,
     /// Twenty random, overlapping faults and repairs
     Mixed,
+    /// Kill the coordinator of an applied revocation, and read through a node that is cut from the leader
+    UnacknowledgedWrite,
+    /// Leave such a revocation on an idle shard, then kill two of the three nodes that applied it
+    QuietShard,
+    /// Kill two nodes, and read through a third that learns of commits 200 ms late
+    LagWithZoneDown,
+    /// Kill two nodes, and return a third to its memory and disk from before a revocation
+    RolledBackCoordinator,
+    /// Restart a paused leader on another host, then resume its first process
+    DuplicateProcess,
+    /// Delete an account and then grant it access, while one read of its check is delayed
+    DeletionDuringCheck,
+    /// Revoke a grant while one read of a check is delayed
+    RevocationDuringCheck,
 }
 
 impl Scenario {
@@ -115,6 +129,13 @@ impl Scenario {
             Self::ReplaceWithPartition => replace_member(harness, Interruption::Partition),
             Self::ReplaceWithCrash => replace_member(harness, Interruption::Crash),
             Self::Mixed => mixed::mix_faults(harness),
+            Self::UnacknowledgedWrite => freshness::kill_coordinator_before_certificate(harness),
+            Self::QuietShard => freshness::fail_leader_of_quiet_shard(harness),
+            Self::LagWithZoneDown => freshness::delay_replica_with_zone_down(harness),
+            Self::RolledBackCoordinator => duplicate::roll_back_coordinator(harness),
+            Self::DuplicateProcess => duplicate::resume_superseded_process(harness),
+            Self::DeletionDuringCheck => check_races::delete_account_during_check(harness),
+            Self::RevocationDuringCheck => check_races::revoke_during_check(harness),
         }
     }
 }

@@ -20,7 +20,7 @@ use tokio::runtime::Runtime;
 use super::RunOptions;
 use crate::history::{Condition, Effect, Event};
 use crate::injection::{Damage, Disk, DiskMode, DiskShim, Network};
-use crate::workload::{ClientPool, FIRST_RESERVED_TENANT, Recorder, load_client_parts};
+use crate::workload::{ClientPool, FIRST_RESERVED_TENANT, QuietShard, Recorder, load_client_parts};
 
 /// Bounds every wait for progress. Only a defect or a badly overloaded machine reaches it.
 pub(super) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -35,6 +35,7 @@ struct Host {
 }
 
 pub(super) struct Harness {
+    pub(super) program: PathBuf,
     pub(super) options: RunOptions,
     pub(super) rng: SmallRng,
     pub(super) runtime: Runtime,
@@ -47,6 +48,8 @@ pub(super) struct Harness {
     pub(super) next_tenant: u32,
     /// The nodes that were started and not killed since. Any other exit is a failure.
     pub(super) running_nodes: BTreeSet<NodeId>,
+    /// Keeps the random calls away from one shard.
+    pub(super) quiet_shard: Option<QuietShard>,
     hosts: BTreeMap<NodeId, Host>,
     action_log: File,
 }
@@ -68,6 +71,7 @@ impl Harness {
         let history_path = options.output_directory.join(HISTORY_FILE);
         let recorder = Arc::new(Recorder::create(&history_path, parts.heads.manifest())?);
         let mut harness = Self {
+            program: program.to_owned(),
             rng: SmallRng::seed_from_u64(options.seed),
             runtime: Runtime::new()?,
             cluster,
@@ -77,6 +81,7 @@ impl Harness {
             parts,
             next_tenant: FIRST_RESERVED_TENANT,
             running_nodes: BTreeSet::new(),
+            quiet_shard: None,
             hosts: BTreeMap::new(),
             action_log: File::create(options.output_directory.join("actions.log"))?,
             options,
@@ -234,7 +239,9 @@ impl Harness {
     pub(super) fn end_faults(&mut self) -> Result<()> {
         let nodes = self.list_members();
         self.log_action("heal")?;
+        self.network.set_redirect(None);
         self.network.heal_links();
+        self.quiet_shard = None;
         self.set_disk_mode(&nodes, DiskMode::Healthy)?;
         self.resume_nodes(&nodes).context("a node exited by itself")?;
         self.start_nodes(&nodes)

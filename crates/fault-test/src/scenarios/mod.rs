@@ -1,7 +1,10 @@
 //! Runs scenarios on a temporary local cluster under load, and checks the recorded history.
 
 mod catalog;
+mod check_races;
 mod disk;
+mod duplicate;
+mod freshness;
 mod harness;
 mod load;
 mod membership;

@@ -2,21 +2,25 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use freshledger_client::ClientOptions;
 use freshledger_protocol::{NodeId, NodeStatus, ObjectStatus, Role, ShardId};
 
 use super::harness::{Harness, wait_until};
 use crate::history::{Call, ReadValue, Reply};
-use crate::model::{Change, Kind, ObjectId, WriteCall};
+use crate::model::{ANYONE_SLOT, Change, Kind, MEMBER_ROLE, ObjectId, WriteCall};
 use crate::workload::RecordingClient;
 
 /// The slot of the user whose access a scenario grants and revokes.
 pub(super) const USER_SLOT: u8 = 0;
 pub(super) const GRANT: Change = Change::Grant(USER_SLOT, Role::Editor);
+pub(super) const PUBLIC_GRANT: Change = Change::Grant(ANYONE_SLOT, Role::Viewer);
+pub(super) const MEMBERSHIP: Change = Change::Grant(USER_SLOT, MEMBER_ROLE);
 pub(super) const REVOCATION: Change = Change::Revoke(USER_SLOT);
 pub(super) const ALLOWED: ReadValue = ReadValue::Decision(ObjectStatus::Active, Some(Role::Editor));
 pub(super) const DENIED: ReadValue = ReadValue::Decision(ObjectStatus::Active, None);
+/// The timeout of a call that need not be answered.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Harness {
@@ -48,6 +52,33 @@ impl Harness {
         Ok(document)
     }
 
+    /// Like [`Self::create_granted_document`], on a shard without random calls until the faults end.
+    pub(super) fn create_quiet_document(&mut self) -> Result<ObjectId> {
+        let document = self.allocate_document();
+        self.quiet_shard = None;
+        let quiet_shard = self.pool.shard_locks.quiesce_shard(self.compute_shard(document));
+        self.quiet_shard = Some(self.runtime.block_on(quiet_shard));
+        self.write_change(None, document, GRANT)?;
+        Ok(document)
+    }
+
+    /// Returns a certified size of the shard of `object`.
+    pub(super) fn fetch_size(&self, client: &RecordingClient, object: ObjectId) -> Result<u64> {
+        match self.execute_until_answered(client, Call::ReadHeader(object))? {
+            Reply::Read { size, .. } => Ok(size),
+            reply => bail!("the header read of {object:?} gave {reply:?}"),
+        }
+    }
+
+    /// Records one read of `document` through `coordinator`, with its signers. It need not be answered.
+    ///
+    /// It is not a check, which could fail on the account's shard and so hide a stale answer.
+    pub(super) fn probe_coordinator(&self, coordinator: NodeId, document: ObjectId) -> Result<()> {
+        let client = self.create_client(Some(coordinator)).with_timeout(PROBE_TIMEOUT);
+        let reply = self.runtime.block_on(client.execute_only_call(Call::ReadHeader(document)));
+        self.log_action(&format!("read through {coordinator:?}: {reply:?}"))
+    }
+
     /// Returns as soon as `change` is acknowledged through `coordinator`.
     pub(super) fn write_change(
         &self,
@@ -55,10 +86,21 @@ impl Harness {
         document: ObjectId,
         change: Change,
     ) -> Result<()> {
-        let call = Call::Write(WriteCall::new(document, change));
-        let reply = self.execute_until_answered(&self.create_client(coordinator), call)?;
+        self.execute_write(&self.create_client(coordinator), WriteCall::new(document, change))
+    }
+
+    /// Like [`Self::write_change`], with a fixed base, so that no tag is needed to identify the write.
+    pub(super) fn write_untagged_change(&self, object: ObjectId, change: Change) -> Result<()> {
+        let client = self.create_client(None);
+        let base_size = Some(self.fetch_size(&client, object)?);
+        self.execute_write(&client, WriteCall { base_size, ..WriteCall::new(object, change) })
+    }
+
+    fn execute_write(&self, client: &RecordingClient, write: WriteCall) -> Result<()> {
+        let call = Call::Write(write);
+        let reply = self.execute_until_answered(client, call)?;
         // A deletion that is repeated after an unknown outcome is rejected if the first one applied.
-        let is_deletion = change == Change::SetStatus(ObjectStatus::Deleted);
+        let is_deletion = write.changes.0 == Change::SetStatus(ObjectStatus::Deleted);
         ensure!(is_deletion || matches!(reply, Reply::Written { .. }), "{call:?} gave {reply:?}");
         Ok(())
     }
@@ -94,6 +136,27 @@ impl Harness {
     pub(super) fn fetch_status(&self, node: NodeId) -> Option<NodeStatus> {
         let client = self.create_client(None).with_timeout(STATUS_TIMEOUT);
         self.runtime.block_on(client.inner.get_node_status(node)).ok()
+    }
+
+    /// Records the positions of `nodes`, and returns whether all have `size` leaves of the shard of `object`.
+    pub(super) fn is_applied(&self, nodes: &[NodeId], object: ObjectId, size: u64) -> bool {
+        nodes.iter().all(|node| {
+            let status =
+                self.fetch_status(*node).inspect(|status| self.recorder.record_positions(status));
+            status.is_some_and(|status| {
+                status.replicas[self.compute_shard(object).index()].size >= size
+            })
+        })
+    }
+
+    pub(super) fn wait_until_applied(
+        &self,
+        nodes: &[NodeId],
+        object: ObjectId,
+        size: u64,
+    ) -> Result<()> {
+        let event = format!("{nodes:?} have applied size {size}");
+        wait_until(&event, || Ok(self.is_applied(nodes, object, size).then_some(())))
     }
 
     pub(super) fn compute_shard(&self, document: ObjectId) -> ShardId {

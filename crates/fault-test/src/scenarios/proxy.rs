@@ -18,13 +18,13 @@ use crate::workload::RecordingClient;
 const FIRST_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// A proxy, and a client that is pinned to it.
-struct ProxiedClient {
-    proxy: TamperingProxy,
-    client: RecordingClient,
+pub(super) struct ProxiedClient {
+    pub(super) proxy: TamperingProxy,
+    pub(super) client: RecordingClient,
 }
 
 impl ProxiedClient {
-    fn start(harness: &Harness, node: NodeId) -> Result<Self> {
+    pub(super) fn start(harness: &Harness, node: NodeId) -> Result<Self> {
         let proxy = TamperingProxy::start(&harness.cluster, harness.parts.clone(), node);
         let proxy = harness.runtime.block_on(proxy)?;
         let options = ClientOptions { coordinator: Some(node), ..ClientOptions::default() };
@@ -84,10 +84,7 @@ pub(super) fn tamper_with_responses(harness: &mut Harness) -> Result<()> {
 /// A grant times out in the network, and reaches the node after a revocation was acknowledged.
 pub(super) fn delay_grant(harness: &mut Harness) -> Result<()> {
     let (document, nodes) = (harness.allocate_document(), harness.shuffle_members());
-    let proxied = ProxiedClient::start(harness, nodes[0])?;
-    proxied.proxy.set_tampering(Some(Tampering::HoldWrites));
-    proxied.execute_tampered_call(harness, Call::Write(WriteCall::new(document, GRANT)))?;
-    let request = proxied.proxy.take_held_request().context("the proxy holds no request")?;
+    let request = hold_write(harness, nodes[0], WriteCall::new(document, GRANT))?;
     harness.write_change(None, document, REVOCATION)?;
     // The nodes must rebuild their record of the revocation, which changed no state.
     harness.kill_nodes(&nodes)?;
@@ -102,8 +99,20 @@ pub(super) fn delay_grant(harness: &mut Harness) -> Result<()> {
     harness.expect_denial(&nodes, document)
 }
 
+/// Lets `write` time out in a proxy to `node`, and returns its request.
+pub(super) fn hold_write(
+    harness: &Harness,
+    node: NodeId,
+    write: WriteCall,
+) -> Result<RequestFrame> {
+    let proxied = ProxiedClient::start(harness, node)?;
+    proxied.proxy.set_tampering(Some(Tampering::HoldWrites));
+    proxied.execute_tampered_call(harness, Call::Write(write))?;
+    proxied.proxy.take_held_request().context("the proxy holds no request")
+}
+
 /// Sends `request` to `node`, and returns the leaf of its write unless the node refuses.
-async fn deliver_write(
+pub(super) async fn deliver_write(
     harness: &Harness,
     node: NodeId,
     request: &RequestFrame,

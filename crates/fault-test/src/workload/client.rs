@@ -12,6 +12,7 @@ use freshledger_protocol::{NodeId, ObjectStatus, Read, SignedCredential, SignedM
 use freshledger_transport::TextFile;
 
 use super::Recorder;
+use super::signers::list_signed_heads;
 use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply};
 use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
 use crate::namespace::Namespace;
@@ -33,6 +34,7 @@ pub(crate) struct RecordingClient {
     pub(crate) id: u32,
     pub(crate) inner: Client,
     pub(crate) coordinator: Option<NodeId>,
+    timeout: Duration,
     recorder: Arc<Recorder>,
 }
 
@@ -47,17 +49,32 @@ impl RecordingClient {
             id: recorder.allocate_client_id(),
             inner: Client::from_parts(parts, options).expect("the coordinator is a member"),
             coordinator: options.coordinator,
+            timeout: options.timeout,
             recorder: Arc::clone(recorder),
         }
     }
 
     /// Returns a clone whose calls have this `timeout`.
     pub(crate) fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { inner: self.inner.with_timeout(timeout), ..self.clone() }
+        Self { inner: self.inner.with_timeout(timeout), timeout, ..self.clone() }
     }
 
     pub(crate) async fn execute_call(&self, call: Call) -> Reply {
-        let id = self.recorder.allocate_operation_id();
+        self.execute_operation(self.recorder.allocate_operation_id(), call).await
+    }
+
+    /// Executes the only call of a new client, and records the signers of each head that it accepted.
+    pub(crate) async fn execute_only_call(self, call: Call) -> Reply {
+        let (id, old_heads) = (self.recorder.allocate_operation_id(), self.inner.trusted_heads());
+        let reply = self.execute_operation(id, call).await;
+        let new_heads = self.inner.trusted_heads();
+        let mut heads = list_signed_heads(id, &new_heads);
+        heads.retain(|head| new_heads.get_head(head.shard) != old_heads.get_head(head.shard));
+        self.recorder.record_event(Event::SignedHeads(heads));
+        reply
+    }
+
+    async fn execute_operation(&self, id: u64, call: Call) -> Reply {
         let start_ns = self.recorder.read_clock_ns();
         let reply = self.send_call(id, call).await.unwrap_or_else(convert_error);
         self.record_operation(id, start_ns, call, reply.clone());
@@ -75,19 +92,35 @@ impl RecordingClient {
         let restored = self.inner.restore(&working_set).await;
         let calls = checks.iter().map(|&(document, slot)| Call::Check(document, slot));
         let results = restored.checks.into_iter().map(|result| result.map(convert_check));
-        let heads = (Call::FetchHeads, restored.heads.map(convert_heads));
+        let heads_id = self.recorder.allocate_operation_id();
+        let heads = restored.heads.map(|heads| self.record_heads(heads_id, &heads));
+        let calls = calls.map(|call| (self.recorder.allocate_operation_id(), call));
         let mut is_complete = true;
-        for (call, result) in calls.zip(results).chain([heads]) {
+        for ((id, call), result) in
+            calls.zip(results).chain([((heads_id, Call::FetchHeads), heads)])
+        {
             is_complete &= result.is_ok();
-            let id = self.recorder.allocate_operation_id();
             self.record_operation(id, start_ns, call, result.unwrap_or_else(convert_error));
         }
         is_complete
     }
 
+    /// Records the signers of `heads`, which the operation `id` fetched, and returns its reply.
+    fn record_heads(&self, id: u64, heads: &SavedHeads) -> Reply {
+        self.recorder.record_event(Event::SignedHeads(list_signed_heads(id, heads)));
+        Reply::Heads(heads.heads().iter().map(|head| *head.head()).collect())
+    }
+
     fn record_operation(&self, id: u64, start_ns: u64, call: Call, reply: Reply) {
         let Self { id: client_id, coordinator, .. } = *self;
         let end_ns = self.recorder.read_clock_ns();
+        if matches!(reply, Reply::OutcomeUnknown(_)) {
+            // The client started its timeout at an unknown time between `start_ns` and `end_ns`.
+            let timeout_ns = self.timeout.as_nanos() as u64;
+            let is_timed_out = end_ns - start_ns >= timeout_ns;
+            let deadline_ns = if is_timed_out { end_ns } else { end_ns + timeout_ns };
+            self.recorder.record_event(Event::WriteDeadline { operation_id: id, deadline_ns });
+        }
         let operation = Operation { id, client_id, coordinator, start_ns, end_ns, call, reply };
         self.recorder.record_event(Event::Operation(operation));
     }
@@ -118,7 +151,7 @@ impl RecordingClient {
                 let value = ReadValue::Status(read.status());
                 Reply::Read { size: read.size(), version: read.version(), value }
             }
-            Call::FetchHeads => convert_heads(client.fetch_heads().await?),
+            Call::FetchHeads => self.record_heads(id, &client.fetch_heads().await?),
         })
     }
 }
@@ -132,10 +165,6 @@ fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> Write
         (None, Some(version)) => WriteRequest::from(body).if_version(version),
         (None, None) => body.into(),
     }
-}
-
-fn convert_heads(heads: SavedHeads) -> Reply {
-    Reply::Heads(heads.heads().iter().map(|head| *head.head()).collect())
 }
 
 fn convert_check(result: CheckResult) -> Reply {

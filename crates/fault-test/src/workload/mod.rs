@@ -3,7 +3,10 @@
 mod client;
 mod generator;
 mod pool;
+mod quiet_shard;
 mod recorder;
+mod sampler;
+mod signers;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +22,10 @@ pub(crate) use self::client::RecordingClient;
 pub use self::client::load_client_parts;
 pub(crate) use self::generator::FIRST_RESERVED_TENANT;
 pub use self::pool::ClientPool;
+pub(crate) use self::quiet_shard::QuietShard;
 pub use self::recorder::Recorder;
+use self::sampler::PositionSampler;
+use crate::history::Call;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(2);
 /// After a stall of this process, at most this much of the missed load is offered at once.
@@ -74,11 +80,15 @@ async fn offer_load(
     let [mut ticks, mut backup_ticks] = [TICK_INTERVAL, BACKUP_INTERVAL].map(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
     let start = Instant::now();
+    let mut sampler = PositionSampler::default();
     let mut offered_until = Duration::ZERO;
     loop {
         tokio::select! {
             _ = &mut stop_receiver => break,
-            _ = backup_ticks.tick() => pool.save_backup(rng),
+            _ = backup_ticks.tick() => {
+                pool.save_backup(rng);
+                sampler.update_members(&pool.recorder, &pool.build_newest_parts());
+            }
             _ = ticks.tick() => {}
         }
         let now = start.elapsed();
@@ -94,8 +104,13 @@ async fn offer_load(
         for _ in list_due_calls(rates.restore_rate) {
             let (client, checks) =
                 pool.prepare_restore(SmallRng::from_rng(rng), RESTORE_CHECK_COUNT, rng.random());
+            let Some(shard_guards) = pool.shard_locks.try_admit_call(Call::FetchHeads, false)
+            else {
+                continue;
+            };
             tasks.spawn(async move {
                 client.restore_working_set(&checks).await;
+                drop(shard_guards);
             });
         }
         while let Some(result) = tasks.try_join_next() {

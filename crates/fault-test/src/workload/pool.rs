@@ -11,6 +11,7 @@ use rand::seq::IndexedRandom;
 use tokio::sync::Semaphore;
 
 use super::generator::{Generator, build_read_back};
+use super::quiet_shard::ShardLocks;
 use super::{Recorder, RecordingClient};
 use crate::history::{Call, Reply};
 use crate::model::{Kind, ObjectId};
@@ -29,19 +30,21 @@ struct PooledClient {
 /// The clients of one recording.
 #[derive(Debug)]
 pub struct ClientPool {
-    recorder: Arc<Recorder>,
+    pub(super) recorder: Arc<Recorder>,
     parts: ClientParts,
     /// The unpinned clients, then one for each member.
     clients: RwLock<Vec<Arc<PooledClient>>>,
     /// Earlier manifests and heads, oldest first. The first has no heads.
     backups: RwLock<Vec<SavedHeads>>,
+    pub(crate) shard_locks: ShardLocks,
 }
 
 impl ClientPool {
     /// Creates clients of the cluster that `parts` describes.
     pub fn new(recorder: Arc<Recorder>, parts: ClientParts) -> Arc<Self> {
         let backups = RwLock::new(vec![parts.heads.clone()]);
-        let pool = Self { recorder, parts, clients: RwLock::default(), backups };
+        let shard_locks = ShardLocks::new(recorder.header);
+        let pool = Self { recorder, parts, clients: RwLock::default(), backups, shard_locks };
         let heads = &pool.parts.heads;
         let unpinned = (0..UNPINNED_CLIENT_COUNT).map(|_| pool.create_pooled_client(heads, None));
         pool.clients.write().extend(unpinned);
@@ -80,8 +83,16 @@ impl ClientPool {
         backups.push(heads);
     }
 
+    /// Returns the inputs of a client with the newest backup.
+    pub(super) fn build_newest_parts(&self) -> ClientParts {
+        let heads = self.backups.read().last().expect("one backup exists").clone();
+        ClientParts { heads, ..self.parts.clone() }
+    }
+
     async fn execute_on_any_client(&self, call: Call, rng: &mut SmallRng) -> Option<Reply> {
         let pooled = Arc::clone(self.clients.read().choose(rng)?);
+        let _shard_guards =
+            self.shard_locks.try_admit_call(call, pooled.client.coordinator.is_some())?;
         let _permit = pooled.permits.try_acquire().ok()?;
         Some(Box::pin(pooled.client.execute_call(call)).await)
     }

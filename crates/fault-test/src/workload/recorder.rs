@@ -10,10 +10,10 @@ use std::time::{Instant, UNIX_EPOCH};
 
 use anyhow::Context;
 use borsh::BorshSerialize;
-use freshledger_protocol::Manifest;
+use freshledger_protocol::{Manifest, NodeStatus};
 use parking_lot::Mutex;
 
-use crate::history::{Event, FILE_PREFIX, HistoryHeader};
+use crate::history::{Event, FILE_PREFIX, HistoryHeader, PositionSample};
 use crate::namespace::Namespace;
 
 /// Several seconds of full load, so that a slow disk does not delay the clients.
@@ -41,6 +41,7 @@ impl Recorder {
             shard_count: manifest.shard_count,
             window: manifest.window,
         };
+        sender.send(Event::InitialMembers(manifest.members().map(|member| member.id).collect()))?;
         Ok(Self {
             header,
             start: Instant::now(),
@@ -67,6 +68,13 @@ impl Recorder {
     pub(crate) fn record_event(&self, event: Event) {
         // The channel closes only after a write error, which `close_file` returns.
         let _ = self.sender.send(event);
+    }
+
+    /// Records the commit positions in `status`, which a node has just sent.
+    pub(crate) fn record_positions(&self, status: &NodeStatus) {
+        let sizes = status.replicas.iter().map(|replica| (replica.shard, replica.size)).collect();
+        let sample = PositionSample { node: status.node, time_ns: self.read_clock_ns(), sizes };
+        self.record_event(Event::PositionSample(sample));
     }
 
     /// Completes the file. Every operation must have returned.

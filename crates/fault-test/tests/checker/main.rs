@@ -1,10 +1,12 @@
 //! The checker reports each planted defect, and accepts the nearest correct history.
 
+mod allows;
+mod positions;
 mod script;
 
 use std::time::Duration;
 
-use freshledger_fault_test::checker::Property::{Linearizability, P1, P2, P3, P4, P5};
+use freshledger_fault_test::checker::Property::{Linearizability, P1, P2, P3, P4, P5, R4, R7};
 use freshledger_fault_test::history::{Call, Condition, Effect, Failure, Fault, ReadValue, Reply};
 use freshledger_fault_test::model::{
     Change, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall,
@@ -45,7 +47,7 @@ fn stale_read_is_reported_unless_it_is_concurrent() {
     build_granted().add_check(1, Some(0), EDITOR).assert_violations(&[]);
     build_granted().add_check(0, None, None).assert_violations(&[P2]);
     let stale = build_revoked().add_check(1, Some(0), EDITOR);
-    stale.assert_violations(&[P2, P4]);
+    stale.assert_violations(&[P2, P4, R4]);
     stale.set_start(14).assert_violations(&[]);
 }
 
@@ -54,12 +56,15 @@ fn read_below_an_earlier_read_is_reported() {
     let script = build_granted().add_operation(build_write(REVOCATION), UNKNOWN);
     let script = script.append_leaf(1, 1, Outcome::Changed).add_check(1, Some(0), EDITOR);
     script.assert_violations(&[]);
-    script.add_check(2, Some(1), None).add_check(1, Some(0), EDITOR).assert_violations(&[P2, P4]);
+    script
+        .add_check(2, Some(1), None)
+        .add_check(1, Some(0), EDITOR)
+        .assert_violations(&[P2, P4, R4]);
 }
 
 #[test]
 fn wrong_answer_under_a_fresh_head_is_reported() {
-    build_revoked().add_check(2, Some(1), EDITOR).assert_violations(&[P4]);
+    build_revoked().add_check(2, Some(1), EDITOR).assert_violations(&[P4, R4]);
     build_revoked().add_check(2, Some(0), None).assert_violations(&[Linearizability]);
     build_granted().add_check(1, Some(0), None).assert_violations(&[Linearizability]);
     let mut state = ObjectState::default();
@@ -109,7 +114,7 @@ fn fork_and_rollback_are_reported() {
 #[test]
 fn wrong_final_state_root_is_reported() {
     let mut script = build_granted();
-    script.log.head = Some(script.compute_head());
+    script.logs[0].head = Some(script.compute_head());
     script.assert_violations(&[Linearizability]);
 }
 
@@ -119,7 +124,7 @@ fn resurrected_grant_is_reported() {
     let revoked = delayed.clone().add_write(DOCUMENT, REVOCATION);
     revoked.assert_violations(&[]);
     revoked.clone().append_leaf(1, 1, STALE_BASE).assert_violations(&[]);
-    revoked.clone().append_leaf(1, 1, Outcome::Changed).assert_violations(&[P4]);
+    revoked.clone().append_leaf(1, 1, Outcome::Changed).assert_violations(&[P4, R7]);
     // This base is newer than the call's timeout, so the client reissued the write too late.
     revoked.append_leaf(1, 2, Outcome::Changed).assert_violations(&[Linearizability]);
     let deleted = delayed.add_write(DOCUMENT, DELETION);
@@ -168,7 +173,7 @@ fn ignored_if_version_is_reported() {
 #[test]
 fn read_of_a_write_that_has_not_begun_is_reported() {
     let script = Script::new().add_check(1, Some(0), EDITOR).add_write(DOCUMENT, GRANT);
-    script.assert_violations(&[Linearizability]);
+    script.assert_violations(&[R4, Linearizability]);
     script.set_start(4).assert_violations(&[]);
 }
 
@@ -181,7 +186,7 @@ fn stale_membership_and_stale_account_are_reported() {
         let narrowed = member.clone().add_write(object, change);
         narrowed.clone().add_check(3, Some(0), None).assert_violations(&[]);
         let allowed = narrowed.add_check(3, Some(0), EDITOR);
-        allowed.assert_violations(&[P4]);
+        allowed.assert_violations(&[P4, R4]);
         allowed.set_start(24).assert_violations(&[]);
     }
 }
@@ -192,7 +197,7 @@ fn allow_on_states_that_never_held_together_is_reported() {
     let script = script.add_write(DOCUMENT, Change::Revoke(FIRST_GROUP_SLOT));
     let script = script.add_write(GROUP, MEMBERSHIP);
     // The check is concurrent with all three writes, so each state alone is fresh.
-    script.clone().add_check(1, Some(0), EDITOR).set_start(0).assert_violations(&[P4]);
+    script.clone().add_check(1, Some(0), EDITOR).set_start(0).assert_violations(&[P4, R4]);
     script.add_check(1, Some(0), None).set_start(0).assert_violations(&[]);
 }
 
