@@ -85,4 +85,7 @@ define_scenario_tests! {
     superseded_process_and_lagging_peers_certify_nothing: DuplicateProcess,
     delayed_read_never_allows_an_account_deleted_before_its_grant: DeletionDuringCheck,
     check_never_allows_after_it_proved_the_revocation: RevocationDuringCheck,
+    resumed_coordinator_never_makes_a_narrowed_document_public: PausedCoordinator,
+    no_kind_of_expired_widening_follows_a_narrowing: LateWidening,
+    reissued_grant_expires_at_the_deadline_of_its_call: LateReissue,
 }

@@ -8,6 +8,7 @@
 mod allows;
 mod availability;
 mod hashing;
+mod late_writes;
 mod positions;
 mod reads;
 mod replay;
@@ -100,6 +101,7 @@ pub fn check_history(
     let shards = shards.collect::<anyhow::Result<Vec<_>>>()?;
     shards.par_iter().for_each(|shard| {
         writes::check_writes(shard, history.header.window, &violations);
+        late_writes::check_deadlines(history, shard, &violations);
         reads::check_reads(history, shard, &shards, &violations);
         allows::check_allows(history, shard, &shards, &violations);
     });

@@ -45,7 +45,7 @@ pub(crate) enum Tampering {
     DelayShard {
         shard: ShardId,
         /// The number of such parts that pass first.
-        read_index: u8,
+        part_index: u8,
     },
 }
 
@@ -132,6 +132,20 @@ struct Relay {
 }
 
 impl Relay {
+    /// Sends the delayed `frames` to `node` if the tampering has ended.
+    async fn release_frames(
+        &self,
+        frames: &mut Vec<RequestFrame>,
+        node: &mut RawConnection,
+    ) -> anyhow::Result<()> {
+        if self.state.lock().tampering.is_none() {
+            for frame in frames.drain(..) {
+                node.writer.send_message(&frame).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn relay_connection(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
         let mut client = RawConnection::new(self.tls.accept_client(stream).await?);
         client.reader.read_message::<Hello>().await?;
@@ -141,12 +155,11 @@ impl Relay {
         loop {
             tokio::select! {
                 () = tokio::time::sleep(DELAY_POLL_INTERVAL), if !delayed_frames.is_empty() => {
-                    if self.state.lock().tampering.is_none() {
-                        node.writer.send_message(&delayed_frames.remove(0)).await?;
-                    }
+                    self.release_frames(&mut delayed_frames, &mut node).await?;
                 }
                 frame = client.reader.read_message::<RequestFrame>() => {
                     let Some(mut frame) = frame? else { return Ok(()) };
+                    self.release_frames(&mut delayed_frames, &mut node).await?;
                     let key = build_key(&frame.request);
                     let frames = {
                         let mut state = self.state.lock();
@@ -187,13 +200,13 @@ impl State {
     /// Removes the part that [`Tampering::DelayShard`] delays from `frame`, and returns it as a
     /// request with the same id and nonce.
     fn split_delayed_part(&mut self, frame: &mut RequestFrame) -> Option<RequestFrame> {
-        let Some(Tampering::DelayShard { shard, read_index }) = &mut self.tampering else {
+        let Some(Tampering::DelayShard { shard, part_index }) = &mut self.tampering else {
             return None;
         };
         let Request::Certified(request) = &mut frame.request else { return None };
         let index = request.shards.iter().position(|part| part.shard == *shard)?;
-        if *read_index > 0 {
-            *read_index -= 1;
+        if *part_index > 0 {
+            *part_index -= 1;
             return None;
         }
         self.tampered_count += 1;

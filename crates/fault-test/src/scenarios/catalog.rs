@@ -2,7 +2,9 @@
 
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
-use super::{check_races, disk, duplicate, freshness, load, mixed, network, process, proxy};
+use super::{
+    check_races, disk, duplicate, freshness, late_writes, load, mixed, network, process, proxy,
+};
 use crate::injection::{Damage, DiskMode};
 
 /// A fault with its expectations. Each begins on a healthy cluster under load.
@@ -86,6 +88,12 @@ pub enum Scenario {
     DeletionDuringCheck,
     /// Revoke a grant while one read of a check is delayed
     RevocationDuringCheck,
+    /// Resume a coordinator that holds an expired grant, after another key was revoked
+    PausedCoordinator,
+    /// Deliver each kind of expired widening write after a narrowing and a restart
+    LateWidening,
+    /// Deliver a reissued grant just after its deadline and a narrowing
+    LateReissue,
 }
 
 impl Scenario {
@@ -136,6 +144,9 @@ impl Scenario {
             Self::DuplicateProcess => duplicate::resume_superseded_process(harness),
             Self::DeletionDuringCheck => check_races::delete_account_during_check(harness),
             Self::RevocationDuringCheck => check_races::revoke_during_check(harness),
+            Self::PausedCoordinator => late_writes::pause_coordinator_with_grant(harness),
+            Self::LateWidening => late_writes::deliver_widenings_after_restart(harness),
+            Self::LateReissue => late_writes::delay_reissued_grant(harness),
         }
     }
 }

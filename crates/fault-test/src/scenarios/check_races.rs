@@ -57,14 +57,14 @@ pub(super) fn revoke_during_check(harness: &mut Harness) -> Result<()> {
 
 fn run_race(harness: &mut Harness, initial_writes: Writes, racing_writes: Writes) -> Result<()> {
     for delayed_kind in [Document, Account, Group] {
-        for read_index in 0..DELAYED_READ_COUNT {
+        for part_index in 0..DELAYED_READ_COUNT {
             let document = allocate_document_on_separate_shard(harness);
             apply_writes(harness, document, initial_writes)?;
             let shard = harness.compute_shard(document.to_sibling(delayed_kind, 0));
             run_delayed_check(
                 harness,
                 document,
-                Tampering::DelayShard { shard, read_index },
+                Tampering::DelayShard { shard, part_index },
                 racing_writes,
             )?;
         }

@@ -6,6 +6,7 @@ mod disk;
 mod duplicate;
 mod freshness;
 mod harness;
+mod late_writes;
 mod load;
 mod membership;
 mod mixed;

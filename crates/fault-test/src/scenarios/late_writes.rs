@@ -1,0 +1,95 @@
+//! Widening writes that time out, and reach the log after a narrowing of another key of their object.
+
+use anyhow::Result;
+use freshledger_protocol::{NodeId, ObjectStatus, Role};
+
+use super::harness::{Harness, wait_until};
+use super::probes::{GRANT, MEMBERSHIP, PROBE_TIMEOUT, PUBLIC_GRANT, REVOCATION, USER_SLOT};
+use super::proxy::{ProxiedClient, deliver_write, hold_write};
+use crate::history::{Call, Reply};
+use crate::injection::Tampering;
+use crate::model::{Change, Kind, MEMBER_ROLE, ObjectId, WriteCall};
+use crate::workload::RecordingClient;
+
+const OTHER_SLOT: u8 = USER_SLOT + 1;
+
+/// A grant to `anyone` times out in the socket of a paused coordinator. The owner lists the ACL and
+/// revokes its only entry. Then the coordinator resumes.
+pub(super) fn pause_coordinator_with_grant(harness: &mut Harness) -> Result<()> {
+    let (document, nodes, client) =
+        wait_until("a grant has an unknown outcome", || send_grant_to_paused_node(harness))?;
+    harness.execute_until_answered(&harness.create_client(Some(nodes[0])), Call::List(document))?;
+    harness.write_change(Some(nodes[0]), document, REVOCATION)?;
+    harness.resume_nodes(&nodes[4..])?;
+    // This write follows the grant on the same connection.
+    harness.execute_until_answered(&client, Call::Write(WriteCall::new(document, REVOCATION)))?;
+    harness.expect_denial(&nodes, document)
+}
+
+/// Pauses the last of the returned nodes, and sends it the grant through the returned client.
+/// Returns `None`, with the node resumed, if the call failed before it sent the grant.
+fn send_grant_to_paused_node(
+    harness: &mut Harness,
+) -> Result<Option<(ObjectId, Vec<NodeId>, RecordingClient)>> {
+    let document = harness.create_granted_document()?;
+    let nodes = harness.list_members_from_leader(document)?;
+    let client = harness.create_client(Some(nodes[4]));
+    harness.fetch_size(&client, document)?;
+    harness.pause_nodes(&nodes[4..])?;
+    let call = Call::Write(WriteCall::new(document, PUBLIC_GRANT));
+    let reply = harness.runtime.block_on(client.with_timeout(PROBE_TIMEOUT).execute_call(call));
+    if matches!(reply, Reply::OutcomeUnknown(_)) {
+        return Ok(Some((document, nodes, client)));
+    }
+    harness.resume_nodes(&nodes[4..]).map(|()| None)
+}
+
+/// A proxy holds each kind of widening write across a narrowing and a restart of all nodes.
+pub(super) fn deliver_widenings_after_restart(harness: &mut Harness) -> Result<()> {
+    let [trash, untrash] = [ObjectStatus::Trashed, ObjectStatus::Active].map(Change::SetStatus);
+    let nodes = harness.shuffle_members();
+    let mut requests = Vec::new();
+    for (kind, initial_change, widening, narrowing) in [
+        (Kind::Document, GRANT, PUBLIC_GRANT, REVOCATION),
+        (Kind::Document, GRANT, PUBLIC_GRANT, trash),
+        (Kind::Document, GRANT, PUBLIC_GRANT, Change::Grant(USER_SLOT, Role::Viewer)),
+        (Kind::Document, GRANT, Change::Grant(USER_SLOT, Role::Owner), Change::Revoke(OTHER_SLOT)),
+        (Kind::Document, trash, untrash, REVOCATION),
+        (Kind::Group, MEMBERSHIP, Change::Grant(OTHER_SLOT, MEMBER_ROLE), REVOCATION),
+    ] {
+        let object = harness.allocate_document().to_sibling(kind, 0);
+        harness.write_change(None, object, initial_change)?;
+        requests.push(hold_write(harness, nodes[0], WriteCall::new(object, widening))?);
+        // A tag is a revocation, so it would hide a node that overlooks the other narrowings.
+        harness.write_untagged_change(object, narrowing)?;
+    }
+    harness.kill_nodes(&nodes)?;
+    harness.heal_cluster()?;
+    // The checker compares the outcome in each leaf with R7.
+    requests.iter().try_for_each(|request| {
+        let deliver_request =
+            || harness.runtime.block_on(deliver_write(harness, nodes[0], request));
+        wait_until("the late write reaches the log", deliver_request).map(drop)
+    })
+}
+
+/// A grant is rejected and reissued with an expiry. A proxy delays that second copy until just after
+/// a narrowing that began at the call's deadline.
+pub(super) fn delay_reissued_grant(harness: &mut Harness) -> Result<()> {
+    let (document, nodes) = (harness.create_granted_document()?, harness.shuffle_members());
+    let ProxiedClient { proxy, client } = ProxiedClient::start(harness, nodes[0])?;
+    // The client reuses this size as the base of the first copy, which the revocation makes stale.
+    harness.fetch_size(&client, document)?;
+    harness.write_change(None, document, Change::Revoke(OTHER_SLOT))?;
+    let shard = harness.compute_shard(document);
+    proxy.set_tampering(Some(Tampering::DelayShard { shard, part_index: 1 }));
+    let call = Call::Write(WriteCall::new(document, PUBLIC_GRANT));
+    let reply = harness.runtime.block_on(client.with_timeout(PROBE_TIMEOUT).execute_call(call));
+    harness.write_change(None, document, REVOCATION)?;
+    proxy.set_tampering(None);
+    harness.log_action(&format!("release the reissued grant after {reply:?}"))?;
+    // This write follows the grant on the same connection.
+    harness
+        .execute_until_answered(&client, Call::Write(WriteCall::new(document, REVOCATION)))
+        .map(drop)
+}
