@@ -63,6 +63,8 @@ define_variants! {
     WritesNeverExpire,
     /// A node that sees a higher incarnation of itself does not repeat gate 1.
     IgnoreHigherOwnIncarnation,
+    /// A disk that is provably old does not count as damaged.
+    IgnoreRollbackEvidence,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

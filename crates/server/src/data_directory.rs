@@ -11,7 +11,7 @@ use freshledger_replica::Mark;
 use freshledger_replica::consensus::{WalReplay, format_record};
 use freshledger_storage::StorageError;
 use freshledger_storage::file::sync_parent_directory;
-use freshledger_storage::mark::MarkFile;
+use freshledger_storage::mark::{DiskEvidence, MarkFile};
 use freshledger_storage::wal::{self, Wal};
 
 use crate::context::NodeContext;
@@ -80,14 +80,24 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
     replay
         .check_owner(cluster_id, config.id)
         .map_err(|error| build_directory_error(config, error))?;
-    let (mark_file, mark) =
+    let (mark_file, evidence) =
         MarkFile::open(&config.runtime_directory, &cluster_id.0, config.id.0.into(), |position| {
             contents.contains(position)
         })?;
-    let mark = mark.map(|mark| Mark {
-        incarnation: mark.incarnation,
-        passed_shards: ShardMask(mark.passed_shard_mask),
-    });
+    let mark = match evidence {
+        DiskEvidence::Unknown => None,
+        DiskEvidence::Current(mark) => Some(Mark {
+            incarnation: mark.incarnation,
+            passed_shards: ShardMask(mark.passed_shard_mask),
+        }),
+        DiskEvidence::RolledBack => {
+            tracing::error!(
+                "the runtime mark proves that data_directory is old; it counts as damaged"
+            );
+            replay.record_rollback();
+            None
+        }
+    };
     Ok(RecoveredWal { wal, replay, mark_file, mark })
 }
 

@@ -65,6 +65,9 @@ enum Command {
         /// The number of acknowledgements that may be in transit at a time
         #[arg(long, default_value_t = 0)]
         delayed: usize,
+        /// Makes every disk loss known to its node, and allows any number of bad disks
+        #[arg(long)]
+        detected: bool,
         /// Removes one rule from the model
         #[arg(long)]
         without: Option<RecoveryRule>,
@@ -103,10 +106,11 @@ fn main() -> ExitCode {
             result.is_ok()
         }
         Command::Model { writes } => check_model(&arguments, writes),
-        Command::RecoveryModel { faults, delayed, without } => {
+        Command::RecoveryModel { faults, delayed, detected, without } => {
             let model = RecoveryModel {
                 fault_count_max: faults,
                 delayed_count_max: delayed,
+                is_loss_detected: detected,
                 broken_rule: without,
             };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))

@@ -2,6 +2,7 @@
 //!
 //! A leader collects acknowledgements of one entry, while nodes reboot or lose their disks without
 //! knowing it. Once the entry is committed, no quorum that could elect a leader may lack it.
+//! If every loss is detected instead, that holds for any number of bad disks.
 //!
 //! - An incarnation is its rank among all that its node ever took. A new one may get any rank above
 //!   the one that the node knows, which covers every counter and suffix.
@@ -42,6 +43,8 @@ pub enum RecoveryRule {
     CountOnlyPassedPeers,
     /// A node passes gate 1 only once its log has reached the target.
     ReachTarget,
+    /// Case c needs three disks that are not known to be damaged.
+    CountDamagedDisks,
 }
 
 /// The parameters of the model.
@@ -51,6 +54,8 @@ pub struct RecoveryModel {
     pub fault_count_max: u8,
     /// The number of acknowledgements that may be in transit at a time. Others arrive immediately.
     pub delayed_count_max: usize,
+    /// Whether a node knows of each loss of its disk. Any number of disks may then be bad.
+    pub is_loss_detected: bool,
     /// The rule to break, if any.
     pub broken_rule: Option<RecoveryRule>,
 }
@@ -74,8 +79,8 @@ struct Node {
     /// The highest rank of this node's incarnations, including those that it has forgotten.
     rank_max: u8,
     vector: Vector,
-    /// The phase that each peer reported for the current nonce.
-    answers: [Option<Phase>; CELL_SIZE],
+    /// What each peer reported for the current nonce.
+    answers: [Option<Answer>; CELL_SIZE],
     is_entry_reported: bool,
     delayed_acknowledgement: Option<Vector>,
 }
@@ -85,6 +90,13 @@ enum Phase {
     Waiting,
     Recovering,
     #[default]
+    Passed,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Answer {
+    Damaged,
+    Unproven,
     Passed,
 }
 
@@ -152,6 +164,10 @@ impl State {
     /// Returns whether every node has passed gate 1, and no peer would drop its frames.
     pub fn has_converged(&self) -> bool {
         self.nodes.iter().all(|it| it.phase == Phase::Passed && it.vector == self.nodes[0].vector)
+    }
+
+    fn exceeds_fault_model(&self) -> bool {
+        self.count_nodes(|node| node.is_disk_bad) > CELL_SIZE - QUORUM
     }
 
     fn count_nodes(&self, predicate: fn(&Node) -> bool) -> usize {
@@ -261,10 +277,22 @@ impl RecoveryModel {
 
     fn has_enough_answers(&self, node: &Node) -> bool {
         let answers = node.answers.iter().flatten();
-        let is_counted = |phase: &&Phase| {
-            **phase == Phase::Passed || !self.has_rule(RecoveryRule::CountOnlyPassedPeers)
+        let is_counted = |answer: &&Answer| {
+            **answer == Answer::Passed || !self.has_rule(RecoveryRule::CountOnlyPassedPeers)
         };
-        answers.clone().filter(is_counted).count() >= QUORUM || answers.count() == CELL_SIZE - 1
+        let all_answers = answers.clone().copied().chain([self.build_answer(node)]);
+        let damaged_count = all_answers.filter(|answer| *answer == Answer::Damaged).count();
+        answers.clone().filter(is_counted).count() >= QUORUM
+            || answers.count() == CELL_SIZE - 1
+                && (damaged_count < QUORUM || !self.has_rule(RecoveryRule::CountDamagedDisks))
+    }
+
+    fn build_answer(&self, node: &Node) -> Answer {
+        match node.phase {
+            Phase::Passed => Answer::Passed,
+            _ if node.is_disk_bad && self.is_loss_detected => Answer::Damaged,
+            _ => Answer::Unproven,
+        }
     }
 
     fn take_incarnation(
@@ -286,7 +314,7 @@ impl RecoveryModel {
         state.fault_count += u8::from(is_fault);
         if rank <= known_rank
             || state.fault_count > self.fault_count_max
-            || state.count_nodes(|node| node.is_disk_bad) > CELL_SIZE - QUORUM
+            || state.exceeds_fault_model() && !self.is_loss_detected
             || !(is_fault || self.has_rule(RecoveryRule::ExceedOwnIncarnation))
         {
             return None;
@@ -348,8 +376,7 @@ impl RecoveryModel {
         let node = &mut state.nodes[index];
         // A newer incarnation in the answer's own vector has already replaced the nonce.
         if node.vector == request_vector || !self.has_rule(RecoveryRule::DiscardAnswers) {
-            let has_passed = report.phase == Phase::Passed;
-            node.answers[peer] = Some(if has_passed { Phase::Passed } else { Phase::Waiting });
+            node.answers[peer] = Some(self.build_answer(&report));
             node.is_entry_reported |= report.has_entry && !node.has_entry;
         }
         Some(())
@@ -421,7 +448,7 @@ impl Model for RecoveryModel {
         vec![
             Property::always(DURABILITY, |_, state: &State| state.is_durable()),
             Property::always(CONVERGENCE, |model: &Self, state: &State| {
-                state.has_converged() || !model.is_quiescent(state)
+                state.has_converged() || state.exceeds_fault_model() || !model.is_quiescent(state)
             }),
             Property::sometimes(REACHABILITY, |model: &Self, state: &State| {
                 state.is_committed

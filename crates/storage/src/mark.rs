@@ -5,6 +5,10 @@
 //! file after each fsync, before it sends any message that depends on that fsync. If the mark is
 //! from this boot and the WAL contains that position, the disk holds everything that the node has
 //! ever acknowledged.
+//!
+//! The mark also holds the position of the last sync at which a shard had passed gate 1. A WAL that
+//! lacks both positions is provably old. Only the second counts as that proof, because a process
+//! that merely waited on a wrong or unmounted volume says nothing about the right one.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
@@ -17,7 +21,8 @@ use crate::error::WithPath;
 use crate::file::{FileFormat, open_for_writing, remove_file_if_present};
 use crate::wal::WalPosition;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"FLDGMARK", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: *b"FLDGMARK", version: 2 };
+const FORMAT_V1: FileFormat = FileFormat { version: 1, ..FORMAT };
 const FILE_NAME: &str = "mark";
 const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 
@@ -39,25 +44,50 @@ struct Identity {
     boot_id: String,
 }
 
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Record<I> {
+    identity: I,
+    mark: Mark,
+    last_passed_position: Option<WalPosition>,
+}
+
+impl Mark {
+    fn get_passed_position(&self) -> Option<WalPosition> {
+        (self.passed_shard_mask != 0).then_some(self.wal_position)
+    }
+}
+
+/// What the previous process's mark proves about a disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskEvidence {
+    /// Nothing, as after a reboot.
+    Unknown,
+    /// The disk is current.
+    Current(Mark),
+    /// The disk lacks records that the node may have acknowledged.
+    RolledBack,
+}
+
 /// The file that holds a node's runtime mark.
 #[derive(Debug)]
 pub struct MarkFile {
     path: PathBuf,
     /// `None` if the directory cannot hold a valid mark.
     output: Option<(File, Identity)>,
+    last_passed_position: Option<WalPosition>,
 }
 
 impl MarkFile {
     /// Opens the mark in `runtime_directory`, which is created if necessary.
     ///
-    /// Returns the previous process's mark only if it proves the disk current: it is intact, names
-    /// this cluster, node and boot, and `wal_contains` its position. Any other mark is deleted.
+    /// Only an intact mark of this cluster, node and boot is evidence. It stays in place until the
+    /// next [`Self::write`], so the caller must record a rollback in the WAL before that.
     pub fn open(
         runtime_directory: &Path,
         cluster_id: &[u8],
         node_id: u64,
-        wal_contains: impl FnOnce(&WalPosition) -> bool,
-    ) -> Result<(Self, Option<Mark>), StorageError> {
+        wal_contains: impl Fn(&WalPosition) -> bool,
+    ) -> Result<(Self, DiskEvidence), StorageError> {
         DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -72,19 +102,27 @@ impl MarkFile {
             );
             // This process will not update an existing mark, so it must not become valid again.
             remove_file_if_present(&path)?;
-            return Ok((Self { path, output: None }, None));
+            return Ok((
+                Self { path, output: None, last_passed_position: None },
+                DiskEvidence::Unknown,
+            ));
         }
         let boot_id = fs::read_to_string(BOOT_ID_PATH).with_path(Path::new(BOOT_ID_PATH))?;
         let identity = Identity { cluster_id: cluster_id.to_vec(), node_id, boot_id };
-        let stored = FORMAT.read_record::<(Identity, Mark)>(&path).ok().flatten();
-        let mark = stored
-            .filter(|(owner, mark)| *owner == identity && wal_contains(&mark.wal_position))
-            .map(|(_, mark)| mark);
-        if mark.is_none() {
+        let stored = read_record(&path).filter(|record| record.identity == identity);
+        if stored.is_none() {
             remove_file_if_present(&path)?;
         }
+        let last_passed_position = stored.as_ref().and_then(|record| record.last_passed_position);
+        let evidence = match (stored, last_passed_position) {
+            (Some(Record { mark, .. }), _) if wal_contains(&mark.wal_position) => {
+                DiskEvidence::Current(mark)
+            }
+            (_, Some(position)) if !wal_contains(&position) => DiskEvidence::RolledBack,
+            _ => DiskEvidence::Unknown,
+        };
         let output = Some((open_for_writing(&path)?, identity));
-        Ok((Self { path, output }, mark))
+        Ok((Self { path, output, last_passed_position }, evidence))
     }
 
     /// Replaces the mark with one system call. The node must stop if this fails.
@@ -93,13 +131,24 @@ impl MarkFile {
     /// new one. A partial write would fail the checksum and count as no mark.
     pub fn write(&mut self, mark: &Mark) -> Result<(), StorageError> {
         let Some((file, identity)) = &self.output else { return Ok(()) };
-        file.write_all_at(&FORMAT.encode_record(&(identity, mark)), 0).with_path(&self.path)
+        self.last_passed_position = mark.get_passed_position().or(self.last_passed_position);
+        let record =
+            Record { identity, mark: *mark, last_passed_position: self.last_passed_position };
+        // A record is never shorter than the one that it overwrites.
+        file.write_all_at(&FORMAT.encode_record(&record), 0).with_path(&self.path)
     }
 
     /// Returns whether the directory can hold a valid mark. If not, [`Self::write`] does nothing.
     pub fn is_enabled(&self) -> bool {
         self.output.is_some()
     }
+}
+
+fn read_record(path: &Path) -> Option<Record<Identity>> {
+    FORMAT.read_record(path).unwrap_or_else(|_| {
+        let (identity, mark): (_, Mark) = FORMAT_V1.read_record(path).ok()??;
+        Some(Record { identity, mark, last_passed_position: mark.get_passed_position() })
+    })
 }
 
 /// `/dev/shm` is world-writable, so another user could have created the directory and a mark.
@@ -125,6 +174,7 @@ fn is_memory_backed(_directory: &Path) -> bool {
 mod tests {
     use std::os::unix::fs::PermissionsExt;
 
+    use super::DiskEvidence::*;
     use super::*;
 
     const MARK: Mark = Mark {
@@ -136,13 +186,13 @@ mod tests {
     fn create_mark() -> tempfile::TempDir {
         let directory = tempfile::tempdir_in("/dev/shm").unwrap();
         let (mut file, mark) = MarkFile::open(directory.path(), b"cluster", 1, |_| true).unwrap();
-        assert_eq!(mark, None);
+        assert_eq!(mark, Unknown);
         file.write(&Mark { incarnation: 2, ..MARK }).unwrap();
         file.write(&MARK).unwrap();
         directory
     }
 
-    fn read_mark(directory: &Path) -> Option<Mark> {
+    fn read_mark(directory: &Path) -> DiskEvidence {
         MarkFile::open(directory, b"cluster", 1, |position| *position == MARK.wal_position)
             .unwrap()
             .1
@@ -151,20 +201,55 @@ mod tests {
     #[test]
     fn latest_mark_survives_repeated_restarts() {
         let directory = create_mark();
-        assert_eq!(read_mark(directory.path()), Some(MARK));
-        assert_eq!(read_mark(directory.path()), Some(MARK));
+        assert_eq!(read_mark(directory.path()), Current(MARK));
+        assert_eq!(read_mark(directory.path()), Current(MARK));
     }
 
     #[test]
-    fn mismatch_of_cluster_node_or_wal_deletes_the_mark() {
-        for (cluster_id, node_id, is_in_wal) in
-            [(b"another", 1, true), (b"cluster", 2, true), (b"cluster", 1, false)]
-        {
+    fn mismatch_of_cluster_or_node_deletes_the_mark() {
+        for (cluster_id, node_id) in [(b"another", 1), (b"cluster", 2)] {
             let directory = create_mark();
-            let opened = MarkFile::open(directory.path(), cluster_id, node_id, |_| is_in_wal);
-            assert_eq!(opened.unwrap().1, None);
-            assert_eq!(read_mark(directory.path()), None);
+            let opened = MarkFile::open(directory.path(), cluster_id, node_id, |_| true);
+            assert_eq!(opened.unwrap().1, Unknown);
+            assert_eq!(read_mark(directory.path()), Unknown);
         }
+    }
+
+    const WAITING_MARK: Mark = Mark {
+        incarnation: 4,
+        passed_shard_mask: 0,
+        wal_position: WalPosition { sequence: 2, chain: [5; 32] },
+    };
+
+    fn open_with_another_wal(directory: &Path) -> (MarkFile, DiskEvidence) {
+        MarkFile::open(directory, b"cluster", 1, |_| false).unwrap()
+    }
+
+    #[test]
+    fn proof_of_a_rollback_survives_a_crash_and_a_second_restore() {
+        let directory = create_mark();
+        assert_eq!(open_with_another_wal(directory.path()).1, RolledBack);
+        let (mut file, evidence) = open_with_another_wal(directory.path());
+        assert_eq!(evidence, RolledBack);
+        file.write(&WAITING_MARK).unwrap();
+        assert_eq!(open_with_another_wal(directory.path()).1, RolledBack);
+    }
+
+    #[test]
+    fn process_that_waited_on_a_wrong_volume_does_not_prove_the_right_one_old() {
+        for directory in [create_mark(), tempfile::tempdir_in("/dev/shm").unwrap()] {
+            open_with_another_wal(directory.path()).0.write(&WAITING_MARK).unwrap();
+            assert_eq!(read_mark(directory.path()), Unknown);
+        }
+    }
+
+    #[test]
+    fn mark_of_version_1_proves_a_disk_current_or_old() {
+        let directory = create_mark();
+        let path = directory.path().join(FILE_NAME);
+        FORMAT_V1.write_record(&path, &(read_record(&path).unwrap().identity, MARK)).unwrap();
+        assert_eq!(open_with_another_wal(directory.path()).1, RolledBack);
+        assert_eq!(read_mark(directory.path()), Current(MARK));
     }
 
     #[test]
@@ -172,8 +257,8 @@ mod tests {
         let directory = create_mark();
         let identity =
             Identity { cluster_id: b"cluster".to_vec(), node_id: 1, boot_id: "previous".into() };
-        FORMAT.write_record(&directory.path().join(FILE_NAME), &(identity, MARK)).unwrap();
-        assert_eq!(read_mark(directory.path()), None);
+        FORMAT_V1.write_record(&directory.path().join(FILE_NAME), &(identity, MARK)).unwrap();
+        assert_eq!(read_mark(directory.path()), Unknown);
     }
 
     #[test]
@@ -181,7 +266,7 @@ mod tests {
         let directory = create_mark();
         for mode in [0o777, 0o700] {
             fs::set_permissions(directory.path(), fs::Permissions::from_mode(mode)).unwrap();
-            assert_eq!(read_mark(directory.path()), None);
+            assert_eq!(read_mark(directory.path()), Unknown);
         }
     }
 
@@ -191,6 +276,6 @@ mod tests {
         // /var/tmp survives a reboot, so it is not memory-backed.
         let directory = tempfile::tempdir_in("/var/tmp").unwrap();
         fs::copy(source.path().join(FILE_NAME), directory.path().join(FILE_NAME)).unwrap();
-        assert_eq!(read_mark(directory.path()), None);
+        assert_eq!(read_mark(directory.path()), Unknown);
     }
 }

@@ -188,7 +188,7 @@ fn audit_exposes_a_quorum_that_certifies_a_wrong_state_or_outcome() {
 
 /// Stops the cluster, calls `copy` with each data directory and its backup, and starts it again.
 fn copy_data_directories(cluster: &TestCluster, copy: fn(PathBuf, PathBuf)) {
-    cluster.stop_all_nodes().unwrap();
+    cluster.simulate_power_loss();
     for node in (1..=5).map(NodeId) {
         copy(get_data_directory(cluster, node), cluster.path().join(format!("backup-{node}")));
     }

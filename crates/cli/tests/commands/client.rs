@@ -188,7 +188,7 @@ fn rollback_of_every_disk_is_detected_and_leaves_evidence() {
     crate::support::copy_directory(&nodes, &backup);
     cluster.start_stopped_nodes().unwrap();
     cluster.run_successfully("delete plan");
-    cluster.stop_all_nodes().unwrap();
+    cluster.simulate_power_loss();
     fs::remove_dir_all(&nodes).and_then(|()| fs::rename(&backup, &nodes)).unwrap();
     cluster.start_stopped_nodes().unwrap();
 

@@ -15,6 +15,7 @@ mod proxy;
 mod raw_connection;
 mod reconcile;
 mod replace;
+mod rollback;
 mod storage;
 mod stored_formats;
 mod support;

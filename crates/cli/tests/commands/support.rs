@@ -166,6 +166,15 @@ impl TestCluster {
         });
     }
 
+    /// Kills all nodes and removes their runtime directories.
+    pub(crate) fn simulate_power_loss(&self) {
+        let nodes = self.list_node_ids().unwrap();
+        self.kill_nodes(&nodes).unwrap();
+        for node in nodes {
+            fs::remove_dir_all(self.load_node_config(node).unwrap().runtime_directory).unwrap();
+        }
+    }
+
     pub(crate) fn read_status(&self) -> Value {
         self.run_command("cluster status --dir . --json").expect_json(0)
     }

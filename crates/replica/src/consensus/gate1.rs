@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::{NodeId, ReplicaState};
+use freshledger_protocol::{NodeId, ReplicaState, ShardMask};
 use rand::RngExt;
 
 use super::Consensus;
@@ -45,6 +45,9 @@ impl Consensus {
             if self.is_peer(node) {
                 self.handle_newer_incarnation(node, incarnation);
             } else if node == own_id && !BrokenVariant::IgnoreHigherOwnIncarnation.is_enabled() {
+                // An incarnation is durable before any frame names it, so a disk has lost this one.
+                // That loss is already repaired for a shard that has passed gate 1.
+                self.record_rollback(self.unproven_shards, "a peer knows a newer incarnation");
                 self.start_incarnation(incarnation);
             }
         }
@@ -55,7 +58,32 @@ impl Consensus {
         if !is_admitted && !frame.messages.is_empty() {
             self.context.outbox.send_vector(from);
         }
+        if is_admitted && self.proves_lost_entries(frame) {
+            self.record_rollback(self.context.cell.shards, "the log lacks an acknowledged entry");
+            self.start_incarnation(self.get_incarnation());
+            return false;
+        }
         is_admitted || BrokenVariant::NoIncarnationVector.is_enabled()
+    }
+
+    /// Returns whether a leader holds this incarnation's acknowledgement of an entry that the node
+    /// lacks. That takes a restore of the runtime mark or of memory together with the disk.
+    fn proves_lost_entries(&self, frame: &Frame) -> bool {
+        !BrokenVariant::IgnoreRollbackEvidence.is_enabled()
+            && frame.messages.iter().any(|message| {
+                matches!(message, PeerMessage::Raft(shard, message)
+                    if self.replicas.get(*shard).lacks_acknowledged_entry(message))
+            })
+    }
+
+    /// Counts `shards` as damaged until they pass gate 1.
+    fn record_rollback(&mut self, shards: ShardMask, evidence: &str) {
+        let new_shards = shards - self.node_state.damaged_shards;
+        if !new_shards.is_empty() && !BrokenVariant::IgnoreRollbackEvidence.is_enabled() {
+            tracing::error!(evidence, "the data directory is old; it counts as damaged");
+            self.node_state.damaged_shards = self.node_state.damaged_shards | new_shards;
+            self.is_node_state_dirty = true;
+        }
     }
 
     fn handle_newer_incarnation(&mut self, peer: NodeId, incarnation: Incarnation) {

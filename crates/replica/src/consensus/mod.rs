@@ -63,6 +63,8 @@ pub struct Consensus {
     incarnation_sequence: u64,
     /// The shards that the newest mark covers.
     passed_shards: ShardMask,
+    /// The shards that have never passed gate 1 in this process.
+    unproven_shards: ShardMask,
     /// The shards for which the operator's voucher is still unused.
     vouched_shards: ShardMask,
     recovery: Option<RecoveryRound>,
@@ -260,6 +262,7 @@ impl Consensus {
         }
         if passed_shards != self.passed_shards {
             self.passed_shards = passed_shards;
+            self.unproven_shards = self.unproven_shards - passed_shards;
             self.vouched_shards = self.vouched_shards - passed_shards;
             self.node_state.damaged_shards = self.node_state.damaged_shards - passed_shards;
             self.is_node_state_dirty = true;

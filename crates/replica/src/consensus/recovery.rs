@@ -129,8 +129,11 @@ impl RecoveryRound {
         let is_case_b = passed_count >= QUORUM;
         let is_case_c = is_complete && damaged_count < QUORUM;
         // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
-        let is_case_d = is_vouched
-            && (report_count - damaged_count >= QUORUM || is_complete && damaged_count < CELL_SIZE);
+        let has_ledger = self
+            .list_reports(shard, voters)
+            .any(|(_, report)| !report.is_damaged || report.last.index > 0);
+        let is_case_d =
+            is_vouched && (report_count - damaged_count >= QUORUM || is_complete && has_ledger);
         is_case_b || is_case_c || is_case_d
     }
 

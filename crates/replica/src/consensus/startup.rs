@@ -137,7 +137,8 @@ impl Consensus {
         let manifest_version = startup.select_manifest()?;
         let context = startup.build_context()?;
         let shards = context.cell.shards;
-        let mut lost_shards = if startup.wal.has_base { ShardMask::EMPTY } else { shards };
+        let is_wal_complete = startup.wal.has_base && !startup.wal.is_rolled_back;
+        let mut lost_shards = if is_wal_complete { ShardMask::EMPTY } else { shards };
         let mut replicas = ReplicaSet::default();
         for shard in shards.iter() {
             let checkpoint = startup.checkpoints.iter().find(|version| version.head.shard == shard);
@@ -162,6 +163,7 @@ impl Consensus {
             is_node_state_dirty: false,
             incarnation_sequence: 0,
             passed_shards: ShardMask::EMPTY,
+            unproven_shards: shards,
             vouched_shards: if startup.is_vouched { shards } else { ShardMask::EMPTY },
             recovery: None,
             is_base_record_due: true,
@@ -178,6 +180,7 @@ impl Consensus {
     /// Gate 1 case a. The WAL may hold a newer incarnation than `mark`, but no frame has named it.
     fn resume_incarnation(&mut self, mark: Mark) {
         self.node_state.incarnations.set(self.context.node, Incarnation(mark.incarnation));
+        self.unproven_shards = self.unproven_shards - mark.passed_shards;
         for shard in (mark.passed_shards & self.context.cell.shards).iter() {
             self.replicas.get_mut(shard).pass_gate_1();
         }

@@ -15,7 +15,7 @@ use super::incarnation::IncarnationVector;
 use super::log::{LogEntry, MemoryLog};
 use super::raft_message::COUNTER_MAX;
 use super::wal_tracker::EntryLocations;
-use crate::RaftPosition;
+use crate::{BrokenVariant, RaftPosition};
 
 /// Durable state that belongs to no single shard.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -105,12 +105,18 @@ pub struct WalReplay {
     pub(super) has_base: bool,
     /// The highest version of any record.
     pub(super) format_version: FormatVersion,
+    pub(super) is_rolled_back: bool,
     pub(super) node_state: Option<NodeState>,
     pub(super) manifest: Option<SignedManifest>,
     pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
 }
 
 impl WalReplay {
+    /// Notes that the runtime mark proves this WAL old, so that every shard counts as damaged.
+    pub fn record_rollback(&mut self) {
+        self.is_rolled_back = !BrokenVariant::IgnoreRollbackEvidence.is_enabled();
+    }
+
     /// Replays the next record, whose WAL sequence number is `sequence`.
     pub fn push(&mut self, sequence: u64, record: &[u8]) -> Result<(), WalError> {
         if let Some(&version) = record.first().filter(|&&byte| !FormatVersion(byte).is_supported())

@@ -5,9 +5,19 @@ use freshledger_simulator::recovery_model::RecoveryRule::*;
 use freshledger_simulator::recovery_model::Step::*;
 use freshledger_simulator::recovery_model::*;
 
+const MODEL: RecoveryModel = RecoveryModel {
+    fault_count_max: 3,
+    delayed_count_max: 0,
+    is_loss_detected: false,
+    broken_rule: None,
+};
+
 /// Runs the steps of each node in `script`, and skips those that are disabled.
 fn run_script(broken_rule: Option<RecoveryRule>, script: &[(usize, &[Step])]) -> State {
-    let model = RecoveryModel { fault_count_max: 3, delayed_count_max: 0, broken_rule };
+    run_model_script(RecoveryModel { broken_rule, ..MODEL }, script)
+}
+
+fn run_model_script(model: RecoveryModel, script: &[(usize, &[Step])]) -> State {
     let steps = script.iter().flat_map(|(index, steps)| steps.iter().map(|step| (*index, *step)));
     steps.fold(State::create_initial(), |state, (index, step)| {
         model.apply_step(&state, index, step).unwrap_or(state)
@@ -17,7 +27,7 @@ fn run_script(broken_rule: Option<RecoveryRule>, script: &[(usize, &[Step])]) ->
 #[test]
 fn no_state_loses_a_committed_entry_or_blocks_a_recovery() {
     for (fault_count_max, delayed_count_max) in [(1, 4), (2, 0)] {
-        let model = RecoveryModel { fault_count_max, delayed_count_max, broken_rule: None };
+        let model = RecoveryModel { fault_count_max, delayed_count_max, ..MODEL };
         let report = model.check_exhaustively(1);
         assert_eq!(report.counterexample, None);
         assert!(report.is_goal_reachable);
@@ -36,8 +46,12 @@ fn search_finds_a_violation_without_each_rule() {
         (ReachTarget, DURABILITY),
     ] {
         let delayed_count_max = usize::from(rule == DropOutdatedFrames);
-        let model =
-            RecoveryModel { fault_count_max: 2, delayed_count_max, broken_rule: Some(rule) };
+        let model = RecoveryModel {
+            fault_count_max: 2,
+            delayed_count_max,
+            broken_rule: Some(rule),
+            ..MODEL
+        };
         assert_eq!(
             model.check_exhaustively(1).violated_property,
             Some(expected_property),
@@ -78,4 +92,22 @@ fn aborted_recovery_isolates_a_node_unless_it_exceeds_its_own_incarnation() {
     ];
     assert!(run_script(None, script).has_converged());
     assert!(!run_script(Some(ExceedOwnIncarnation), script).has_converged());
+}
+
+#[test]
+fn three_detected_disk_losses_lose_the_entry_unless_they_count_as_damage() {
+    let recovery_steps = &[QueryPeer(1), QueryPeer(2), QueryPeer(3), QueryPeer(4), AdoptTarget];
+    let script: &[(usize, &[Step])] = &[
+        (1, &[CopyEntry, SendAcknowledgement]),
+        (2, &[CopyEntry, SendAcknowledgement]),
+        (0, &[CommitEntry, TakeIncarnation(DiskLoss, 1)]),
+        (1, &[TakeIncarnation(DiskLoss, 1)]),
+        (2, &[TakeIncarnation(DiskLoss, 1)]),
+        (0, &[LearnIncarnation(1, 1), LearnIncarnation(2, 1)]),
+        (0, recovery_steps),
+    ];
+    let model = RecoveryModel { is_loss_detected: true, ..MODEL };
+    assert!(run_model_script(model, script).is_durable());
+    let broken_model = RecoveryModel { broken_rule: Some(CountDamagedDisks), ..model };
+    assert!(!run_model_script(broken_model, script).is_durable());
 }

@@ -107,6 +107,13 @@ impl Replica {
         }
     }
 
+    /// A heartbeat's commit index is at most what this replica acknowledged to that leader, and only
+    /// a leader of a later term can shorten the log.
+    pub(crate) fn lacks_acknowledged_entry(&self, message: &RaftMessage) -> bool {
+        matches!(message.body, RaftBody::Heartbeat { commit, .. }
+            if message.term >= self.raft.term && commit > self.raft.raft_log.last_index())
+    }
+
     /// Cancels everything that rests on what an earlier incarnation of `peer` said.
     pub(crate) fn forget_peer(&mut self, peer: NodeId) {
         let id = u64::from(peer.0);

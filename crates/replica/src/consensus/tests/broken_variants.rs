@@ -9,7 +9,7 @@ use crate::consensus::frame::PeerMessage;
 use crate::consensus::raft_message::RaftBody;
 
 #[track_caller]
-fn assert_rule_is_needed(variant: BrokenVariant, script: fn(&mut Cluster) -> bool) {
+pub(super) fn assert_rule_is_needed(variant: BrokenVariant, script: fn(&mut Cluster) -> bool) {
     assert!(!script(&mut Cluster::start()), "the real protocol shows the violation");
     BrokenVariant::set_enabled(Some(variant));
     let has_violation = script(&mut Cluster::start());
@@ -31,7 +31,7 @@ fn is_within(nodes: &[u32], from: u32, to: u32) -> bool {
 }
 
 /// Commits a revocation on nodes 1, 2 and 3 only.
-fn commit_on_bare_majority(cluster: &mut Cluster) {
+pub(super) fn commit_on_bare_majority(cluster: &mut Cluster) {
     cluster.partition_network(&[4, 5]);
     cluster.commit_command(1, "revoke");
 }
@@ -44,7 +44,7 @@ fn append_on_leader_only(cluster: &mut Cluster) {
 }
 
 /// Returns whether node 4 goes on to apply a command without the revocation.
-fn loses_revocation(cluster: &mut Cluster) -> bool {
+pub(super) fn loses_revocation(cluster: &mut Cluster) -> bool {
     for _ in 0..10 {
         cluster.propose_command(4, "later");
         cluster.run_for_ms(500);

@@ -124,7 +124,11 @@ impl Cluster {
     }
 
     pub(super) fn build_startup(&self, node: u32) -> Startup {
-        let Host { disk, mark, is_vouched, .. } = self.host(node);
+        let Host { disk, mark, is_vouched, is_rolled_back, .. } = self.host(node);
+        let mut wal = disk.replay_wal();
+        if *is_rolled_back {
+            wal.record_rollback();
+        }
         let checkpoints = disk.checkpoints.iter().zip(0..);
         Startup {
             node: NodeId(node),
@@ -134,7 +138,7 @@ impl Cluster {
             tuning: self.tuning,
             seed: [self.start_count; 32],
             now: self.get_time(),
-            wal: disk.replay_wal(),
+            wal,
             next_wal_sequence: disk.records.back().map_or(1, |record| record.0 + 1),
             checkpoints: checkpoints
                 .map(|(state, shard)| state.to_version(ShardId(shard)))
@@ -157,7 +161,10 @@ impl Cluster {
     pub(super) fn kill_nodes(&mut self, nodes: &[u32]) {
         for &node in nodes {
             let host = self.host_mut(node);
-            *host = Host::new(host.disk.clone(), host.mark);
+            *host = Host {
+                is_rolled_back: host.is_rolled_back,
+                ..Host::new(host.disk.clone(), host.mark)
+            };
         }
     }
 

@@ -98,6 +98,8 @@ pub(super) struct Host {
     pub(super) driver: Option<Consensus>,
     pub(super) disk: Disk,
     pub(super) mark: Option<Mark>,
+    /// Whether the mark proves the disk old. The next sync replaces that mark.
+    pub(super) is_rolled_back: bool,
     pub(super) machines: Vec<Machine>,
     pub(super) unsynced: Vec<(u64, Vec<u8>, Mark)>,
     pub(super) unapplied: Vec<(ShardId, CommittedEntry)>,
@@ -117,6 +119,7 @@ impl Host {
             machines: disk.checkpoints.clone(),
             disk,
             mark,
+            is_rolled_back: false,
             unsynced: Vec::new(),
             unapplied: Vec::new(),
             fetches: Vec::new(),
@@ -177,7 +180,7 @@ impl Host {
         };
         for (sequence, record, mark) in records {
             self.disk.records.push_back((sequence, record));
-            self.mark = Some(mark);
+            (self.mark, self.is_rolled_back) = (Some(mark), false);
             driver.handle_wal_synced(sequence);
             completed_count += 1;
         }

@@ -10,4 +10,5 @@ mod leadership;
 mod membership;
 mod recovery;
 mod replication;
+mod rollback;
 mod upgrade;
