@@ -13,6 +13,8 @@ use crate::error::WithPath;
 
 pub(crate) const HEADER_BYTES: usize = 16;
 pub(crate) const CHECKSUM_BYTES: usize = 4;
+/// The kernel writes whole blocks, so a power loss can damage all of each block that a write touches.
+pub(crate) const BLOCK_BYTES: usize = 4096;
 
 /// The type and version of a file. A file starts with both and with their own checksum, so that a
 /// flipped bit is never mistaken for a newer format.
@@ -62,12 +64,7 @@ impl FileFormat {
         path: &Path,
         record: &impl BorshSerialize,
     ) -> Result<(), StorageError> {
-        let temporary_path = path.with_extension("tmp");
-        let mut file = File::create(&temporary_path).with_path(&temporary_path)?;
-        file.write_all(&self.encode_record(record)).with_path(&temporary_path)?;
-        file.sync_data().with_path(&temporary_path)?;
-        fs::rename(&temporary_path, path).with_path(path)?;
-        sync_parent_directory(path)
+        replace_file(path, &path.with_extension("tmp"), &self.encode_record(record))
     }
 
     /// Reads the record in the file at `path`, or returns `None` if the file does not exist.
@@ -101,6 +98,18 @@ impl FileFormat {
             .ok_or_else(|| StorageError::corrupt(path, "the record checksum does not match"))?;
         borsh::from_slice(body).map_err(|error| StorageError::corrupt(path, error.to_string()))
     }
+}
+
+/// Replaces the file at `path` with `bytes`, atomically and durably.
+pub(crate) fn replace_file(
+    path: &Path,
+    temporary_path: &Path,
+    bytes: &[u8],
+) -> Result<(), StorageError> {
+    let mut file = File::create(temporary_path).with_path(temporary_path)?;
+    file.write_all(bytes).and_then(|()| file.sync_data()).with_path(temporary_path)?;
+    fs::rename(temporary_path, path).with_path(path)?;
+    sync_parent_directory(path)
 }
 
 /// Makes the creation, renaming or removal of `path` durable.

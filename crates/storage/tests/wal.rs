@@ -2,12 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use freshledger_storage::StorageError;
 use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalPosition};
 
 /// The size on disk of a frame with one short record.
-const FRAME_BYTES: usize = 512;
+const FRAME_BYTES: usize = BLOCK_BYTES;
+const BLOCK_BYTES: usize = 4096;
 
 /// Creates a WAL whose first spare segment is ready, so that the first record starts segment 1.
 fn create_wal(directory: &Path) -> Wal {
@@ -84,6 +86,62 @@ fn torn_last_frame_is_discarded_as_a_whole_and_overwritten() {
     drop(wal);
     assert_eq!(read_payloads(directory.path()), ["durable", "second", "third"]);
     assert!(!Wal::open(directory.path()).unwrap().1.contains(&torn));
+}
+
+/// Runs `write`, and then simulates a power loss that destroys every block of `path` that it changed.
+fn tear_changed_blocks(path: &Path, write: impl FnOnce()) {
+    let previous = fs::read(path).unwrap();
+    write();
+    let mut bytes = fs::read(path).unwrap();
+    assert!(bytes != previous);
+    for (block, previous_block) in bytes.chunks_mut(BLOCK_BYTES).zip(previous.chunks(BLOCK_BYTES)) {
+        if block != previous_block {
+            block.fill(0xa5);
+        }
+    }
+    fs::write(path, bytes).unwrap();
+}
+
+/// Moves the frames in `path` to multiples of 512 bytes, as release 0.1.0 wrote them.
+fn pack_frames(path: &Path) {
+    let bytes = fs::read(path).unwrap();
+    let mut packed =
+        Vec::from_iter(bytes.chunks(512).filter(|sector| *sector != [0; 512])).concat();
+    packed.resize(bytes.len(), 0);
+    fs::write(path, packed).unwrap();
+}
+
+#[test]
+fn torn_block_loses_no_synced_record_in_a_new_or_an_upgraded_wal() {
+    for (is_upgraded, record_bytes) in [(false, 1), (false, 5000), (true, 1), (true, 5000)] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = get_segment_path(directory.path(), 1);
+        let mut expected = vec![vec![1; record_bytes], vec![2; record_bytes]];
+        let mut wal = create_wal(directory.path());
+        expected.iter().for_each(|payload| _ = commit_record(&mut wal, payload));
+        drop(wal);
+        if is_upgraded {
+            pack_frames(&path);
+        }
+        for payload in [b"third", b"final"] {
+            let mut wal = Wal::open(directory.path()).unwrap().0;
+            tear_changed_blocks(&path, move || _ = commit_record(&mut wal, b"torn"));
+            assert!(read_payloads(directory.path()) == expected);
+            commit_record(&mut Wal::open(directory.path()).unwrap().0, payload);
+            expected.push(payload.to_vec());
+        }
+        assert!(read_payloads(directory.path()) == expected);
+    }
+}
+
+#[test]
+fn open_writes_to_no_file_that_holds_synced_records() {
+    let directory = tempfile::tempdir().unwrap();
+    commit_record(&mut create_wal(directory.path()), b"acknowledged");
+    let segment = fs::File::open(get_segment_path(directory.path(), 1)).unwrap();
+    segment.set_modified(UNIX_EPOCH).unwrap();
+    assert_eq!(read_payloads(directory.path()), ["acknowledged"]);
+    assert_eq!(segment.metadata().unwrap().modified().unwrap(), UNIX_EPOCH);
 }
 
 #[test]

@@ -8,12 +8,12 @@ use sha2::{Digest, Sha256};
 
 use super::WalPosition;
 use crate::StorageError;
-use crate::file::{FileFormat, HEADER_BYTES};
+use crate::file::{BLOCK_BYTES, FileFormat, HEADER_BYTES};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDG_WAL", version: 1 };
 
-/// Frames start at sector boundaries, so that a torn write cannot damage the previous frame.
-pub(super) const ALIGNMENT_BYTES: usize = 512;
+/// A reader looks for frames at multiples of this, because release 0.1.0 aligned them no further.
+pub(super) const SECTOR_BYTES: usize = 512;
 
 /// A random identifier in every frame of one WAL. It keeps a record's payload, or a segment of
 /// another WAL, from being taken for a frame.
@@ -33,6 +33,7 @@ pub(super) struct Frame<'a> {
     /// The records, each with a `u32` length prefix.
     pub(super) body: &'a [u8],
     pub(super) position: WalPosition,
+    /// The length, rounded up to [`SECTOR_BYTES`].
     pub(super) padded_bytes: usize,
 }
 
@@ -45,7 +46,8 @@ pub(super) fn encode_frame(header: &FrameHeader, body: &[u8], output: &mut Vec<u
     // The header holds the previous chain value, so one hash is both checksum and chain.
     let chain: Hash = Sha256::digest(&output).into();
     output.extend_from_slice(&chain);
-    output.resize(output.len().next_multiple_of(ALIGNMENT_BYTES), 0);
+    // No two frames share a block, so a torn write cannot damage the previous frame.
+    output.resize(output.len().next_multiple_of(BLOCK_BYTES), 0);
     WalPosition { sequence: header.previous.sequence + header.record_count, chain }
 }
 
@@ -69,7 +71,7 @@ pub(super) fn decode_frame(bytes: &[u8]) -> Option<Frame<'_>> {
     let hashed_bytes = bytes.len() - trailer.len();
     let chain: Hash = Sha256::digest(&bytes[..hashed_bytes]).into();
     let sequence = header.previous.sequence.checked_add(header.record_count)?;
-    let padded_bytes = (hashed_bytes + chain.len()).next_multiple_of(ALIGNMENT_BYTES);
+    let padded_bytes = (hashed_bytes + chain.len()).next_multiple_of(SECTOR_BYTES);
     let position = WalPosition { sequence, chain };
     trailer.starts_with(&chain).then_some(Frame { header, body, position, padded_bytes })
 }

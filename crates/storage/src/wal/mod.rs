@@ -11,6 +11,7 @@ mod scrub;
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -18,14 +19,14 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
 
 use self::allocator::Allocator;
-use self::frame::{ALIGNMENT_BYTES, FrameHeader, WalId, encode_frame};
+use self::frame::{FrameHeader, SECTOR_BYTES, WalId, encode_frame};
 pub use self::replay::{WalRecord, WalReplay};
 pub use self::scrub::WalSegment;
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{
-    disable_access_time, format_file_name, list_numbered_files, open_for_writing,
-    sync_parent_directory, sync_path,
+    BLOCK_BYTES, disable_access_time, format_file_name, list_numbered_files, open_for_writing,
+    replace_file, sync_parent_directory, sync_path,
 };
 
 /// The preallocated size of a segment. A segment grows beyond it if a frame is larger, or if the
@@ -58,7 +59,7 @@ struct OpenSegment {
 }
 
 /// The offset and the first sector of a written frame.
-type FrameStart = (u64, [u8; ALIGNMENT_BYTES]);
+type FrameStart = (u64, [u8; SECTOR_BYTES]);
 
 impl OpenSegment {
     fn open(directory: &Path, number: u64, offset: u64) -> Result<Self, StorageError> {
@@ -66,6 +67,29 @@ impl OpenSegment {
         let file = open_for_writing(&path)?;
         let allocated_bytes = file.metadata().with_path(&path)?.len();
         Ok(Self { path, file, offset, allocated_bytes, last_frame: None })
+    }
+
+    /// Durably rewrites the segment with its scanned `contents`, and continues after `last_frame`.
+    ///
+    /// That frame may be only in the page cache. If its fsync failed, the pages are marked clean,
+    /// so another fsync alone would not write them. But it may also be acknowledged, and then a
+    /// torn rewrite in place would lose it.
+    fn resume(
+        directory: &Path,
+        number: u64,
+        mut contents: Vec<u8>,
+        last_frame: Range<usize>,
+    ) -> Result<Self, StorageError> {
+        let offset = last_frame.end.next_multiple_of(BLOCK_BYTES);
+        contents.resize(contents.len().max(offset), 0);
+        replace_file(
+            &get_segment_path(directory, number),
+            &directory.join("resume.tmp"),
+            &contents,
+        )?;
+        let sector = contents[last_frame.start..].first_chunk().expect("a frame fills a sector");
+        let last_frame = Some((last_frame.start as u64, *sector));
+        Ok(Self { last_frame, ..Self::open(directory, number, offset as u64)? })
     }
 
     fn write_frame(&mut self, frame: &[u8]) -> Result<(), StorageError> {
@@ -85,7 +109,7 @@ impl OpenSegment {
     ) -> Result<(), StorageError> {
         let file = File::open(&self.path).with_path(&self.path)?;
         disable_access_time(&file);
-        let mut sector = [0; ALIGNMENT_BYTES];
+        let mut sector = [0; SECTOR_BYTES];
         for (offset, expected) in frames {
             file.read_exact_at(&mut sector, *offset).with_path(&self.path)?;
             if sector != *expected {
@@ -135,10 +159,8 @@ impl Wal {
         let numbers = list_numbered_files(directory, EXTENSION)?;
         let scan = replay::scan_segments(directory, &numbers)?;
         let current_number = scan.segments.back().expect("a scan finds at least one frame").number;
-        let mut current = OpenSegment::open(directory, current_number, scan.last_frame_offset)?;
-        // The last frame may be only in the page cache. If its fsync failed, the pages are marked
-        // clean, so another fsync alone would not write them.
-        current.write_frame(&scan.last_frame)?;
+        let current =
+            OpenSegment::resume(directory, current_number, scan.last_segment, scan.last_frame)?;
         let spare_numbers = &numbers[numbers.partition_point(|&number| number <= current_number)..];
         let wal = Self {
             directory: directory.to_owned(),
@@ -149,7 +171,7 @@ impl Wal {
             allocator: Allocator::start(directory, spare_numbers, numbers[numbers.len() - 1] + 1)?,
             pending_body: Vec::new(),
             pending_count: 0,
-            frame_buffer: scan.last_frame,
+            frame_buffer: Vec::new(),
             has_failed: false,
         };
         Ok((wal, scan.replay))

@@ -5,12 +5,13 @@
 //! Corruption of the last frame itself looks like a torn write; the runtime mark detects that.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::path::Path;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 
-use super::frame::{ALIGNMENT_BYTES, Frame, WalId, check_version, decode_frame};
+use super::frame::{Frame, SECTOR_BYTES, WalId, check_version, decode_frame};
 use super::{SegmentStart, WalPosition, get_segment_path};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -47,8 +48,10 @@ pub(super) struct Scan {
     pub(super) position: WalPosition,
     /// The segments that hold frames of the chain. Never empty after a successful scan.
     pub(super) segments: VecDeque<SegmentStart>,
-    pub(super) last_frame: Vec<u8>,
-    pub(super) last_frame_offset: u64,
+    /// The contents of the last of those segments.
+    pub(super) last_segment: Vec<u8>,
+    /// The byte range of the last frame in that segment.
+    pub(super) last_frame: Range<usize>,
 }
 
 pub(super) fn scan_segments(directory: &Path, numbers: &[u64]) -> Result<Scan, StorageError> {
@@ -67,6 +70,9 @@ pub(super) fn scan_segments(directory: &Path, numbers: &[u64]) -> Result<Scan, S
             scan.replay.positions.push(scan.position);
         }
         scan.scan_segment(number, &bytes, &path)?;
+        if scan.segments.back().is_some_and(|segment| segment.number == number) {
+            scan.last_segment = bytes;
+        }
     }
     Ok(scan)
 }
@@ -77,17 +83,12 @@ impl Scan {
         while offset < bytes.len() {
             let frame = decode_frame(&bytes[offset..]);
             let Some(frame) = frame.filter(|frame| frame.header.wal_id == self.wal_id) else {
-                offset += ALIGNMENT_BYTES;
+                offset += SECTOR_BYTES;
                 continue;
             };
             if frame.header.previous == self.position {
                 self.accept_frame(number, &frame, path)?;
-                self.last_frame_offset = offset as u64;
-                self.last_frame.clear();
-                self.last_frame.extend_from_slice(
-                    &bytes[offset..bytes.len().min(offset + frame.padded_bytes)],
-                );
-                self.last_frame.resize(frame.padded_bytes, 0);
+                self.last_frame = offset..offset + frame.padded_bytes;
             } else if frame.position.sequence > self.position.sequence {
                 let reason = format!(
                     "the hash chain ends at sequence {}, but the frame at offset {offset} has sequence {}",
