@@ -42,12 +42,22 @@ pub struct ClusterDirectory {
 
 impl ClusterDirectory {
     /// Opens the cluster that [`Self::init`] created in `path`.
+    ///
+    /// It refuses a copy of a local cluster's directory, and one that was moved under its nodes.
     pub fn open(path: &Path) -> Result<Self, ClusterError> {
+        let cluster = Self::open_to_stop(path)?;
+        cluster.require_not_moved()?;
+        Ok(cluster)
+    }
+
+    /// Like [`Self::open`], but accepts a moved directory, whose nodes must still be stopped.
+    pub fn open_to_stop(path: &Path) -> Result<Self, ClusterError> {
         if !Self::is_initialized(path) {
             return Err(ClusterError::NotInitialized { path: path.to_owned() });
         }
-        let root_key = load_record(path)?.root_key;
-        Self::new(path, root_key)
+        let cluster = Self::new(path, load_record(path)?.root_key)?;
+        cluster.require_not_copied()?;
+        Ok(cluster)
     }
 
     pub(crate) fn new(path: &Path, root_key: PublicKey) -> Result<Self, ClusterError> {

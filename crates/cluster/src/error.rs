@@ -28,6 +28,18 @@ pub enum ClusterError {
     NotInitialized { path: PathBuf },
     #[error("another command is changing the cluster in {path:?}")]
     Locked { path: PathBuf },
+    #[error(
+        "{path:?} is a copy of {original:?}, and shares its addresses and runtime directories; use \
+         the original, or stop it and move it away"
+    )]
+    CopiedDirectory { path: PathBuf, original: PathBuf },
+    #[error(
+        "the directory was moved while node {node} ran from {old_path:?}; move it back, or run \
+         `cluster down` first"
+    )]
+    MovedDirectory { node: NodeId, old_path: PathBuf },
+    #[error("node {node} is already running from another directory, of which this one is a copy")]
+    RunsElsewhere { node: NodeId },
     #[error("node {node} is at {address}, not on loopback; start and stop it on its own host")]
     RemoteNode { node: NodeId, address: String },
     #[error("node {node} is already running with pid {pid}")]

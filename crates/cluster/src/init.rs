@@ -16,6 +16,7 @@ use crate::directory::{
     MANIFEST_FILE, NODES_DIRECTORY, READER_CONFIG_FILE, RECORD_FILE, ROOT_KEY_FILE,
 };
 use crate::error::WithPath;
+use crate::hosts::validate_hosts;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::ports::probe_address;
 use crate::{ClusterDirectory, ClusterError, CredentialRecord, Topology};
@@ -174,6 +175,7 @@ fn build_manifest(
     let manifest =
         Manifest { cluster_id: root_key.to_cluster_id(), version: 1, shard_count, window, cells };
     manifest.validate()?;
+    validate_hosts(&manifest.cells, |_| true)?;
     Ok(manifest)
 }
 

@@ -8,6 +8,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 
 use freshledger_protocol::{InputError, Member, NodeId};
+use freshledger_server::NodeConfig;
 use rustix::process::Signal;
 
 use crate::directory::NODES_DIRECTORY;
@@ -82,19 +83,7 @@ impl ClusterDirectory {
 
     fn check_startable(&self, node: NodeId) -> Result<(), ClusterError> {
         self.get_process(node).wait_until_unlocked()?;
-        let config = self.load_node_config(node)?;
-        for address in
-            [config.listen_address, config.peer_listen_address, config.metrics_listen_address]
-        {
-            let find_bind_error = || Ok(probe_address(address).err().map(|e| e.to_string()));
-            if let Err(ClusterError::Timeout { reason, .. }) =
-                wait_until_resolved(PORT_RELEASE_TIMEOUT, find_bind_error)
-            {
-                let reason = format!("node {node} cannot listen on {address}: {reason}");
-                return Err(InputError::new("port", reason).into());
-            }
-        }
-        Ok(())
+        require_free_ports(&self.load_node_config(node)?)
     }
 
     fn spawn_node(
@@ -182,6 +171,22 @@ impl ClusterDirectory {
     fn get_process(&self, node: NodeId) -> NodeProcess {
         NodeProcess::in_directory(node, &self.node_directory(node))
     }
+}
+
+pub(crate) fn require_free_ports(config: &NodeConfig) -> Result<(), ClusterError> {
+    let node = config.id;
+    for address in
+        [config.listen_address, config.peer_listen_address, config.metrics_listen_address]
+    {
+        let find_bind_error = || Ok(probe_address(address).err().map(|e| e.to_string()));
+        if let Err(ClusterError::Timeout { reason, .. }) =
+            wait_until_resolved(PORT_RELEASE_TIMEOUT, find_bind_error)
+        {
+            let reason = format!("node {node} cannot listen on {address}: {reason}");
+            return Err(InputError::new("port", reason).into());
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn require_loopback(member: &Member) -> Result<(), ClusterError> {

@@ -16,6 +16,7 @@ use rustix::process::Signal;
 
 use crate::ClusterError;
 use crate::error::WithPath;
+use crate::ownership::claim_runtime_directory;
 use crate::process::{NodeProcess, read_process_identity};
 use crate::wait::wait_until_resolved;
 
@@ -27,7 +28,9 @@ const VOUCHER_TIMEOUT: Duration = Duration::from_secs(60);
 pub fn run_node_process(config_path: &Path) -> Result<(), ClusterError> {
     let config = NodeConfig::load(config_path)?;
     let process = NodeProcess::new(&config);
-    let _lock = process.acquire_lock()?;
+    process.wait_until_unlocked()?;
+    // The node's threads outlive this function, so only the exit or an `exec` releases the locks.
+    std::mem::forget((claim_runtime_directory(&config)?, process.acquire_lock()?));
     // Resolved now, because an upgrade may replace the file while the node runs.
     let program = env::current_exe().with_path(Path::new("/proc/self/exe"))?;
     let voucher_path = process.voucher_path();

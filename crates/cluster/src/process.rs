@@ -35,8 +35,7 @@ pub(crate) struct NodeProcess {
 
 impl NodeProcess {
     pub(crate) fn new(config: &NodeConfig) -> Self {
-        // The node can write to the manifest's directory, which outlives the data and runtime ones.
-        Self::in_directory(config.id, config.manifest_file.parent().unwrap_or(Path::new("")))
+        Self::in_directory(config.id, get_node_directory(config))
     }
 
     pub(crate) fn in_directory(node: NodeId, node_directory: &Path) -> Self {
@@ -98,6 +97,13 @@ impl NodeProcess {
             Err(errno) => Err(ClusterError::Signal { node: self.node, cause: errno.into() }),
         }
     }
+}
+
+/// Returns the manifest's directory. The node can write to it, and it outlives the data and runtime
+/// directories.
+pub(crate) fn get_node_directory(config: &NodeConfig) -> &Path {
+    let parent = config.manifest_file.parent();
+    parent.filter(|path| !path.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }
 
 /// Stops `processes` gracefully and in parallel, and returns how many were running.

@@ -17,6 +17,7 @@ use freshledger_transport::{FileError, TextFile};
 
 use crate::directory::{CLIENTS_DIRECTORY, MANIFEST_FILE, NODES_DIRECTORY, get_member};
 use crate::error::WithPath;
+use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
 use crate::node_files::{NewNode, SIGNING_KEY_FILE, TLS_IDENTITY_FILE};
 use crate::wait::wait_until_resolved;
@@ -40,7 +41,6 @@ impl ClusterDirectory {
         get_member(&current, retired)?;
         let next_path = self.path.join(NEXT_MANIFEST_FILE);
         if !next_path.exists() {
-            self.check_replaceable(&current, retired)?;
             self.create_successor(&current, retired, options)?.save(&next_path)?;
         }
         let next = self.load_manifest_file(&next_path)?;
@@ -140,7 +140,7 @@ impl ClusterDirectory {
 
     fn create_successor(
         &self,
-        manifest: &Manifest,
+        manifest: &TrustedManifest,
         retired: NodeId,
         options: &SuccessorOptions,
     ) -> Result<SignedManifest, ClusterError> {
@@ -148,6 +148,8 @@ impl ClusterDirectory {
         let placement = self.compute_successor_placement(manifest, retired, options)?;
         let node = NewNode::generate(manifest.compute_unused_node_id(), placement);
         let next = manifest.replace_member(retired, node.to_member())?;
+        validate_hosts(&next.cells, |member| member == node.id)?;
+        self.check_replaceable(manifest, retired)?;
         let next = SignedManifest::new(next, &root.to_signing_key());
         self.write_node_files(&node, &root, &next, &self.load_node_settings(retired)?)?;
         Ok(next)

@@ -214,10 +214,14 @@ pub(crate) fn count_zone_nodes<'a>(
     let mut zones = BTreeMap::new();
     for zone in node_zones {
         Identifier::parse("zone", zone)?;
-        let (spelling, node_count) = zones.entry(zone.trim().to_lowercase()).or_insert((zone, 0));
+        let mut key = zone.to_lowercase();
+        key.retain(|character| character.is_alphanumeric() || character.is_ascii_graphic());
+        let (spelling, node_count) = zones.entry(key).or_insert((zone, 0));
         // Two spellings of one zone would hide a majority in it.
         if *spelling != zone {
-            let reason = format!("{spelling:?} and {zone:?} differ only in case or spaces");
+            let reason = format!(
+                "{spelling:?} and {zone:?} differ only in case, spaces or invisible characters"
+            );
             return Err(InputError::new("zone", reason));
         }
         *node_count += 1;

@@ -9,7 +9,25 @@ use freshledger_server::NodeConfig;
 
 use crate::support::run_command;
 
-const TOPOLOGY: &str = include_str!("../../../../deploy/topology.toml");
+/// Returns the example topology with documentation addresses, because `init` would look up its names.
+fn load_example_topology() -> String {
+    let example = include_str!("../../../../deploy/topology.toml").to_owned();
+    ["a1", "a2", "b1", "b2", "c1"].iter().zip(1..).fold(example, |text, (name, number)| {
+        text.replace(&format!("ledger-{name}.example"), &format!("192.0.2.{number}"))
+    })
+}
+
+/// Builds a topology in which each node has a zone of its own. A host may be `CLIENT/PEER`.
+fn build_topology(hosts: &str) -> String {
+    let build_node = |(index, host): (usize, &str)| {
+        let (client, peer) = host.split_once('/').unwrap_or((host, host));
+        format!(
+            "[[nodes]]\naddress = '{client}:740{index}'\npeer_address = '{peer}:750{index}'\n\
+             zone = 'z{index}'\n"
+        )
+    };
+    hosts.split(' ').enumerate().map(build_node).collect()
+}
 
 fn list_files(directory: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
@@ -56,10 +74,15 @@ fn init_overwrites_nothing() {
 fn failed_init_names_the_cause_and_leaves_nothing() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    fs::write(path.join("majority"), TOPOLOGY.replace("zone = \"c\"", "zone = \"a\"")).unwrap();
-    fs::write(path.join("misspelled"), TOPOLOGY.replace("zone =", "zones =")).unwrap();
+    fs::write(
+        path.join("majority"),
+        load_example_topology().replace("zone = \"c\"", "zone = \"a\""),
+    )
+    .unwrap();
+    fs::write(path.join("misspelled"), load_example_topology().replace("zone =", "zones ="))
+        .unwrap();
     // This error is found only after the first files are written.
-    fs::write(path.join("setting"), format!("{TOPOLOGY}\n[settings.clients]\nthreads = 1"))
+    fs::write(path.join("setting"), load_example_topology() + "\n[settings.clients]\nthreads = 1")
         .unwrap();
     for (options, expected) in [
         ("--nodes 7", "7 is not a multiple of 5"),
@@ -84,7 +107,7 @@ fn failed_init_names_the_cause_and_leaves_nothing() {
 fn restart_of_real_hosts_needs_a_command() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    fs::write(path.join("topology.toml"), TOPOLOGY).unwrap();
+    fs::write(path.join("topology.toml"), load_example_topology()).unwrap();
     run_command(path, "cluster init --dir . --topology topology.toml").expect_code(0);
     run_command(path, "cluster restart --dir .").expect_error(2, "pass --command");
 }
@@ -93,10 +116,10 @@ fn restart_of_real_hosts_needs_a_command() {
 fn topology_yields_relocatable_node_directories() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
-    fs::write(path.join("topology.toml"), TOPOLOGY).unwrap();
+    fs::write(path.join("topology.toml"), load_example_topology()).unwrap();
     run_command(path, "cluster init --dir . --topology topology.toml").expect_code(0);
     let manifest = ClusterDirectory::open(path).unwrap().load_manifest().unwrap();
-    assert_eq!(manifest.cells[0].members[4].peer_address, "ledger-c1.example:7401");
+    assert_eq!(manifest.cells[0].members[4].peer_address, "192.0.2.5:7401");
 
     fs::rename(path.join("nodes/5"), path.join("host")).unwrap();
     let config = NodeConfig::load(&path.join("host/node.toml")).unwrap();
@@ -109,5 +132,33 @@ fn topology_yields_relocatable_node_directories() {
         config.data_directory,
     ] {
         assert!(file.starts_with(path.join("host")) && file.exists(), "{file:?}");
+    }
+}
+
+#[test]
+fn real_host_with_a_majority_of_a_cell_is_refused_under_any_spelling() {
+    for (hosts, is_refused) in [
+        ("192.0.2.1 192.0.2.1 192.0.2.1", true),
+        ("192.0.2.1 [::ffff:192.0.2.1] [::FFFF:c000:201]", true),
+        // Only the resolver reads these forms, as it does a name, but it sends no query for them.
+        ("192.0.2.1 3221225985 192.0.513", true),
+        ("[2001:db8::1] [2001:DB8:0::1] [2001:0db8::0001]", true),
+        ("192.0.2.1/192.0.2.9 192.0.2.2/192.0.2.9 192.0.2.3/192.0.2.9", true),
+        ("192.0.2.1 192.0.2.2 192.0.2.1/192.0.2.2", true),
+        ("192.0.2.1 192.0.2.1 192.0.2.4", false),
+        ("127.0.0.1 127.0.0.1 127.0.0.1", false),
+        ("localhost localhost localhost", false),
+        // Two members of each of two cells.
+        ("192.0.2.1 192.0.2.1 192.0.2.1 192.0.2.1 192.0.2.2 192.0.2.2 192.0.2.2 192.0.2.2", false),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        fs::write(path.join("topology"), build_topology(&format!("{hosts} 192.0.2.4 192.0.2.5")))
+            .unwrap();
+        let output = run_command(path, "cluster init --dir cluster --topology topology");
+        assert_eq!(path.join("cluster").exists(), !is_refused, "{hosts}: {output:?}");
+        if is_refused {
+            output.expect_error(2, "would hold nodes 1, 2, 3, a majority");
+        }
     }
 }

@@ -4,6 +4,7 @@ mod audit;
 mod changes;
 mod client;
 mod cluster;
+mod copied_directory;
 mod credentials;
 mod deploy;
 mod import;

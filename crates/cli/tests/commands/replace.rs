@@ -4,11 +4,13 @@ use std::fs;
 use std::net::TcpListener;
 use std::process::Stdio;
 
-use freshledger_cluster::{InitOptions, SuccessorOptions, Watchdog};
+use freshledger_cluster::{InitOptions, PortReservation, SuccessorOptions, Watchdog};
 use freshledger_protocol::NodeId;
 use serde_json::json;
 
-use crate::support::{TIMEOUT, TestCluster, build_command, copy_directory, list_field, wait_until};
+use crate::support::{
+    TIMEOUT, TestCluster, build_command, copy_directory, list_field, run_command, wait_until,
+};
 
 #[tokio::test]
 async fn replacement_under_load_fails_no_request() {
@@ -182,4 +184,26 @@ fn node_that_runs_from_a_copy_moves_to_the_same_port_of_another_loopback_address
     assert!(output.stdout.contains("On the host of node 1: stop it"), "{output:?}");
     cluster.run_successfully("grant plan user:alice editor --node 6");
     child.kill().and_then(|()| child.wait()).unwrap();
+}
+
+#[test]
+fn successor_cannot_give_a_real_host_a_majority() {
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::new(15).unwrap());
+    // No node runs, and a command contacts only the client addresses, which are on loopback.
+    let nodes = [1, 1, 2, 3, 4].into_iter().zip(ports.base_port()..).map(|(host, port)| {
+        format!(
+            "[[nodes]]\naddress = '127.0.0.1:{port}'\npeer_address = '192.0.2.{host}:{port}'\n\
+             zone = '{port}'\n"
+        )
+    });
+    let path = directory.path();
+    std::fs::write(path.join("topology"), String::from_iter(nodes)).unwrap();
+    run_command(path, "cluster init --dir . --topology topology").expect_code(0);
+    let replace_node = |node: u32| {
+        let options = format!("--node {node} --peer-address [::ffff:192.0.2.1]:7401");
+        run_command(path, &format!("cluster replace --dir . {options}"))
+    };
+    replace_node(5).expect_error(2, "would hold nodes 1, 2, 6, a majority");
+    replace_node(1).expect_error(3, "0 of the cell's other nodes are active");
+    assert!(!path.join("nodes/6").exists() && !path.join("manifest.next").exists());
 }

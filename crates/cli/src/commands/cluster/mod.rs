@@ -7,6 +7,7 @@ mod start;
 mod status;
 
 use clap::Subcommand;
+use freshledger_cluster::ClusterDirectory;
 use serde_json::json;
 
 use crate::cluster_arguments::DirectoryArgument;
@@ -44,7 +45,8 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
             certificates::renew_certificates(&arguments)
         }
         ClusterCommand::Down(directory) => {
-            let stopped_count = directory.open_cluster()?.stop_all_nodes()?;
+            let stopped_count =
+                ClusterDirectory::open_to_stop(&directory.path)?.stop_all_nodes()?;
             let text = format!("Nodes stopped: {stopped_count}. The data is kept.");
             Ok(Report::new(text, json!({ "stopped_count": stopped_count })))
         }

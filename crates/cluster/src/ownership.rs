@@ -1,0 +1,149 @@
+//! Keeps a copy of a directory away from the original's processes and runtime directories.
+//!
+//! A copy has the original's keys, addresses and runtime directories, so none of its own files can
+//! tell the two apart. Instead, a node locks its runtime directory, and records in it the directory
+//! that it runs from: the owner. An owner that no longer exists was moved, and passes on its claim.
+
+use std::ffi::OsString;
+use std::fs::{self, File, TryLockError};
+use std::io::Write;
+use std::net::TcpStream;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use freshledger_protocol::NodeId;
+use freshledger_server::{LOCK_TIMEOUT, NodeConfig};
+
+use crate::error::WithPath;
+use crate::files::create_private_directory;
+use crate::lifecycle::{require_free_ports, require_loopback};
+use crate::process::{NodeProcess, get_node_directory};
+use crate::wait::wait_until_resolved;
+use crate::{ClusterDirectory, ClusterError};
+
+const OWNER_FILE: &str = "owner";
+/// A loopback connection takes this long only if the listener's backlog is full.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Excludes other processes from the runtime directory of `config` until the result is closed, and
+/// makes the node's directory its owner.
+pub(crate) fn claim_runtime_directory(config: &NodeConfig) -> Result<File, ClusterError> {
+    let path = &config.runtime_directory;
+    let lock = lock_runtime_directory(config)?;
+    let directory = get_node_directory(config);
+    let directory = directory.canonicalize().with_path(directory)?;
+    match read_owner(config) {
+        Some(owner) if owner == directory => return Ok(lock),
+        Some(owner) => require_original(&directory, &owner)?,
+        // A node of version 0.1.0 neither locks nor records, but its ports show that it runs.
+        None if fs::read_dir(path).with_path(path)?.next().is_some() => require_free_ports(config)?,
+        None => {}
+    }
+    // A rename follows no symbolic link that another user may have put under `/dev/shm`.
+    let mut file = tempfile::NamedTempFile::new_in(path).with_path(path)?;
+    file.write_all(directory.as_os_str().as_bytes()).with_path(path)?;
+    file.persist(path.join(OWNER_FILE)).with_path(path)?;
+    Ok(lock)
+}
+
+fn lock_runtime_directory(config: &NodeConfig) -> Result<File, ClusterError> {
+    let path = &config.runtime_directory;
+    create_private_directory(path)?;
+    let file = File::open(path).with_path(path)?;
+    let result = wait_until_resolved(LOCK_TIMEOUT, || match file.try_lock() {
+        Err(error @ TryLockError::WouldBlock) => Ok(Some(error.to_string())),
+        result => result.map(|()| None).with_path(path),
+    });
+    match result {
+        Err(ClusterError::Timeout { .. }) => Err(ClusterError::RunsElsewhere { node: config.id }),
+        result => result.map(|()| file),
+    }
+}
+
+fn read_owner(config: &NodeConfig) -> Option<PathBuf> {
+    let bytes = fs::read(config.runtime_directory.join(OWNER_FILE)).ok()?;
+    Some(OsString::from_vec(bytes).into())
+}
+
+/// Fails if `node_directory` and `owner` are in two cluster directories. A node's directory that is
+/// copied by itself is a deployment.
+fn require_original(node_directory: &Path, owner: &Path) -> Result<(), ClusterError> {
+    let clusters = [node_directory, owner]
+        .map(|path| path.ancestors().nth(2).filter(|path| ClusterDirectory::is_initialized(path)));
+    match clusters {
+        [Some(path), Some(original)] if !is_same_directory(path, original) => {
+            Err(ClusterError::CopiedDirectory { path: path.into(), original: original.into() })
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Compares inodes, because a bind mount gives one directory two canonical paths.
+fn is_same_directory(left: &Path, right: &Path) -> bool {
+    let [left, right] = [left, right]
+        .map(|path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino())));
+    left.is_some() && left == right
+}
+
+impl ClusterDirectory {
+    /// Fails if a member's process or runtime directory belongs to another cluster directory.
+    pub(crate) fn require_not_copied(&self) -> Result<(), ClusterError> {
+        let mut listening_nodes = Vec::new();
+        for (node, config) in self.load_local_configs()? {
+            let directory = self.node_directory(node);
+            let is_deployed = match read_owner(&config) {
+                None => !self.has_hosted_node(node),
+                Some(owner) if is_same_directory(&owner, &directory) => false,
+                Some(owner) => {
+                    require_original(&directory, &owner)?;
+                    NodeProcess::in_directory(node, &owner).has_ever_started()
+                }
+            };
+            if !is_deployed
+                && self.find_pid(node)?.is_none()
+                && TcpStream::connect_timeout(&config.listen_address, CONNECT_TIMEOUT).is_ok()
+            {
+                listening_nodes.push(node);
+            }
+        }
+        if listening_nodes.is_empty() { Ok(()) } else { self.require_no_answer(&listening_nodes) }
+    }
+
+    /// Fails if one of `nodes`, which have no process here, answers. This finds an original that
+    /// was moved while it ran, and one that records no owner.
+    fn require_no_answer(&self, nodes: &[NodeId]) -> Result<(), ClusterError> {
+        for report in self.query_nodes(&self.load_manifest()?, nodes)? {
+            // Checked again, because another command may have started the node here meanwhile.
+            if !report.replicas.is_empty() && self.find_pid(report.id)?.is_none() {
+                return Err(ClusterError::RunsElsewhere { node: report.id });
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if a member still opens its files under an earlier path of this directory.
+    pub(crate) fn require_not_moved(&self) -> Result<(), ClusterError> {
+        for (node, config) in self.load_local_configs()? {
+            // A node records the owner before it takes the lock that gives its pid.
+            if self.find_pid(node)?.is_some()
+                && let Some(owner) = read_owner(&config)
+                && !is_same_directory(&owner, &self.node_directory(node))
+            {
+                return Err(ClusterError::MovedDirectory { node, old_path: owner });
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the configurations of the members on loopback. One that is moved away or invalid is
+    /// left out, since it starts no node here.
+    fn load_local_configs(&self) -> Result<Vec<(NodeId, NodeConfig)>, ClusterError> {
+        let manifest = self.load_manifest()?;
+        let members = manifest.members().filter(|member| require_loopback(member).is_ok());
+        Ok(members
+            .filter_map(|member| Some((member.id, self.load_node_config(member.id).ok()?)))
+            .collect())
+    }
+}
