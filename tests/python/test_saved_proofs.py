@@ -15,7 +15,7 @@ from independent_verifier.messages import CertifiedResponse, NodeSignature
 from independent_verifier.primitives import VerificationError
 from independent_verifier.saved_check import Decision, verify_saved_check
 from independent_verifier.saved_heads import verify_saved_heads
-from local_cluster import run_program
+from local_cluster import REPOSITORY, run_program
 from mutations import mutate_bytes, mutate_response
 
 WRITES = """
@@ -71,6 +71,9 @@ CASES = {
     "unknown user:ann": Decision("denied"),
 }
 GROUP_CASE = "shared user:cy"
+FIXTURE_DIRECTORY = REPOSITORY / "crates/verifier/tests/fixtures"
+FIXTURE_ROOT_KEY = "3b6a27bcceb6a42d62a3a8d02a6f0d73653215771de243a63ac048a18b59da29"
+FIXTURE_NONCE = "01" * 32
 
 
 @dataclass
@@ -203,6 +206,40 @@ def test_allow_does_not_transfer_to_another_check(save_proof, case):
     proof.document, proof.principal = case.split()
     with pytest.raises(VerificationError):
         proof.verify(document=proof.document, principal=proof.principal)
+
+
+def load_fixture(name):
+    content = json.loads((FIXTURE_DIRECTORY / name).read_text())
+    root_key, nonce = map(bytes.fromhex, [FIXTURE_ROOT_KEY, FIXTURE_NONCE])
+    return SavedProof(content, root_key, nonce, content["document"], content["principal"])
+
+
+def run_verify(name, *arguments, exit_code=0):
+    options = ("--nonce", FIXTURE_NONCE, "--root-key", FIXTURE_ROOT_KEY, *arguments)
+    return run_program("verify", FIXTURE_DIRECTORY / name, *options, exit_codes=(exit_code,))
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_both_format_versions_verify_and_only_version_1_has_a_limitation(format_version):
+    name = f"check-v{format_version}.json"
+    assert load_fixture(name).verify() == Decision("allowed", "editor")
+    output = json.loads(run_verify(name, "--json").stdout)
+    assert (output["role"], output["format_version"]) == ("editor", format_version)
+    assert ("limitation" in output) == (format_version == 1)
+    assert ("not that it was still active" in run_verify(name).stdout) == (format_version == 1)
+
+
+def test_both_verifiers_reject_a_version_1_allow_that_proves_its_revocation():
+    name = "check-v1-contradicted.json"
+    with pytest.raises(VerificationError, match="contradicts the decision"):
+        load_fixture(name).verify()
+    assert "newer state of the document" in run_verify(name, exit_code=4).stderr
+
+
+def test_allow_without_its_account_step_is_rejected(save_proof):
+    proof = save_proof("direct user:ann")
+    with pytest.raises(VerificationError, match="reaches no decision"):
+        proof.verify(steps=proof.content["steps"][:1])
 
 
 def test_cursor_holds_a_certified_head_for_every_shard(cluster, tmp_path):

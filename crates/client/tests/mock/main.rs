@@ -5,6 +5,7 @@ mod cluster;
 mod failover;
 mod head_store;
 mod ledger;
+mod races;
 mod scheduling;
 mod targets;
 mod verification;

@@ -229,6 +229,49 @@ fn heads_without_a_certificate_convince_no_third_party() {
 }
 
 #[test]
+fn saved_check_of_format_version_2_still_verifies() {
+    let text = include_str!("../fixtures/check-v2.json");
+    let saved = verify_check(text).unwrap();
+    assert_eq!(saved.result.decision, Decision::Allowed(Role::Editor));
+    assert_eq!((saved.format_version, saved.is_account_unvalidated), (2, false));
+    assert_eq!(saved.to_json(), text);
+}
+
+#[test]
+fn version_1_allow_whose_last_step_proves_the_revocation_is_rejected() {
+    let text = include_str!("../fixtures/check-v1-contradicted.json");
+    assert_eq!(verify_check(text), Err(InvalidProof::ContradictedDecision.into()));
+}
+
+#[test]
+fn allow_without_its_account_step_verifies_only_as_an_unvalidated_version_1_file() {
+    let mut ledger = TestLedger::with_separate_shards("grant d user:u editor");
+    let recorder = create_recorder(&ledger, "user:u");
+    let text = run_recorder(&mut ledger, recorder).to_json();
+    let mut file: Value = serde_json::from_str(&text).unwrap();
+    file["steps"].as_array_mut().unwrap().truncate(1);
+    assert_eq!(verify_check(&file.to_string()), Err(InvalidProof::FieldMismatch("steps").into()));
+    file["format_version"] = json!(1);
+    assert!(verify_check(&file.to_string()).unwrap().is_account_unvalidated);
+}
+
+#[test]
+fn version_1_file_that_needs_no_account_step_is_fully_validated() {
+    for (mut ledger, principal) in [
+        (TestLedger::new(1, "grant d user:u editor"), "user:u"),
+        (TestLedger::with_separate_shards("grant d anyone editor"), "anyone"),
+        (TestLedger::with_separate_shards("grant d user:v editor"), "user:u"),
+    ] {
+        let recorder = create_recorder(&ledger, principal);
+        let saved = run_recorder(&mut ledger, recorder);
+        let mut file: Value = serde_json::from_str(&saved.to_json()).unwrap();
+        file["format_version"] = json!(1);
+        let verified = verify_check(&file.to_string()).unwrap();
+        assert_eq!((verified.result, verified.is_account_unvalidated), (saved.result, false));
+    }
+}
+
+#[test]
 fn files_of_format_version_1_still_verify() {
     let text = include_str!("../fixtures/check-v1.json");
     let saved = verify_check(text).unwrap();

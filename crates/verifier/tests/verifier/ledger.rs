@@ -107,15 +107,19 @@ pub(crate) struct TestLedger {
 impl TestLedger {
     /// Creates a ledger and applies `script`.
     pub(crate) fn new(shard_count: u8, script: &str) -> Self {
-        let manifest = sign_manifest(build_manifest(shard_count, 1, 1));
-        let (root_key, window) = (get_root_key(), manifest.window);
+        let mut ledger = Self::from_manifest(sign_manifest(build_manifest(shard_count, 1, 1)));
+        ledger.apply_script(script);
+        ledger
+    }
+
+    pub(crate) fn from_manifest(manifest: TrustedManifest) -> Self {
+        let (root_key, shard_count, window) =
+            (get_root_key(), manifest.shard_count, manifest.window);
         let shards = manifest.shards().iter().map(|shard| {
             let config = StateMachineConfig { root_key, shard, shard_count, window };
             (StateMachine::new(config), MemoryLog::default())
         });
-        let mut ledger = Self { shards: shards.collect(), manifest };
-        ledger.apply_script(script);
-        ledger
+        Self { shards: shards.collect(), manifest }
     }
 
     /// Creates a ledger in which document `d`, group `g` and account `user:u` are on three shards.

@@ -3,6 +3,8 @@
 mod checks;
 mod files;
 mod heads;
+mod history;
+mod interleavings;
 mod ledger;
 mod quorum;
 mod responses;
