@@ -76,7 +76,7 @@ pub struct CheckResult {
     pub shard: ShardId,
     /// The size of that shard's head.
     pub size: u64,
-    /// The document's version at that head.
+    /// The document's version at that head. An allow held at some instant of this version.
     pub version: Version,
     /// The nonce of the check's first read of the document.
     pub nonce: Nonce,

@@ -12,7 +12,8 @@ use crate::{Client, Error};
 /// The result of [`Client::restore`].
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Restored {
-    /// A fresh head for every shard, or the error of a shard that has none.
+    /// A fresh head for every shard, or the error of a shard that has none. The checks may rest on
+    /// earlier or later heads.
     pub heads: Result<SavedHeads, Error>,
     /// A result for each check, in order.
     pub checks: Vec<Result<CheckResult, Error>>,
@@ -86,7 +87,8 @@ impl Client {
         unwrap_single(self.begin_call().run_checks(checks).await)
     }
 
-    /// Performs any number of checks, and returns a result for each, in order.
+    /// Performs any number of checks, and returns a result for each, in order. Each allow rests on an
+    /// instant of its own, so the results are not a snapshot.
     ///
     /// If a shard is unavailable, the call ends at its timeout and only the checks that need that
     /// shard fail. To use each result as it arrives, run [`Self::check`] calls concurrently.

@@ -87,6 +87,8 @@ impl Scope<'_> {
         Ok(pages)
     }
 
+    /// Reads the accounts after `entries` were delivered. A deletion is final, so every account that
+    /// is still active was also active at the instant at which `entries` held.
     async fn mark_deleted_accounts(
         self,
         mut entries: Vec<Entry>,
