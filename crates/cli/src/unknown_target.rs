@@ -28,6 +28,16 @@ impl ReadTarget<'_> {
 /// Describes the `target` of a write with one change, unless it was known.
 pub(crate) fn describe_write_target(body: &WriteBody, target: TargetStatus) -> Option<String> {
     match (target, body) {
+        (TargetStatus::UnknownDocument, WriteBody::Document { document, changes })
+            if matches!(changes[..], [DocumentChange::Grant(..)]) =>
+        {
+            Some(format!("new document: {}", quote_id(document)))
+        }
+        (TargetStatus::UnknownGroup, WriteBody::Group { group, changes })
+            if matches!(changes[..], [GroupChange::Add(_)]) =>
+        {
+            Some(format!("new group: {}", quote_id(format!("group:{group}"))))
+        }
         (TargetStatus::UnknownDocument, WriteBody::Document { document, changes }) => {
             let (_, mut text) = ReadTarget::Document(document).describe_unknown();
             if changes == &[DocumentChange::Delete]

@@ -18,6 +18,8 @@ fn unknown_target_is_reported_in_text_and_json() {
         ("trash a#", "unknown document", "unknown_document"),
         ("untrash b#", "unknown document", "unknown_document"),
         ("revoke c# user:1", "unknown document", "unknown_document"),
+        ("grant e# anyone viewer", "new document: e1", "unknown_document"),
+        ("group add group:e# user:1", "new group: group:e1", "unknown_group"),
         ("acl d#", "unknown document", "unknown_document"),
         ("document-status d#", "unknown document", "unknown_document"),
         ("revoke plan user:x#", "user:x1 had no grant on plan", "unknown_grant"),
