@@ -107,9 +107,15 @@ pub(crate) fn replace_file(
     bytes: &[u8],
 ) -> Result<(), StorageError> {
     let mut file = File::create(temporary_path).with_path(temporary_path)?;
-    file.write_all(bytes).and_then(|()| file.sync_data()).with_path(temporary_path)?;
+    write_blocks(&mut file, bytes).and_then(|()| file.sync_data()).with_path(temporary_path)?;
     fs::rename(temporary_path, path).with_path(path)?;
     sync_parent_directory(path)
+}
+
+/// Writes `bytes` one block at a time. Linux caches a larger write in larger folios, and a later
+/// write of one block would mark a whole folio dirty.
+pub(crate) fn write_blocks(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    bytes.chunks(BLOCK_BYTES).try_for_each(|block| file.write_all(block))
 }
 
 /// Makes the creation, renaming or removal of `path` durable.

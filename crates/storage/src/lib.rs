@@ -7,6 +7,7 @@ pub mod log;
 pub mod mark;
 mod nonblocking;
 pub mod state;
+mod tail;
 pub mod wal;
 
 pub use error::StorageError;

@@ -37,8 +37,6 @@ fn nodes_and_commands_work_with_default_timeouts_when_every_lookup_takes_five_se
     };
     let nodes = cluster.list_node_ids().unwrap();
     cluster.start_nodes(&nodes, cluster.launcher(), preload_library).unwrap();
-    collect_output(build_preloaded_command("heads").env("LOOKUP_FAILS", "1"))
-        .expect_error(3, "the DNS lookup failed");
     cluster.wait_until_active(TIMEOUT).unwrap();
 
     let [grant, heads, status] = std::thread::scope(|scope| {
@@ -51,4 +49,6 @@ fn nodes_and_commands_work_with_default_timeouts_when_every_lookup_takes_five_se
     heads.expect_code(0);
     assert_eq!(list_field(&status.expect_json(0)["nodes"], "state"), ["active"; 5]);
     assert_eq!(cluster.check_access("document user:alice"), "viewer");
+    collect_output(build_preloaded_command("heads --timeout 2s").env("LOOKUP_FAILS", "1"))
+        .expect_error(3, "the DNS lookup failed");
 }

@@ -40,6 +40,7 @@ use crate::StorageError;
 use crate::archive::Archive;
 use crate::error::WithPath;
 use crate::file::{list_numbered_files, remove_file_if_present, sync_path};
+use crate::tail::{load_with_tail_repair, save_tail};
 
 /// The level of a segment's root in the log tree.
 const SEGMENT_LEVEL: u32 = 16;
@@ -98,12 +99,14 @@ impl Log {
             }
         }
         let sealed_count = size / SEGMENT_LEAF_COUNT;
-        let (memory, writer) = load_active_segment(
-            directory,
-            roots::read_roots(directory, sealed_count)?,
-            size,
-            root,
-        )?;
+        let sealed = roots::read_roots(directory, sealed_count)?;
+        let leaves_path = FileKind::Leaves.get_path(directory, sealed_count);
+        let (memory, encoder) = load_with_tail_repair(&leaves_path, || {
+            load_active_segment(directory, sealed.clone(), size, root)
+        })?;
+        // A sync after the checkpoint may have saved a later block.
+        save_tail(&leaves_path, encoder.leaves_bytes)?;
+        let writer = SegmentWriter::resume(directory, encoder)?;
         let shared = Shared {
             directory: directory.to_owned(),
             archive,
@@ -176,13 +179,14 @@ impl Log {
         // The active segment's hashes need no fsync, because `open` recomputes them.
         files.push(appender.writer.leaves_file.clone());
         let was_directory_synced = std::mem::replace(&mut appender.is_directory_synced, true);
-        let new_segments = self.list_sealed_segments(*synced_segment_count..u64::MAX);
+        let TileEncoder { segment, leaves_bytes, .. } = appender.writer.encoder;
         drop(appender);
 
         files.iter().try_for_each(|file| file.sync())?;
-        if !new_segments.is_empty() {
-            roots::write_roots(&self.shared.directory, *synced_segment_count, &new_segments)?;
-            *synced_segment_count += new_segments.len() as u64;
+        save_tail(&self.get_path(FileKind::Leaves, segment), leaves_bytes)?;
+        if segment > *synced_segment_count {
+            roots::write_roots(&self.shared.directory, &self.list_sealed_segments(0..segment))?;
+            *synced_segment_count = segment;
         }
         if was_directory_synced { Ok(()) } else { sync_path(&self.shared.directory) }
     }
@@ -195,7 +199,9 @@ impl Log {
     /// Starts to write `segment` from verified leaves: to backfill or repair it, or to prepare
     /// [`Self::advance_to`]. Concurrent reads and appends are safe, since the bytes are the same.
     pub fn create_segment_writer(&self, segment: u64) -> Result<SegmentWriter, StorageError> {
-        SegmentWriter::create(&self.shared.directory, segment)
+        let mut writer = SegmentWriter::create(&self.shared.directory, segment)?;
+        writer.keeps_equal_blocks = segment == self.size() / SEGMENT_LEAF_COUNT;
+        Ok(writer)
     }
 
     /// Extends the log to `size` and `root` without the leaves in between, unless it is already
@@ -216,7 +222,8 @@ impl Log {
         let mut sealed = self.shared.memory.read().sealed.clone();
         let known_count = (sealed.count() - first_segment) as usize;
         segments.iter().skip(known_count).for_each(|segment| sealed.push(segment));
-        let (memory, writer) = load_active_segment(&self.shared.directory, sealed, size, root)?;
+        let (memory, encoder) = load_active_segment(&self.shared.directory, sealed, size, root)?;
+        let writer = SegmentWriter::resume(&self.shared.directory, encoder)?;
         let _previous = std::mem::replace(&mut *self.shared.memory.write(), memory);
         // A checkpoint at an earlier size may still be in progress, and depends on this file.
         appender.unsynced_files.push(std::mem::replace(&mut appender.writer, writer).leaves_file);
@@ -235,7 +242,7 @@ fn load_active_segment(
     sealed: SealedSegments,
     size: u64,
     root: &Hash,
-) -> Result<(Memory, SegmentWriter), StorageError> {
+) -> Result<(Memory, TileEncoder), StorageError> {
     let (segment, leaf_count) = (size / SEGMENT_LEAF_COUNT, size % SEGMENT_LEAF_COUNT);
     assert_eq!(sealed.count(), segment, "wrong number of sealed segments for size {size}");
     let (mut memory, mut encoder) = (Memory::new(sealed), TileEncoder::new(segment));
@@ -252,5 +259,5 @@ fn load_active_segment(
             format!("the log does not have the expected root at size {size}"),
         ));
     }
-    Ok((memory, SegmentWriter::resume(directory, encoder)?))
+    Ok((memory, encoder))
 }

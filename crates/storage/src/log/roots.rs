@@ -1,6 +1,5 @@
-//! The append-only file that lists a log's sealed segments.
+//! The file that lists a log's sealed segments.
 
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,8 +9,7 @@ use super::memory::SealedSegments;
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{
-    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, evict_cached_pages,
-    open_for_writing, strip_checksum, sync_path,
+    CHECKSUM_BYTES, FileFormat, append_checksum, evict_cached_pages, replace_file, strip_checksum,
 };
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGROOT", version: 1 };
@@ -46,16 +44,10 @@ pub(super) fn read_roots(directory: &Path, count: u64) -> Result<SealedSegments,
     Ok(sealed)
 }
 
-/// Writes and syncs the records that start at `first_segment`.
-pub(super) fn write_roots(
-    directory: &Path,
-    first_segment: u64,
-    records: &[SealedSegment],
-) -> Result<(), StorageError> {
-    let (offset, bytes) = encode_roots(first_segment, records);
+/// Replaces the file. An append could tear the block that holds the earlier records.
+pub(super) fn write_roots(directory: &Path, records: &[SealedSegment]) -> Result<(), StorageError> {
     let path = directory.join(FILE_NAME);
-    let file = open_for_writing(&path)?;
-    file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()).with_path(&path)
+    replace_file(&path, &path.with_extension("tmp"), &encode_roots(records))
 }
 
 /// Rewrites the file unless it starts with `records`, and returns whether it did.
@@ -63,23 +55,20 @@ pub(super) fn scrub_roots(
     directory: &Path,
     records: &[SealedSegment],
 ) -> Result<bool, StorageError> {
-    let (path, (_, expected)) = (directory.join(FILE_NAME), encode_roots(0, records));
+    let (path, expected) = (directory.join(FILE_NAME), encode_roots(records));
     evict_cached_pages(&path);
     if records.is_empty() || std::fs::read(&path).is_ok_and(|bytes| bytes.starts_with(&expected)) {
         return Ok(false);
     }
-    write_roots(directory, 0, records)?;
-    sync_path(directory).map(|()| true)
+    write_roots(directory, records).map(|()| true)
 }
 
-/// Returns the file offset and the bytes of the records that start at `first_segment`.
-fn encode_roots(first_segment: u64, records: &[SealedSegment]) -> (u64, Vec<u8>) {
-    let mut bytes = if first_segment == 0 { FORMAT.encode_header() } else { Vec::new() };
-    let offset = (HEADER_BYTES - bytes.len()) as u64 + first_segment * RECORD_BYTES as u64;
+fn encode_roots(records: &[SealedSegment]) -> Vec<u8> {
+    let mut bytes = FORMAT.encode_header();
     for record in records {
         let start = bytes.len();
         record.serialize(&mut bytes).expect("writing to a Vec cannot fail");
         append_checksum(&mut bytes, start, 0);
     }
-    (offset, bytes)
+    bytes
 }

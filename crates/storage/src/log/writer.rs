@@ -12,7 +12,7 @@ use super::format::{FileKind, TILE_WIDTH, TileEncoder};
 use super::{LEAF_BYTES_MAX, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{open_for_writing, restore_unlinked_file, sync_parent_directory};
+use crate::file::{BLOCK_BYTES, open_for_writing, restore_unlinked_file, sync_parent_directory};
 
 /// The buffers are written at each multiple of this leaf count, or at [`FLUSH_BYTES`].
 pub(super) const FLUSH_LEAF_COUNT: u64 = 512;
@@ -39,6 +39,26 @@ impl OutputFile {
         buffer.clear();
         Ok(())
     }
+
+    /// Like [`Self::write_buffer`], but touches no block that already holds its part of `buffer`.
+    fn write_changed_blocks(
+        &self,
+        buffer: &mut Vec<u8>,
+        end_offset: u64,
+    ) -> Result<(), StorageError> {
+        let (mut remaining, mut block) = (&buffer[..], [0; BLOCK_BYTES]);
+        while !remaining.is_empty() {
+            let offset = end_offset - remaining.len() as u64;
+            let length = remaining.len().min(BLOCK_BYTES - offset as usize % BLOCK_BYTES);
+            let (expected, stored) = (&remaining[..length], &mut block[..length]);
+            if self.file.read_exact_at(stored, offset).is_err() || stored != expected {
+                self.file.write_all_at(expected, offset).with_path(&self.path)?;
+            }
+            remaining = &remaining[length..];
+        }
+        buffer.clear();
+        Ok(())
+    }
 }
 
 /// Writes a segment in place, from its first leaf.
@@ -46,6 +66,8 @@ pub struct SegmentWriter {
     pub(super) encoder: TileEncoder,
     pub(super) leaves_file: Arc<OutputFile>,
     pub(super) hashes_file: Arc<OutputFile>,
+    /// Set while a checkpoint relies on stored leaves, which a torn rewrite could destroy.
+    pub(super) keeps_equal_blocks: bool,
     leaves_buffer: Vec<u8>,
     hashes_bytes: u64,
     flushed_size: u64,
@@ -58,6 +80,7 @@ impl SegmentWriter {
             leaves_file: OutputFile::open(FileKind::Leaves.get_path(directory, segment))?,
             hashes_file: OutputFile::open(FileKind::Hashes.get_path(directory, segment))?,
             leaves_buffer: FileKind::Leaves.format().encode_header(),
+            keeps_equal_blocks: false,
             hashes_bytes: 0,
             flushed_size: segment * SEGMENT_LEAF_COUNT,
         })
@@ -98,7 +121,7 @@ impl SegmentWriter {
     /// Makes the appended leaves durable.
     pub fn finish(mut self) -> Result<(), StorageError> {
         // A hashes file of full length marks a segment as complete, so the leaves go first.
-        self.leaves_file.write_buffer(&mut self.leaves_buffer, self.encoder.leaves_bytes)?;
+        self.write_leaves()?;
         self.leaves_file.sync()?;
         self.flush()?;
         self.hashes_file.sync()?;
@@ -149,8 +172,16 @@ impl SegmentWriter {
         if is_due && !self.is_full() { self.flush() } else { Ok(()) }
     }
 
+    fn write_leaves(&mut self) -> Result<(), StorageError> {
+        let (buffer, end_offset) = (&mut self.leaves_buffer, self.encoder.leaves_bytes);
+        match self.keeps_equal_blocks {
+            true => self.leaves_file.write_changed_blocks(buffer, end_offset),
+            false => self.leaves_file.write_buffer(buffer, end_offset),
+        }
+    }
+
     pub(super) fn flush(&mut self) -> Result<(), StorageError> {
-        self.leaves_file.write_buffer(&mut self.leaves_buffer, self.encoder.leaves_bytes)?;
+        self.write_leaves()?;
         let hashes_bytes = self.hashes_bytes + self.encoder.output.len() as u64;
         self.hashes_file.write_buffer(&mut self.encoder.output, hashes_bytes)?;
         self.hashes_bytes = hashes_bytes;

@@ -15,6 +15,7 @@ use crate::file::{
     FileFormat, format_file_name, list_numbered_files, open_for_writing, remove_file_if_present,
     sync_parent_directory,
 };
+use crate::tail::save_tail;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTINDX", version: 1 };
 const EXTENSION: &str = "index";
@@ -62,6 +63,7 @@ impl PageIndex {
         let mut bytes = if self.length == 0 { FORMAT.encode_header() } else { Vec::new() };
         encode_delta(diff, &mut bytes).expect("writing to a Vec cannot fail");
         let path = self.get_path(directory);
+        save_tail(&path, self.length)?;
         let file = open_for_writing(&path)?;
         cache.record_write(bytes.len());
         file.write_all_at(&bytes, self.length).with_path(&path)?;

@@ -18,6 +18,7 @@ use super::page_index::PageIndex;
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{FileFormat, evict_cached_pages, remove_file_if_present, sync_parent_directory};
+use crate::tail::load_with_tail_repair;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTCKPT", version: 1 };
 pub(super) const CHECKPOINT_FILE_NAME: &str = "checkpoint";
@@ -79,7 +80,8 @@ impl StateStore {
         let CheckpointRecord { root, index, metadata } = FORMAT
             .read_record(&checkpoint_path)?
             .ok_or_else(|| StorageError::corrupt(&checkpoint_path, "it does not exist"))?;
-        let slots = index.read_slots(directory)?;
+        let slots =
+            load_with_tail_repair(&index.get_path(directory), || index.read_slots(directory))?;
         let is_slot_used = Vec::from_iter(slots.iter().map(Option::is_some));
         let page_file = PageFile::open(directory.join(PAGE_FILE_NAME), cache, &is_slot_used)?;
 
@@ -239,7 +241,7 @@ impl StateStore {
         if !page.encode_resident(&mut encoded) && !page.encode_records(records, &mut encoded) {
             return Ok(false);
         }
-        // The encoding is deterministic, so a torn write damages no byte that was intact.
+        // A slot is a whole block, so a torn write damages no other page.
         self.page_file.write_slots(&[slot], &encoded)?;
         self.page_file.sync_pages()?;
         self.page_file.damaged_pages.lock().remove(&slot);

@@ -4,7 +4,6 @@
 //! metadata changes happen here, off the write path.
 
 use std::fs;
-use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::JoinHandle;
@@ -12,7 +11,7 @@ use std::thread::JoinHandle;
 use super::{SEGMENT_BYTES, get_segment_path};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::sync_path;
+use crate::file::{sync_path, write_blocks};
 
 /// Zero-filled segments are created while fewer spares than this exist.
 const SPARE_COUNT_MIN: usize = 1;
@@ -109,7 +108,7 @@ impl Worker {
     fn create_spare(&mut self) -> Result<(), StorageError> {
         let path = self.directory.join("spare.tmp");
         let mut file = fs::File::create(&path).with_path(&path)?;
-        io::copy(&mut io::repeat(0).take(SEGMENT_BYTES as u64), &mut file).with_path(&path)?;
+        write_blocks(&mut file, &vec![0; SEGMENT_BYTES]).with_path(&path)?;
         file.sync_all().with_path(&path)?;
         self.rename_to_spare(&path)
     }

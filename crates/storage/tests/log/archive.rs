@@ -15,8 +15,8 @@ pub(crate) fn assert_round_trip(fixture: &Fixture) {
     assert!(log.find_missing_segments(u64::MAX).unwrap().segments.is_empty());
     assert_eq!(prove_consistency(&log.cached_reader(), 3, SIZE), Err(ReadError::NotCached));
     assert_readable(&log.blocking_reader(), 0..SIZE);
-    // Only the roots and the two files of the active segment.
-    assert_eq!(fixture.directory.path().join("log").read_dir().unwrap().count(), 3);
+    // Only the roots, and the two files and the tail of the active segment.
+    assert_eq!(fixture.directory.path().join("log").read_dir().unwrap().count(), 4);
 }
 
 #[test]

@@ -6,3 +6,4 @@ mod archive_reads;
 mod fixture;
 mod s3;
 mod segments;
+mod torn_blocks;

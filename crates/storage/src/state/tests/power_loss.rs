@@ -148,3 +148,21 @@ fn failed_commit_refuses_later_writes() {
     let error = store.write_dirty_pages(&write_records(&tree, 0..10, 2)).unwrap_err();
     assert!(error.to_string().contains("failed to commit"), "{error}");
 }
+
+#[test]
+fn torn_append_to_the_index_keeps_the_previous_checkpoint() {
+    let (directory, _cache, mut store, tree) = create_store(0);
+    let tree = write_records(&tree, 0..10_000, 1);
+    store.save_checkpoint(&tree, b"previous").unwrap();
+    let checkpoint_path = directory.path().join(CHECKPOINT_FILE_NAME);
+    let index_path = directory.path().join("000000000000.index");
+    let checkpoint = fs::read(&checkpoint_path).unwrap();
+    let block_offset = fs::read(&index_path).unwrap().len() / 4096 * 4096;
+
+    store.save_checkpoint(&write_records(&tree, 0..1, 2), b"interrupted").unwrap();
+    let mut index = fs::read(&index_path).unwrap();
+    index[block_offset..].fill(0xa5);
+    fs::write(&index_path, index).unwrap();
+    fs::write(&checkpoint_path, checkpoint).unwrap();
+    assert_recovers(directory.path(), &tree, b"previous");
+}

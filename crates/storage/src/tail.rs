@@ -1,0 +1,73 @@
+//! A copy of the last, partial block of a file that grows by appends.
+//!
+//! An append rewrites that block, so a torn write can destroy bytes that a checkpoint relies on.
+//! A directory holds one such copy, which is used only after its file has failed verification.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::StorageError;
+use crate::error::WithPath;
+use crate::file::{BLOCK_BYTES, FileFormat, disable_access_time, open_for_writing};
+
+const FORMAT: FileFormat = FileFormat { magic: *b"FLDGTAIL", version: 2 };
+pub(crate) const TAIL_FILE_NAME: &str = "tail";
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct Tail {
+    file_name: String,
+    offset: u64,
+    bytes: Vec<u8>,
+}
+
+/// Durably copies the partial block that ends at `length` in the file at `path`. All earlier blocks,
+/// and the file of the previous copy, must be durable.
+pub(crate) fn save_tail(path: &Path, length: u64) -> Result<(), StorageError> {
+    let byte_count = length as usize % BLOCK_BYTES;
+    let offset = length - byte_count as u64;
+    // An unreadable block has nothing left to protect, and the scrub repairs it.
+    let Some(bytes) = read_bytes(path, offset, byte_count) else { return Ok(()) };
+    let tail = Tail { file_name: get_file_name(path), offset, bytes };
+    if tail.bytes.is_empty() || read_tail(path).is_some_and(|saved| saved == tail) {
+        return Ok(());
+    }
+    FORMAT.write_record(&path.with_file_name(TAIL_FILE_NAME), &tail)
+}
+
+/// Calls `load`, which verifies the file at `path`. If it finds corruption and the file differs from
+/// its saved tail, restores the tail and calls `load` again.
+pub(crate) fn load_with_tail_repair<T>(
+    path: &Path,
+    load: impl Fn() -> Result<T, StorageError>,
+) -> Result<T, StorageError> {
+    let result = load();
+    if !matches!(result, Err(StorageError::Corrupt { .. })) {
+        return result;
+    }
+    let Some(Tail { offset, bytes, .. }) = read_tail(path) else { return result };
+    if read_bytes(path, offset, bytes.len()).is_none_or(|stored| stored == bytes) {
+        return result;
+    }
+    tracing::warn!(?path, offset, "restoring a torn block");
+    let file = open_for_writing(path)?;
+    file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()).with_path(path)?;
+    load()
+}
+
+fn read_tail(path: &Path) -> Option<Tail> {
+    let tail: Tail = FORMAT.read_record(&path.with_file_name(TAIL_FILE_NAME)).ok()??;
+    (tail.file_name == get_file_name(path)).then_some(tail)
+}
+
+fn read_bytes(path: &Path, offset: u64, byte_count: usize) -> Option<Vec<u8>> {
+    let (file, mut bytes) = (File::open(path).ok()?, vec![0; byte_count]);
+    disable_access_time(&file);
+    file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+}
+
+fn get_file_name(path: &Path) -> String {
+    path.file_name().unwrap_or_default().to_string_lossy().into_owned()
+}
