@@ -1,18 +1,20 @@
 //! Archiving, rebuilds and repairs of stored data.
 
 use std::fs;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::InitOptions;
+use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
     Head, Identifier, LeafRead, NodeId, Principal, ReplicaState, ShardId, encode,
 };
 use futures_util::future::join_all;
-use rustix::fs::{Advice, fadvise};
+use rustix::fs::{Advice, CWD, Mode, fadvise, mkfifoat};
 
-use crate::raw_connection::fetch_node_metric;
+use crate::raw_connection::{RawConnection, build_request, fetch_node_metric};
 use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
 
 const NODE: NodeId = NodeId(1);
@@ -263,4 +265,33 @@ fn node_is_not_active_while_it_could_not_restart_from_its_key_or_configuration()
         fs::write(&path, original).unwrap();
         wait_until(is_active);
     }
+}
+
+#[test]
+fn archive_read_ends_when_its_client_disconnects() {
+    let cluster = start_cluster("local_leaves_mib = 0");
+    import_documents(&cluster, SEALING_ROW_COUNT);
+    let local_path = get_data_directory(&cluster, NODE).join("shards/00/log/000000000000.leaves");
+    wait_until(|| !local_path.exists());
+    // Without its index the segment is scanned, and a named pipe shows how far.
+    let path = get_archived_path(&cluster, NODE);
+    let segment = fs::read(&path).unwrap();
+    fs::remove_dir_all(path.parent().unwrap()).unwrap();
+    fs::create_dir(path.parent().unwrap()).unwrap();
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut pipe = runtime.block_on(async {
+        let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
+        let leaf_read = Some(LeafRead::Range { start: 0, count: 1 });
+        let request = ShardRequest { leaf_read, ..ShardRequest::new(ShardId(0), 0) };
+        let (sender, open_pipe) = tokio::sync::oneshot::channel();
+        std::thread::spawn(|| sender.send(fs::File::create(path).unwrap()));
+        tokio::select! {
+            response = connection.run_request(build_request(vec![request])) => panic!("{response:?}"),
+            pipe = open_pipe => pipe.unwrap(),
+        }
+    });
+    wait_until(|| fetch_node_metric(&cluster, NODE, "client_connections") == Some(0));
+    assert_eq!(pipe.write_all(&segment).unwrap_err().kind(), ErrorKind::BrokenPipe);
 }

@@ -124,6 +124,14 @@ impl PageFile {
             configure_reads(&self.file.read()).with_path(&self.path)?;
         }
         let (file, mut header) = (self.file.read(), [0; HEADER_BYTES]);
+        // The header must come from the disk. The read that follows reports any error.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(
+            &*file,
+            0,
+            std::num::NonZero::new(PAGE_BYTES as u64),
+            rustix::fs::Advice::DontNeed,
+        );
         let length = file.metadata().with_path(&self.path)?.len();
         let length_min = get_slot_offset(slot_count.max(FIRST_SLOT));
         let expected = FORMAT.encode_header();
