@@ -1,5 +1,6 @@
 //! A blocking interface to the directory or object store that holds old log segments.
 
+mod cache;
 mod directory;
 mod identity;
 mod s3;
@@ -18,12 +19,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use object_store::path::Path as ObjectPath;
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
 use sha2::{Digest, Sha256};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use self::cache::{VerifiedCache, create_cache};
 use self::directory::DirectoryStore;
 pub use self::identity::ArchiveIdentity;
 use self::s3::S3Store;
@@ -36,8 +36,6 @@ const DAMAGED_PREFIX: &str = "damaged";
 const READ_BUFFER_BYTES: usize = 256 << 10;
 /// Exceeds the length of an identity and of a segment's index.
 const SMALL_OBJECT_BYTES_MAX: u64 = 1 << 20;
-const CACHE_BYTES: u64 = 64 << 20;
-const CACHE_ENTRY_COUNT_ESTIMATE: usize = 4096;
 /// A quarter of a node's disk reader threads, so that a stalled archive cannot occupy them all.
 const READ_COUNT_MAX: usize = 16;
 const READ_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,18 +59,6 @@ struct Resources {
     cache: VerifiedCache,
     read_permits: Semaphore,
     error_count: AtomicU64,
-}
-
-/// Parts of objects, by the Merkle hash against which they were verified.
-pub(crate) type VerifiedCache = Cache<Hash, Bytes, ByteWeighter>;
-
-#[derive(Clone)]
-pub(crate) struct ByteWeighter;
-
-impl Weighter<Hash, Bytes> for ByteWeighter {
-    fn weight(&self, key: &Hash, value: &Bytes) -> u64 {
-        (size_of_val(key) + size_of_val(value) + value.len()) as u64
-    }
 }
 
 impl Archive {
@@ -99,7 +85,7 @@ impl Archive {
         let resources = Arc::new(Resources {
             store,
             runtime,
-            cache: Cache::with_weighter(CACHE_ENTRY_COUNT_ESTIMATE, CACHE_BYTES, ByteWeighter),
+            cache: create_cache(),
             read_permits: Semaphore::new(READ_COUNT_MAX),
             error_count: AtomicU64::new(0),
         });
