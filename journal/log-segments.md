@@ -61,7 +61,7 @@ proofs, from the archive.
 ## Archive reads
 Ranged reads would fetch less for one proof, but each would need its own verification path. A read
 restores the whole segment instead, about 10 MB, and the next retention pass removes it again.
-`changes` and `audit` read whole segments anyway.
+`changes` and `audit` read whole segments anyway. That was wrong; [archive-reads.md](archive-reads.md) replaces it.
 
 ## Wrong guesses
 - The first benchmark assumed that a read with `RWF_NOWAIT` always succeeds on data written seconds

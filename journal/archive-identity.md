@@ -1,0 +1,47 @@
+# An archive has an identity, and an index decides who may write a segment's name
+
+## Problem
+
+"Read the copy back before the removal" proves that some store holds the segment, not that the archive does. With the
+volume unmounted, nodes archived below the mount point and removed their copies. An upload also replaced any object that
+failed verification: of four logs with different segments under one name, more than one removed its local copy. And
+`AWS_ENDPOINT_URL_S3` beat the configured `endpoint`. Tests reproduce all three on 3582383.
+
+## Identity
+
+| Option | Result |
+| --- | --- |
+| Compare the device number | Not built. It changes across reboots and moves, and S3 has none. |
+| A marker that holds the cluster id | Not built. A wiped node would create it below a shared mount point, and the others would accept it. |
+| A random id in the archive, copied to each data directory | Chosen. It moves with the files, and an operator overrides it by copying or deleting one file. |
+| An explicit command that creates the identity | Not built. It is the only complete answer for a node that has no copy yet, but every upgraded or new cluster would stop archiving until someone ran it. |
+| Create the identity at the first upload | Not built. An unmount before the first upload would go unnoticed. It is created at the start. |
+
+A node without a copy refuses to create an identity when it has evidence against the location: it lacks segments that are
+not there either, or the directory is missing below an empty, unmounted directory. One case remains: a node without a copy
+whose `directory` is the unmounted mount point itself. The later mount hides its segments, and it reports that.
+
+## Overwrites
+
+| Option | Result |
+| --- | --- |
+| Never replace an object | Not built. One flipped bit would need an operator, although the scrub repaired it before. |
+| Keep a copy, then always replace | Not built. Two histories would replace each other's objects forever, each after the other had removed its local copy. |
+| A conditional write of the leaves | Not enough. `object_store` 0.14 has no conditional multipart upload, and a segment may not fit in memory. |
+| A conditional write of the 41 KB index, before the leaves | Chosen. All writers of a name then have equal bytes, and a failed verification under the node's own index is damage. A repair still keeps a copy. |
+
+An object of 3582383 has no index until a read or the scrub has verified it. If it is damaged before then, it counts as a
+conflict. Nodes of 3582383 that share the archive still overwrite.
+
+## Environment
+
+Applying the options after the variables is not enough, because `object_store` ranks different keys: the S3 endpoint over
+the endpoint, `AWS_REGION` over `default_region`, an access key over a role, and `AWS_SKIP_SIGNATURE` over any credential.
+Ignoring the environment altogether would put secrets into `node.toml`, so an option hides only its rivals.
+
+## Wrong guesses
+
+- The first version looked for the segments of an archive without an identity through the listing that checks the
+  identity. No such archive was ever adopted. The upgrade test found it.
+- `LocalFileSystem` could stay. It needs its root to exist when the node starts, and its multipart upload always
+  overwrites, so a directory now uses `std::fs`.
