@@ -45,21 +45,28 @@ class DocumentStore:
     def reconcile_documents(self) -> int:
         """Apply what the database has missed, and return the count of purged documents."""
         row = self._database.execute("SELECT json FROM ledger_cursor").fetchone()
-        since = json.loads(row[0]) if row else None
         documents = [row[0] for row in self._database.execute("SELECT id FROM documents")]
         purged_count = 0
         with self._database:
+            since = json.loads(row[0]) if row else self._rebuild_shares(documents)
             for start in range(0, max(len(documents), 1), RECONCILE_BATCH_SIZE):
-                batch = documents[start : start + RECONCILE_BATCH_SIZE]
                 missed = self._ledger.post(
-                    "/v1/reconcile", documents=batch, since=since, documents_only=start > 0
+                    "/v1/reconcile",
+                    documents=documents[start : start + RECONCILE_BATCH_SIZE],
+                    since=since,
+                    documents_only=start > 0,
+                    # The ids come straight from the database that stores the cursor.
+                    assume_complete=True,
                 )
                 for document in missed["deleted"]:
                     self._purge_document(document)
                     purged_count += 1
                 for document in missed["changed"]:
                     self._reload_shares(document)
+                # `trashed` and `changed_groups` need no action: this server copies neither.
                 if start == 0:
+                    for account in missed["deleted_accounts"]:
+                        self._database.execute("DELETE FROM shares WHERE principal = ?", [account])
                     cursor = json.dumps(missed["cursor"])
                     self._database.execute("REPLACE INTO ledger_cursor VALUES (1, ?)", [cursor])
         return purged_count
@@ -67,6 +74,8 @@ class DocumentStore:
     def create_document(self, user: str, content: bytes) -> str:
         document = uuid.uuid4().hex
         self._ledger.post("/v1/grant", document=document, principal=user, role="owner")
+        # A deleted account can be granted a role, and no later reconciliation would report it.
+        self._require_role(user, document, "owner")
         with self._database:
             self._database.execute("INSERT INTO documents VALUES (?, ?)", [document, content])
             self._database.execute("INSERT INTO shares VALUES (?, ?)", [document, user])
@@ -118,12 +127,19 @@ class DocumentStore:
     def _purge_document(self, document: str) -> None:
         self._database.execute("DELETE FROM documents WHERE id = ?", [document])
 
+    def _rebuild_shares(self, documents: list[str]) -> object:
+        """Reload every ACL of a database without a cursor, and return a cursor from before that."""
+        cursor = self._ledger.post("/v1/heads")["cursor"]
+        for document in documents:
+            self._reload_shares(document)
+        return cursor
+
     def _reload_shares(self, document: str) -> None:
         entries = self._ledger.post("/v1/acl", document=document)["entries"]
         self._database.execute("DELETE FROM shares WHERE document = ?", [document])
         self._database.executemany(
             "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
-            [(entry["principal"], document) for entry in entries],
+            [(entry["principal"], document) for entry in entries if not entry["is_deleted"]],
         )
 
 

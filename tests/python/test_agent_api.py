@@ -243,13 +243,33 @@ def test_reconcile_reports_what_the_cursor_missed(agent, document):
     result = agent.post("/v1/reconcile", **request)
     new_cursor = result.pop("cursor")
     assert result == expected | {"changed_groups": [group], "deleted_accounts": [user]}
-    for fields in ({"since": new_cursor}, {"since": None}, {}):
-        result = agent.post("/v1/reconcile", documents=documents, **fields)
-        assert (result["deleted"], result["changed"], result["changed_groups"]) == (
-            [deleted],
-            [],
-            [],
-        )
+    result = agent.post("/v1/reconcile", documents=documents, since=new_cursor)
+    assert (result["deleted"], result["changed"], result["changed_groups"]) == ([deleted], [], [])
+
+
+@pytest.mark.parametrize("fields", [{}, {"since": None}, {"documents_only": True}])
+def test_reconcile_without_a_cursor_returns_only_what_it_computed(agent, document, fields):
+    agent.post("/v1/delete", document=document)
+    result = agent.post("/v1/reconcile", documents=[document], **fields)
+    assert result == {"deleted": [document], "trashed": [], "unknown_count": 0}
+
+
+def test_reconcile_of_a_wrong_list_keeps_the_cursor(agent, document):
+    other = f"{document}-other"
+    for name in (document, other):
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    since = agent.post("/v1/heads")["cursor"]
+    agent.post("/v1/revoke", document=document, principal="user:ann")
+
+    def list_changed(result):
+        return agent.post("/v1/reconcile", documents=[document], since=result["cursor"])["changed"]
+
+    for documents in ([], [f"{document} "], [f"{document} ", other]):
+        result = agent.post("/v1/reconcile", documents=documents, since=since)
+        assert list_changed(result) == [document]
+        assert result["cursor_not_advanced"]
+        result = agent.post("/v1/reconcile", documents=documents, since=since, assume_complete=True)
+        assert list_changed(result) == []
 
 
 def test_long_change_stream_resumes_from_an_intermediate_cursor(agent, document):

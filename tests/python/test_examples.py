@@ -8,6 +8,7 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import uuid
 from pathlib import Path
 
 import pytest
@@ -65,6 +66,24 @@ def start_app_server(database_path, agent):
 def query_column(database_path, statement, *parameters):
     with contextlib.closing(sqlite3.connect(database_path)) as database:
         return {value for (value,) in database.execute(statement, parameters)}
+
+
+@pytest.mark.parametrize("has_cursor", [True, False])
+def test_app_server_purges_a_deleted_account(agent, tmp_path, has_cursor):
+    database_path, name = tmp_path / "app.db", uuid.uuid4().hex
+    with start_app_server(database_path, agent) as app:
+        document = app.create_shared_document("plan")
+        assert app.send_request("alice", "PUT", f"{document}/viewers/{name}") == (200, "")
+    assert name.encode() in database_path.read_bytes()
+    if not has_cursor:
+        query_column(database_path, "DROP TABLE ledger_cursor")
+    agent.post("/v1/delete-account", principal=f"user:{name}")
+    with start_app_server(database_path, agent) as app:
+        assert name.encode() not in database_path.read_bytes()
+        assert app.send_request(name, "POST", "", "notes") == (403, "denied")
+        # This reloads the ACL, which still lists the deleted account.
+        assert app.send_request("alice", "DELETE", f"{document}/viewers/bob") == (200, "")
+        assert query_column(database_path, "SELECT principal FROM shares") == {"user:alice"}
 
 
 def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):

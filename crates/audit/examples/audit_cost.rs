@@ -109,7 +109,7 @@ async fn run_reconcile(
     let changes = reconciliation.reconcile_documents(documents).await?;
     assert!(changes.trashed.iter().eq(documents.iter().skip(50).step_by(100)));
     assert!(changes.deleted.iter().eq(documents.iter().skip(75).step_by(100)));
-    while reconciliation.read_principal_changes().await?.is_some() {}
+    while since.is_some() && reconciliation.read_principal_changes().await?.is_some() {}
     Ok(documents.len())
 }
 

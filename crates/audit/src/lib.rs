@@ -15,7 +15,7 @@ pub use change::Change;
 pub use consistency::verify_saved_heads;
 pub use feed::{ChangeFeed, ChangeFilter};
 pub use history::{History, read_history};
-pub use reconcile::{DocumentChanges, PrincipalChanges, Reconciliation};
+pub use reconcile::{DocumentChanges, IncompleteReconciliation, PrincipalChanges, Reconciliation};
 pub use replay::{
     AuditError, AuditOptions, AuditProgress, AuditReport, Finding, FindingKind, VerifiedShard,
     audit_ledger,

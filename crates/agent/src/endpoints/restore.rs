@@ -23,6 +23,8 @@ pub(crate) struct ReconcileInput {
     /// Skips the scan of the log, which a list that spans several requests needs only once.
     #[serde(default)]
     documents_only: bool,
+    #[serde(default)]
+    assume_complete: bool,
 }
 
 #[derive(Serialize)]
@@ -33,6 +35,9 @@ struct ReconcileOutput {
     principals: Option<PrincipalChanges>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cursor: Option<Cursor>,
+    /// Why `cursor` is still the request's `since`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cursor_not_advanced: Option<String>,
 }
 
 pub(crate) async fn handle_heads(state: &State, input: HeadsInput) -> ApiResult {
@@ -49,15 +54,21 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
     let identifiers = Vec::from_iter(input.documents.into_iter().map(|document| document.0));
     let mut reconciliation = Reconciliation::begin(&state.client, since.as_ref()).await?;
     let documents = reconciliation.reconcile_documents(&identifiers).await?;
-    let mut output = ReconcileOutput { documents, principals: None, cursor: None };
+    let mut output =
+        ReconcileOutput { documents, principals: None, cursor: None, cursor_not_advanced: None };
     // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
-    if !input.documents_only {
-        output.cursor = Some(reconciliation.cursor().into());
+    if since.is_some() && !input.documents_only {
         let principals = output.principals.insert(PrincipalChanges::default());
         while let Some(page) = reconciliation.read_principal_changes().await? {
             principals.changed_groups.extend(page.changed_groups);
             principals.deleted_accounts.extend(page.deleted_accounts);
         }
+        if input.assume_complete {
+            reconciliation.assume_complete_list();
+        }
+        output.cursor = Some(reconciliation.cursor().into());
+        output.cursor_not_advanced =
+            reconciliation.check_completeness().err().map(|cause| cause.to_string());
     }
     Ok(build_success(&output))
 }

@@ -3,12 +3,12 @@
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use clap::Args;
 use freshledger_audit::{Change, ChangeFeed, ChangeFilter};
-use freshledger_client::{Client, Error, save_cursor};
+use freshledger_client::{Client, Error};
 use serde_json::{Value, json};
 
+use super::cursor_output::save_cursor_after_output;
 use crate::change_row::format_change_row;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, print_diagnostic, print_line};
@@ -45,7 +45,7 @@ pub(crate) fn run_changes(arguments: &ChangesArguments, is_json: bool) -> anyhow
     let since = arguments.client.load_cursor(arguments.since.as_deref())?;
     arguments.client.validate_output_path(arguments.save.as_deref())?;
     let filter = if arguments.all { ChangeFilter::All } else { ChangeFilter::Effective };
-    let cursor = arguments.client.run_parallel_operation(async |client| {
+    let (cursor, is_written) = arguments.client.run_parallel_operation(async |client| {
         let feed = ChangeFeed::open(client, since.as_ref(), filter).await?;
         let mut printer = FeedPrinter { arguments, is_json, client, feed, printed_size: None };
         let is_open = if arguments.follow {
@@ -53,10 +53,10 @@ pub(crate) fn run_changes(arguments: &ChangesArguments, is_json: bool) -> anyhow
         } else {
             printer.print_pass().await?
         };
-        Ok(is_open.then(|| printer.feed.cursor().clone()))
+        Ok((printer.feed.cursor().clone(), is_open))
     })?;
     if let Some(path) = &arguments.save {
-        save_cursor(path, &cursor.context("standard output closed early, so no cursor is saved")?)?;
+        save_cursor_after_output(path, &cursor, is_written)?;
     }
     Ok(Report::empty())
 }
@@ -101,7 +101,9 @@ impl FeedPrinter<'_> {
             }
             if cursor_time.elapsed() >= CURSOR_INTERVAL {
                 cursor_time = Instant::now();
-                self.print_cursor()?;
+                if !self.print_cursor()? {
+                    return Ok(false);
+                }
             }
         }
         self.print_cursor()

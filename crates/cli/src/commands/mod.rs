@@ -6,6 +6,7 @@ mod changes;
 mod check;
 mod cluster;
 mod credential;
+mod cursor_output;
 mod demo;
 mod group;
 mod history;

@@ -3,13 +3,14 @@
 use std::io::{self, BufWriter, ErrorKind, Seek, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use clap::Args;
 use freshledger_audit::Reconciliation;
-use freshledger_client::{Client, SavedHeads, save_cursor};
+use freshledger_client::{Client, SavedHeads};
 use serde::Serialize;
 use tempfile::SpooledTempFile;
 
+use super::cursor_output::save_cursor_after_output;
 use super::reconcile_input::DocumentReader;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, print_diagnostic, print_line};
@@ -28,6 +29,9 @@ pub(crate) struct ReconcileArguments {
     /// Write the cursor that the application adopts once it has acted on the result
     #[arg(long, value_name = "CURSOR", requires = "since")]
     save: Option<PathBuf>,
+    /// State that FILE is right, so that --save also accepts an empty list or unknown ids
+    #[arg(long, requires = "save")]
+    assume_complete: bool,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -40,9 +44,19 @@ pub(crate) fn run_reconcile(
     arguments.client.validate_output_path(arguments.save.as_deref())?;
     let mut documents = DocumentReader::open(&arguments.file)?;
     let mut output = Output::new(is_json, since.is_some());
-    let cursor = arguments.client.run_parallel_operation(async |client| {
+    let mut reconciliation = arguments.client.run_parallel_operation(async |client| {
         reconcile_backup(client, since.as_ref(), &mut documents, &mut output).await
     })?;
+    if arguments.assume_complete {
+        reconciliation.assume_complete_list();
+    }
+    if let (Some(_), Err(cause)) = (&arguments.save, reconciliation.check_completeness()) {
+        bail!(
+            "no cursor is saved, because it could skip a change: {cause}; correct {:?}, or pass \
+             --assume-complete if it lists every document of the backup",
+            arguments.file
+        );
+    }
     let Output { document_count, unknown_count, .. } = output;
     if document_count == 0 {
         print_diagnostic(&format!("warning: {:?} lists no document", arguments.file));
@@ -52,10 +66,9 @@ pub(crate) fn run_reconcile(
              which count as active; ids are compared byte for byte"
         ));
     }
-    let is_complete = output.finish_output()?;
+    let is_written = output.finish_output()?;
     if let Some(path) = &arguments.save {
-        ensure!(is_complete, "standard output closed early, so no cursor is saved");
-        save_cursor(path, &cursor)?;
+        save_cursor_after_output(path, reconciliation.cursor(), is_written)?;
     }
     Ok(Report::empty())
 }
@@ -65,7 +78,7 @@ async fn reconcile_backup(
     since: Option<&SavedHeads>,
     documents: &mut DocumentReader,
     output: &mut Output,
-) -> anyhow::Result<SavedHeads> {
+) -> anyhow::Result<Reconciliation> {
     let mut reconciliation = Reconciliation::begin(client, since).await?;
     while let Some(batch) = documents.read_batch(client).await? {
         let changes = reconciliation.reconcile_documents(&batch).await?;
@@ -74,14 +87,16 @@ async fn reconcile_backup(
         output.unknown_count += changes.unknown_count;
         output.append_ids("deleted", &changes.deleted)?;
         output.append_ids("trashed", &changes.trashed)?;
-        output.append_ids("changed", &changes.changed)?;
+        output.append_ids("changed", &changes.changed.unwrap_or_default())?;
     }
     client.flush().await?;
-    while let Some(changes) = reconciliation.read_principal_changes().await? {
+    while since.is_some()
+        && let Some(changes) = reconciliation.read_principal_changes().await?
+    {
         output.append_ids("changed_groups", &changes.changed_groups)?;
         output.append_ids("deleted_accounts", &changes.deleted_accounts)?;
     }
-    Ok(reconciliation.cursor().clone())
+    Ok(reconciliation)
 }
 
 /// Prints text at once. JSON is one object, so its lists are spooled until all are complete.

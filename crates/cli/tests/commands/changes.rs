@@ -1,6 +1,7 @@
 //! `changes` and `history`.
 
 use std::fs::File;
+use std::io::Read;
 use std::process::Child;
 
 use freshledger_protocol::{LeafRead, NodeId};
@@ -50,6 +51,22 @@ fn changes_continue_at_a_saved_cursor() {
     assert_eq!(read_changes(&cluster, "--since cursor --save cursor"), json!([]));
     cluster.run_successfully("delete-account user:b");
     assert_eq!(list_field(&read_changes(&cluster, "--since cursor"), "account"), ["user:b"]);
+}
+
+#[test]
+fn consumer_that_exits_with_unread_output_gets_no_cursor() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a viewer; heads --save cursor; revoke a user:a");
+    cluster.write_file("ids", "a");
+    for command in ["changes", "reconcile ids", "reconcile ids --json"] {
+        let arguments = format!("{command} --since cursor --save next --timeout 2m");
+        let (mut reader, writer) = std::io::pipe().unwrap();
+        let consumer = std::thread::spawn(move || reader.read_exact(&mut [0]).unwrap());
+        let output = collect_output(build_command(cluster.path(), &arguments).stdout(writer));
+        consumer.join().unwrap();
+        output.expect_error(2, "no cursor is saved: standard output closed early");
+        assert!(!cluster.path().join("next").exists());
+    }
 }
 
 #[test]

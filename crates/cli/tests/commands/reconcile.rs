@@ -1,7 +1,8 @@
 //! `reconcile`.
 
-use freshledger_audit::Reconciliation;
+use freshledger_audit::{IncompleteReconciliation, Reconciliation};
 use freshledger_protocol::{Identifier, LeafRead, ObjectKey, Principal};
+use futures_util::FutureExt;
 use serde_json::{Value, json};
 
 use crate::proxy::{Proxy, expect_invalid_proof};
@@ -53,12 +54,67 @@ async fn cursor_of_a_finished_reconciliation_never_advances() {
     let client = cluster.open_client().await;
     let since = client.fetch_heads().await.unwrap();
     let mut reconciliation = Reconciliation::begin(&client, Some(&since)).await.unwrap();
+    reconciliation.assume_complete_list();
     assert_eq!(reconciliation.read_principal_changes().await.unwrap(), None);
 
     let document = Identifier::parse("document", "plan").unwrap();
     client.revoke(&document, &Principal::Anyone).await.unwrap();
     assert_eq!(reconciliation.read_principal_changes().await.unwrap(), None);
     assert_eq!(reconciliation.cursor().heads()[0].size, 0);
+}
+
+#[test]
+fn wrong_list_saves_no_cursor() {
+    let cluster = TestCluster::start();
+    cluster.run_script(
+        "grant 007 user:a viewer; grant same user:a viewer; heads --save cursor; revoke 007 user:a",
+    );
+    let cursor = cluster.read_file("cursor");
+    for (ids, cause) in [
+        ("", "holds no document"),
+        ("\n\n", "holds no document"),
+        ("id\nSAME", "any of the 2 ids"),
+        ("7\nsame", "lacks \"007\""),
+    ] {
+        cluster.write_file("ids", ids);
+        let output = cluster.run_json("reconcile ids --since cursor --save cursor");
+        assert_eq!(output.expect_error(2, cause).expect_json(2)["error"], "bad_input");
+        assert_eq!(cluster.read_file("cursor"), cursor);
+        cluster.run_successfully("reconcile ids --since cursor --save next --assume-complete");
+        assert_eq!(cluster.run_json("changes --since next").expect_code(0).stdout, "");
+    }
+    // A ledger can also hold the documents of other applications, and a list can have a header.
+    for (ids, expected) in [("same", json!([])), ("id\n007\nsame", json!(["007"]))] {
+        cluster.write_file("ids", ids);
+        let result = cluster.run_successfully("reconcile ids --since cursor --save next");
+        assert_eq!(result["changed"], expected);
+    }
+}
+
+#[tokio::test]
+async fn cursor_advances_only_after_every_result_was_returned() {
+    let cluster = TestCluster::start_one_shard();
+    let client = cluster.open_client().await;
+    let since = client.fetch_heads().await.unwrap();
+    let documents = [Identifier::parse("document", "plan").unwrap()];
+    let receipt = client.trash(&documents[0]).await.unwrap();
+    for is_batch_cancelled in [false, true] {
+        let mut reconciliation = Reconciliation::begin(&client, Some(&since)).await.unwrap();
+        if is_batch_cancelled {
+            assert!(reconciliation.reconcile_documents(&documents).now_or_never().is_none());
+        }
+        reconciliation.reconcile_documents(&documents).await.unwrap();
+        assert_eq!(reconciliation.cursor(), &since);
+        while reconciliation.read_principal_changes().await.unwrap().is_some() {}
+        let has_advanced = reconciliation.cursor().heads()[0].size > receipt.leaf_index;
+        assert_eq!(has_advanced, !is_batch_cancelled);
+    }
+
+    let mut reconciliation = Reconciliation::begin(&client, None).await.unwrap();
+    assert_eq!(reconciliation.reconcile_documents(&documents).await.unwrap().changed, None);
+    assert!(reconciliation.read_principal_changes().await.is_err());
+    assert_eq!(reconciliation.check_completeness(), Err(IncompleteReconciliation::UnreadChanges));
+    assert!(reconciliation.cursor().heads().is_empty());
 }
 
 #[test]
