@@ -82,6 +82,37 @@ def test_ready_lists_the_uncertified_shards(cluster, manifest, config_path):
             }
 
 
+def test_agent_is_unready_while_it_cannot_store_its_heads(config_path, document):
+    lock_path = config_path.with_suffix("") / "heads.lock"
+    unusable_lock_path = lock_path.with_name("unusable")
+
+    def prevent_writes():
+        # File permissions would not stop a test that runs as root.
+        unusable_lock_path.symlink_to(".")
+        unusable_lock_path.replace(lock_path)
+
+    with start_agent(config_path) as agent:
+        wait_until(lambda: agent.get("/ready").status == 200)
+        prevent_writes()
+        agent.post("/v1/trash", document=document)
+        wait_until(lambda: agent.get("/ready").status == 503)
+        assert lock_path.name in agent.get("/ready").body["message"]
+        lock_path.unlink()
+        wait_until(lambda: agent.get("/ready").status == 200)
+    prevent_writes()
+    # The stored heads are current, so this agent has no new head to store.
+    with start_agent(config_path) as agent:
+
+        def has_reported_the_cause():
+            reply = agent.get("/ready")
+            assert reply.status == 503
+            return lock_path.name in reply.body.get("message", "")
+
+        wait_until(has_reported_the_cause)
+        agent.process.terminate()
+        assert agent.process.wait(timeout=120) == 2
+
+
 def test_unacknowledged_write_has_an_unknown_outcome(document):
     with start_cluster() as cluster, start_agent(cluster.config_path, timeout="3s") as agent:
         wait_until(lambda: agent.get("/ready").status == 200)

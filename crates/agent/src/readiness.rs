@@ -1,6 +1,7 @@
-//! Which shards have been certified since the start, and which have forked.
+//! Whether every shard has been certified since the start, none has forked, and the heads are stored.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshledger_client::{Client, ForkEvidence};
@@ -22,6 +23,7 @@ pub(crate) struct Readiness {
     uncertified_shards: Mutex<BTreeMap<ShardId, Option<String>>>,
     forked_shards: Mutex<BTreeSet<ShardId>>,
     fork_handler: ForkHandler,
+    has_stored_heads: AtomicBool,
 }
 
 #[derive(Serialize)]
@@ -40,14 +42,20 @@ impl Readiness {
             uncertified_shards: Mutex::new(shards),
             forked_shards: Mutex::default(),
             fork_handler,
+            has_stored_heads: AtomicBool::new(false),
         }
     }
 
-    /// Returns once every shard has had a fresh head that extends the stored one.
+    /// Returns once every shard has had a fresh head that extends the stored one, and is stored.
     pub(crate) async fn certify_shards(&self, client: &Client) {
         let shards = client.manifest().shards();
         join_all(shards.iter().map(|shard| self.certify_shard(client, shard))).await;
         tracing::info!("every shard is certified");
+        // The client logs the error, and `build_report` gets it from the client.
+        while client.force_flush().await.is_err() {
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+        self.has_stored_heads.store(true, Ordering::Relaxed);
     }
 
     async fn certify_shard(&self, client: &Client, shard: ShardId) {
@@ -69,14 +77,20 @@ impl Readiness {
         }
     }
 
-    pub(crate) fn build_report(&self) -> ReadinessReport {
+    pub(crate) fn build_report(&self, client: &Client) -> ReadinessReport {
+        let errors =
+            Vec::from_iter(client.list_background_errors().into_iter().map(ApiError::from));
+        errors.iter().for_each(|error| self.record_error(error));
         let forked_shards = self.forked_shards.lock().clone();
         let uncertified_shards = self.uncertified_shards.lock();
+        let messages = errors.iter().map(|error| &error.message);
         ReadinessReport {
-            ready: uncertified_shards.is_empty() && forked_shards.is_empty(),
+            ready: self.has_stored_heads.load(Ordering::Relaxed)
+                && errors.is_empty()
+                && forked_shards.is_empty(),
             uncertified_shards: uncertified_shards.keys().copied().collect(),
             forked_shards,
-            message: uncertified_shards.values().flatten().next().cloned(),
+            message: messages.chain(uncertified_shards.values().flatten()).next().cloned(),
         }
     }
 }

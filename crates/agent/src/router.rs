@@ -109,7 +109,7 @@ async fn route_request(
 }
 
 fn report_readiness(state: &State) -> Response {
-    let report = state.readiness.build_report();
+    let report = state.readiness.build_report(&state.client);
     let status = if report.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     build_json_response(status, &report)
 }

@@ -160,6 +160,24 @@ impl Client {
         head_store.flush(self.begin_call()).await
     }
 
+    /// Like [`Self::flush`], but also writes without a new head, which proves the head file writable.
+    pub async fn force_flush(&self) -> Result<(), Error> {
+        if let Some(head_store) = &self.owner.head_store {
+            head_store.require_write();
+        }
+        self.flush().await
+    }
+
+    /// Returns the lasting failures, of which no call may have told: each shard's fork, and why the
+    /// head file or the manifest file is not being written. A server's readiness should depend on it.
+    pub fn list_background_errors(&self) -> Vec<Error> {
+        let Owner { shared, head_store } = &*self.owner;
+        let shards = self.manifest().shards();
+        let forks = shards.iter().filter_map(|shard| shared.trust.lock().find_fork(shard));
+        let store_failure = head_store.as_ref().and_then(|head_store| head_store.get_failure());
+        forks.map(Error::Fork).chain(store_failure).collect()
+    }
+
     pub(crate) fn get_caller_check(&self) -> Option<&CallerCheck> {
         self.caller_check.as_deref()
     }

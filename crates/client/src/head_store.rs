@@ -11,6 +11,7 @@ use std::time::Duration;
 use freshledger_protocol::{PublicKey, SignedManifest};
 use freshledger_transport::{FileError, TextFile};
 use freshledger_verifier::{HeadPair, SavedHeads, TrustedManifest};
+use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -22,13 +23,29 @@ use crate::{ClientConfig, Error, save_cursor};
 const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// A busy lock, a slow disk or a short outage delays a flush. After this long it is a failure.
+const FLUSH_DELAY_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct HeadStore {
     root_key: PublicKey,
     head_file: PathBuf,
     manifest_file: PathBuf,
+    flushed: tokio::sync::Mutex<Flushed>,
+    /// `None` if the last flush succeeded.
+    pending_flush: Mutex<Option<PendingFlush>>,
+}
+
+struct Flushed {
     /// This client's heads when it last read or wrote the file. Its present heads extend them.
-    flushed: tokio::sync::Mutex<SavedHeads>,
+    heads: SavedHeads,
+    /// The manifest file has at least this version. The head file may hold a newer one.
+    manifest_file_version: u64,
+}
+
+/// The attempts to write the files since the last success.
+struct PendingFlush {
+    started_at: Instant,
+    last_error: Option<Error>,
 }
 
 impl HeadStore {
@@ -37,7 +54,32 @@ impl HeadStore {
         let ClientConfig { root_key, head_file, manifest_file, .. } = config.clone();
         let configured = SavedHeads::new(read_manifest(&manifest_file, &root_key)?, []);
         let heads = merge_heads(&configured, read_heads(&head_file, &root_key)?.as_ref());
-        Ok((Self { root_key, head_file, manifest_file, flushed: heads.clone().into() }, heads))
+        let manifest_file_version = configured.manifest().version;
+        let flushed = Flushed { heads: heads.clone(), manifest_file_version }.into();
+        Ok((
+            Self { root_key, head_file, manifest_file, flushed, pending_flush: None.into() },
+            heads,
+        ))
+    }
+
+    /// Makes every flush write the files, even without a new head, until one succeeds.
+    pub(crate) fn require_write(&self) {
+        let pending = PendingFlush { started_at: Instant::now(), last_error: None };
+        self.pending_flush.lock().get_or_insert(pending);
+    }
+
+    /// Returns why the files are not being written, unless a flush is only briefly delayed.
+    pub(crate) fn get_failure(&self) -> Option<Error> {
+        let pending = self.pending_flush.lock();
+        let PendingFlush { started_at, last_error } = pending.as_ref()?;
+        match last_error {
+            None | Some(Error::Unavailable(_)) if started_at.elapsed() < FLUSH_DELAY_MAX => None,
+            None => Some(Error::Unavailable(format!(
+                "writing {:?} has taken over {FLUSH_DELAY_MAX:?}",
+                self.head_file
+            ))),
+            Some(error) => Some(error.clone()),
+        }
     }
 
     pub(crate) async fn flush_periodically(self: Arc<Self>, shared: Arc<Shared>) {
@@ -55,10 +97,31 @@ impl HeadStore {
         let flushed = timeout_at(scope.deadline, self.flushed.lock()).await;
         let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
         let current = scope.shared.trust.lock().tracker.to_saved();
-        let is_new_manifest = current.manifest().version != flushed.manifest().version;
-        if !is_new_manifest && list_sizes(&current).eq(list_sizes(&flushed)) {
+        if current.manifest().version == flushed.manifest_file_version
+            && list_sizes(&current).eq(list_sizes(&flushed.heads))
+            && self.pending_flush.lock().is_none()
+        {
             return Ok(());
         }
+        self.require_write();
+        let result = self.merge_into_files(scope, &current, &flushed).await;
+        let mut pending = self.pending_flush.lock();
+        if result.is_ok() {
+            *flushed =
+                Flushed { manifest_file_version: current.manifest().version, heads: current };
+            *pending = None;
+        } else if let Some(pending) = &mut *pending {
+            pending.last_error = result.clone().err();
+        }
+        result
+    }
+
+    async fn merge_into_files(
+        self: &Arc<Self>,
+        scope: Scope<'_>,
+        current: &SavedHeads,
+        flushed: &Flushed,
+    ) -> Result<(), Error> {
         let lock = self.acquire_lock(scope.deadline).await?;
         let stored =
             self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
@@ -73,16 +136,17 @@ impl HeadStore {
                 let smaller = std::cmp::min_by_key(own, head, |head| head.size);
                 let is_linked = own.size != head.size
                     && flushed
+                        .heads
                         .get_head(head.shard)
                         .is_some_and(|base| base.head() == smaller.head());
                 (!is_linked).then(|| HeadPair::new(own.clone(), head.clone()))
             });
             scope.link_heads(pairs.collect()).await?;
         }
-        let merged = merge_heads(&current, stored.as_ref());
+        let merged = merge_heads(current, stored.as_ref());
+        let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
         // The lock moves into the task, which outlives this future if the caller cancels it.
         self.run_blocking(move |store| store.write_files(&merged, is_new_manifest, lock)).await?;
-        *flushed = current;
         Ok(())
     }
 
@@ -115,12 +179,10 @@ impl HeadStore {
     ) -> Result<(), FileError> {
         save_cursor(&self.head_file, heads)?;
         if is_new_manifest
-            && read_manifest(&self.manifest_file, &self.root_key)
-                .is_ok_and(|stored| stored.version < heads.manifest().version)
-            && let Err(error) = heads.manifest().signed().save(&self.manifest_file)
+            && read_manifest(&self.manifest_file, &self.root_key)?.version
+                < heads.manifest().version
         {
-            // The head file holds the manifest too, so a read-only configuration loses nothing.
-            tracing::warn!(%error, "cannot replace the manifest file");
+            heads.manifest().signed().save(&self.manifest_file)?;
         }
         Ok(())
     }

@@ -3,8 +3,9 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, ClientConfig, Error, load_cursor};
-use freshledger_protocol::ShardId;
+use freshledger_client::{Client, ClientConfig, Error, SavedHeads, load_cursor, save_cursor};
+use freshledger_protocol::{ShardId, SignedManifest};
+use freshledger_transport::TextFile;
 use futures_util::future::join_all;
 
 use crate::cluster::{Cluster, OPTIONS, build_grant, check_access};
@@ -60,7 +61,7 @@ async fn merge_keeps_the_larger_head_and_detects_a_fork() {
         }
         cluster.ledger.lock().write(build_grant(3, 0));
         let newer = cluster.create_client().fetch_heads().await.unwrap();
-        freshledger_client::save_cursor(&config.head_file, &newer).unwrap();
+        save_cursor(&config.head_file, &newer).unwrap();
         drop(lock);
         match client.flush().await {
             Err(Error::Fork(_)) => assert!(is_forked && check_access(&client).await.is_err()),
@@ -85,4 +86,40 @@ async fn corrupt_head_file_is_an_error_and_is_not_replaced() {
         assert!(matches!(client.flush().await, Err(Error::File(_))));
         assert_eq!(fs::read_to_string(&config.head_file).unwrap(), corrupt);
     }
+}
+
+#[tokio::test]
+async fn unusable_manifest_file_fails_every_flush_until_it_is_repaired() {
+    let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let config = cluster.write_config(directory.path());
+    let (old_text, manifest) =
+        (fs::read(&config.manifest_file).unwrap(), cluster.move_nodes().await);
+    save_cursor(&config.head_file, &SavedHeads::new(manifest.clone(), [])).unwrap();
+    let client = Client::open(&config, OPTIONS).await.unwrap();
+    fs::write(&config.manifest_file, "").unwrap();
+    for _ in 0..2 {
+        assert!(matches!(client.flush().await, Err(Error::File(_))));
+        assert!(matches!(client.list_background_errors()[..], [Error::File(_)]));
+    }
+    fs::write(&config.manifest_file, old_text).unwrap();
+    client.flush().await.unwrap();
+    assert_eq!(client.list_background_errors(), []);
+    assert_eq!(&SignedManifest::load(&config.manifest_file).unwrap(), manifest.signed());
+}
+
+#[tokio::test]
+async fn held_lock_becomes_a_background_error_only_if_it_lasts() {
+    let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let client = Client::open(&cluster.write_config(directory.path()), OPTIONS).await.unwrap();
+    let lock = fs::File::create(directory.path().join("heads.json.lock")).unwrap();
+    lock.lock().unwrap();
+    tokio::time::pause();
+    assert!(client.with_timeout(Duration::from_millis(20)).force_flush().await.is_err());
+    assert_eq!(client.list_background_errors(), []);
+    tokio::time::advance(Duration::from_secs(10)).await;
+    assert!(matches!(client.list_background_errors()[..], [Error::Unavailable(_)]));
+    tokio::time::resume();
+    drop(lock);
+    client.flush().await.unwrap();
+    assert_eq!(client.list_background_errors(), []);
 }
