@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::Context;
 use freshledger_protocol::{
-    EntryPosition, Leaf, LeafContent, ObjectStatus, Outcome, Rejection, ShardId, Version, Write,
-    decode, encode,
+    EntryPosition, FormatVersion, Leaf, LeafContent, ObjectStatus, Outcome, Rejection, ShardId,
+    Version, Write, decode, encode,
 };
 
 use super::hashing::{StateRecord, compute_state_root};
@@ -15,6 +15,7 @@ use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
 use crate::namespace::Namespace;
 
 const STALE_BASE: Outcome = Outcome::Rejected(Rejection::StaleBase);
+const LIFETIME_MS_MAX: u64 = 8_192;
 
 /// One version of an object.
 #[derive(Debug, Clone, Copy, Default)]
@@ -48,7 +49,8 @@ fn get_key_index(change: Change) -> usize {
 impl ObjectLog {
     /// Applies `call` as `leaf`, and returns the outcome that the rules demand.
     fn apply_write(&mut self, leaf: &WriteLeaf, call: &WriteCall) -> Outcome {
-        let WriteLeaf { index, write: Write { request_id, base_size, .. }, .. } = *leaf;
+        let WriteLeaf { index, write: Write { base_size, .. }, .. } = *leaf;
+        let is_narrowed = self.is_narrowed_since_base(leaf) && !leaf.is_unexpired();
         let (version, state) = self.changes.last().copied().unzip();
         let state = state.unwrap_or_default();
         self.last_leaf_index = Some(index);
@@ -58,8 +60,6 @@ impl ObjectLog {
         if call.if_version.is_some_and(|expected| expected != version) {
             return Outcome::Rejected(Rejection::VersionMismatch);
         }
-        let is_narrowed =
-            self.narrowed_size > base_size && !request_id.is_unexpired_at(leaf.timestamp_ms);
         let is_late = |change| is_narrowed || self.written_sizes[get_key_index(change)] > base_size;
         if call.iter_changes().any(|change| state.is_widened_by(change) && is_late(change)) {
             return STALE_BASE;
@@ -68,7 +68,7 @@ impl ObjectLog {
         let is_lowering = |change| matches!(change, Change::Grant(slot, role) if Some(role) < state.get_role(slot));
         let is_removal =
             |change| matches!(change, Change::Revoke(_) | Change::SetStatus(ObjectStatus::Trashed));
-        if call.iter_changes().any(is_lowering) {
+        if leaf.upgrade_index.is_some() && call.iter_changes().any(is_lowering) {
             (self.lowering_index, self.narrowed_size) = (Some(index), index + 1);
         }
         // The tag of a write without a fixed base is a revocation.
@@ -81,6 +81,16 @@ impl ObjectLog {
         }
         self.changes.push((index, new_state));
         Outcome::Changed
+    }
+
+    /// Returns whether the rules of `leaf` count a narrowing between its base and itself.
+    fn is_narrowed_since_base(&self, leaf: &WriteLeaf) -> bool {
+        let base_size = leaf.write.base_size;
+        match leaf.upgrade_index {
+            None => false,
+            Some(index) if base_size < index => self.last_leaf_index >= Some(base_size),
+            Some(_) => self.narrowed_size > base_size,
+        }
     }
 
     fn encode_records(&self, namespace: Namespace, object: ObjectId) -> Vec<StateRecord> {
@@ -135,10 +145,20 @@ pub(super) struct Replay {
 struct WriteLeaf {
     shard: ShardId,
     index: u64,
+    /// The index of the first leaf of format version 2, unless this leaf precedes it.
+    upgrade_index: Option<u64>,
     timestamp_ms: u64,
     write: Write,
     outcome: Outcome,
     previous_leaf_index: Option<u64>,
+}
+
+impl WriteLeaf {
+    /// Returns whether the last 8 bytes of the request id are an expiry shortly after the timestamp.
+    fn is_unexpired(&self) -> bool {
+        let expiry_ms = (u128::from_le_bytes(self.write.request_id.0) >> 64) as u64;
+        self.timestamp_ms < expiry_ms && expiry_ms - self.timestamp_ms <= LIFETIME_MS_MAX
+    }
 }
 
 impl Replay {
@@ -151,10 +171,13 @@ impl Replay {
         let namespace = history.header.namespace;
         let mut replay = Self::default();
         let mut has_foreign_write = false;
+        let mut upgrade_index = None;
         for (bytes, index) in log.leaves.iter().zip(0..) {
             let leaf: Leaf =
                 decode(bytes).with_context(|| format!("leaf {index} of shard {shard}"))?;
             replay.earliest_times_ns.push(replay.get_earliest_time_ns(index));
+            upgrade_index =
+                upgrade_index.or((leaf.format_version >= FormatVersion::V2).then_some(index));
             if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
                 replay.membership_leaves.push((index, leaf.content.clone()));
             }
@@ -167,8 +190,15 @@ impl Replay {
                 continue;
             };
             let timestamp_ms = leaf.timestamp_ms;
-            let leaf =
-                WriteLeaf { shard, index, timestamp_ms, write, outcome, previous_leaf_index };
+            let leaf = WriteLeaf {
+                shard,
+                index,
+                upgrade_index,
+                timestamp_ms,
+                write,
+                outcome,
+                previous_leaf_index,
+            };
             match find_sender(history, operation_id, &leaf) {
                 Some((operation, call)) => {
                     replay.check_identity(history, operation, &leaf, violations);

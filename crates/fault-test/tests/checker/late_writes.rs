@@ -1,11 +1,11 @@
 //! R7: widening writes that reach the log after their deadline.
 
-use freshledger_fault_test::checker::Property::R7;
+use freshledger_fault_test::checker::Property::{P4, R7};
 use freshledger_fault_test::history::Call;
 use freshledger_fault_test::model::{Change, ObjectId, WriteCall};
-use freshledger_protocol::{ObjectStatus, Outcome, Rejection, Role};
+use freshledger_protocol::{FormatVersion, Leaf, ObjectStatus, Outcome, Rejection, Role};
 
-use crate::script::{DOCUMENT, Script};
+use crate::script::{DOCUMENT, EXPIRY_MS, Script};
 use crate::{GROUP, GROUP_GRANT, REVOCATION, UNKNOWN, build_granted, build_write};
 
 /// Builds a grant, a `late_change` of the document with a deadline of 15 ns, and `write` from 20 ns
@@ -49,4 +49,30 @@ fn late_widening_is_valid_without_an_applied_narrowing_of_its_object() {
 fn late_narrowing_is_valid() {
     let write = WriteCall::new(DOCUMENT, Change::SetStatus(ObjectStatus::Trashed));
     build_late_write(REVOCATION, write, Outcome::Changed).assert_violations(&[]);
+}
+
+#[test]
+fn widening_after_its_expiry_is_reported_from_format_version_2_on() {
+    let timely = build_late_grant(DOCUMENT, REVOCATION, Outcome::Changed).set_start(15);
+    timely.clone().edit_leaf(2, |leaf| leaf.timestamp_ms = EXPIRY_MS - 1).assert_violations(&[]);
+    let expired = timely.edit_leaf(2, |leaf| leaf.timestamp_ms = EXPIRY_MS);
+    expired.assert_violations(&[P4, R7]);
+    (0..3)
+        .fold(expired, |script, index| script.edit_leaf(index, set_version_1))
+        .assert_violations(&[]);
+}
+
+#[test]
+fn any_leaf_counts_as_a_narrowing_after_a_base_of_format_version_1() {
+    let write =
+        WriteCall { base_size: Some(1), ..WriteCall::new(DOCUMENT, Change::Grant(0, Role::Owner)) };
+    let script = build_late_write(GROUP_GRANT, write, Outcome::Changed);
+    let script =
+        script.edit_leaf(2, |leaf| leaf.timestamp_ms = EXPIRY_MS).edit_leaf(0, set_version_1);
+    script.assert_violations(&[]);
+    script.edit_leaf(1, set_version_1).assert_violations(&[P4, R7]);
+}
+
+fn set_version_1(leaf: &mut Leaf) {
+    leaf.format_version = FormatVersion::V1;
 }

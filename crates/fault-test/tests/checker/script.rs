@@ -9,11 +9,13 @@ use freshledger_fault_test::model::{Change, Kind, ObjectId, WriteCall};
 use freshledger_fault_test::namespace::Namespace;
 use freshledger_protocol::{
     CredentialId, FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectStatus, Outcome, Role,
-    ShardId, Version, Write, encode,
+    ShardId, Version, Write, decode, encode,
 };
 
 pub(crate) const DOCUMENT: ObjectId = ObjectId { tenant: 0, kind: Kind::Document, index: 0 };
 pub(crate) const WINDOW: u64 = 8;
+/// The expiry in every request id, which ends with the namespace. Leaves have the timestamp 0.
+pub(crate) const EXPIRY_MS: u64 = NAMESPACE.0 as u64;
 const NAMESPACE: Namespace = Namespace(7);
 
 /// Operation `n` lasts from `10 * n` to `10 * n + 5` ns, unless a test changes that.
@@ -141,6 +143,15 @@ impl Script {
 
     pub(crate) fn add_head(self, head: Head) -> Self {
         self.add_operation(Call::FetchHeads, Reply::Heads(vec![head]))
+    }
+
+    /// Applies `edit` to the leaf at `leaf_index` of shard 0.
+    pub(crate) fn edit_leaf(mut self, leaf_index: usize, edit: impl FnOnce(&mut Leaf)) -> Self {
+        let bytes = &mut self.logs[0].leaves[leaf_index];
+        let mut leaf = decode(bytes).unwrap();
+        edit(&mut leaf);
+        *bytes = encode(&leaf);
+        self
     }
 
     pub(crate) fn remove_last_leaf(mut self) -> Self {
