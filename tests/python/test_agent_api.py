@@ -81,6 +81,40 @@ def test_listed_link_hash_revokes_but_does_not_open(agent, document):
     assert agent.get_decision(document, "link:secret-0123456789") == "denied"
 
 
+def test_new_link_grant_needs_a_token_of_16_bytes(agent, document):
+    short_link = "link:" + "t" * 15
+    for link in (short_link, "link:sha256:" + "0" * 64):
+        reply = agent.post("/v1/grant", 400, document=document, principal=link, role="viewer")
+        assert "at least 16 bytes" in reply["message"]
+        agent.post("/v1/write", 400, **build_write(document, build_grant(link)))
+        agent.post("/v1/writes", 400, writes=[build_write(document, build_grant(link))])
+    writes = [build_write(document, build_grant(name)) for name in ("user:ann", short_link)]
+    assert "writes[1]" in agent.post("/v1/writes", 400, writes=writes)["message"]
+    assert agent.post("/v1/history", document=document)["entries"] == []
+    assert agent.get_decision(document, short_link) == "denied"
+    agent.post("/v1/revoke", document=document, principal=short_link)
+    agent.post("/v1/grant", document=document, principal=short_link + "t", role="viewer")
+
+
+def test_unknown_target_is_reported(agent, document):
+    access = {"document": document, "principal": "user:ann"}
+    member = {"group": f"group:{document}", "principal": "user:ann"}
+    for path, fields, expected in [
+        ("/v1/acl", {"document": document}, "unknown_document"),
+        ("/v1/document-status", {"document": document}, "unknown_document"),
+        ("/v1/group/list", {"group": member["group"]}, "unknown_group"),
+        ("/v1/grant", access | {"role": "viewer"}, "unknown_document"),
+        ("/v1/acl", {"document": document}, "known"),
+        ("/v1/revoke", access | {"principal": "user:ann "}, "unknown_grant"),
+        ("/v1/revoke", access, "known"),
+        ("/v1/group/add", member, "unknown_group"),
+        ("/v1/group/remove", member | {"principal": "user:bob"}, "unknown_member"),
+        ("/v1/delete", {"document": f"user:{document}"}, "unknown_document"),
+        ("/v1/delete-account", {"principal": f"user:{document}"}, "untracked"),
+    ]:
+        assert agent.post(path, **fields)["target"] == expected, path
+
+
 def test_null_if_version_is_a_condition(agent, document):
     write = build_write(document, build_grant("user:ann"), build_grant("user:bob"))
     version = agent.post("/v1/write", **write, if_version=None)["leaf_index"]

@@ -1,7 +1,8 @@
 //! The reads of one object: listings, statuses, membership and history.
 
 use freshledger_audit::{History, read_history};
-use freshledger_protocol::{InputError, ObjectKey};
+use freshledger_client::TargetStatus;
+use freshledger_protocol::{InputError, ObjectKey, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -9,7 +10,7 @@ use serde_json::value::RawValue;
 use super::State;
 use crate::input::{Account, Document, Group};
 use crate::json_types::Optional;
-use crate::response::{ApiResult, build_success};
+use crate::response::{ApiResult, Response, build_success};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,12 +55,31 @@ struct ProvenHistoryOutput {
     proof: Box<RawValue>,
 }
 
+#[derive(Serialize)]
+struct TargetOutput<T> {
+    #[serde(flatten)]
+    object: T,
+    target: TargetStatus,
+}
+
+/// Adds `target` to `object`. It is `unknown_status` if the object has no `version`.
+fn build_target_response(
+    object: impl Serialize,
+    version: Version,
+    unknown_status: TargetStatus,
+) -> Response {
+    let target = version.map_or(unknown_status, |_| TargetStatus::Known);
+    build_success(&TargetOutput { object, target })
+}
+
 pub(crate) async fn handle_acl(state: &State, input: DocumentInput) -> ApiResult {
-    Ok(build_success(&state.client.list_acl(&input.document.0).await?))
+    let listing = state.client.list_acl(&input.document.0).await?;
+    Ok(build_target_response(&listing, listing.version, TargetStatus::UnknownDocument))
 }
 
 pub(crate) async fn handle_group_list(state: &State, input: GroupInput) -> ApiResult {
-    Ok(build_success(&state.client.list_members(&input.group.0).await?))
+    let listing = state.client.list_members(&input.group.0).await?;
+    Ok(build_target_response(&listing, listing.version, TargetStatus::UnknownGroup))
 }
 
 pub(crate) async fn handle_group_check(state: &State, input: MemberInput) -> ApiResult {
@@ -68,14 +88,12 @@ pub(crate) async fn handle_group_check(state: &State, input: MemberInput) -> Api
 }
 
 pub(crate) async fn handle_document_status(state: &State, input: DocumentInput) -> ApiResult {
-    read_status(state, ObjectKey::for_document(&input.document.0)).await
+    let summary = state.client.read_summary(ObjectKey::for_document(&input.document.0)).await?;
+    Ok(build_target_response(summary, summary.version, TargetStatus::UnknownDocument))
 }
 
 pub(crate) async fn handle_account_status(state: &State, input: AccountInput) -> ApiResult {
-    read_status(state, ObjectKey::for_account(&input.principal.0)).await
-}
-
-async fn read_status(state: &State, object: ObjectKey) -> ApiResult {
+    let object = ObjectKey::for_account(&input.principal.0);
     Ok(build_success(&state.client.read_summary(object).await?))
 }
 

@@ -1,6 +1,6 @@
 //! The writes: one endpoint for each single change, `/v1/write` and `/v1/writes`.
 
-use freshledger_client::{Client, Receipt, WriteRequest};
+use freshledger_client::{Client, Receipt, TargetStatus, WriteRequest};
 use freshledger_protocol::{
     DocumentChange, GroupChange, InputError, Principal, ShardId, WriteBody,
 };
@@ -131,11 +131,12 @@ struct WriteOutput {
     shard: ShardId,
     leaf_index: u64,
     size: u64,
+    target: TargetStatus,
 }
 
 impl From<Receipt> for WriteOutput {
-    fn from(Receipt { is_changed, shard, leaf_index, size, .. }: Receipt) -> Self {
-        Self { changed: is_changed, shard, leaf_index, size }
+    fn from(Receipt { is_changed, shard, leaf_index, size, target }: Receipt) -> Self {
+        Self { changed: is_changed, shard, leaf_index, size, target }
     }
 }
 
@@ -283,6 +284,12 @@ fn build_batch_item(write: WriteInput) -> Result<WriteRequest, InputError> {
         return Err(InputError::new("deadline_ms", "a batch has one deadline, beside `writes`"));
     }
     body.validate()?;
+    if let WriteBody::Document { changes, .. } = &body {
+        changes.iter().try_for_each(|change| match change {
+            DocumentChange::Grant(principal, _) => principal.validate_grantee(),
+            _ => Ok(()),
+        })?;
+    }
     Ok(build_request(body, if_version))
 }
 
