@@ -1,0 +1,25 @@
+# Background failures of the client
+
+## Problem
+
+The periodic flush only logged its errors, so an agent that stored no head reported ready. Reading it showed more of the
+kind: a failed replacement of the manifest file was never retried, an unreadable manifest file was skipped, a flush that
+hangs reported nothing, and a fork that only the flush found did not reach readiness.
+
+## Options
+
+| option | why not, or why |
+| --- | --- |
+| fail every call while heads are unstored | the answers are still verified, and a full disk would deny all access |
+| unready after any failed flush | a busy lock of a shared head file would make readiness flap |
+| count consecutive failures | a write that hangs never fails |
+| record when the first attempt since the last success began | chosen: a file error counts at once, and any other delay after 10 s |
+
+The 10 s is five times the timeout of a periodic flush, and was not tuned. A flush without a new head writes nothing, so on an
+idle ledger an agent would have become ready with an unwritable file. Its first flush is therefore forced.
+
+## The manifest file
+
+A manifest file that cannot be replaced now fails each flush. This has a cost: with a read-only configuration, commands fail
+and agents are unready after a member is replaced, until the operator installs the new manifest. The head file holds the
+manifest too, so the old file does harm only once the head file is lost; the client would then trust retired nodes.
