@@ -35,6 +35,8 @@ its commit, which a leader-based design would save. Time-to-ready of readers mat
 
 ## Floors
 
+The choice in this section was wrong, and is reverted: see [commit-position-floors](commit-position-floors.md).
+
 The first version used the commit position as the floor. On real machines with a zone down and 30,000
 writes/s, 75% of rounds needed a second trip: each leader is half a round trip ahead on its shards.
 

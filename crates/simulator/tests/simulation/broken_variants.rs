@@ -67,6 +67,12 @@ fn closed_rounds_let_a_faulty_coordinator_choose_the_floor() {
 }
 
 #[test]
+fn ignoring_incarnation_vectors_lets_a_superseded_process_hide_a_revocation() {
+    let script = a_superseded_process_does_not_hide_an_unacknowledged_revocation;
+    assert_violation(BrokenVariant::NoIncarnationVector, Property::MajorityApplied, script);
+}
+
+#[test]
 fn an_unvalidated_account_allows_a_user_who_never_had_access() {
     for script in [
         a_check_does_not_combine_an_account_with_an_anyone_grant_after_its_deletion,

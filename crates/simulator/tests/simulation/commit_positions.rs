@@ -107,7 +107,7 @@ pub(crate) fn peers_sign_only_current_heads_for_a_lying_coordinator() -> ScriptR
 }
 
 #[test]
-fn a_superseded_process_does_not_hide_an_unacknowledged_revocation() -> ScriptResult {
+pub(crate) fn a_superseded_process_does_not_hide_an_unacknowledged_revocation() -> ScriptResult {
     for coordinator in [3, 4, 5] {
         let mut world = start_with_grant(Config::default())?;
         // Nodes 1 and 2 and a second host of node 3 apply the revocation, and none signs it.
