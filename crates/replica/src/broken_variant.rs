@@ -39,6 +39,8 @@ define_variants! {
     SignedFloors,
     /// A replica takes the proposed head as its floor if the proposal names a closed quorum.
     ClosedRounds,
+    /// Floors and collected signatures are kept when a newer incarnation becomes known.
+    KeepRoundsAcrossIncarnations,
     /// A replica is active as soon as it has passed gate 1.
     NoGate2,
     /// A replica passes gate 1 without reaching its recovery target.

@@ -13,7 +13,10 @@ use crate::certification::{
 use crate::consensus::{
     Consensus, ConsensusCounters, FrameError, MembershipError, Startup, StartupError,
 };
-use crate::{AppliedEntry, ClientRequest, Output, RaftPosition, RequestHandle, ShardVersion, Time};
+use crate::{
+    AppliedEntry, BrokenVariant, ClientRequest, Output, RaftPosition, RequestHandle, ShardVersion,
+    Time,
+};
 
 /// The deterministic core of a node.
 ///
@@ -167,8 +170,10 @@ impl Node {
 
     /// Runs an input that may reveal a newer epoch, or a newer incarnation of any member.
     fn track_signers<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
-        let identify_signers =
-            |consensus: &Consensus| (consensus.cell().epoch, consensus.sum_incarnations());
+        let tracks_incarnations = !BrokenVariant::KeepRoundsAcrossIncarnations.is_enabled();
+        let identify_signers = |consensus: &Consensus| {
+            (consensus.cell().epoch, tracks_incarnations.then(|| consensus.sum_incarnations()))
+        };
         let previous_signers = identify_signers(&self.consensus);
         let result = handle_input(&mut self.consensus);
         if identify_signers(&self.consensus) != previous_signers {

@@ -67,9 +67,13 @@ fn closed_rounds_let_a_faulty_coordinator_choose_the_floor() {
 }
 
 #[test]
-fn ignoring_incarnation_vectors_lets_a_superseded_process_hide_a_revocation() {
+fn keeping_rounds_across_incarnations_lets_a_superseded_process_hide_a_revocation() {
     let script = a_superseded_process_does_not_hide_an_unacknowledged_revocation;
-    assert_violation(BrokenVariant::NoIncarnationVector, Property::MajorityApplied, script);
+    assert_violation(
+        BrokenVariant::KeepRoundsAcrossIncarnations,
+        Property::MajorityApplied,
+        script,
+    );
 }
 
 #[test]

@@ -124,8 +124,12 @@ pub(crate) fn a_superseded_process_does_not_hide_an_unacknowledged_revocation() 
         world.run_for(Duration::from_millis(10))?;
         world.inject_fault(Fault::SwitchHost(3))?;
         assert_eq!(get_size(&world, 3), get_size(&world, 5));
+        // Only node 5 knows of the second host, and it is the last to take part in the round.
+        world.partition_network(&[&[3, 4]])?;
+        let check = start_check(&mut world, &[coordinator]);
+        world.run_for(Duration::from_millis(20))?;
         world.partition_network(&[&[3, 4, 5]])?;
-        assert_eq!(run_check(&mut world, &[coordinator])?, CallResult::Unknown);
+        assert_eq!(world.wait_for_result(check)?, CallResult::Unknown);
         assert_denied_after_healing(&mut world)?;
     }
     Ok(())
