@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, ShardMask, WriteBody};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 
 use crate::event::Event;
 use crate::random::Random;
@@ -24,8 +25,13 @@ const COORDINATOR_FAULT_DURATION: Duration = Duration::from_secs(1);
 
 type Scenario = fn(&mut World, &mut Random) -> Result<(), Violation>;
 
-const SCENARIOS: [Scenario; 4] =
-    [read_after_unacknowledged_write, start_coordinator_fault, switch_host, race_account_deletion];
+const SCENARIOS: [Scenario; 5] = [
+    read_after_unacknowledged_write,
+    start_coordinator_fault,
+    switch_host,
+    resume_superseded_process,
+    race_account_deletion,
+];
 
 /// The scenarios of one run. Some runs have none.
 pub(crate) struct ScenarioGenerator {
@@ -104,6 +110,34 @@ fn switch_host(world: &mut World, random: &mut Random) -> Result<(), Violation> 
         world.run_for(random.draw_duration(STEP_TIMEOUT * 2))?;
     }
     Ok(())
+}
+
+/// Moves a node to its other host without one peer's knowledge, and writes through a bare majority
+/// that includes it. The first process then resumes beside the two nodes that lack the write.
+fn resume_superseded_process(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+    let mut members = world.list_members();
+    members.shuffle(&mut **random);
+    let (moved_node, current_nodes, stale_nodes) = (members[2], &members[..3], &members[2..]);
+    world.partition_network(&[&members[..4]])?;
+    world.inject_fault(Fault::SwitchHost(moved_node))?;
+    world.run_for(random.add_jitter(STEP_TIMEOUT))?;
+    world.partition_network(&[current_nodes])?;
+    run_call(
+        world,
+        0,
+        current_nodes,
+        build_write_to_all_shards(world.environment.config.shard_count),
+    )?;
+    world.partition_network(&[&members[..2]])?;
+    world.run_for(world.environment.config.network_delay * 2)?;
+    world.inject_fault(Fault::SwitchHost(moved_node))?;
+    let coordinator = random.choose_from(stale_nodes);
+    world.start_call(1, &[coordinator], Call::GetHeads, STEP_TIMEOUT);
+    for nodes in [&[moved_node, coordinator], stale_nodes] {
+        world.partition_network(&[nodes])?;
+        world.run_for(random.add_jitter(STEP_TIMEOUT / 6))?;
+    }
+    world.partition_network(&[&world.list_nodes()])
 }
 
 /// Delays one read of a check, deletes the account, and then gives it access through `anyone` or a

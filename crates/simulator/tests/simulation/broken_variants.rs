@@ -127,6 +127,7 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (BrokenVariant::NoFloorCheck.into(), Property::Freshness),
         (BrokenVariant::NoGate2.into(), Property::Freshness),
         (BrokenVariant::NoRecoveryTarget.into(), Property::Agreement),
+        (BrokenVariant::KeepRoundsAcrossIncarnations.into(), Property::Freshness),
         (BrokenVariant::SignedFloors.into(), Property::MajorityApplied),
         (BrokenVariant::ClosedRounds.into(), Property::SignerIndependence),
         (Variant::from(UnvalidatedAccount), Property::AtomicAllow),
