@@ -14,11 +14,17 @@ fn get_incarnation(world: &World, node: u32) -> u64 {
 #[test]
 pub(crate) fn a_slow_cold_start_does_not_mix_answers_from_before_and_after_a_wipe() -> ScriptResult
 {
+    // A runtime mark reveals a rollback, unless a power loss has removed it.
+    [CrashKind::Kill, CrashKind::PowerLoss].into_iter().try_for_each(run_slow_cold_start)
+}
+
+fn run_slow_cold_start(crash_kind: CrashKind) -> ScriptResult {
     let mut world = start_with_revocation_on_majority()?;
     // Node 2 collects answers from nodes 3, 4 and 5, none of which holds the revocation.
     world.partition_network(&[&[2, 3, 4, 5]])?;
     for node in [3, 2] {
         world.run_for(Duration::from_millis(10))?;
+        world.inject_fault(Fault::Crash(node, crash_kind))?;
         restart_damaged(&mut world, node, DiskFault::RollBack)?;
     }
     world.run_for(Duration::from_millis(20))?;
