@@ -23,7 +23,7 @@ use tokio::runtime::Runtime;
 #[command(version)]
 enum Command {
     /// Inject faults into a temporary local cluster under load, and check the history
-    Run(RunArguments),
+    Run(RunOptions),
     /// Record a workload on a running cluster, without injecting faults
     Record(RecordArguments),
     /// Check a recording against the final log of the healed cluster
@@ -34,15 +34,6 @@ enum Command {
         #[arg(long)]
         config: PathBuf,
     },
-}
-
-#[derive(Debug, Args)]
-struct RunArguments {
-    #[command(flatten)]
-    options: RunOptions,
-    /// The `freshledger` program that runs the nodes [default: the node built into this program]
-    #[arg(long, value_name = "FILE")]
-    node_program: Option<PathBuf>,
 }
 
 #[derive(Debug, Args)]
@@ -76,9 +67,8 @@ struct CheckArguments {
     faults: Option<PathBuf>,
 }
 
-fn run_local_test(arguments: RunArguments) -> anyhow::Result<ExitCode> {
-    let program = arguments.node_program.map_or_else(std::env::current_exe, Ok)?;
-    let RunResult { report, scenario_result } = run_scenarios(&program, arguments.options)?;
+fn run_local_test(options: RunOptions) -> anyhow::Result<ExitCode> {
+    let RunResult { report, scenario_result } = run_scenarios(&std::env::current_exe()?, options)?;
     let exit_code = print_report(&report);
     let Err(error) = scenario_result else { return exit_code };
     println!("FAILED: {error:#}");
@@ -119,7 +109,7 @@ fn print_report(report: &Report) -> anyhow::Result<ExitCode> {
 
 fn main() -> ExitCode {
     let result = match Command::parse() {
-        Command::Run(arguments) => run_local_test(arguments),
+        Command::Run(options) => run_local_test(options),
         Command::Node { config } => {
             run_node_process(&config).map(|()| ExitCode::SUCCESS).map_err(Into::into)
         }
