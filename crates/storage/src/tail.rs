@@ -1,11 +1,11 @@
 //! A copy of the last, partial block of a file that grows by appends.
 //!
 //! An append rewrites that block, so a torn write can destroy bytes that a checkpoint relies on.
-//! A directory holds one such copy, which is used only after its file has failed verification.
+//! The copy is used only after its file has failed verification.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -14,7 +14,6 @@ use crate::error::WithPath;
 use crate::file::{BLOCK_BYTES, FileFormat, disable_access_time, open_for_writing};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGTAIL", version: 2 };
-pub(crate) const TAIL_FILE_NAME: &str = "tail";
 
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct Tail {
@@ -34,7 +33,7 @@ pub(crate) fn save_tail(path: &Path, length: u64) -> Result<(), StorageError> {
     if tail.bytes.is_empty() || read_tail(path).is_some_and(|saved| saved == tail) {
         return Ok(());
     }
-    FORMAT.write_record(&path.with_file_name(TAIL_FILE_NAME), &tail)
+    FORMAT.write_record(&get_tail_path(path), &tail)
 }
 
 /// Calls `load`, which verifies the file at `path`. If it finds corruption and the file differs from
@@ -58,7 +57,7 @@ pub(crate) fn load_with_tail_repair<T>(
 }
 
 fn read_tail(path: &Path) -> Option<Tail> {
-    let tail: Tail = FORMAT.read_record(&path.with_file_name(TAIL_FILE_NAME)).ok()??;
+    let tail: Tail = FORMAT.read_record(&get_tail_path(path)).ok()??;
     (tail.file_name == get_file_name(path)).then_some(tail)
 }
 
@@ -66,6 +65,13 @@ fn read_bytes(path: &Path, offset: u64, byte_count: usize) -> Option<Vec<u8>> {
     let (file, mut bytes) = (File::open(path).ok()?, vec![0; byte_count]);
     disable_access_time(&file);
     file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+}
+
+/// Numbered files with one extension share a copy, because only the newest of them grows.
+fn get_tail_path(path: &Path) -> PathBuf {
+    path.extension()
+        .map_or(path.to_owned(), |kind| path.with_file_name(kind))
+        .with_extension("tail")
 }
 
 fn get_file_name(path: &Path) -> String {

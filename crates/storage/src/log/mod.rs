@@ -185,7 +185,8 @@ impl Log {
         files.iter().try_for_each(|file| file.sync())?;
         save_tail(&self.get_path(FileKind::Leaves, segment), leaves_bytes)?;
         if segment > *synced_segment_count {
-            roots::write_roots(&self.shared.directory, &self.list_sealed_segments(0..segment))?;
+            let new_segments = self.list_sealed_segments(*synced_segment_count..segment);
+            roots::write_roots(&self.shared.directory, *synced_segment_count, &new_segments)?;
             *synced_segment_count = segment;
         }
         if was_directory_synced { Ok(()) } else { sync_path(&self.shared.directory) }

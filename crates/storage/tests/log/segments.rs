@@ -62,7 +62,7 @@ fn open_detects_damaged_roots_and_active_leaves_and_recomputes_active_hashes() {
     let fixture = Fixture::new();
     drop(fixture.create_log(SIZE));
     // With this copy, `open` would repair the last block of the leaves.
-    fs::remove_file(fixture.directory.path().join("log/tail")).unwrap();
+    fs::remove_file(fixture.directory.path().join("log/leaves.tail")).unwrap();
     for path in [fixture.directory.path().join("log/roots"), fixture.get_path(2, "leaves")] {
         let original = fs::read(&path).unwrap();
         for offset in [0, 8, 16, 19, 30, 50, original.len() - 1] {

@@ -44,14 +44,14 @@ fn torn_append_loses_no_leaf_of_the_checkpoint() {
 }
 
 #[test]
-fn sealing_a_segment_rewrites_no_earlier_root_in_place() {
+fn torn_append_of_a_root_loses_no_earlier_root() {
     let fixture = Fixture::new();
     let log = fixture.create_log(SEGMENT_LEAF_COUNT);
     append_until(&log, SIZE);
-    assert_not_written_in_place(&fixture.directory.path().join("log/roots"), || {
-        log.sync().unwrap()
-    });
-    assert_eq!(fixture.open_log(SIZE).unwrap().list_sealed_segments(0..u64::MAX).len(), 2);
+    log.sync().unwrap();
+    destroy_block(&fixture.directory.path().join("log/roots"), 0);
+    let reopened = fixture.open_log(SEGMENT_LEAF_COUNT).unwrap();
+    assert_eq!(reopened.list_sealed_segments(0..u64::MAX), log.list_sealed_segments(0..1));
 }
 
 #[test]

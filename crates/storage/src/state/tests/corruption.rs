@@ -28,7 +28,7 @@ fn open_detects_flipped_truncated_and_missing_files() {
     let tree = write_records(&tree, 0..100, 1);
     store.save_checkpoint(&tree, b"metadata").unwrap();
     // With this copy, `open` would repair the start of the index.
-    fs::remove_file(directory.path().join(crate::tail::TAIL_FILE_NAME)).unwrap();
+    fs::remove_file(directory.path().join("index.tail")).unwrap();
     let entries = fs::read_dir(directory.path()).unwrap();
     for path in Vec::from_iter(entries.map(|entry| entry.unwrap().path())) {
         let bytes = fs::read(&path).unwrap();
