@@ -35,12 +35,16 @@ Account deletions were 1% of writes on two users, and the simulated client sent 
 now uses a new account each time, and delays one shard's read. It failed on the old verifier at seed 8. Scenarios have
 their own random generator, so they add steps to a seed and replace none.
 
-| Variant | Failing seeds of 1,000 | First violation |
+| Variant | Failing seeds of 1,000 at `1ee1691` | First violation |
 | --- | --- | --- |
 | `SignedFloors` | 265 | R1 in 112, R2 in 119, R3 in 34 |
 | `ClosedRounds` | 161 | R3 |
 | `UnvalidatedAccount` | 77 | R4 |
 | `FloorWhileInactive` | 192 | R1 in 179, R3 in 13 |
+
+The first scenario with two hosts moved a node at random, with random partitions. It passed 24,000 seeds with 333,000 moves,
+which proved little: with the variant `KeepRoundsAcrossIncarnations`, none of 5,000 ordinary seeds failed either. A second scenario
+follows the dangerous order and draws only the nodes and the timing. It catches that variant in 44 of 1,000 seeds.
 
 ## Model
 
