@@ -101,6 +101,7 @@ class DocumentStore:
 
     def set_viewer(self, user: str, document: str, viewer: str, *, has_access: bool) -> None:
         # With `if_version`, the write fails if the document's ACL has changed since the check.
+        # It does not cover a removal of `user` from a group, or the deletion of that account.
         version = self._require_role(user, document, "owner")
         write = {"document": document, "principal": viewer, "if_version": version}
         if has_access:

@@ -77,3 +77,21 @@ async fn grants_and_imports_succeed_beside_1000_revocations_a_second() {
     assert_eq!(cluster.run_successfully("acl busy")["entries"].as_array().unwrap().len(), 52);
     cluster.run_successfully("audit");
 }
+
+#[test]
+fn if_version_covers_only_changes_to_the_written_object() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant plan group:staff owner; group add group:staff user:alice");
+    for (change, expected_code) in [
+        ("group remove group:staff user:alice", 0),
+        ("delete-account user:alice", 0),
+        ("revoke plan user:absent", 0),
+        ("revoke plan group:staff", 1),
+        ("trash plan", 1),
+    ] {
+        let version = cluster.run_successfully("acl plan")["version"].clone();
+        cluster.run_successfully(change);
+        let grant = format!("grant plan user:bob viewer --if-version {version}");
+        cluster.run_json(&grant).expect_code(expected_code);
+    }
+}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, Decision, Error};
+use freshledger_client::{Client, Decision, Error, WriteRequest};
 use freshledger_protocol::wire::{Refusal, Response};
 use freshledger_protocol::{
     CredentialRole, DocumentChange, Rejection, RequestId, Role, ShardId, Write, WriteBody,
@@ -286,4 +286,30 @@ async fn reissued_grant_has_expired_when_its_call_returns_an_unknown_outcome() {
         let check = client.check(&build_id(0), &build_user(1)).await.unwrap();
         assert_eq!(check.decision, Decision::Denied, "is_answered is {is_answered}");
     }
+}
+
+#[tokio::test]
+async fn write_with_a_reissue_id_is_reissued_once_with_the_same_base() {
+    let cluster = Cluster::start(1).await;
+    cluster.ledger.lock().write(build_revocation());
+    let client = cluster.create_pinned_client();
+    let mut writes = cluster.intercept_requests(|exchange| exchange.get_write().is_some());
+    let write = Write {
+        request_id: RequestId([7; 16]),
+        base_size: 0,
+        if_version: None,
+        body: build_grant(0, 0),
+    };
+    let request = WriteRequest::from(write).with_reissue_id(RequestId([8; 16]));
+    let run_node = async {
+        writes.recv().await.unwrap().send_answer();
+        let reissue = writes.recv().await.unwrap();
+        reissue.send_answer();
+        reissue.get_write().unwrap().clone()
+    };
+    let (result, Write { request_id, base_size, .. }) =
+        tokio::join!(client.write(request), run_node);
+    assert_eq!(result, Err(Error::Rejected(Rejection::StaleBase)));
+    assert_eq!((base_size, request_id.0.first_chunk()), (0, Some(&[8; 8])));
+    assert_ne!(request_id, RequestId([8; 16]), "the reissue has no expiry");
 }
