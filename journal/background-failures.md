@@ -20,6 +20,7 @@ idle ledger an agent would have become ready with an unwritable file. Its first 
 
 ## The manifest file
 
-A manifest file that cannot be replaced now fails each flush. This has a cost: with a read-only configuration, commands fail
-and agents are unready after a member is replaced, until the operator installs the new manifest. The head file holds the
-manifest too, so the old file does harm only once the head file is lost; the client would then trust retired nodes.
+A first version failed each flush while the manifest file could not be replaced. With a read-only configuration, one
+replacement of a member then made every command exit with 2 and every agent unready, across the whole fleet. The head
+file holds the manifest too, so the old file matters only once the head file is lost. The failure is now a warning, and
+each new process tries again.

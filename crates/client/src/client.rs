@@ -169,7 +169,7 @@ impl Client {
     }
 
     /// Returns the lasting failures, of which no call may have told: each shard's fork, and why the
-    /// head file or the manifest file is not being written. A server's readiness should depend on it.
+    /// head file is not being written. A server's readiness should depend on it.
     pub fn list_background_errors(&self) -> Vec<Error> {
         let Owner { shared, head_store } = &*self.owner;
         let shards = self.manifest().shards();

@@ -38,7 +38,7 @@ pub(crate) struct HeadStore {
 struct Flushed {
     /// This client's heads when it last read or wrote the file. Its present heads extend them.
     heads: SavedHeads,
-    /// The manifest file has at least this version. The head file may hold a newer one.
+    /// The newest version that this client has read from the manifest file, or tried to write to it.
     manifest_file_version: u64,
 }
 
@@ -179,10 +179,12 @@ impl HeadStore {
     ) -> Result<(), FileError> {
         save_cursor(&self.head_file, heads)?;
         if is_new_manifest
-            && read_manifest(&self.manifest_file, &self.root_key)?.version
-                < heads.manifest().version
+            && read_manifest(&self.manifest_file, &self.root_key)
+                .is_ok_and(|stored| stored.version < heads.manifest().version)
+            && let Err(error) = heads.manifest().signed().save(&self.manifest_file)
         {
-            heads.manifest().signed().save(&self.manifest_file)?;
+            // The head file holds the manifest too, so a read-only configuration loses nothing.
+            tracing::warn!(%error, "cannot replace the manifest file");
         }
         Ok(())
     }

@@ -1,6 +1,8 @@
 //! The head file. Each `Client::open` stands for a process: it has its own file lock.
 
 use std::fs;
+use std::os::fd::AsRawFd;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientConfig, Error, SavedHeads, load_cursor, save_cursor};
@@ -89,22 +91,24 @@ async fn corrupt_head_file_is_an_error_and_is_not_replaced() {
 }
 
 #[tokio::test]
-async fn unusable_manifest_file_fails_every_flush_until_it_is_repaired() {
+async fn read_only_manifest_file_fails_no_flush_and_a_writable_one_is_replaced() {
     let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
     let config = cluster.write_config(directory.path());
-    let (old_text, manifest) =
-        (fs::read(&config.manifest_file).unwrap(), cluster.move_nodes().await);
+    let manifest = cluster.move_nodes().await;
     save_cursor(&config.head_file, &SavedHeads::new(manifest.clone(), [])).unwrap();
-    let client = Client::open(&config, OPTIONS).await.unwrap();
-    fs::write(&config.manifest_file, "").unwrap();
-    for _ in 0..2 {
-        assert!(matches!(client.flush().await, Err(Error::File(_))));
-        assert!(matches!(client.list_background_errors()[..], [Error::File(_)]));
+    // No rename can replace an unlinked file, whereas root ignores permission bits.
+    let file = tempfile::tempfile().unwrap();
+    let manifest_file = PathBuf::from(format!("/dev/fd/{}", file.as_raw_fd()));
+    fs::copy(&config.manifest_file, &manifest_file).unwrap();
+    let read_only_config = ClientConfig { manifest_file, ..config.clone() };
+    for (config, is_replaced) in [(read_only_config, false), (config, true)] {
+        let client = Client::open(&config, OPTIONS).await.unwrap();
+        client.flush().await.unwrap();
+        assert_eq!(client.list_background_errors(), []);
+        assert_eq!(client.manifest().version, manifest.version);
+        let stored = SignedManifest::load(&config.manifest_file).unwrap();
+        assert_eq!(&stored == manifest.signed(), is_replaced);
     }
-    fs::write(&config.manifest_file, old_text).unwrap();
-    client.flush().await.unwrap();
-    assert_eq!(client.list_background_errors(), []);
-    assert_eq!(&SignedManifest::load(&config.manifest_file).unwrap(), manifest.signed());
 }
 
 #[tokio::test]
