@@ -104,7 +104,7 @@ pub struct CellReport {
     pub active_replica_count: usize,
     /// Whether every shard has a majority of replicas that sign.
     pub available: bool,
-    /// How many more nodes can fail before a shard loses its majority or its last whole log.
+    /// How many more nodes can fail before a shard loses its active majority or its last whole log.
     pub tolerated_failure_count: usize,
 }
 
@@ -139,6 +139,9 @@ impl NodeReport {
         let peers: Vec<_> = status.waiting_for.iter().map(NodeId::to_string).collect();
         self.detail = match self.state {
             NodeState::Active if status.missing_segment_count == 0 => None,
+            NodeState::Backfilling if status.missing_segment_count == 0 => {
+                Some("it has not verified its files or its archive; see its log".to_owned())
+            }
             NodeState::Active | NodeState::Backfilling => {
                 Some(format!("old log segments to copy: {}", status.missing_segment_count))
             }
@@ -302,12 +305,14 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
     let whole_log_count = count_weakest_shard(|node, state| {
         state == ReplicaState::Active && node.missing_segment_count == Some(0)
     });
+    let active_replica_count = count_weakest_shard(|_, state| state == ReplicaState::Active);
     CellReport {
         cell: index,
         epoch: cell.epoch,
-        active_replica_count: count_weakest_shard(|_, state| state == ReplicaState::Active),
+        active_replica_count,
         available: signer_count >= QUORUM,
-        tolerated_failure_count: signer_count
+        // A backfilling replica signs, but its disk may not survive a restart.
+        tolerated_failure_count: active_replica_count
             .saturating_sub(QUORUM)
             .min(whole_log_count.saturating_sub(1)),
     }

@@ -262,6 +262,11 @@ fn node_is_not_active_while_it_could_not_restart_from_its_key_or_configuration()
         fs::write(&path, &original[..20]).unwrap();
         wait_until(|| !is_active());
         assert_eq!(fs::read(&path).unwrap(), original[..20]);
+        wait_until(|| {
+            let status = cluster.get_status().unwrap();
+            let detail = status.nodes[0].detail.as_deref().unwrap_or_default();
+            status.cells[0].tolerated_failure_count == 1 && detail.contains("its files")
+        });
         fs::write(&path, original).unwrap();
         wait_until(is_active);
     }
