@@ -8,6 +8,11 @@ use super::ProveError;
 
 /// A leaf is less than twice as long as the write that it holds.
 const WRITE_LEAVES_BYTES_MAX: usize = 2 * REQUEST_BYTES_MAX;
+/// A history page covers at most this many log segments. Each archived one costs two sequential
+/// requests to the archive, and the page must arrive within the client's timeout.
+const HISTORY_SEGMENT_COUNT_MAX: usize = 16;
+/// The length of a log segment. A difference from the storage's value changes only the page size.
+const SEGMENT_LEAF_COUNT: u64 = 1 << 16;
 
 type IndexedLeaves = Vec<(u64, Vec<u8>)>;
 
@@ -61,7 +66,9 @@ fn read_history(
     reader: &(impl LeafReader + ?Sized),
 ) -> Result<IndexedLeaves, ReadError> {
     let (mut leaves, mut total_bytes, mut next_index) = (Vec::new(), 0, Some(start));
+    let mut finished_segment_count = 0;
     while let Some(index) = next_index
+        && finished_segment_count < HISTORY_SEGMENT_COUNT_MAX
         && leaves.len() < count as usize
         && total_bytes < LEAF_READ_BYTES_MAX
     {
@@ -69,8 +76,65 @@ fn read_history(
         let leaf: Leaf = decode(&bytes)
             .map_err(|error| ReadError::Unavailable { reason: format!("leaf {index}: {error}") })?;
         next_index = leaf.previous_leaf_index();
+        if next_index.is_some_and(|next| next / SEGMENT_LEAF_COUNT != index / SEGMENT_LEAF_COUNT) {
+            finished_segment_count += 1;
+        }
         total_bytes += bytes.len();
         leaves.push((index, bytes.into()));
     }
     Ok(leaves)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use freshledger_merkle::Hash;
+    use freshledger_merkle::log::{HashReader, Subtree};
+    use freshledger_protocol::{
+        CredentialId, FormatVersion, LeafContent, Outcome, Principal, RequestId, Write, WriteBody,
+        encode,
+    };
+
+    use super::*;
+
+    /// A log in which the previous leaf of each object is `stride` leaves earlier.
+    struct StridedLog {
+        stride: u64,
+    }
+
+    impl HashReader for StridedLog {
+        fn read_hashes(&self, _: &[Subtree]) -> Result<Vec<Hash>, ReadError> {
+            Err(ReadError::Unavailable { reason: "the log has no hashes".to_owned() })
+        }
+    }
+
+    impl LeafReader for StridedLog {
+        fn read_leaves(&self, start: u64, _: u64, _: usize) -> Result<Vec<Bytes>, ReadError> {
+            let body = WriteBody::DeleteAccount(Principal::Anyone);
+            let content = LeafContent::Write {
+                credential: CredentialId(Default::default()),
+                write: Write {
+                    request_id: RequestId([0; 16]),
+                    base_size: 0,
+                    if_version: None,
+                    body,
+                },
+                outcome: Outcome::Unchanged,
+                previous_leaf_index: start.checked_sub(self.stride),
+            };
+            let leaf = Leaf { format_version: FormatVersion::NEWEST, timestamp_ms: 0, content };
+            Ok(vec![encode(&leaf).into()])
+        }
+    }
+
+    #[test]
+    fn history_page_ends_after_16_segments() {
+        let start = 150 * SEGMENT_LEAF_COUNT - 1;
+        for (stride, expected_count) in
+            [(1, 1_000), (SEGMENT_LEAF_COUNT / 2, 32), (3 * SEGMENT_LEAF_COUNT, 16)]
+        {
+            let leaves = read_history(start, 1_000, &StridedLog { stride }).unwrap();
+            assert_eq!(leaves.len(), expected_count, "stride {stride}");
+        }
+    }
 }
