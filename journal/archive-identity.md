@@ -18,8 +18,11 @@ failed verification: of four logs with different segments under one name, more t
 | Create the identity at the first upload | Not built. An unmount before the first upload would go unnoticed. It is created at the start. |
 
 A node without a copy refuses to create an identity when it has evidence against the location: it lacks segments that are
-not there either, or the directory is missing below an empty, unmounted directory. One case remains: a node without a copy
-whose `directory` is the unmounted mount point itself. The later mount hides its segments, and it reports that.
+not there either, or the directory is missing below an empty, unmounted directory. It also refuses when `/etc/fstab`
+lists an unmounted volume at or above the directory. One case remains: a node without a copy whose `directory` is an
+unmounted mount point that `/etc/fstab` omits. The later mount hides its segments without destroying them, and it reports
+that. Refusing every empty directory that is not a mount would cover it, but would also stop archiving for each
+operator who has just created the directory, and for each upgraded cluster that has archived nothing yet.
 
 ## Overwrites
 

@@ -8,6 +8,7 @@ mod context;
 mod damage;
 mod file_scrub;
 mod inventory;
+mod mount_tables;
 mod node_archive;
 mod page_scrub;
 mod rate_limit;

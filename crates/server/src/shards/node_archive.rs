@@ -14,6 +14,7 @@ use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::list_archived_segments;
 use tokio::runtime::Handle;
 
+use super::mount_tables::MountTables;
 use super::shard::Shard;
 use super::{ArchiveSettings, ShardsConfig};
 
@@ -29,6 +30,8 @@ enum CheckError {
          point; mount the volume, or create the directory"
     )]
     Unmounted { directory: PathBuf, ancestor: PathBuf },
+    #[error("/etc/fstab lists a volume at {mount_point:?}, which holds the archive; mount it")]
+    MissingVolume { mount_point: PathBuf },
 }
 
 pub(super) struct NodeArchive {
@@ -121,7 +124,12 @@ impl NodeArchive {
         if !self.archived_shards.is_empty() && !self.has_archived_segments()? {
             return Err(refusal.into());
         }
-        self.directory.as_deref().map_or(Ok(()), create_directory)?;
+        if let Some(directory) = &self.directory {
+            if let Some(mount_point) = MountTables::load().find_missing_volume(directory) {
+                return Err(CheckError::MissingVolume { mount_point });
+            }
+            create_directory(directory)?;
+        }
         Ok(self.identity.initialize_archive()?)
     }
 

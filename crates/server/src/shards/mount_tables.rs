@@ -1,0 +1,79 @@
+//! Finds a volume that the host is configured to mount, and has not mounted.
+//!
+//! An unmounted mount point is an ordinary directory, so only these tables can identify it.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+pub(super) struct MountTables {
+    configured_mount_points: Vec<PathBuf>,
+    current_mount_points: Vec<PathBuf>,
+}
+
+impl MountTables {
+    /// Reads the host's tables. A host that lacks either one has no missing volume.
+    pub(super) fn load() -> Self {
+        let tables = fs::read("/etc/fstab").ok().zip(fs::read("/proc/self/mounts").ok());
+        let (configured, current) = tables.unwrap_or_default();
+        Self::parse(&String::from_utf8_lossy(&configured), &String::from_utf8_lossy(&current))
+    }
+
+    fn parse(configured_table: &str, current_table: &str) -> Self {
+        Self {
+            configured_mount_points: parse_mount_points(configured_table),
+            current_mount_points: parse_mount_points(current_table),
+        }
+    }
+
+    /// Returns an unmounted mount point at or above `directory`, which need not exist.
+    pub(super) fn find_missing_volume(&self, directory: &Path) -> Option<PathBuf> {
+        let resolved_directory = resolve_links(directory);
+        let ancestors = directory.ancestors().chain(resolved_directory.ancestors());
+        ancestors
+            // A process in a chroot has no entry for its root.
+            .filter(|path| path.parent().is_some())
+            .filter(|path| self.configured_mount_points.iter().any(|listed| listed == path))
+            .map(resolve_links)
+            .find(|path| !self.current_mount_points.contains(path))
+    }
+}
+
+/// Returns the second field of each entry of `table`, which has the format of fstab(5).
+fn parse_mount_points(table: &str) -> Vec<PathBuf> {
+    let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
+    let fields = entries.filter_map(|line| line.split_ascii_whitespace().nth(1));
+    fields.map(|field| field.replace(r"\040", " ").replace(r"\011", "\t").into()).collect()
+}
+
+/// Resolves the symbolic links in the longest existing prefix of `path`.
+fn resolve_links(path: &Path) -> PathBuf {
+    let resolve_prefix =
+        |prefix: &Path| Some(prefix.canonicalize().ok()?.join(path.strip_prefix(prefix).ok()?));
+    path.ancestors().find_map(resolve_prefix).unwrap_or_else(|| path.to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::symlink;
+
+    use super::*;
+
+    #[test]
+    fn listed_volume_is_missing_until_it_is_mounted() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path().canonicalize().unwrap();
+        let mount_point = root.join("archive volume");
+        fs::create_dir_all(mount_point.join("existing")).unwrap();
+        symlink(mount_point.join("existing"), root.join("link")).unwrap();
+        let entry = format!("/dev/sdb {}/archive\\040volume/ ext4 nofail 0 2\n", root.display());
+        let unmounted = MountTables::parse(&format!("/dev/sda / ext4\n\n{entry}"), "");
+        for name in ["archive volume", "archive volume/existing", "archive volume/a/b", "link/a"] {
+            let path = root.join(name);
+            assert_eq!(unmounted.find_missing_volume(&path), Some(mount_point.clone()), "{name}");
+            assert_eq!(MountTables::parse(&entry, &entry).find_missing_volume(&path), None);
+            let commented = MountTables::parse(&format!(" #{entry}"), "");
+            assert_eq!(commented.find_missing_volume(&path), None);
+        }
+        assert_eq!(unmounted.find_missing_volume(&root.join("archive volume 2")), None);
+    }
+}
