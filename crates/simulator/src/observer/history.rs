@@ -28,6 +28,7 @@ pub(super) struct LoggedWrite {
 pub(super) struct TrueLeaf {
     /// `None` for the leaves of a membership change.
     pub(super) logged: Option<LoggedWrite>,
+    format_version: FormatVersion,
     raft_index: u64,
     /// When a client first accepted a head that includes the leaf.
     pub(super) accepted_at: Timestamp,
@@ -127,11 +128,23 @@ impl ShardHistory {
         };
         self.leaves.push(TrueLeaf {
             logged,
+            format_version,
             raft_index,
             accepted_at: Timestamp::NEVER,
             acknowledged_at: Timestamp::NEVER,
         });
         Ok(())
+    }
+
+    /// Returns whether `object_key` counts as narrowed since `base_size`. Version 1 records no
+    /// narrowings, so after a base of that version every leaf of the object counts.
+    fn is_narrowed_since(&self, object_key: &ObjectKey, base_size: u64) -> bool {
+        let leaves = &self.leaves[base_size as usize..];
+        let has_version_1 = leaves.iter().any(|leaf| leaf.format_version == FormatVersion::V1);
+        leaves.iter().flat_map(|leaf| &leaf.logged).any(|LoggedWrite { write, effect, .. }| {
+            write.body.compute_object_key() == *object_key
+                && (has_version_1 || effect.as_ref().is_some_and(|effect| effect.is_narrowing))
+        })
     }
 
     /// Checks the `outcome` of the next leaf against the reference, and returns the write's effect.
@@ -150,12 +163,8 @@ impl ShardHistory {
         let is_late = self.iter_effects(write.base_size..index).any(|other| {
             (other.object_key, other.position) == (effect.object_key, effect.position)
         });
-        // `Deadlines` decides when an expired write must be rejected. This decides when it may be.
-        let mut later_writes =
-            self.leaves[write.base_size as usize..].iter().flat_map(|leaf| &leaf.logged);
-        let is_rejected_as_expired = is_expired
-            && outcome == Outcome::Rejected(Rejection::StaleBase)
-            && later_writes.any(|later| later.write.body.compute_object_key() == effect.object_key);
+        let is_rejected_as_expired =
+            is_expired && self.is_narrowed_since(&effect.object_key, write.base_size);
         let is_document = matches!(write.body, WriteBody::Document { .. });
         let expected = if is_document && previous.status == ObjectStatus::Deleted {
             Outcome::Rejected(Rejection::DocumentDeleted)

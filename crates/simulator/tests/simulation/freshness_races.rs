@@ -6,7 +6,9 @@ use freshledger_protocol::{DocumentChange, GroupChange, Role};
 use freshledger_simulator::workload::{
     build_check, build_document_write, build_group, build_group_write, build_user,
 };
-use freshledger_simulator::{Call, CallResult, Config, CrashKind, Fault, LinkState, World};
+use freshledger_simulator::{
+    Call, CallResult, Config, Counter, CrashKind, Fault, LinkState, World,
+};
 
 use crate::script::*;
 
@@ -84,6 +86,7 @@ fn resume_superseded_process() -> ScriptResult<World> {
     world.partition_network(&[&[1, 2]])?;
     world.run_for(Duration::from_millis(10))?;
     world.inject_fault(Fault::SwitchHost(3))?;
+    assert_eq!(world.collect_statistics().get_count(Counter::HostSwitch), 2);
     Ok(world)
 }
 
