@@ -119,6 +119,22 @@ def test_connected_caller_can_pipeline_writes_across_a_pause(config_path, docume
         assert len(paused.post("/v1/acl", document=document)["entries"]) == 40
 
 
+@pytest.mark.parametrize("use_tcp", [False, True], ids=["unix", "tcp"])
+def test_large_bodies_do_not_count_as_unread_requests(config_path, document, use_tcp):
+    with (
+        start_agent(config_path, "--listen", "127.0.0.1:0") as agent,
+        open_accepted_socket(agent, use_tcp) as sock,
+    ):
+        for role in ("viewer", "editor"):
+            grant = build_grant("user:" + "a" * 200, role)
+            writes = [build_write(f"{document}-{index}", grant) for index in range(1_000)]
+            sock.sendall(encode_request(agent, "/v1/writes", writes=writes))
+            response = http.client.HTTPResponse(sock)
+            response.begin()
+            results = json.load(response)["results"]
+            assert [result.get("changed") for result in results] == [True] * len(writes)
+
+
 def test_deadline_stops_a_grant_whose_proxy_stays_connected(agent, config_path, document):
     access = {"document": document, "principal": "user:ann"}
     with start_agent(config_path) as paused, open_accepted_socket(paused, False) as proxy:
