@@ -17,6 +17,8 @@ pub(crate) const PAUSE_DURATION: Duration = Duration::from_secs(2);
 pub(crate) enum FaultKind {
     /// The nodes of one zone get SIGSTOP.
     ZoneDown,
+    /// That zone gets SIGCONT.
+    ZoneUp,
     /// That zone restarts from a backup taken halfway through loading.
     ZoneRollback,
     /// One node gets SIGSTOP, and SIGCONT after [`PAUSE_DURATION`].
@@ -25,6 +27,8 @@ pub(crate) enum FaultKind {
     NodeKill,
     /// One node restarts with an empty data directory.
     NodeRebuild,
+    /// All nodes get SIGKILL, and start again.
+    ClusterRestart,
 }
 
 /// A fault, written as `KIND` or `KIND@TIME`.
@@ -41,9 +45,11 @@ impl FromStr for Fault {
     fn from_str(text: &str) -> Result<Self, String> {
         let (kind, offset) =
             text.split_once('@').map_or((text, None), |(kind, time)| (kind, Some(time)));
-        let kind = ValueEnum::from_str(kind, true).map_err(
-            |_| "expected zone-down, zone-rollback, node-pause, node-kill or node-rebuild",
-        )?;
+        let kind = ValueEnum::from_str(kind, true).map_err(|_| {
+            let values = FaultKind::value_variants().iter().flat_map(ValueEnum::to_possible_value);
+            let names: Vec<_> = values.map(|value| value.get_name().to_owned()).collect();
+            format!("expected one of {}", names.join(", "))
+        })?;
         Ok(Self { kind, offset: offset.map(parse_duration).transpose()? })
     }
 }

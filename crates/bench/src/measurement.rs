@@ -19,6 +19,7 @@ pub(crate) struct CallOutcome {
     /// Checks or writes with the expected answer.
     pub(crate) operation_count: u64,
     pub(crate) probe_count: u64,
+    pub(crate) is_revocation: bool,
     /// The shards that answered.
     pub(crate) shards: ShardMask,
     pub(crate) errors: Vec<CallError>,
@@ -56,11 +57,7 @@ impl StreamMeasurement {
     ) {
         let is_success = outcome.errors.is_empty();
         self.probe_count += outcome.probe_count;
-        if let Some(offset) = call.start.checked_duration_since(run.start) {
-            let index = (offset.as_millis() / TIMELINE_INTERVAL.as_millis()) as usize;
-            let latency = is_success.then(|| call.end - call.start);
-            get_or_extend(&mut self.timeline, index).record_call(latency);
-        }
+        self.record_latency(run, &call, is_success);
         if is_success && let Some(offset) = call.end.checked_duration_since(run.start) {
             *get_or_extend(&mut self.answering_shards, offset.as_millis() as usize) |=
                 outcome.shards.0;
@@ -75,6 +72,20 @@ impl StreamMeasurement {
                     add_samples(&mut self.wrong_samples, [reason]);
                 }
             }
+        }
+    }
+
+    /// The part of [`Self::record_call`] that updates `timeline`.
+    pub(crate) fn record_latency(
+        &mut self,
+        run: &std::ops::Range<Instant>,
+        call: &std::ops::Range<Instant>,
+        is_success: bool,
+    ) {
+        if let Some(offset) = call.start.checked_duration_since(run.start) {
+            let index = (offset.as_millis() / TIMELINE_INTERVAL.as_millis()) as usize;
+            let latency = is_success.then(|| call.end - call.start);
+            get_or_extend(&mut self.timeline, index).record_call(latency);
         }
     }
 
@@ -93,9 +104,19 @@ impl StreamMeasurement {
     }
 
     pub(crate) fn sum_latencies(&self) -> Latencies {
-        let mut total = Latencies::default();
-        self.timeline.iter().for_each(|latencies| total.merge(latencies));
-        total
+        merge_latencies(&self.timeline)
+    }
+
+    /// Returns the p99 of each second of `duration` in which calls began, in ascending order.
+    pub(crate) fn list_p99s_by_second_ms(&self, duration: Duration) -> Vec<f64> {
+        let seconds = self.timeline.chunks((1_000 / TIMELINE_INTERVAL.as_millis()) as usize);
+        let mut p99s: Vec<_> = (seconds.take(duration.as_secs_f64().ceil() as usize))
+            .map(merge_latencies)
+            .filter(|latencies| *latencies != Latencies::default())
+            .map(|latencies| latencies.compute_quantile_ms(0.99).unwrap_or(f64::INFINITY))
+            .collect();
+        p99s.sort_by(f64::total_cmp);
+        p99s
     }
 
     /// Returns when the last successful call completed, rounded up.
@@ -118,6 +139,12 @@ impl StreamMeasurement {
         let find_gap = |shard| self.find_longest_gap_ms(ShardId(shard).into(), duration);
         (0..shard_count).map(find_gap).max().unwrap_or(0)
     }
+}
+
+fn merge_latencies(intervals: &[Latencies]) -> Latencies {
+    let mut total = Latencies::default();
+    intervals.iter().for_each(|latencies| total.merge(latencies));
+    total
 }
 
 fn get_or_extend<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
@@ -151,8 +178,15 @@ pub(crate) struct Measurement {
     /// Restores or checks.
     pub(crate) reads: StreamMeasurement,
     pub(crate) writes: StreamMeasurement,
-    /// Traffic of the benchmark's own clients, without the background writers.
+    /// The calls among `writes` that only revoke.
+    #[serde(default)]
+    pub(crate) revocations: StreamMeasurement,
+    #[serde(default)]
+    pub(crate) background_checks: StreamMeasurement,
+    /// Traffic of the benchmark's own clients, without the fleet.
     pub(crate) traffic: Traffic,
+    #[serde(default)]
+    pub(crate) fleet_traffic: Traffic,
     pub(crate) client_cpu_seconds: f64,
     pub(crate) shard_count: u8,
     /// Only the first part of a run scrapes the nodes.
@@ -163,6 +197,10 @@ impl Measurement {
     pub(crate) fn merge(&mut self, other: Self) {
         self.reads.merge(other.reads);
         self.writes.merge(other.writes);
+        self.revocations.merge(other.revocations);
+        self.background_checks.merge(other.background_checks);
+        self.fleet_traffic =
+            self.fleet_traffic.combine_with(other.fleet_traffic, u64::saturating_add);
         self.traffic = self.traffic.combine_with(other.traffic, u64::saturating_add);
         self.client_cpu_seconds += other.client_cpu_seconds;
         self.shard_count = self.shard_count.max(other.shard_count);

@@ -10,7 +10,7 @@ use crate::affinity::CpuList;
 use crate::dataset::DatasetOptions;
 use crate::fault::Fault;
 use crate::parsers::{parse_duration, parse_positive_duration, parse_unix_time};
-use crate::plan::{Benchmark, Herd, KeyOptions, Pacing, Part, Plan, Stream};
+use crate::plan::{BatchSize, Benchmark, Herd, KeyOptions, Pacing, Part, Plan, Stream};
 
 /// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
 #[derive(Debug, Parser)]
@@ -27,7 +27,8 @@ pub(crate) enum Command {
     /// Steady grants and revocations. By default 1,000 concurrent single writes on 5 nodes
     #[command(
         mut_arg("write_rate", |arg| arg.hide(true).value_parser(value_parser!(u64).range(0..=0))),
-        mut_arg("write_clients", |arg| arg.hide(true))
+        mut_arg("check_rate", |arg| arg.hide(true).value_parser(value_parser!(u64).range(0..=0))),
+        mut_arg("fleet_clients", |arg| arg.hide(true))
     )]
     Writes(StreamOptions),
     /// Times each feature through the library, the agent and the command line, on 5 nodes
@@ -115,7 +116,7 @@ impl StreamOptions {
                 self.clients.min(self.concurrency),
             ),
         };
-        let stream = Stream { pacing, client_count, batch_size: self.batch };
+        let stream = Stream { pacing, client_count, batch_size: BatchSize::Fixed(self.batch) };
         self.run.build_plan(build_benchmark(stream), self.duration)
     }
 }
@@ -147,9 +148,12 @@ pub(crate) struct RunOptions {
     /// Background writes per second, open loop
     #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000_000_000))]
     write_rate: u64,
-    /// Clients that send the background writes; at least one in each process
-    #[arg(long, default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
-    write_clients: u64,
+    /// Background checks per second, open loop. Half of the calls hold one, and the rest 2 to 64
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u64).range(..=1_000_000_000))]
+    check_rate: u64,
+    /// Long-lived clients that send the background writes and checks; at least one in each process
+    #[arg(long, alias = "write-clients", default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
+    fleet_clients: u64,
     /// Unmeasured steady load before the measured time
     #[arg(long, default_value = "2s", default_value_if("cold_cache", "true", "0s"), value_parser = parse_duration)]
     warmup: Duration,
@@ -180,13 +184,22 @@ pub(crate) struct RunOptions {
 
 impl RunOptions {
     fn build_plan(&self, benchmark: Benchmark, duration: Duration) -> Plan {
-        let background_writes = (self.write_rate > 0).then_some(Stream {
-            pacing: Pacing::OpenLoop { operations_per_second: self.write_rate },
-            client_count: self.write_clients,
-            batch_size: 1,
-        });
+        let build_stream = |operations_per_second, batch_size| {
+            let pacing = Pacing::OpenLoop { operations_per_second };
+            let stream = Stream { pacing, client_count: self.fleet_clients, batch_size };
+            (operations_per_second > 0).then_some(stream)
+        };
         let Self { warmup, timeout, dataset, keys, .. } = *self;
-        Plan { benchmark, background_writes, warmup, duration, timeout, dataset, keys }
+        Plan {
+            benchmark,
+            background_writes: build_stream(self.write_rate, BatchSize::Fixed(1)),
+            background_checks: build_stream(self.check_rate, BatchSize::Mixed),
+            warmup,
+            duration,
+            timeout,
+            dataset,
+            keys,
+        }
     }
 }
 
@@ -207,7 +220,7 @@ pub(crate) struct LocalClusterOptions {
     /// Restart the servers and evict their files from the page cache before the run
     #[arg(long)]
     pub(crate) cold_cache: bool,
-    /// zone-down, zone-rollback, node-pause, node-kill or node-rebuild, at a measured TIME or else before the run; repeatable
+    /// zone-down, zone-up, zone-rollback, node-pause, node-kill, node-rebuild or cluster-restart, at a measured TIME or else before the run; repeatable
     #[arg(long = "fault", value_name = "KIND[@TIME]")]
     pub(crate) faults: Vec<Fault>,
     /// CPUs for the servers, such as 0-7

@@ -1,9 +1,12 @@
 //! The load of one run, and its division over machines and processes.
 
+use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
 use clap::Args;
+use rand::RngExt;
+use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
 use crate::dataset::DatasetOptions;
@@ -60,13 +63,47 @@ pub(crate) enum Pacing {
     ClosedLoop { caller_count: u64 },
 }
 
+/// The operations in one call.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum BatchSize {
+    /// Half of the calls hold one operation. The rest are log-uniform in [`MIXED_BATCH_SIZES`].
+    Mixed,
+    #[serde(untagged)]
+    Fixed(u64),
+}
+
+const MIXED_BATCH_SIZES: Range<u64> = 2..65;
+
+impl BatchSize {
+    pub(crate) fn sample_size(self, rng: &mut SmallRng) -> u64 {
+        let Range { start, end } = MIXED_BATCH_SIZES;
+        match self {
+            Self::Fixed(size) => size,
+            Self::Mixed if rng.random() => 1,
+            Self::Mixed => (start as f64 * (end as f64 / start as f64).powf(rng.random())) as u64,
+        }
+    }
+
+    pub(crate) fn compute_mean(self) -> f64 {
+        let compute_weight = |sizes: Range<u64>| (sizes.end as f64 / sizes.start as f64).ln();
+        let weighted_sizes =
+            MIXED_BATCH_SIZES.map(|size| size as f64 * compute_weight(size..size + 1));
+        match self {
+            Self::Fixed(size) => size as f64,
+            Self::Mixed => {
+                f64::midpoint(1.0, weighted_sizes.sum::<f64>() / compute_weight(MIXED_BATCH_SIZES))
+            }
+        }
+    }
+}
+
 /// A steady stream of calls.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Stream {
     pub(crate) pacing: Pacing,
     pub(crate) client_count: u64,
-    /// Operations in one call.
-    pub(crate) batch_size: u64,
+    pub(crate) batch_size: BatchSize,
 }
 
 /// Restoring clients.
@@ -119,6 +156,8 @@ pub(crate) struct KeyOptions {
 pub(crate) struct Plan {
     pub(crate) benchmark: Benchmark,
     pub(crate) background_writes: Option<Stream>,
+    /// Sent by the same clients as `background_writes`: the fleet.
+    pub(crate) background_checks: Option<Stream>,
     pub(crate) warmup: Duration,
     pub(crate) duration: Duration,
     pub(crate) timeout: Duration,
@@ -126,9 +165,29 @@ pub(crate) struct Plan {
     pub(crate) keys: KeyOptions,
 }
 
+impl Plan {
+    pub(crate) fn count_fleet_clients(&self) -> u64 {
+        self.background_writes.or(self.background_checks).map_or(0, |stream| stream.client_count)
+    }
+}
+
 #[cfg(test)]
 mod tests {
+    use rand::SeedableRng;
+
     use super::*;
+
+    #[test]
+    fn mixed_batches_have_the_stated_sizes_and_the_computed_mean() {
+        let mut rng = SmallRng::seed_from_u64(1);
+        let sizes: Vec<_> = (0..100_000).map(|_| BatchSize::Mixed.sample_size(&mut rng)).collect();
+        let count_sizes = |range: Range<u64>| sizes.iter().filter(|it| range.contains(it)).count();
+        assert!(count_sizes(1..2).abs_diff(50_000) < 500);
+        assert!(count_sizes(2..4).abs_diff(count_sizes(32..64)) < 500);
+        assert_eq!(sizes.iter().max(), Some(&64));
+        let mean = sizes.iter().sum::<u64>() as f64 / 1e5;
+        assert!((mean / BatchSize::Mixed.compute_mean() - 1.0).abs() < 0.01, "{mean}");
+    }
 
     #[test]
     fn unevenly_split_parts_cover_every_index_once() {

@@ -46,6 +46,8 @@ pub(crate) struct StreamFigures {
     #[serde(flatten)]
     pub(crate) latency: LatencyFigures,
     completed_p99_ms: Option<f64>,
+    pub(crate) median_second_p99_ms: Option<f64>,
+    pub(crate) worst_second_p99_ms: Option<f64>,
     pub(crate) wrong_count: u64,
     pub(crate) probe_count: u64,
     pub(crate) longest_gap_ms: usize,
@@ -62,7 +64,11 @@ impl StreamFigures {
             start_seconds: (TIMELINE_INTERVAL * index).as_secs_f64(),
             latency: latencies.into(),
         };
+        let p99s_ms = stream.list_p99s_by_second_ms(plan.duration);
+        let get_finite = |p99_ms: Option<&f64>| p99_ms.copied().filter(|ms| ms.is_finite());
         Self {
+            median_second_p99_ms: get_finite(p99s_ms.get(p99s_ms.len() / 2)),
+            worst_second_p99_ms: get_finite(p99s_ms.last()),
             operations_per_second: stream.goodput_count as f64 / plan.duration.as_secs_f64(),
             latency: (&latencies).into(),
             completed_p99_ms: latencies.compute_completed_quantile_ms(0.99),
@@ -79,7 +85,7 @@ impl StreamFigures {
 
 #[derive(Debug, Clone, Serialize)]
 pub(crate) struct RunFigures {
-    /// The benchmark's own calls. Its `wrong_count` includes the background writes.
+    /// The benchmark's own calls. Its `wrong_count` includes the fleet's.
     #[serde(flatten)]
     pub(crate) calls: StreamFigures,
     pub(crate) client_count: u64,
@@ -92,6 +98,9 @@ pub(crate) struct RunFigures {
     #[serde(flatten, serialize_with = "serialize_server_usage")]
     pub(crate) server: Option<ServerUsage>,
     pub(crate) background_writes: Option<StreamFigures>,
+    pub(crate) background_checks: Option<StreamFigures>,
+    pub(crate) revocations: LatencyFigures,
+    pub(crate) fleet_traffic: Option<Traffic>,
 }
 
 /// Without metrics the fields are `null`, so that the report always has the same keys.
@@ -106,14 +115,15 @@ fn serialize_server_usage<S: Serializer>(
 
 impl RunFigures {
     fn new(plan: &Plan, measurement: &Measurement) -> Self {
-        let Measurement { reads, writes, traffic, client_cpu_seconds, shard_count, server } =
+        let Measurement { reads, writes, traffic, client_cpu_seconds, shard_count, server, .. } =
             measurement;
         let writes = StreamFigures::new(plan, writes, *shard_count);
+        let checks = StreamFigures::new(plan, &measurement.background_checks, *shard_count);
         let mut calls = match plan.benchmark {
             Benchmark::Writes(_) => writes.clone(),
             _ => StreamFigures::new(plan, reads, *shard_count),
         };
-        calls.wrong_count = reads.wrong_count + writes.wrong_count;
+        calls.wrong_count = reads.wrong_count + writes.wrong_count + checks.wrong_count;
         let mut last_ready_ms = None;
         if let Benchmark::Herd(herd) = plan.benchmark {
             let elapsed_ms = reads.get_last_completion_ms().max(1) as f64;
@@ -131,6 +141,9 @@ impl RunFigures {
             traffic: *traffic,
             server: *server,
             background_writes: plan.background_writes.map(|_| writes),
+            background_checks: plan.background_checks.map(|_| checks),
+            revocations: (&measurement.revocations.sum_latencies()).into(),
+            fleet_traffic: (plan.count_fleet_clients() > 0).then_some(measurement.fleet_traffic),
         }
     }
 

@@ -4,6 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use crate::plan::Benchmark;
 use crate::report::{LatencyFigures, Report, RunFigures, StreamFigures, SystemReport};
+use crate::system::Traffic;
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -27,6 +28,18 @@ impl Display for LatencyFigures {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let [p50, p99, max] = [self.p50_ms, self.p99_ms, self.max_ms].map(format_ms);
         write!(formatter, "p50 {p50}, p99 {p99}, max {max}")
+    }
+}
+
+impl Display for Traffic {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { request_count, retry_count, hedge_count, connection_count, .. } = self;
+        write!(
+            formatter,
+            "{request_count} requests, {retry_count} retries, {hedge_count} hedges, \
+             {connection_count} connections, {:.1} MB received",
+            self.response_bytes as f64 / 1e6
+        )
     }
 }
 
@@ -63,7 +76,20 @@ fn write_system(
     }
     if let Some(writes) = &median.background_writes {
         write_stream(formatter, "background writes", "writes", writes)?;
-        write_row(formatter, "freshness probes", median.calls.probe_count)?;
+        write_row(formatter, "revocations", &median.revocations)?;
+        let streams = median.background_checks.iter().chain([&median.calls]);
+        let probe_count: u64 = streams.map(|stream| stream.probe_count).sum();
+        write_row(formatter, "freshness probes", probe_count)?;
+    }
+    if let Some(checks) = &median.background_checks {
+        write_stream(formatter, "background checks", "checks", checks)?;
+        let [median, worst] =
+            [checks.median_second_p99_ms, checks.worst_second_p99_ms].map(format_ms);
+        write_row(
+            formatter,
+            "",
+            format_args!("p99 of the median second {median}, of the worst {worst}"),
+        )?;
     }
     write_usage(formatter, median)?;
     if let Some(RunFigures { calls, .. }) = worst {
@@ -74,7 +100,10 @@ fn write_system(
         )?;
     }
     let all_runs = if runs.is_empty() { std::slice::from_ref(median) } else { runs };
-    for stream in all_runs.iter().flat_map(|run| run.background_writes.iter().chain([&run.calls])) {
+    let streams = all_runs.iter().flat_map(|run| {
+        run.background_writes.iter().chain(&run.background_checks).chain([&run.calls])
+    });
+    for stream in streams {
         for (label, samples) in
             [("wrong answer", &stream.wrong_samples), ("failure", &stream.failure_samples)]
         {
@@ -112,14 +141,8 @@ fn write_stream(
 
 fn write_usage(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Result {
     let RunFigures { traffic, client_cpu_seconds, server, .. } = run;
-    let clients = format!(
-        "{client_cpu_seconds:.1} CPU s, {} requests, {} retries, {} hedges, {:.1} MB received",
-        traffic.request_count,
-        traffic.retry_count,
-        traffic.hedge_count,
-        traffic.response_bytes as f64 / 1e6,
-    );
-    write_row(formatter, "clients", clients)?;
+    write_row(formatter, "clients", format_args!("{client_cpu_seconds:.1} CPU s, {traffic}"))?;
+    run.fleet_traffic.iter().try_for_each(|traffic| write_row(formatter, "fleet", traffic))?;
     let Some(usage) = server else { return write_row(formatter, "servers", "no metrics") };
     let servers = format!(
         "{:.1} CPU s on {} nodes, at most {} MB each",

@@ -28,6 +28,8 @@ pub(crate) struct Traffic {
     pub(crate) response_bytes: u64,
     pub(crate) retry_count: u64,
     pub(crate) hedge_count: u64,
+    #[serde(default)]
+    pub(crate) connection_count: u64,
 }
 
 impl Traffic {
@@ -37,6 +39,7 @@ impl Traffic {
             response_bytes: combine(self.response_bytes, other.response_bytes),
             retry_count: combine(self.retry_count, other.retry_count),
             hedge_count: combine(self.hedge_count, other.hedge_count),
+            connection_count: combine(self.connection_count, other.connection_count),
         }
     }
 }
@@ -67,6 +70,11 @@ pub(crate) trait System: Send + Sync + 'static {
 
 /// One client. It shares no connection, nonce or verification result with another.
 pub(crate) trait Session: Send + Sync + 'static {
+    /// Brings a new session to the state of one that has been running for a long time.
+    fn warm_up(&self) -> impl Future<Output = anyhow::Result<()>> + Send {
+        async { Ok(()) }
+    }
+
     fn check_batch(
         &self,
         checks: &[Check],

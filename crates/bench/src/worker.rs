@@ -16,13 +16,13 @@ use tokio::runtime::{Builder, Runtime};
 
 use crate::clock::convert_to_instant;
 use crate::etcd::EtcdSystem;
-use crate::generator::Generator;
+use crate::generator::{Generator, start_fleet};
 use crate::ledger::LedgerSystem;
 use crate::measurement::Measurement;
 use crate::plan::{Benchmark, Part, Plan};
 use crate::system::System;
 
-/// Open files that a worker needs besides the sockets of the benchmark's own clients.
+/// Open files that a worker needs besides the sockets of its clients.
 const RESERVED_FILE_COUNT: u64 = 256;
 
 /// How a worker reaches the system under test.
@@ -70,13 +70,14 @@ pub(crate) fn run_worker() -> Result<()> {
 }
 
 fn generate_load(runtime: &Runtime, system: impl System, plan: Plan, part: Part) -> Result<()> {
+    let fleet = runtime.block_on(start_fleet(&system, &plan, part))?;
     send_message(io::stdout(), &())?;
     let start = convert_to_instant(receive_message(io::stdin().lock())?);
     std::thread::spawn(|| {
         let _ = io::copy(&mut io::stdin(), &mut io::sink());
         std::process::exit(1);
     });
-    let measurement = runtime.block_on(Generator::run_plan(system, plan, part, start))?;
+    let measurement = runtime.block_on(Generator::run_plan(system, fleet, plan, part, start))?;
     send_message(io::stdout(), &measurement)
 }
 
@@ -115,7 +116,8 @@ impl Workers {
             let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
             let clients_max = file_limit.saturating_sub(RESERVED_FILE_COUNT) / sockets_per_client;
             // A steady client is cheapest on one thread. Restores are bursts, which need work stealing.
-            client_count.div_ceil(clients_max.max(1)).max(if is_herd { 1 } else { cpu_count })
+            let total_count = client_count + part.count_indexes(plan.count_fleet_clients());
+            total_count.div_ceil(clients_max.max(1)).max(if is_herd { 1 } else { cpu_count })
         });
         let process_count = process_count.min(client_count);
         let thread_count = if is_herd {

@@ -94,6 +94,19 @@ fn herd_becomes_ready_with_a_zone_down() {
 }
 
 #[test]
+fn fleet_checks_and_writes_beside_a_herd_while_all_nodes_restart() {
+    let report = run_local(
+        "herd --nodes 5 --clients 4 --arrival-window 1s --fleet-clients 30 --check-rate 1000 \
+         --write-rate 100 --fault cluster-restart@300ms",
+    );
+    assert_all_completed(&report, 4);
+    let checks = &report["background_checks"];
+    assert_all_completed(checks, checks["completed_count"].as_u64().unwrap().max(100));
+    assert!(checks["worst_second_p99_ms"].as_f64().unwrap() > 0.0);
+    assert!(report["fleet_traffic"]["connection_count"].as_u64().unwrap() >= 20);
+}
+
+#[test]
 fn checks_stay_right_while_disks_are_replaced() {
     for fault in ["zone-rollback@200ms", "node-rebuild@200ms --cold-cache"] {
         let report = run_local(&format!(

@@ -53,6 +53,9 @@ fn list_target_offsets(kind: FaultKind, faults: &[Fault]) -> Result<&'static [us
         FaultKind::NodePause | FaultKind::NodeKill => &[0],
         FaultKind::ZoneDown if faults.iter().all(|fault| fault.kind == kind) => &[0, 1],
         FaultKind::ZoneDown => &[1, 2],
+        FaultKind::ZoneUp | FaultKind::ClusterRestart => {
+            bail!("--peer etcd excludes zone-up and cluster-restart")
+        }
         FaultKind::ZoneRollback | FaultKind::NodeRebuild => {
             bail!(
                 "--peer etcd excludes zone-rollback and node-rebuild: a member that lost data cannot rejoin"

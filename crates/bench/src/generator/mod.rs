@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use futures_util::future::join_all;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Semaphore;
@@ -17,18 +19,39 @@ use tokio::task::JoinSet;
 use crate::clock::PreciseTimer;
 use crate::dataset::mix_bits;
 use crate::measurement::{CallOutcome, Measurement, StreamMeasurement};
-use crate::plan::{Benchmark, Herd, Pacing, Part, Plan, Stream};
+use crate::plan::{BatchSize, Benchmark, Herd, Pacing, Part, Plan, Stream};
 use crate::system::{Answers, CallError, Session, System, Traffic};
 use crate::workload::{Change, Check, Workload};
 
 /// Bounds the memory of an open-loop stream in one process. A call beyond it counts as failed.
 const OUTSTANDING_OPERATIONS_MAX: u32 = 500_000;
+const WARM_UP_CONCURRENCY: usize = 8;
 
 #[derive(Debug, Clone, Copy)]
 enum CallKind {
     Restore,
     Check,
     Write,
+    BackgroundCheck,
+}
+
+/// Creates `part` of the fleet, and connects it.
+pub(crate) async fn start_fleet<S: System>(
+    system: &S,
+    plan: &Plan,
+    part: Part,
+) -> Result<Vec<Arc<S::Session>>> {
+    let client_count @ 1.. = plan.count_fleet_clients() else { return Ok(Vec::new()) };
+    let fleet = create_sessions(system, part, client_count);
+    let warm_ups = stream::iter(&fleet).map(|session| session.warm_up());
+    warm_ups.buffer_unordered(WARM_UP_CONCURRENCY).try_collect::<()>().await?;
+    Ok(fleet)
+}
+
+/// Every process has a share of a stream's calls, so it gets at least one session.
+fn create_sessions<S: System>(system: &S, part: Part, client_count: u64) -> Vec<Arc<S::Session>> {
+    let indexes = part.list_indexes(client_count.max(part.index + 1));
+    indexes.map(|index| Arc::new(system.create_session(index))).collect()
 }
 
 /// The state that all tasks of one process share.
@@ -39,18 +62,22 @@ pub(crate) struct Generator<S: System> {
     part: Part,
     /// The measured time, after the warm-up.
     run: Range<Instant>,
-    /// Background writes outlast `run` while this process still has clients that are not ready.
+    /// The fleet's calls outlast `run` while this process still has clients that are not ready.
     is_herd_running: AtomicBool,
     /// The benchmark's own sessions. They stay connected until the run ends.
     sessions: Mutex<Vec<Arc<S::Session>>>,
+    fleet: Vec<Arc<S::Session>>,
     reads: Mutex<StreamMeasurement>,
     writes: Mutex<StreamMeasurement>,
+    revocations: Mutex<StreamMeasurement>,
+    background_checks: Mutex<StreamMeasurement>,
 }
 
 impl<S: System> Generator<S> {
     /// Generates `part` of `plan`. The measured time begins at `start`.
     pub(crate) async fn run_plan(
         system: S,
+        fleet: Vec<Arc<S::Session>>,
         plan: Plan,
         part: Part,
         start: Instant,
@@ -71,18 +98,33 @@ impl<S: System> Generator<S> {
             sessions: Mutex::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
+            revocations: Mutex::default(),
+            background_checks: Mutex::default(),
+            fleet,
         });
         let benchmark = tokio::spawn(Arc::clone(&generator).run_benchmark());
-        let background = tokio::spawn(Arc::clone(&generator).run_background_writes());
+        let [writes, checks] = [
+            (CallKind::Write, plan.background_writes),
+            (CallKind::BackgroundCheck, plan.background_checks),
+        ]
+        .map(|(kind, stream)| tokio::spawn(Arc::clone(&generator).run_fleet(kind, stream)));
         // Tokio's timer may fire 2 ms late, by when an instant herd has already used CPU time.
         tokio::time::sleep_until((start - Duration::from_millis(2)).into()).await;
-        let (warmup_cpu_seconds, warmup_traffic) = (read_cpu_seconds(), generator.sum_traffic());
-        benchmark.await??;
-        background.await??;
+        let warmup_cpu_seconds = read_cpu_seconds();
+        let warmup_traffic = sum_traffic(&generator.sessions.lock());
+        let warmup_fleet_traffic = sum_traffic(&generator.fleet);
+        for task in [benchmark, writes, checks] {
+            task.await??;
+        }
         Ok(Measurement {
             reads: std::mem::take(&mut generator.reads.lock()),
             writes: std::mem::take(&mut generator.writes.lock()),
-            traffic: generator.sum_traffic().combine_with(warmup_traffic, u64::saturating_sub),
+            revocations: std::mem::take(&mut generator.revocations.lock()),
+            background_checks: std::mem::take(&mut generator.background_checks.lock()),
+            traffic: sum_traffic(&generator.sessions.lock())
+                .combine_with(warmup_traffic, u64::saturating_sub),
+            fleet_traffic: sum_traffic(&generator.fleet)
+                .combine_with(warmup_fleet_traffic, u64::saturating_sub),
             client_cpu_seconds: read_cpu_seconds() - warmup_cpu_seconds,
             shard_count,
             server: None,
@@ -95,27 +137,14 @@ impl<S: System> Generator<S> {
             Benchmark::Checks(stream) => (CallKind::Check, stream),
             Benchmark::Writes(stream) => (CallKind::Write, stream),
         };
-        let sessions = self.create_sessions(&stream);
+        let sessions = create_sessions(&self.system, self.part, stream.client_count);
         self.sessions.lock().clone_from(&sessions);
         self.run_stream(kind, stream, &sessions).await
     }
 
-    async fn run_background_writes(self: Arc<Self>) -> Result<()> {
-        let Some(stream) = self.plan.background_writes else { return Ok(()) };
-        self.run_stream(CallKind::Write, stream, &self.create_sessions(&stream)).await
-    }
-
-    /// Every process has a share of the stream's calls, so it gets at least one session.
-    fn create_sessions(&self, stream: &Stream) -> Vec<Arc<S::Session>> {
-        let indexes = self.part.list_indexes(stream.client_count.max(self.part.index + 1));
-        indexes.map(|index| Arc::new(self.system.create_session(index))).collect()
-    }
-
-    fn sum_traffic(&self) -> Traffic {
-        let sessions = self.sessions.lock();
-        sessions.iter().fold(Traffic::default(), |total, session| {
-            total.combine_with(session.get_traffic(), u64::saturating_add)
-        })
+    async fn run_fleet(self: Arc<Self>, kind: CallKind, stream: Option<Stream>) -> Result<()> {
+        let Some(stream) = stream else { return Ok(()) };
+        self.run_stream(kind, stream, &self.fleet).await
     }
 
     fn create_rng(&self, kind: CallKind, index: u64) -> SmallRng {
@@ -171,18 +200,21 @@ impl<S: System> Generator<S> {
     }
 
     /// Starts call `n` at a random time within the `n`-th period, so that the rate is exact.
+    /// Its session is random, so the calls of each session are nearly a Poisson process.
     async fn run_open_loop(
         self: &Arc<Self>,
         kind: CallKind,
-        batch_size: u64,
+        batch_size: BatchSize,
         operations_per_second: u64,
         sessions: &[Arc<S::Session>],
     ) -> Result<()> {
-        let period_seconds = batch_size as f64 / operations_per_second as f64;
+        let period_seconds = batch_size.compute_mean() / operations_per_second as f64;
         let mut timer = PreciseTimer::new()?;
         let outstanding = Arc::new(Semaphore::new(OUTSTANDING_OPERATIONS_MAX as usize));
-        for (call_index, session) in self.part.list_indexes(u64::MAX).zip(sessions.iter().cycle()) {
+        for call_index in self.part.list_indexes(u64::MAX) {
             let mut rng = self.create_rng(kind, call_index);
+            let session = sessions.choose(&mut rng).expect("a stream has a session");
+            let batch_size = batch_size.sample_size(&mut rng);
             let offset_seconds = (call_index as f64 + rng.random::<f64>()) * period_seconds;
             let scheduled =
                 self.run.start - self.plan.warmup + Duration::from_secs_f64(offset_seconds);
@@ -212,7 +244,7 @@ impl<S: System> Generator<S> {
     async fn run_closed_loop(
         self: &Arc<Self>,
         kind: CallKind,
-        batch_size: u64,
+        batch_size: BatchSize,
         caller_count: u64,
         sessions: &[Arc<S::Session>],
     ) {
@@ -226,6 +258,7 @@ impl<S: System> Generator<S> {
                 let mut rng = generator.create_rng(kind, caller_index);
                 let mut scheduled = Instant::now();
                 while scheduled < generator.run.end {
+                    let batch_size = batch_size.sample_size(&mut rng);
                     let outcome =
                         generator.execute_call(kind, batch_size, &session, &mut rng).await;
                     scheduled = generator.record_call(kind, scheduled, outcome);
@@ -256,9 +289,11 @@ impl<S: System> Generator<S> {
             let result = session.write_change(&change).await;
             result.inspect(|_| self.workload.record_acknowledgement(change))
         };
-        let changes = (0..batch_size).map(|_| self.workload.sample_change(rng));
-        let mut outcome = CallOutcome { operation_count: batch_size, ..CallOutcome::default() };
-        for result in join_all(changes.map(write_change)).await {
+        let changes: Vec<_> = (0..batch_size).map(|_| self.workload.sample_change(rng)).collect();
+        let is_revocation = changes.iter().all(|change| change.role.is_none());
+        let mut outcome =
+            CallOutcome { operation_count: batch_size, is_revocation, ..CallOutcome::default() };
+        for result in join_all(changes.into_iter().map(write_change)).await {
             match result {
                 Ok(shard) => outcome.shards.insert(shard),
                 Err(error) => outcome.errors.push(error),
@@ -276,10 +311,24 @@ impl<S: System> Generator<S> {
                 format!("answered more than {:?} after the scheduled time", self.plan.timeout);
             outcome.errors.push(CallError::Failed(reason));
         }
-        let stream = if matches!(kind, CallKind::Write) { &self.writes } else { &self.reads };
+        if outcome.is_revocation {
+            let is_success = outcome.errors.is_empty();
+            self.revocations.lock().record_latency(&self.run, &(scheduled..now), is_success);
+        }
+        let stream = match kind {
+            CallKind::Restore | CallKind::Check => &self.reads,
+            CallKind::Write => &self.writes,
+            CallKind::BackgroundCheck => &self.background_checks,
+        };
         stream.lock().record_call(&self.run, scheduled..now, outcome);
         now
     }
+}
+
+fn sum_traffic(sessions: &[Arc<impl Session>]) -> Traffic {
+    sessions.iter().fold(Traffic::default(), |total, session| {
+        total.combine_with(session.get_traffic(), u64::saturating_add)
+    })
 }
 
 fn classify_answers(checks: &[Check], answers: Result<Answers, CallError>) -> CallOutcome {

@@ -85,7 +85,8 @@ async fn run_checks(defect: Option<Defect>, delay: Duration, timeout: &str) -> M
     };
     let plan = options.to_plan(Benchmark::Checks);
     let system = MockSystem { dataset: plan.dataset.to_dataset(), defect, roles: Arc::default() };
-    Generator::run_plan(system, plan, Part::WHOLE, Instant::now() - delay).await.unwrap()
+    let fleet = start_fleet(&system, &plan, Part::WHOLE).await.unwrap();
+    Generator::run_plan(system, fleet, plan, Part::WHOLE, Instant::now() - delay).await.unwrap()
 }
 
 #[tokio::test]

@@ -127,6 +127,15 @@ impl LocalCluster for LedgerCluster {
             FaultKind::ZoneDown => {
                 zone_nodes.iter().try_for_each(|node| cluster.pause_node(*node))?
             }
+            FaultKind::ZoneUp => {
+                zone_nodes.iter().try_for_each(|node| cluster.resume_node(*node))?
+            }
+            FaultKind::ClusterRestart => {
+                let nodes: Vec<_> =
+                    cluster.load_manifest()?.members().map(|member| member.id).collect();
+                cluster.kill_nodes(&nodes)?;
+                cluster.start_stopped_nodes()?;
+            }
             FaultKind::ZoneRollback => {
                 self.replace_disks(zone_nodes, |node, path| {
                     fs::rename(self.get_backup_path(node), path)

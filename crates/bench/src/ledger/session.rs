@@ -87,6 +87,10 @@ impl LedgerSession {
 }
 
 impl Session for LedgerSession {
+    async fn warm_up(&self) -> Result<()> {
+        Ok(self.client.with_timeout(PREPARATION_TIMEOUT).fetch_heads().await.map(drop)?)
+    }
+
     async fn check_batch(&self, checks: &[Check]) -> Result<Answers, CallError> {
         collect_answers(self.client.check_many(&self.format_checks(checks)).await)
     }
@@ -115,9 +119,10 @@ impl Session for LedgerSession {
             response_bytes,
             retry_count,
             hedge_count,
+            connection_count,
             ..
         } = self.client.statistics();
-        Traffic { request_count, response_bytes, retry_count, hedge_count }
+        Traffic { request_count, response_bytes, retry_count, hedge_count, connection_count }
     }
 }
 
