@@ -41,7 +41,20 @@ impl From<ExitStatus> for ExitCode {
     }
 }
 
+/// The context of an outage of the cluster or the archive during an audit.
+#[derive(Debug)]
+pub(crate) struct IncompleteAudit;
+
+impl std::fmt::Display for IncompleteAudit {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the audit is incomplete; repeat the command to resume it")
+    }
+}
+
 pub(crate) fn classify_error(error: &anyhow::Error) -> ExitStatus {
+    if error.is::<IncompleteAudit>() {
+        return ExitStatus::Unavailable;
+    }
     if let Some(error) = error.downcast_ref() {
         return classify_client_error(error);
     }

@@ -2,45 +2,56 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::Poll;
+use std::time::Instant;
 
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, ShardId};
-use tokio::time::{Instant, timeout_at};
+use parking_lot::Mutex;
 
 use crate::Error;
-use crate::job::{Class, Completion, Job, Output, Work};
-use crate::mailbox::Mailbox;
-use crate::shared::Shared;
-use crate::throttle::describe_backlog;
+use crate::job::{Inbox, Job, Reply, ShardResults, Step, Work};
+use crate::runtime::Runtime;
+use crate::state::ClientState;
 
 /// What all steps of one public call have in common.
 #[derive(Clone, Copy)]
-pub(crate) struct Scope<'a> {
-    pub(crate) shared: &'a Arc<Shared>,
+pub(crate) struct CallContext<'a> {
+    pub(crate) state: &'a ClientState,
+    pub(crate) runtime: &'a dyn Runtime,
     pub(crate) deadline: Instant,
-    pub(crate) is_bulk: bool,
+    pub(crate) class: Class,
+    /// Whether a node has already worked for the call, so that it waits behind no new one.
+    pub(crate) has_started: bool,
 }
 
-impl Scope<'_> {
-    /// Runs a single job, which no throttle delays.
-    pub(crate) async fn run_job(self, shard: ShardId, work: Work) -> Result<Output, Error> {
-        Call::new(self).run_job(shard, work).await
+impl CallContext<'_> {
+    /// Returns the context for jobs of `class`. Bulk work stays bulk work.
+    pub(crate) fn with_class(self, class: Class) -> Self {
+        if self.class == Class::Bulk { self } else { Self { class, ..self } }
     }
 
-    /// Runs a write, or the request for its base. Unless `is_continuation`, it waits for capacity.
-    pub(crate) async fn run_write_step(
+    pub(crate) async fn run_job<T>(
         self,
         shard: ShardId,
-        work: Work,
-        is_continuation: bool,
-    ) -> Result<Output, Error> {
-        let mut call = Call::new_throttled(self, Class::Write);
-        call.is_admitted = is_continuation;
-        call.run_job(shard, work).await
+        build_work: impl FnOnce(Reply<T>) -> Work,
+    ) -> Result<T, Error> {
+        let mut call = Call::new(self);
+        call.add_job(shard, (), build_work);
+        call.receive_result().await.expect("one job was submitted").1
+    }
+
+    pub(crate) async fn certify_request(
+        self,
+        request: ShardRequest,
+    ) -> Result<ShardResults, Error> {
+        self.run_job(request.shard, |reply| Work::Certify(request, reply)).await
     }
 
     /// Returns `shard`, a caller's input, if the cluster has it.
     pub(crate) fn validate_shard(self, shard: ShardId) -> Result<ShardId, InputError> {
-        let shard_count = self.shared.shard_count;
+        let shard_count = self.state.shard_count;
         if shard.0 >= shard_count {
             return Err(InputError::new("shard", format!("{shard} is not below {shard_count}")));
         }
@@ -49,61 +60,42 @@ impl Scope<'_> {
 }
 
 /// Jobs in progress, each with a `Tag` that comes back with its result. Dropping it cancels them.
-pub(crate) struct Call<'a, Tag> {
-    pub(crate) scope: Scope<'a>,
-    jobs: Vec<Option<(Arc<Job>, Tag)>>,
-    /// The jobs below this index were passed to their drivers.
-    submitted_count: usize,
+pub(crate) struct Call<'a, Tag, T> {
+    pub(crate) context: CallContext<'a>,
+    tags: Vec<Option<(ShardId, Tag)>>,
+    unsubmitted: Vec<Job>,
     pending_count: usize,
-    completions: Arc<Mailbox<Completion>>,
-    received: Vec<Completion>,
-    /// The class whose throttle counts the jobs.
-    throttled_class: Option<Class>,
-    /// Whether further jobs start without waiting in that throttle.
-    is_admitted: bool,
+    inbox: Arc<Mutex<Inbox<T>>>,
+    received: Vec<(usize, Result<T, Error>)>,
 }
 
-impl Call<'_, ()> {
-    async fn run_job(mut self, shard: ShardId, work: Work) -> Result<Output, Error> {
-        self.add_job(shard, work, ());
-        self.receive_result().await.expect("one job was submitted").1
-    }
-}
-
-impl<'a, Tag> Call<'a, Tag> {
-    pub(crate) fn new(scope: Scope<'a>) -> Self {
-        let completions = Arc::new(Mailbox::new());
+impl<'a, Tag, T> Call<'a, Tag, T> {
+    pub(crate) fn new(context: CallContext<'a>) -> Self {
         Self {
-            scope,
-            jobs: Vec::new(),
-            submitted_count: 0,
+            context,
+            tags: Vec::new(),
+            unsubmitted: Vec::new(),
             pending_count: 0,
-            completions,
+            inbox: Arc::default(),
             received: Vec::new(),
-            throttled_class: None,
-            is_admitted: false,
         }
     }
 
-    /// Creates a call whose first jobs wait in the throttle of `class`, unless it is bulk work.
-    pub(crate) fn new_throttled(scope: Scope<'a>, class: Class) -> Self {
-        let mut call = Self::new(scope);
-        call.throttled_class = (!scope.is_bulk).then_some(class);
-        call
-    }
-
     /// Adds a job, which starts when the call next waits for a result.
-    pub(crate) fn add_job(&mut self, shard: ShardId, work: Work, tag: Tag) {
-        let job = Arc::new(Job {
+    pub(crate) fn add_job(
+        &mut self,
+        shard: ShardId,
+        tag: Tag,
+        build_work: impl FnOnce(Reply<T>) -> Work,
+    ) {
+        let CallContext { class, deadline, .. } = self.context;
+        self.unsubmitted.push(Job::new(
             shard,
-            class: Class::for_work(&work, self.scope.is_bulk),
-            work,
-            deadline: self.scope.deadline,
-            index: self.jobs.len(),
-            completions: Arc::clone(&self.completions),
-            state: Default::default(),
-        });
-        self.jobs.push(Some((job, tag)));
+            class,
+            deadline,
+            build_work(Reply::new(&self.inbox)),
+        ));
+        self.tags.push(Some((shard, tag)));
         self.pending_count += 1;
     }
 
@@ -114,89 +106,68 @@ impl<'a, Tag> Call<'a, Tag> {
 
     /// Waits until a job has a result. Returns `false` if none is left, or at `deadline`.
     pub(crate) async fn wait_for_result(&mut self, deadline: Instant) -> bool {
-        self.submit_jobs();
-        if self.received.is_empty() && self.pending_count > 0 {
-            let completions = &self.completions;
-            _ = timeout_at(deadline, poll_fn(|context| completions.poll_ready(context))).await;
-            self.take_completions();
+        let runtime = self.context.runtime;
+        if !self.unsubmitted.is_empty() {
+            let is_first = !std::mem::replace(&mut self.context.has_started, true);
+            runtime.submit_step(Step { jobs: std::mem::take(&mut self.unsubmitted), is_first });
+        }
+        if !self.has_result() && self.pending_count > 0 {
+            let mut timer = None;
+            poll_fn(|context| {
+                let mut inbox = self.inbox.lock();
+                std::mem::swap(&mut inbox.results, &mut self.received);
+                if !self.received.is_empty() {
+                    return Poll::Ready(());
+                }
+                inbox.waker = Some(context.waker().clone());
+                drop(inbox);
+                timer.get_or_insert_with(|| runtime.sleep_until(deadline)).as_mut().poll(context)
+            })
+            .await;
         }
         self.has_result()
     }
 
-    fn submit_jobs(&mut self) {
-        let first_index = std::mem::replace(&mut self.submitted_count, self.jobs.len());
-        let jobs = self.jobs[first_index..].iter().flatten().map(|(job, _)| job);
-        if first_index == self.jobs.len() {
-            return;
-        }
-        let shared = self.scope.shared;
-        let Some(class) = self.throttled_class else { return shared.submit_jobs(jobs) };
-        let jobs: Vec<_> = jobs.cloned().collect();
-        let is_admitted = std::mem::replace(&mut self.is_admitted, true);
-        shared.update_throttle(class, |throttle, now| match is_admitted {
-            false => throttle.admit_call(jobs, now),
-            true => jobs.into_iter().for_each(|job| throttle.start_job(job, now)),
-        });
-    }
-
-    fn take_completions(&mut self) {
-        self.completions.swap_items(&mut self.received);
-        let Some(class) = self.throttled_class.filter(|_| self.has_result()) else { return };
-        self.scope.shared.update_throttle(class, |throttle, now| {
-            for (index, result) in &self.received {
-                let (job, _) = self.jobs[*index].as_ref().expect("a job finishes once");
-                throttle.finish_job(job, result.is_ok(), now);
-            }
-        });
-    }
-
     /// Returns the result of any job, or `None` if none is left. At the deadline all jobs fail.
-    pub(crate) async fn receive_result(&mut self) -> Option<(Tag, Result<Output, Error>)> {
-        if !self.wait_for_result(self.scope.deadline).await && self.pending_count > 0 {
+    pub(crate) async fn receive_result(&mut self) -> Option<(Tag, Result<T, Error>)> {
+        if !self.wait_for_result(self.context.deadline).await && self.pending_count > 0 {
             self.expire_jobs();
-            self.take_completions();
         }
         let (index, result) = self.received.pop()?;
         self.pending_count -= 1;
-        Some((self.jobs[index].take().expect("a job finishes once").1, result))
+        Some((self.tags[index].take().expect("a job finishes once").1, result))
     }
 
-    /// Returns the outputs of all jobs in any order, or the most severe of their errors.
-    pub(crate) async fn collect_outputs(mut self) -> Result<Vec<Output>, Error> {
-        let (mut outputs, mut failure) = (Vec::with_capacity(self.pending_count), None);
+    /// Returns the results of all jobs in any order, or the most severe of their errors.
+    pub(crate) async fn collect_results(mut self) -> Result<Vec<T>, Error> {
+        let (mut results, mut failure) = (Vec::with_capacity(self.pending_count), None);
         while (failure.is_none() || self.has_result())
             && let Some((_, result)) = self.receive_result().await
         {
             match result {
-                Ok(output) => outputs.push(output),
+                Ok(result) => results.push(result),
                 Err(error) => failure = Some(error.keep_more_severe(failure)),
             }
         }
-        failure.map_or(Ok(outputs), Err)
+        failure.map_or(Ok(results), Err)
     }
 
-    fn expire_jobs(&self) {
-        for (job, _) in self.jobs.iter().flatten() {
-            let is_waiting = self.throttled_class.is_some() && !job.has_started();
-            let describe_timeout = || match is_waiting {
-                true => describe_backlog(job.shard),
-                false => self.scope.shared.describe_timeout(job.shard),
-            };
-            drop(job.finish(Err(job.get_failure().unwrap_or_else(describe_timeout))));
+    fn expire_jobs(&mut self) {
+        let mut inbox = self.inbox.lock();
+        for (index, tag) in self.tags.iter().enumerate() {
+            let job = &inbox.jobs[index];
+            if let Some((shard, _)) = tag.as_ref().filter(|_| !job.is_finished) {
+                let describe_timeout = || self.context.state.describe_timeout(*shard, job.was_sent);
+                let error = job.failure.as_deref().cloned().unwrap_or_else(describe_timeout);
+                inbox.finish_job(index, Err(error));
+            }
         }
+        self.received.append(&mut inbox.results);
     }
 }
 
-impl<Tag> Drop for Call<'_, Tag> {
+impl<Tag, T> Drop for Call<'_, Tag, T> {
     fn drop(&mut self) {
-        // The throttle has already seen these finish.
-        self.received.iter().for_each(|(index, _)| self.jobs[*index] = None);
-        let jobs = self.jobs[..self.submitted_count].iter().flatten().map(|(job, _)| job);
-        jobs.clone().for_each(|job| job.cancel());
-        if let Some(class) = self.throttled_class.filter(|_| self.pending_count > 0) {
-            self.scope.shared.update_throttle(class, |throttle, now| {
-                jobs.for_each(|job| throttle.finish_job(job, false, now));
-            });
-        }
+        self.inbox.lock().jobs.clear();
     }
 }

@@ -1,18 +1,19 @@
 //! Creation, options and shutdown of a [`Client`]. Its calls are in [`crate::api`].
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{InputError, SignedCredential};
 use freshledger_transport::TextFile;
 use freshledger_verifier::{SavedHeads, TrustedManifest};
-use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
-use crate::call::Scope;
-use crate::discovery::discover_manifest;
+use crate::call::CallContext;
+use crate::engine::{Engine, Runtime};
 use crate::head_store::HeadStore;
-use crate::lookup::resolve_names;
-use crate::shared::Shared;
+use crate::state::{ClientParts, ClientState};
+use crate::tokio_runtime::{TokioRuntime, discover_manifest, resolve_names};
 use crate::{ClientConfig, ClientOptions, Error, Statistics};
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
@@ -21,40 +22,20 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
 /// Returns whether the caller of a write still waits for its result.
 pub(crate) type CallerCheck = dyn Fn() -> bool + Send + Sync;
 
-/// The inputs of a client that uses no files.
-#[derive(Debug, Clone)]
-pub struct ClientParts {
-    /// The client's credential.
-    pub credential: SignedCredential,
-    /// A manifest of any age, and the heads that every answer must extend. There may be no heads.
-    pub heads: SavedHeads,
-    /// See [`ClientConfig::seeds`].
-    pub seeds: Vec<String>,
-}
-
 /// A client that verifies every answer for a nonce created after the call began.
 ///
 /// Clones are cheap, and share connections and trusted heads. Calls need a Tokio runtime, and
 /// dropping a call's future cancels it. Dropping the last clone closes the connections.
 #[derive(Clone)]
 pub struct Client {
-    owner: Arc<Owner>,
+    state: Arc<ClientState>,
+    runtime: Arc<dyn Runtime>,
+    /// With the task that flushes it, which ends with the last clone.
+    head_store: Option<(Arc<HeadStore>, Arc<AbortOnDropHandle<()>>)>,
     timeout: Duration,
     deadline: Option<Instant>,
-    is_bulk: bool,
+    class: Class,
     caller_check: Option<Arc<CallerCheck>>,
-}
-
-/// Stops the background tasks, which hold [`Shared`] themselves, with the last [`Client`].
-struct Owner {
-    shared: Arc<Shared>,
-    head_store: Option<Arc<HeadStore>>,
-}
-
-impl Drop for Owner {
-    fn drop(&mut self) {
-        self.shared.abort_tasks();
-    }
 }
 
 impl Client {
@@ -65,45 +46,68 @@ impl Client {
         let (head_store, heads) = HeadStore::open(config)?;
         let head_store = Arc::new(head_store);
         let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
-        let client = Self::new(parts, options, Some(Arc::clone(&head_store)));
-        let shared = &client.owner.shared;
+        let mut client = Self::on_tokio(parts, options);
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
-            discover_manifest(shared, usize::MAX, || client.validate_coordinator().is_ok()).await;
+            discover_manifest(&client.state, usize::MAX, || client.validate_coordinator().is_ok())
+                .await;
         }
         client.validate_coordinator()?;
         client.resolve_names().await;
-        shared.spawn_task(head_store.flush_periodically(Arc::clone(shared)));
+        let flushes = Arc::clone(&head_store)
+            .flush_periodically(Arc::clone(&client.state), Arc::clone(&client.runtime));
+        client.head_store =
+            Some((head_store, Arc::new(AbortOnDropHandle::new(tokio::spawn(flushes)))));
         Ok(client)
     }
 
     /// Creates a client that keeps its heads in memory only. It performs no I/O.
     pub fn from_parts(parts: ClientParts, options: ClientOptions) -> Result<Self, Error> {
-        let client = Self::new(parts, options, None);
+        let client = Self::on_tokio(parts, options);
         client.validate_coordinator()?;
         Ok(client)
+    }
+
+    /// Like [`Self::from_parts`], for a `runtime` that drives the returned engine itself. Only an
+    /// operator's requests and [`Self::resolve_names`] then need Tokio.
+    pub fn with_runtime(
+        parts: ClientParts,
+        options: ClientOptions,
+        runtime: Arc<dyn Runtime>,
+    ) -> Result<(Self, Engine), Error> {
+        let state = Arc::new(ClientState::new(parts, options.coordinator));
+        let client = Self::new(Arc::clone(&state), options, Arc::clone(&runtime));
+        client.validate_coordinator()?;
+        let now = runtime.get_time();
+        Ok((client, Engine::new(state, now, Box::new(move || runtime.generate_seed()))))
     }
 
     /// Waits for the first DNS lookup of the members' names, so that it uses up no call's timeout.
     ///
     /// It takes at most 30 s. A name that does not resolve appears in the errors of later calls.
     pub async fn resolve_names(&self) {
-        resolve_names(&self.owner.shared).await;
+        resolve_names(&self.state).await;
     }
 
-    fn new(parts: ClientParts, options: ClientOptions, head_store: Option<Arc<HeadStore>>) -> Self {
-        let owner = Owner { shared: Arc::new(Shared::new(parts, options.coordinator)), head_store };
+    fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {
+        let state = Arc::new(ClientState::new(parts, options.coordinator));
+        Self::new(Arc::clone(&state), options, Arc::new(TokioRuntime::new(state)))
+    }
+
+    fn new(state: Arc<ClientState>, options: ClientOptions, runtime: Arc<dyn Runtime>) -> Self {
         Self {
-            owner: Arc::new(owner),
+            state,
+            runtime,
+            head_store: None,
             timeout: options.timeout,
             deadline: None,
-            is_bulk: false,
+            class: Class::Read,
             caller_check: None,
         }
     }
 
     fn validate_coordinator(&self) -> Result<(), InputError> {
-        self.owner.shared.fixed_coordinator.map_or(Ok(()), |node| self.find_member(node).map(drop))
+        self.state.fixed_coordinator.map_or(Ok(()), |node| self.find_member(node).map(drop))
     }
 
     /// Returns a clone whose calls have this `timeout`.
@@ -131,22 +135,22 @@ impl Client {
 
     /// Returns a clone whose calls are background work, which yields to interactive calls.
     pub fn with_bulk_priority(&self) -> Self {
-        Self { is_bulk: true, ..self.clone() }
+        Self { class: Class::Bulk, ..self.clone() }
     }
 
     /// Returns the newest manifest that the client has verified.
     pub fn manifest(&self) -> TrustedManifest {
-        self.owner.shared.get_manifest()
+        self.state.get_manifest()
     }
 
     /// Returns the newest heads that the client has verified. They are not proven fresh.
     pub fn trusted_heads(&self) -> SavedHeads {
-        self.owner.shared.trust.lock().tracker.to_saved()
+        self.state.trust.lock().tracker.to_saved()
     }
 
     /// Returns the client's counters.
     pub fn statistics(&self) -> Statistics {
-        let Shared { cells, statistics, .. } = &*self.owner.shared;
+        let ClientState { cells, statistics, .. } = &*self.state;
         let signature_count = cells.iter().map(|cell| cell.signatures.verified_count()).sum();
         Statistics { signature_count, ..*statistics.lock() }
     }
@@ -156,13 +160,13 @@ impl Client {
     /// The client also does this about once a second. Call it before the process exits. It contacts
     /// the cluster only to link heads that another process stored in the same file.
     pub async fn flush(&self) -> Result<(), Error> {
-        let Some(head_store) = &self.owner.head_store else { return Ok(()) };
+        let Some((head_store, _)) = &self.head_store else { return Ok(()) };
         head_store.flush(self.begin_call()).await
     }
 
     /// Like [`Self::flush`], but also writes without a new head, which proves the head file writable.
     pub async fn force_flush(&self) -> Result<(), Error> {
-        if let Some(head_store) = &self.owner.head_store {
+        if let Some((head_store, _)) = &self.head_store {
             head_store.require_write();
         }
         self.flush().await
@@ -171,10 +175,11 @@ impl Client {
     /// Returns the lasting failures, of which no call may have told: each shard's fork, and why the
     /// head file is not being written. A server's readiness should depend on it.
     pub fn list_background_errors(&self) -> Vec<Error> {
-        let Owner { shared, head_store } = &*self.owner;
         let shards = self.manifest().shards();
-        let forks = shards.iter().filter_map(|shard| shared.trust.lock().find_fork(shard));
-        let store_failure = head_store.as_ref().and_then(|head_store| head_store.get_failure());
+        let forks =
+            shards.iter().filter_map(|shard| self.state.trust.lock().tracker.find_fork(shard));
+        let store_failure =
+            self.head_store.as_ref().and_then(|(head_store, _)| head_store.get_failure());
         forks.map(Error::Fork).chain(store_failure).collect()
     }
 
@@ -182,10 +187,16 @@ impl Client {
         self.caller_check.as_deref()
     }
 
-    pub(crate) fn begin_call(&self) -> Scope<'_> {
-        let timeout_at = Instant::now() + self.timeout.min(TIMEOUT_MAX);
+    pub(crate) fn begin_call(&self) -> CallContext<'_> {
+        let timeout_at = self.runtime.get_time() + self.timeout.min(TIMEOUT_MAX);
         let deadline = self.deadline.map_or(timeout_at, |deadline| deadline.min(timeout_at));
-        Scope { shared: &self.owner.shared, deadline, is_bulk: self.is_bulk }
+        CallContext {
+            state: &self.state,
+            runtime: &*self.runtime,
+            deadline,
+            class: self.class,
+            has_started: false,
+        }
     }
 }
 

@@ -1,9 +1,10 @@
 //! Why a call returns no answer.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{InputError, Rejection};
+use freshledger_protocol::{InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
 use freshledger_verifier::{ForkEvidence, InvalidProof, VerifyError};
 
@@ -22,7 +23,7 @@ pub enum Error {
     Unauthorized(String),
     /// No verified answer arrived before the timeout. The call may be repeated.
     #[error("unavailable: {0}")]
-    Unavailable(String),
+    Unavailable(Unavailable),
     /// The write was sent, and may have been applied or may be applied later. It holds the cause.
     #[error("the write's outcome is unknown: {0}")]
     OutcomeUnknown(Box<Error>),
@@ -35,6 +36,94 @@ pub enum Error {
     /// Quorums signed two conflicting heads. Every later call on that shard fails the same way.
     #[error(transparent)]
     Fork(Arc<ForkEvidence>),
+}
+
+/// The last reason for which a call had no answer.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Unavailable {
+    /// The request was sent, and neither answered nor refused.
+    #[error("no certified answer for shard {0} before the timeout")]
+    Timeout(ShardId),
+    /// The call waited in the client, behind more work than the nodes accept.
+    #[error("not sent to shard {0} before the timeout")]
+    NotSent(ShardId),
+    /// No member of the shard's cell could be reached.
+    #[error("cannot connect to a node of shard {0}: {1}")]
+    NoConnection(ShardId, ConnectionFailure),
+    /// The connection failed while the request was unanswered.
+    #[error("lost the connection to {0}")]
+    LostConnection(ConnectionFailure),
+    /// The one node that an operator's request names did not answer.
+    #[error("{0}")]
+    UnreachableNode(ConnectionFailure),
+    /// The node stopped answering the client or its peers.
+    #[error("node {0} stopped answering")]
+    SilentNode(NodeId),
+    /// The client closed its connection to the node in favor of another.
+    #[error("the connection to node {0} was replaced")]
+    ReplacedNode(NodeId),
+    /// The node refused the request.
+    #[error("node {0}: {1}")]
+    Refused(NodeId, Refusal),
+    /// The answer crossed with a newer one from another node.
+    #[error("a newer head of shard {0} superseded the answer")]
+    Superseded(ShardId),
+    /// The answer was from another epoch, as it may be during a membership change.
+    #[error("{0}")]
+    OtherEpoch(VerifyError),
+    /// A newer manifest assigns shards to other cells.
+    #[error("manifest {manifest_version} moves shards between cells")]
+    MovedShards {
+        /// The version of that manifest.
+        manifest_version: u64,
+    },
+    /// A node claimed that a write was outside its window, and a later head disproves that.
+    #[error("a node reported base_size {base_size} as unusable at size {size}")]
+    UnusableBase {
+        /// The write's base.
+        base_size: u64,
+        /// The size of the later head.
+        size: u64,
+    },
+    /// The function given to [`Client::with_caller_check`](crate::Client::with_caller_check) returned `false`.
+    #[error("the caller stopped waiting, and the write was not applied")]
+    CallerLeft,
+    /// The deadline passed between two attempts of a write, or before the first.
+    #[error("the deadline passed, and the write was not applied")]
+    DeadlinePassed,
+    /// Another flush held the lock of this head file.
+    #[error("{0:?} was locked until the timeout")]
+    LockedHeadFile(PathBuf),
+    /// A write of this head file does not finish.
+    #[error("writing {0:?} has taken over {1:?}")]
+    SlowHeadFile(PathBuf, std::time::Duration),
+}
+
+/// A failed connection to a node.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{}{address}: {reason}", node.map(|node| format!("node {node} at ")).unwrap_or_default())]
+#[non_exhaustive]
+pub struct ConnectionFailure {
+    /// The node, unless the address is a seed's.
+    pub node: Option<NodeId>,
+    /// Its `HOST:PORT`.
+    pub address: String,
+    /// The step that failed, and the operating system's or TLS's error.
+    pub reason: String,
+}
+
+impl ConnectionFailure {
+    pub(crate) fn new(node: Option<NodeId>, address: &str, reason: impl ToString) -> Self {
+        Self { node, address: address.to_owned(), reason: reason.to_string() }
+    }
+}
+
+// `#[from]` would also make the cause a source, which error chains would print a second time.
+impl From<Unavailable> for Error {
+    fn from(cause: Unavailable) -> Self {
+        Self::Unavailable(cause)
+    }
 }
 
 impl Error {
@@ -52,13 +141,20 @@ impl Error {
         other.filter(|other| other.get_severity() >= self.get_severity()).unwrap_or(self)
     }
 
-    /// Converts a refusal by the node that `source` names.
-    pub(crate) fn from_refusal(source: impl std::fmt::Display, refusal: &Refusal) -> Self {
+    /// A node that does not know this wire version says nothing about the call, which others may answer.
+    pub(crate) fn from_connection_refusal(node: NodeId, refusal: &Refusal) -> Self {
+        match refusal {
+            Refusal::Invalid(_) => Unavailable::Refused(node, refusal.clone()).into(),
+            _ => Self::from_refusal(node, refusal),
+        }
+    }
+
+    pub(crate) fn from_refusal(node: NodeId, refusal: &Refusal) -> Self {
         let remove_controls = |reason: &str| reason.replace(char::is_control, " ");
         match refusal {
             Refusal::Unauthorized(reason) => Self::Unauthorized(remove_controls(reason)),
             Refusal::Invalid(reason) => InputError::new("request", remove_controls(reason)).into(),
-            _ => Self::Unavailable(format!("{source}: {refusal}")),
+            _ => Unavailable::Refused(node, refusal.clone()).into(),
         }
     }
 }
@@ -68,7 +164,7 @@ impl From<VerifyError> for Error {
         match error {
             VerifyError::InvalidProof(reason) => Self::InvalidProof(reason),
             VerifyError::Fork(evidence) => Self::Fork(evidence),
-            VerifyError::EpochMismatch { .. } => Self::Unavailable(error.to_string()),
+            VerifyError::EpochMismatch { .. } => Unavailable::OtherEpoch(error).into(),
         }
     }
 }

@@ -15,12 +15,14 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::call::Scope;
-use crate::random::add_jitter;
-use crate::shared::Shared;
-use crate::{ClientConfig, Error, save_cursor};
+use crate::backoff::Backoff;
+use crate::call::CallContext;
+use crate::runtime::Runtime;
+use crate::state::ClientState;
+use crate::{ClientConfig, Error, Unavailable, save_cursor};
+use freshledger_protocol::schedule::Class;
 
-const FLUSH_INTERVAL: Duration = Duration::from_secs(1);
+const FLUSH_INTERVAL: Backoff = Backoff::from_millis(1_000, 1_000);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
 /// A busy lock, a slow disk or a short outage delays a flush. After this long it is a failure.
@@ -74,29 +76,37 @@ impl HeadStore {
         let PendingFlush { started_at, last_error } = pending.as_ref()?;
         match last_error {
             None | Some(Error::Unavailable(_)) if started_at.elapsed() < FLUSH_DELAY_MAX => None,
-            None => Some(Error::Unavailable(format!(
-                "writing {:?} has taken over {FLUSH_DELAY_MAX:?}",
-                self.head_file
-            ))),
+            None => Some(Unavailable::SlowHeadFile(self.head_file.clone(), FLUSH_DELAY_MAX).into()),
             Some(error) => Some(error.clone()),
         }
     }
 
-    pub(crate) async fn flush_periodically(self: Arc<Self>, shared: Arc<Shared>) {
+    pub(crate) async fn flush_periodically(
+        self: Arc<Self>,
+        state: Arc<ClientState>,
+        runtime: Arc<dyn Runtime>,
+    ) {
         loop {
-            sleep(add_jitter(FLUSH_INTERVAL)).await;
-            let deadline = Instant::now() + FLUSH_TIMEOUT;
-            let scope = Scope { shared: &shared, deadline, is_bulk: false };
-            if let Err(error) = self.flush(scope).await {
+            let delay = FLUSH_INTERVAL.compute_delay(0, &mut rand::rng());
+            sleep(delay).await;
+            let deadline = runtime.get_time() + FLUSH_TIMEOUT;
+            let context = CallContext {
+                state: &state,
+                runtime: &*runtime,
+                deadline,
+                class: Class::Read,
+                has_started: true,
+            };
+            if let Err(error) = self.flush(context).await {
                 tracing::warn!(%error, "cannot store the trusted heads");
             }
         }
     }
 
-    pub(crate) async fn flush(self: &Arc<Self>, scope: Scope<'_>) -> Result<(), Error> {
-        let flushed = timeout_at(scope.deadline, self.flushed.lock()).await;
+    pub(crate) async fn flush(self: &Arc<Self>, context: CallContext<'_>) -> Result<(), Error> {
+        let flushed = timeout_at(context.deadline.into(), self.flushed.lock()).await;
         let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
-        let current = scope.shared.trust.lock().tracker.to_saved();
+        let current = context.state.trust.lock().tracker.to_saved();
         if current.manifest().version == flushed.manifest_file_version
             && list_sizes(&current).eq(list_sizes(&flushed.heads))
             && self.pending_flush.lock().is_none()
@@ -104,7 +114,7 @@ impl HeadStore {
             return Ok(());
         }
         self.require_write();
-        let result = self.merge_into_files(scope, &current, &flushed).await;
+        let result = self.merge_into_files(context, &current, &flushed).await;
         let mut pending = self.pending_flush.lock();
         if result.is_ok() {
             *flushed =
@@ -118,17 +128,17 @@ impl HeadStore {
 
     async fn merge_into_files(
         self: &Arc<Self>,
-        scope: Scope<'_>,
+        context: CallContext<'_>,
         current: &SavedHeads,
         flushed: &Flushed,
     ) -> Result<(), Error> {
-        let lock = self.acquire_lock(scope.deadline).await?;
+        let lock = self.acquire_lock(context.deadline.into()).await?;
         let stored =
             self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
         if let Some(stored) = &stored {
             if stored.manifest().version > current.manifest().version {
                 // Another process has learned of a retired node, which must get no credential.
-                drop(scope.shared.update_manifest(stored.manifest().signed().clone()));
+                drop(context.state.update_manifest(stored.manifest().signed().clone()));
             }
             let pairs = stored.heads().iter().filter_map(|head| {
                 let own = current.get_head(head.shard)?;
@@ -141,7 +151,7 @@ impl HeadStore {
                         .is_some_and(|base| base.head() == smaller.head());
                 (!is_linked).then(|| HeadPair::new(own.clone(), head.clone()))
             });
-            scope.link_heads(pairs.collect()).await?;
+            context.link_heads(pairs.collect()).await?;
         }
         let merged = merge_heads(current, stored.as_ref());
         let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
@@ -162,13 +172,13 @@ impl HeadStore {
                 Ok(()) => return Ok(file),
                 Err(TryLockError::Error(error)) => return Err(describe_error(error).into()),
                 Err(_) if Instant::now() >= deadline => return Err(self.describe_lock_timeout()),
-                Err(_) => sleep(add_jitter(LOCK_RETRY_DELAY)).await,
+                Err(_) => sleep(LOCK_RETRY_DELAY).await,
             }
         }
     }
 
     fn describe_lock_timeout(&self) -> Error {
-        Error::Unavailable(format!("{:?} was locked until the timeout", self.head_file))
+        Unavailable::LockedHeadFile(self.head_file.clone()).into()
     }
 
     fn write_files(

@@ -15,9 +15,9 @@ pub struct Statistics {
     pub certificate_count: u64,
     /// Signatures of certificates verified.
     pub signature_count: u64,
-    /// Times that a call's work for one shard was queued again after a failure.
+    /// Times that a request, or a part of one, was queued again after a failure.
     pub retry_count: u64,
-    /// Requests repeated on another node because they were late.
+    /// Those of the retries whose node had fallen silent.
     pub hedge_count: u64,
     /// TLS connections established to coordinators.
     pub connection_count: u64,

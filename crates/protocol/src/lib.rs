@@ -19,6 +19,7 @@ mod principal;
 mod read;
 mod record;
 mod replacement;
+pub mod schedule;
 mod signing;
 mod status;
 pub mod wire;

@@ -9,18 +9,21 @@ use freshledger_merkle::Hash;
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
+use crate::schedule::{Schedule, deserialize_trailer, serialize_trailer};
 use crate::{
-    Certificate, Head, InputError, LeafRead, NodeStatus, Nonce, Read, ShardId, ShardMask,
-    SignedCredential, SignedManifest, Write,
+    Certificate, Head, InputError, LeafRead, NodeId, NodeStatus, Nonce, Read, ShardId, ShardMask,
+    SignedCredential, SignedManifest, Write, encode,
 };
 
 /// The version of these messages.
-pub const WIRE_VERSION: u16 = 1;
+pub const WIRE_VERSION: u16 = 2;
+/// The oldest version that a node accepts. Later ones only add to it.
+pub const WIRE_VERSION_MIN: u16 = 1;
 
 /// The first frame of a connection. Only a refusal answers it.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Hello {
-    /// Must be [`WIRE_VERSION`].
+    /// The newest version whose messages the client will send.
     pub wire_version: u16,
     /// The client's credential.
     pub credential: SignedCredential,
@@ -33,6 +36,22 @@ pub struct RequestFrame {
     pub id: u64,
     /// The request.
     pub request: Request,
+    /// How to queue it. Without this, the node sends no credit and no [`Response::Pending`].
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub schedule: Option<Schedule>,
+}
+
+impl RequestFrame {
+    /// Creates a frame without a schedule.
+    pub fn new(id: u64, request: Request) -> Self {
+        Self { id, request, schedule: None }
+    }
+}
+
+/// Encodes the [`RequestFrame`] of a [`Request::Certified`] without copying `request`.
+pub fn encode_certified_frame(id: u64, request: &CertifiedRequest, schedule: Schedule) -> Vec<u8> {
+    const VARIANT_INDEX: u8 = 0;
+    encode(&(id, VARIANT_INDEX, request, schedule))
 }
 
 /// What a client asks of a node.
@@ -56,6 +75,9 @@ pub enum Request {
     GetStatus,
     /// Gives the node a newer manifest, and returns its newest. Needs an admin credential.
     InstallManifest(SignedManifest),
+    /// Asks for a [`Response::MemberState`] whenever this member of the node's cell stops or resumes
+    /// answering. It replaces the connection's previous request of this kind.
+    WatchMember(NodeId),
 }
 
 /// Reads and writes on shards of one cell, under one nonce.
@@ -149,11 +171,19 @@ pub struct ResponseFrame {
     pub id: u64,
     /// The response.
     pub response: Response,
+    /// The cost of the request's class that the connection may now have unanswered.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub credit: Option<u32>,
 }
 
 impl ResponseFrame {
     /// The id of a refusal of the whole connection, which the node then closes.
     pub const CONNECTION_ID: u64 = 0;
+
+    /// Creates a frame without a credit.
+    pub fn new(id: u64, response: Response) -> Self {
+        Self { id, response, credit: None }
+    }
 }
 
 /// What a node answers.
@@ -170,6 +200,13 @@ pub enum Response {
     Manifest(SignedManifest),
     /// Answers [`Request::GetStatus`].
     Status(NodeStatus),
+    /// A notice that the request is queued or in progress. Its answer follows.
+    Pending,
+    /// Answers [`Request::WatchMember`] any number of times.
+    MemberState {
+        /// Whether the member is silent, while this node has a quorum without it.
+        is_down: bool,
+    },
 }
 
 /// Answers for one or more shards under one certificate.

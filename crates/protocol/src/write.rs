@@ -94,6 +94,19 @@ impl WriteBody {
         }
     }
 
+    /// Returns whether no state of the object lets this write widen access.
+    pub fn is_only_narrowing(&self) -> bool {
+        match self {
+            Self::Document { changes, .. } => changes.iter().all(|change| {
+                !matches!(change, DocumentChange::Grant(..) | DocumentChange::Untrash)
+            }),
+            Self::Group { changes, .. } => {
+                changes.iter().all(|change| matches!(change, GroupChange::Remove(_)))
+            }
+            Self::DeleteAccount(_) | Self::RevokeCredential { .. } => true,
+        }
+    }
+
     /// Returns the lowest credential role that may send this write.
     pub fn required_role(&self) -> CredentialRole {
         match self {

@@ -229,7 +229,7 @@ fn certified_request_matches_its_vector() {
     let request =
         CertifiedRequest { nonce: Nonce([2; 32]), manifest_version: 3, is_bulk: true, shards };
     assert_hex(
-        encode(&RequestFrame { id: 1, request: Request::Certified(request) }),
+        encode(&RequestFrame { id: 1, request: Request::Certified(request), schedule: None }),
         "0100000000000000000202020202020202020202020202020202020202020202020202020202020202030000\
          00000000000101000000010400000000000000040000000000cc764c6dd6384adc88509a875665b57dd8dcf6\
          14a0b25588cd60e4e6f17f7dda0100cc764c6dd6384adc88509a875665b57dd8dcf614a0b25588cd60e4e6f1\
@@ -266,7 +266,7 @@ fn certified_response_matches_its_vector() {
         }],
     };
     assert_hex(
-        encode(&ResponseFrame { id: 1, response: Response::Certified(response) }),
+        encode(&ResponseFrame { id: 1, response: Response::Certified(response), credit: None }),
         "0100000000000000000202020202020202020202020202020202020202020202020202020202020202030303\
          0303030303030303030303030303030303030303030303030303030303010000000800000002000000000000\
          0006060606060606060606060606060606060606060606060606060606060606060606060606060606060606\

@@ -154,6 +154,11 @@ impl Node {
         self.consensus.flush(outputs);
     }
 
+    /// Lists the members of the cell that have stopped answering this node.
+    pub fn list_silent_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.consensus.list_silent_peers()
+    }
+
     /// Returns the node's report to operators.
     pub fn status(&self) -> NodeStatus {
         self.consensus.status()

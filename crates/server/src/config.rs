@@ -60,8 +60,9 @@ pub struct ClientSettings {
     pub thread_count: Option<NonZeroUsize>,
     /// Open client connections. The default is what the process's file limit allows.
     pub connections_max: Option<NonZeroUsize>,
-    /// The most point reads that restoring clients have in progress together. The default is 40,000.
-    pub restore_window_reads: Option<NonZeroU32>,
+    /// The most work in progress, in point reads. The default is 32,768.
+    #[serde(alias = "restore_window_reads")]
+    pub window_reads: Option<NonZeroU32>,
 }
 
 impl NodeConfig {

@@ -7,15 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ShardMask, SignedManifest};
-use freshledger_replica::consensus::MembershipError;
-use freshledger_replica::{ClientRequest, Node, NodeMetrics, Output, RequestHandle, Time};
-use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ShardMask};
+use freshledger_replica::{Node, Output, RequestHandle, Time};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::NodeError;
-use crate::clients::{Completion, CompletionSender};
 use crate::context::NodeContext;
+use crate::events::{Completion, CompletionSender, CoreStatus, Event};
 use crate::peers::PeerLinks;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;
@@ -24,51 +23,6 @@ use crate::wal_writer::WalCommand;
 const EVENT_BATCH_MAX: usize = 1_024;
 /// How long a stopping node waits for its requests to end and its leaderships to move.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
-
-pub(crate) enum Event {
-    PeerFrame(NodeId, Vec<u8>, OwnedSemaphorePermit),
-    PeerDisconnected(NodeId),
-    WalSynced(u64),
-    WalLarge,
-    Shard(ShardEvent),
-    Request(RequestHandle, ClientRequest, CompletionSender),
-    Cancel(RequestHandle),
-    GetStatus(oneshot::Sender<CoreStatus>),
-    /// The reply is the node's newest manifest afterward.
-    InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
-    Stop,
-    Failed(NodeError),
-}
-
-pub(crate) struct CoreStatus {
-    pub(crate) status: NodeStatus,
-    pub(crate) metrics: NodeMetrics,
-    pub(crate) is_stopping: bool,
-}
-
-/// The sending side of the core's queue. Each producer bounds its own events: clients by
-/// admission, peers by a byte budget, and the WAL and the apply pool by the core's own limits.
-#[derive(Clone)]
-pub(crate) struct CoreHandle(mpsc::UnboundedSender<Event>);
-
-impl CoreHandle {
-    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        (Self(sender), receiver)
-    }
-
-    /// Queues `event`, or drops it if the core has stopped.
-    pub(crate) fn send(&self, event: Event) {
-        drop(self.0.send(event));
-    }
-
-    /// Returns `None` if the core has stopped.
-    pub(crate) async fn get_status(&self) -> Option<CoreStatus> {
-        let (sender, receiver) = oneshot::channel();
-        self.send(Event::GetStatus(sender));
-        receiver.await.ok()
-    }
-}
 
 /// The source of the [`Time`] that the node sees.
 #[derive(Clone, Copy)]
@@ -93,6 +47,8 @@ pub(crate) struct CoreLoop {
     wal: std::sync::mpsc::Sender<WalCommand>,
     /// For each request, its unanswered shards and its connection.
     requests: HashMap<RequestHandle, (ShardMask, CompletionSender)>,
+    /// As last reported to the service.
+    silent_peers: Vec<NodeId>,
     stop_deadline: Option<Instant>,
 }
 
@@ -104,7 +60,16 @@ impl CoreLoop {
         links: PeerLinks,
         wal: std::sync::mpsc::Sender<WalCommand>,
     ) -> Self {
-        Self { node, clock, context, links, wal, requests: HashMap::new(), stop_deadline: None }
+        Self {
+            node,
+            clock,
+            context,
+            links,
+            wal,
+            requests: HashMap::new(),
+            silent_peers: Vec::new(),
+            stop_deadline: None,
+        }
     }
 
     /// Runs until the node has drained after [`Event::Stop`], or until [`Event::Failed`].
@@ -125,6 +90,10 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
+            // A peer's frames may be among the events that are still queued.
+            if !is_batch_full {
+                self.report_silent_peers();
+            }
             let deadline = self.clock.0 + self.node.next_deadline();
             if timer.is_elapsed() || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
@@ -135,6 +104,14 @@ impl CoreLoop {
             }
         }
         Ok(())
+    }
+
+    fn report_silent_peers(&mut self) {
+        if !self.node.list_silent_peers().eq(self.silent_peers.iter().copied()) {
+            self.silent_peers = self.node.list_silent_peers().collect();
+            self.context.service.handle_silent_peers(Instant::now().into(), &self.silent_peers);
+            self.context.deliver_notifications();
+        }
     }
 
     fn has_drained(&self) -> bool {
@@ -238,8 +215,7 @@ impl CoreLoop {
             Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();
-                let (handle, now) = (certified.handle, std::time::Instant::now());
-                self.complete_shards(handle, shards, Completion::Certified(certified, now));
+                self.complete_shards(certified.handle, shards, Completion::Certified(certified));
             }
             Output::Refused { handle, shards, refusal } => {
                 self.complete_shards(handle, shards, Completion::Refused(handle, shards, refusal));

@@ -9,6 +9,7 @@ mod context;
 mod core_loop;
 mod data_directory;
 mod error;
+mod events;
 mod listener;
 mod logging;
 mod manifest_store;

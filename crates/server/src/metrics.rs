@@ -1,5 +1,6 @@
 //! Metrics that the server's own threads update.
 
+use freshledger_protocol::schedule::PerClass;
 use freshledger_protocol::wire::{Refusal, Response};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -47,7 +48,8 @@ fn build_refusal_counters() -> Family<Label, Counter> {
 pub(crate) struct Metrics {
     pub(crate) connections: Gauge,
     pub(crate) refused_connections: Counter,
-    pub(crate) restore_window_reads: Gauge,
+    /// The members of `request_seconds`.
+    pub(crate) class_request_seconds: PerClass<Histogram>,
     pub(crate) wal_fsync_seconds: Histogram,
     pub(crate) wal_bytes: Gauge,
     pub(crate) disk_free_bytes: Gauge,
@@ -61,10 +63,14 @@ pub(crate) struct Metrics {
 
 impl Metrics {
     pub(crate) fn new() -> Self {
+        let request_seconds: Family<_, _> = Family::new_with_constructor(build_latency_histogram);
+        let labels = ["narrowing", "write", "restore", "read", "bulk"];
+        let histograms =
+            labels.map(|label| request_seconds.get_or_create_owned(&[("class", label)]));
         Self {
             connections: Gauge::default(),
             refused_connections: Counter::default(),
-            restore_window_reads: Gauge::default(),
+            class_request_seconds: PerClass(histograms),
             wal_fsync_seconds: build_latency_histogram(),
             wal_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
@@ -73,12 +79,8 @@ impl Metrics {
             dropped_log_lines: Counter::default(),
             response_bytes: Counter::default(),
             refusals: build_refusal_counters(),
-            request_seconds: Family::new_with_constructor(build_latency_histogram),
+            request_seconds,
         }
-    }
-
-    pub(crate) fn get_latency_histogram(&self, class: &'static str) -> Histogram {
-        self.request_seconds.get_or_create_owned(&[("class", class)])
     }
 
     pub(crate) fn count_response(&self, response: &Response, byte_count: usize) {
@@ -95,11 +97,6 @@ impl Metrics {
     pub(crate) fn register_in(self, registry: &mut Registry) {
         registry.register("client_connections", "Open client connections", self.connections);
         registry.register("refused_connections", "Closed at the limit", self.refused_connections);
-        registry.register(
-            "restore_window_reads",
-            "Size of the restore window after the last restore",
-            self.restore_window_reads,
-        );
         registry.register("wal_fsync_seconds", "Duration of a commit", self.wal_fsync_seconds);
         registry.register("wal_bytes", "Size of the WAL", self.wal_bytes);
         registry.register("disk_free_bytes", "Available to data_directory", self.disk_free_bytes);
@@ -112,6 +109,6 @@ impl Metrics {
         registry.register("dropped_log_lines", "Lost to a full log output", self.dropped_log_lines);
         registry.register("response_bytes", "Bytes sent to clients", self.response_bytes);
         registry.register("refusals", "Refusals sent to clients", self.refusals);
-        registry.register("request_seconds", "From admission to answer", self.request_seconds);
+        registry.register("request_seconds", "From arrival to answer", self.request_seconds);
     }
 }

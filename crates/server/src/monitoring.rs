@@ -11,6 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::{NodeStatus, ReplicaState, ReplicaStatus};
 use freshledger_replica::NodeMetrics;
+use freshledger_service::Load;
 use hyper::server::conn::http1;
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
@@ -23,7 +24,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use crate::context::NodeContext;
-use crate::core_loop::CoreStatus;
+use crate::events::CoreStatus;
 use crate::listener::accept_connection;
 
 /// The port has no authentication, and must not take the file descriptors that storage needs.
@@ -87,6 +88,7 @@ async fn render_metrics(State(context): Context) -> Result<impl IntoResponse, Un
     register_status(registry, &status);
     register_core_metrics(registry, &metrics);
     register_storage_metrics(registry, &context);
+    register_load(registry, context.service.get_load());
     let mut text = String::new();
     encode(&mut text, &root).expect("writing to a String cannot fail");
     Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
@@ -102,6 +104,16 @@ fn register_process_metrics(registry: &mut Registry) {
         registry,
         [("process_resident_memory_bytes", "RSS", stat.rss * procfs::page_size())],
     );
+}
+
+fn register_load(registry: &mut Registry, load: Load) {
+    let gauges = [
+        ("window_bytes", "Cost that may be in progress", load.window_bytes),
+        ("waiting_requests", "Requests that wait for the window", load.waiting_count),
+        ("unanswered_request_bytes", "Memory of unanswered requests", load.request_bytes),
+        ("unsent_response_bytes", "Memory of unsent responses", load.response_bytes),
+    ];
+    register_gauges(registry, gauges.map(|(name, help, value)| (name, help, value as u64)));
 }
 
 fn register_status(registry: &mut Registry, status: &NodeStatus) {

@@ -1,23 +1,26 @@
 //! Starts a node's threads and runs it until a signal or a failure.
 
 use std::io;
-use std::num::{NonZeroU32, NonZeroUsize};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_protocol::schedule::ITEM_COST;
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::{Startup, Tuning};
 use freshledger_replica::{Node, ShardVersion};
+use freshledger_service::{Service, ServiceConfig, WINDOW_MAX_DEFAULT};
 use freshledger_transport::{FileError, NodeTls, PrivateKey, TextFile, TlsIdentity};
 use rustix::process::{Resource, getrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::clients::{ClientService, RESTORE_WINDOW_DEFAULT};
+use crate::clients::{accept_clients, tick_service};
 use crate::context::NodeContext;
-use crate::core_loop::{Clock, CoreHandle, CoreLoop, Event};
+use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
+use crate::events::{CoreHandle, Event};
 use crate::listener::bind_listener;
 use crate::logging::install_logging;
 use crate::manifest_store::ManifestStore;
@@ -54,7 +57,6 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     if let Err(error) = freshledger_transport::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let file_count_max = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
     let signing_key = PrivateKey::load(&config.signing_key_file)?.to_signing_key();
     let public_key = signing_key.public_key();
     let dialer = build_dialer(&config)?;
@@ -94,7 +96,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
 
     // The ports open last: until now a client is better served by a refused connection.
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
-    let client_runtime = start_client_runtime(&config, &context, file_count_max)?;
+    let client_runtime = start_client_runtime(&config, &context)?;
     tracing::info!(node = %config.id, has_mark = mark.is_some(), is_vouched, "node started");
     let links = PeerLinks::new(dialer.clone(), core);
     let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), links, wal);
@@ -164,8 +166,17 @@ fn open_context(
         Shards::open(shards_config, Arc::new(dialer.clone()), move |event| {
             events.send(Event::Shard(event))
         })?;
-    let context = NodeContext {
+    let service = Service::new(ServiceConfig {
         shard_count: manifest.shard_count,
+        hosted_shards,
+        window_bytes_max: config
+            .clients
+            .window_reads
+            .map_or(WINDOW_MAX_DEFAULT, |reads| reads.get() as usize * ITEM_COST),
+        spare_count_max: compute_connections_max(config) / 2,
+    });
+    let context = NodeContext {
+        service: Arc::new(service),
         hosted_shards,
         manifests: Arc::clone(&dialer.manifests),
         tls: dialer.tls.clone(),
@@ -176,20 +187,22 @@ fn open_context(
     Ok((Arc::new(context), checkpoints))
 }
 
+fn compute_connections_max(config: &NodeConfig) -> usize {
+    let file_count_max = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    let free_file_count =
+        (file_count_max - RESERVED_FILE_COUNT.min(file_count_max * 3 / 4)) as usize;
+    config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count)
+}
+
 fn start_client_runtime(
     config: &NodeConfig,
     context: &Arc<NodeContext>,
-    file_count_max: u64,
 ) -> Result<Runtime, NodeError> {
     let client_listener = bind_listener("listen_address", config.listen_address)?;
     let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
     let default_thread_count =
         std::thread::available_parallelism()?.get().min(CLIENT_THREAD_COUNT_DEFAULT_MAX);
     let thread_count = config.clients.thread_count.map_or(default_thread_count, NonZeroUsize::get);
-    let free_file_count =
-        (file_count_max - RESERVED_FILE_COUNT.min(file_count_max * 3 / 4)) as usize;
-    let connections_max =
-        config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count);
     let niceness = rustix::process::getpriority_process(None).map_err(io::Error::from)?
         + CLIENT_THREAD_NICENESS;
     let runtime = Builder::new_multi_thread()
@@ -201,11 +214,15 @@ fn start_client_runtime(
         .enable_all()
         .build()?;
     let _guard = runtime.enter();
-    let window_size =
-        config.clients.restore_window_reads.map_or(RESTORE_WINDOW_DEFAULT, NonZeroU32::get);
-    let service =
-        ClientService::new(Arc::clone(context), config.root_public_key, thread_count, window_size);
-    tokio::spawn(service.accept_clients(TcpListener::from_std(client_listener)?, connections_max));
+    let listener = TcpListener::from_std(client_listener)?;
+    let connections_max = compute_connections_max(config);
+    tokio::spawn(accept_clients(
+        Arc::clone(context),
+        config.root_public_key,
+        listener,
+        connections_max,
+    ));
+    tokio::spawn(tick_service(Arc::clone(context)));
     tokio::spawn(serve_monitoring(TcpListener::from_std(metrics_listener)?, Arc::clone(context)));
     Ok(runtime)
 }

@@ -9,7 +9,7 @@ use freshledger_storage::StorageError;
 use freshledger_storage::mark::{self, MarkFile};
 use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalSegment};
 
-use crate::core_loop::{CoreHandle, Event};
+use crate::events::{CoreHandle, Event};
 use crate::metrics::Metrics;
 
 /// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.

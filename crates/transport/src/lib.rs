@@ -9,7 +9,6 @@ mod frame;
 mod identity;
 mod provider;
 mod resolver;
-mod shared_stream;
 mod socket;
 mod tls;
 
@@ -21,6 +20,5 @@ pub use files::{
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
 pub use resolver::{find_pending_step, resolve_address};
-pub use shared_stream::SharedStream;
 pub use socket::{Socket, connect_client_socket, delay_acknowledgements};
 pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node};

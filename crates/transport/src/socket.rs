@@ -93,47 +93,6 @@ impl Socket {
             is_reply_corked: false,
         })
     }
-
-    /// See [`delay_acknowledgements`].
-    pub fn delay_acknowledgements(&self) {
-        delay_acknowledgements(&self.stream);
-    }
-
-    /// Returns the segments that this host has retransmitted, or 0 if that is unknown.
-    pub fn count_retransmissions(&self) -> u32 {
-        #[cfg(target_os = "linux")]
-        #[expect(unsafe_code, reason = "neither socket2 nor rustix wraps TCP_INFO")]
-        {
-            use std::os::fd::AsRawFd;
-            // SAFETY: `tcp_info` holds only integers, so all zeros is a valid value.
-            let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-            let mut length = size_of_val(&info) as libc::socklen_t;
-            let (descriptor, output) = (self.stream.as_raw_fd(), (&raw mut info).cast());
-            // SAFETY: the kernel writes at most `length` bytes to `output`.
-            unsafe {
-                libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, output, &mut length)
-            };
-            info.tcpi_total_retrans
-        }
-        #[cfg(not(target_os = "linux"))]
-        0
-    }
-
-    /// Returns the written bytes that the other host has not acknowledged, or 0 if that is unknown.
-    pub fn count_unacknowledged_bytes(&self) -> usize {
-        #[cfg(target_os = "linux")]
-        #[expect(unsafe_code, reason = "no library wraps this request")]
-        {
-            use rustix::ioctl::{Getter, Opcode, ioctl};
-            // SAFETY: on a socket, this request is SIOCOUTQ, which writes one `c_int`.
-            let result = unsafe {
-                ioctl(&self.stream, Getter::<{ libc::TIOCOUTQ as Opcode }, libc::c_int>::new())
-            };
-            result.map_or(0, |byte_count| byte_count as usize)
-        }
-        #[cfg(not(target_os = "linux"))]
-        0
-    }
 }
 
 impl AsyncRead for Socket {

@@ -1,13 +1,11 @@
 //! Handshakes over loopback, and the text files.
 
 use std::os::unix::fs::PermissionsExt;
-use std::time::Duration;
 
 use freshledger_protocol::{NodeId, SignedManifest};
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FileAccess, FrameReader, FrameWriter, NodeTls,
-    PrivateKey, SharedStream, Socket, TextFile, TlsError, TlsIdentity, TlsStream,
-    write_file_atomically,
+    PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, write_file_atomically,
 };
 use tokio::net::{TcpListener, TcpStream};
 
@@ -66,53 +64,6 @@ async fn frames_of_every_size_cross_tls() {
         received
     };
     assert!(tokio::join!(writer.shutdown(), read_all).1 == messages);
-}
-
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn bytes_count_as_unacknowledged_until_the_other_host_has_received_them() {
-    let root_key = PrivateKey::generate();
-    let (near, far) = connect_client(&root_key, &create_node(&root_key, 1), None).await.unwrap();
-    let stream = SharedStream::new(far);
-    let (mut writer, mut reader) =
-        (FrameWriter::new(stream.clone()), FrameReader::new(near, 64 << 20));
-    let wait_for_count = async |is_expected: fn(usize) -> bool| {
-        while !is_expected(stream.with_socket(Socket::count_unacknowledged_bytes)) {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-    };
-    writer.queue_frame(&vec![0; 64 << 20]);
-    let read_late = async {
-        wait_for_count(|byte_count| byte_count > 16 << 10).await;
-        reader.read_frame().await.unwrap();
-        wait_for_count(|byte_count| byte_count == 0).await;
-    };
-    let exchange = async { tokio::join!(writer.flush(), read_late).0 };
-    tokio::time::timeout(Duration::from_secs(60), exchange).await.unwrap().unwrap();
-}
-
-#[cfg(target_os = "linux")]
-#[tokio::test]
-async fn dropped_segments_count_as_retransmissions() {
-    let root_key = PrivateKey::generate();
-    let (client, server) = (ClientTls::new(&root_key.to_public_key()), create_node(&root_key, 1));
-    let (near, far) = create_socket_pair().await;
-    let receiver = socket2::SockRef::from(&near).try_clone().unwrap();
-    let (_near, far) =
-        tokio::try_join!(client.connect(near, None), server.accept_client(far)).unwrap();
-    let stream = SharedStream::new(far);
-    let earlier_count = stream.with_socket(Socket::count_retransmissions);
-    let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
-    receiver.attach_filter(&[drop_all]).unwrap();
-    let mut writer = FrameWriter::new(stream.clone());
-    writer.queue_frame(&[0]);
-    writer.flush().await.unwrap();
-    let wait_for_count = async {
-        while stream.with_socket(Socket::count_retransmissions) < earlier_count + 2 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(60), wait_for_count).await.unwrap();
 }
 
 #[tokio::test]

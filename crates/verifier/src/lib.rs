@@ -23,6 +23,7 @@ mod quorum;
 mod reads;
 mod request;
 mod request_start;
+mod sequencer;
 mod tracker;
 
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
@@ -41,4 +42,5 @@ pub use membership_check::MembershipCheck;
 pub use quorum::SignatureCache;
 pub use reads::ProvenRead;
 pub use request::PendingRequest;
+pub use sequencer::{AnswerSequencer, LinkId, Sequenced};
 pub use tracker::{Acceptance, HeadTracker, UnlinkedAnswer};

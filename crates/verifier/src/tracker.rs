@@ -10,8 +10,8 @@ use crate::answer::Link;
 use crate::fork::check_conflict;
 use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
-    CertifiedAnswer, CertifiedHead, HeadPair, PendingRequest, SavedHeads, TrustedManifest,
-    VerifiedAnswer, VerifyError,
+    CertifiedAnswer, CertifiedHead, ForkEvidence, HeadPair, PendingRequest, SavedHeads,
+    TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
 /// What the tracker decided for a [`VerifiedAnswer`].
@@ -61,12 +61,19 @@ pub struct HeadTracker {
     heads: Vec<Option<CertifiedHead>>,
     /// The sizes of `heads`, kept flat because every request copies them.
     sizes: KnownSizes,
+    /// At most one for each shard.
+    forks: Vec<Arc<ForkEvidence>>,
 }
 
 impl HeadTracker {
     /// Creates a tracker that has seen no head.
     pub fn new(manifest: TrustedManifest) -> Self {
-        Self { heads: vec![None; manifest.shard_count.into()], sizes: [0; _], manifest }
+        Self {
+            heads: vec![None; manifest.shard_count.into()],
+            sizes: [0; _],
+            forks: Vec::new(),
+            manifest,
+        }
     }
 
     /// Creates a tracker that continues from `saved`.
@@ -133,9 +140,31 @@ impl HeadTracker {
 
     /// Compares the answer to one of this tracker's requests with the newest head of its shard.
     ///
-    /// Pass a connection's answers in the order of arrival, even those that no caller awaits any
-    /// more: each is linked to the one before.
+    /// An [`AnswerSequencer`](crate::AnswerSequencer) does that for concurrent requests.
     pub fn accept_answer(&mut self, answer: VerifiedAnswer) -> Result<Acceptance, VerifyError> {
+        if let Some(evidence) = self.find_fork(answer.shard()) {
+            return Err(VerifyError::Fork(evidence));
+        }
+        let acceptance = self.compare_answer(answer);
+        self.record_fork(acceptance)
+    }
+
+    /// Returns the evidence that makes every answer for `shard` fail.
+    pub fn find_fork(&self, shard: ShardId) -> Option<Arc<ForkEvidence>> {
+        self.forks.iter().find(|evidence| evidence.heads().smaller().shard == shard).cloned()
+    }
+
+    /// Returns `result`. If it is a fork, no later answer for that shard is accepted.
+    pub fn record_fork<T>(&mut self, result: Result<T, VerifyError>) -> Result<T, VerifyError> {
+        if let Err(VerifyError::Fork(evidence)) = &result
+            && self.find_fork(evidence.heads().smaller().shard).is_none()
+        {
+            self.forks.push(Arc::clone(evidence));
+        }
+        result
+    }
+
+    fn compare_answer(&mut self, answer: VerifiedAnswer) -> Result<Acceptance, VerifyError> {
         let head = &answer.unlinked.head;
         if let Some(newest) = self.get_head(head.shard) {
             check_conflict(newest, head)?;

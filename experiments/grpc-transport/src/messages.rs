@@ -52,7 +52,7 @@ impl Workload {
         let (nonce, shards) =
             (Nonce(rand::random()), (0..self.shard_count).map(build_shard).collect());
         let request = CertifiedRequest { nonce, manifest_version: 1, is_bulk: false, shards };
-        RequestFrame { id: self.get_id(), request: Request::Certified(request) }
+        RequestFrame { id: self.get_id(), request: Request::Certified(request), schedule: None }
     }
 
     pub fn build_response(self) -> ResponseFrame {
@@ -79,6 +79,6 @@ impl Workload {
             heads_proof: vec![[7; 32]; 5 + usize::from(self.shard_count)],
             answers: (0..self.shard_count).map(build_answer).collect(),
         };
-        ResponseFrame { id: self.get_id(), response: Response::Certified(response) }
+        ResponseFrame { id: self.get_id(), response: Response::Certified(response), credit: None }
     }
 }

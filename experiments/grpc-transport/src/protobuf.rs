@@ -15,7 +15,7 @@ fn parse_hashes(bytes: Vec<u8>) -> Result<Vec<Hash>> {
     Ok(hashes.to_vec())
 }
 
-pub fn convert_request(wire::RequestFrame { id, request }: wire::RequestFrame) -> CertifiedRequest {
+pub fn convert_request(wire::RequestFrame { id, request, schedule: None }: wire::RequestFrame) -> CertifiedRequest {
     let wire::Request::Certified(request) = request else { unreachable!("no workload sends it") };
     let convert_read = |read: &protocol::Read| Read {
         object: encode(read.object()),
@@ -58,7 +58,7 @@ pub fn parse_request(request: CertifiedRequest) -> Result<wire::RequestFrame> {
         is_bulk: request.is_bulk,
         shards: request.shards.into_iter().map(parse_shard).collect::<Result<_>>()?,
     };
-    Ok(wire::RequestFrame { id: request.id, request: wire::Request::Certified(certified) })
+    Ok(wire::RequestFrame { id: request.id, request: wire::Request::Certified(certified), schedule: None })
 }
 
 pub fn convert_head(head: protocol::Head) -> Head {
@@ -142,5 +142,5 @@ pub fn parse_response(response: CertifiedResponse) -> Result<wire::ResponseFrame
         heads_proof: parse_hashes(response.heads_proof)?,
         answers: response.answers.into_iter().map(parse_answer).collect::<Result<_>>()?,
     };
-    Ok(wire::ResponseFrame { id: response.id, response: wire::Response::Certified(certified) })
+    Ok(wire::ResponseFrame { id: response.id, response: wire::Response::Certified(certified), credit: None })
 }

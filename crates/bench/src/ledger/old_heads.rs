@@ -127,14 +127,14 @@ async fn fill_roots(
                 from: head.size,
                 to: current.size,
             };
-            writer.queue_message(&RequestFrame { id, request });
+            writer.queue_message(&RequestFrame { id, request, schedule: None });
         }
         writer.flush().await?;
         let mut responses = Vec::new();
         while responses.len() < batch.len() {
             let frame = timeout(NODE_TIMEOUT, reader.read_message()).await??;
             match frame.context("the node closed the connection")? {
-                ResponseFrame { id, response: Response::ConsistencyProof(proof) } => {
+                ResponseFrame { id, response: Response::ConsistencyProof(proof), .. } => {
                     responses.push((id, proof))
                 }
                 ResponseFrame { response, .. } => {

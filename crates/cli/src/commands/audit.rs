@@ -23,6 +23,7 @@ use tokio::runtime::Handle;
 
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
+use crate::exit::IncompleteAudit;
 use crate::output::{Report, format_value, print_diagnostic};
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
@@ -106,14 +107,14 @@ fn open_archive(location: &str) -> anyhow::Result<Archive> {
 
 /// Returns the error whose type decides the exit code.
 fn convert_error(error: AuditError) -> anyhow::Error {
-    let reason = match error {
-        AuditError::Client(ClientError::Unavailable(reason)) => reason,
-        AuditError::Archive(StorageError::Io { .. }) => error.to_string(),
-        AuditError::Client(error) => return anyhow!(error),
-        error => return anyhow!("{error}"),
-    };
-    anyhow!(ClientError::Unavailable(reason))
-        .context("the audit is incomplete; repeat the command to resume it")
+    match error {
+        AuditError::Client(ClientError::Unavailable(_))
+        | AuditError::Archive(StorageError::Io { .. }) => {
+            anyhow!("{error}").context(IncompleteAudit)
+        }
+        AuditError::Client(error) => anyhow!(error),
+        error => anyhow!("{error}"),
+    }
 }
 
 /// Draws on standard error if that is a terminal. Dropping the future clears the bar.

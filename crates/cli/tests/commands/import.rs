@@ -303,7 +303,8 @@ async fn revocation_of_a_later_row_is_seen_although_no_write_is_rejected() {
 async fn lost_receipts_cause_no_second_write() {
     let cluster = start_with_short_window();
     cluster.write_file("grants.csv", build_table(20));
-    let error = Error::OutcomeUnknown(Box::new(Error::Unavailable("injected".to_owned())));
+    let error =
+        Error::OutcomeUnknown(Box::new(freshledger_client::Unavailable::DeadlinePassed.into()));
     assert_eq!(import_with_fault(&cluster, 0, Some(error)).await.unwrap().imported_count, 20);
     assert_eq!(count_leaves(&cluster), 20);
 }

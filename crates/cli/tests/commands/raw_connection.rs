@@ -53,7 +53,7 @@ impl RawConnection {
     pub(crate) async fn send_request(&mut self, request: Request) -> u64 {
         self.last_id += 1;
         let mut bytes = Vec::new();
-        append_frame(&mut bytes, &RequestFrame { id: self.last_id, request });
+        append_frame(&mut bytes, &RequestFrame { id: self.last_id, request, schedule: None });
         self.send_bytes(&bytes).await;
         self.last_id
     }

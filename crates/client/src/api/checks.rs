@@ -5,9 +5,9 @@ use freshledger_verifier::{Check, CheckResult, ProvenRead, SavedHeads};
 
 use super::reads::ReadCall;
 use super::{unwrap_results, unwrap_single};
-use crate::call::Scope;
-use crate::job::JobItems;
+use crate::call::CallContext;
 use crate::{Client, Error};
+use freshledger_protocol::schedule::Class;
 
 /// The result of [`Client::restore`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -34,16 +34,30 @@ impl RunningCheck {
         Self { check: Check::new(document, principal.clone()), reads: Vec::new(), missing_count: 0 }
     }
 
-    fn start_step(&mut self, check_index: usize, scope: Scope<'_>, call: &mut ReadCall<ReadTag>) {
+    fn start_step(
+        &mut self,
+        check_index: usize,
+        context: CallContext<'_>,
+        call: &mut ReadCall<ReadTag>,
+    ) {
         self.missing_count = self.check.reads().len();
         self.reads = vec![None; self.missing_count];
         for (read_index, read) in self.check.reads().iter().enumerate() {
-            call.add_read(scope.compute_shard(read), *read, (check_index, read_index));
+            call.add_read(context.compute_shard(read), *read, (check_index, read_index));
         }
     }
 }
 
-impl Scope<'_> {
+impl CallContext<'_> {
+    async fn check_many(
+        self,
+        checks: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
+        let start_check = |(document, principal): &_| RunningCheck::new(document, principal);
+        let mut checks: Vec<_> = checks.iter().map(start_check).collect();
+        self.run_checks(&mut checks).await
+    }
+
     /// Runs the steps of all `checks` together. A stalled shard fails only the checks that need it.
     async fn run_checks(self, checks: &mut [RunningCheck]) -> Vec<Result<CheckResult, Error>> {
         let mut results = vec![None; checks.len()];
@@ -57,7 +71,7 @@ impl Scope<'_> {
                     let earlier = results[check_index].take().and_then(Result::err);
                     results[check_index] = Some(Err(error.clone().keep_more_severe(earlier)));
                 }
-                JobItems::new()
+                Vec::new()
             });
             for ((check_index, read_index), read) in tags.into_iter().zip(reads) {
                 let running = &mut checks[check_index];
@@ -96,16 +110,15 @@ impl Client {
         &self,
         checks: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        let start_check = |(document, principal): &_| RunningCheck::new(document, principal);
-        let mut checks: Vec<_> = checks.iter().map(start_check).collect();
-        self.begin_call().run_checks(&mut checks).await
+        self.begin_call().check_many(checks).await
     }
 
     /// Certifies a fresh head for every shard and checks `working_set`, in the same requests.
     pub async fn restore(&self, working_set: &[(Identifier, Principal)]) -> Restored {
+        let context = self.begin_call().with_class(Class::Restore);
         // The checks take longer to prepare, so heads that came first could leave without them.
         let (checks, heads) =
-            tokio::join!(biased; self.check_many(working_set), self.fetch_heads());
+            tokio::join!(biased; context.check_many(working_set), context.fetch_heads());
         Restored { heads, checks }
     }
 }

@@ -3,12 +3,13 @@
 use std::path::Path;
 
 use freshledger_merkle::Hash;
+use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, PublicKey, ShardId};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
 use freshledger_verifier::{self as verifier, CertifiedHead, HeadPair, SavedHeads, VerifyError};
 
-use crate::call::{Call, Scope};
-use crate::job::{Output, Work};
+use crate::call::{Call, CallContext};
+use crate::job::Work;
 use crate::{Client, Error};
 
 /// Atomically writes `heads` to the cursor file at `path`.
@@ -26,39 +27,40 @@ pub fn load_cursor(path: &Path, root_key: &PublicKey) -> Result<SavedHeads, Erro
     })
 }
 
-impl Scope<'_> {
+impl CallContext<'_> {
     /// Proves for each pair that the larger head extends the smaller one.
     pub(crate) async fn link_heads(
         self,
         pairs: Result<Vec<HeadPair>, VerifyError>,
     ) -> Result<(), Error> {
-        let pairs =
-            pairs.map_err(Error::from).inspect_err(|error| self.shared.record_fork(error))?;
+        let pairs = self.state.trust.lock().tracker.record_fork(pairs)?;
         let mut call = Call::new(self);
         for pair in pairs {
             if (1..pair.larger().size).contains(&pair.smaller().size) {
-                call.add_job(pair.smaller().shard, Work::Link(pair), ());
+                call.add_job(pair.smaller().shard, (), |reply| Work::ProveConsistency(pair, reply));
             }
         }
-        call.collect_outputs().await.map(drop)
+        call.collect_results().await.map(drop)
     }
 
-    async fn fetch_heads(self) -> Result<SavedHeads, Error> {
+    pub(super) async fn fetch_heads(self) -> Result<SavedHeads, Error> {
         let mut call = Call::new(self);
-        for shard in (0..self.shared.shard_count).map(ShardId) {
-            call.add_job(shard, Work::Head, ());
+        for shard in (0..self.state.shard_count).map(ShardId) {
+            call.add_job(shard, (), |reply| Work::Certify(ShardRequest::new(shard, 0), reply));
         }
-        let heads = call.collect_outputs().await?.into_iter().map(Output::into_head);
-        Ok(SavedHeads::new(self.shared.get_manifest(), heads))
+        let heads = call.collect_results().await?.into_iter().map(|results| results.head);
+        Ok(SavedHeads::new(self.state.get_manifest(), heads))
     }
 }
 
 impl Client {
     /// Returns a fresh head of `shard`.
     pub async fn fetch_head(&self, shard: ShardId) -> Result<CertifiedHead, Error> {
-        let scope = self.begin_call();
-        let output = scope.run_job(scope.validate_shard(shard)?, Work::Head).await?;
-        Ok(output.into_head())
+        let context = self.begin_call();
+        Ok(context
+            .certify_request(ShardRequest::new(context.validate_shard(shard)?, 0))
+            .await?
+            .head)
     }
 
     /// Returns the root that the log of `head` is proven to have had at `size`.
@@ -67,11 +69,9 @@ impl Client {
             let reason = format!("{size} exceeds the head's size of {}", head.size);
             return Err(InputError::new("size", reason).into());
         }
-        let (scope, work) = (self.begin_call(), Work::LogRoot(head.clone(), size));
-        match scope.run_job(scope.validate_shard(head.shard)?, work).await? {
-            Output::LogRoot(root) => Ok(root),
-            _ => unreachable!("the output matches the work"),
-        }
+        let context = self.begin_call();
+        let build_work = |reply| Work::FetchLogRoot(head.clone(), size, reply);
+        context.run_job(context.validate_shard(head.shard)?, build_work).await
     }
 
     /// Returns a fresh head of every shard.
@@ -84,13 +84,13 @@ impl Client {
         if cursor.manifest().cluster_id != self.manifest().cluster_id {
             return Err(InputError::new("cursor", "it belongs to another cluster").into());
         }
-        let scope = self.begin_call();
-        let heads = scope.fetch_heads().await?;
+        let context = self.begin_call();
+        let heads = context.fetch_heads().await?;
         let pairs = cursor.heads().iter().map(|earlier| {
             let later = heads.get_head(earlier.shard).expect("every shard has a fresh head");
             HeadPair::from_sequence(earlier.clone(), later.clone())
         });
-        scope.link_heads(pairs.collect()).await?;
+        context.link_heads(pairs.collect()).await?;
         Ok(heads)
     }
 }

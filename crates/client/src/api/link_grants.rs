@@ -6,9 +6,9 @@ use freshledger_protocol::{DocumentChange, EntryPosition, ObjectKey, Principal, 
 
 use super::WriteRequest;
 use crate::Error;
-use crate::call::Scope;
+use crate::call::CallContext;
 
-impl Scope<'_> {
+impl CallContext<'_> {
     /// Returns the error of each refused write by its index in `requests`.
     ///
     /// A listed hash hides its token's length, so it may only set the role of a grant that a proven

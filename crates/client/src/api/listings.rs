@@ -10,7 +10,7 @@ use freshledger_protocol::{
 use freshledger_verifier::ProvenRead;
 use serde::Serialize;
 
-use crate::call::Scope;
+use crate::call::CallContext;
 use crate::{Client, Error};
 
 /// Most listings are short, and a small limit lets many of them share one request.
@@ -46,7 +46,7 @@ pub struct ListedEntry {
     pub is_deleted: bool,
 }
 
-impl Scope<'_> {
+impl CallContext<'_> {
     async fn list_entries(self, object: ObjectKey) -> Result<Listing, Error> {
         let build_read = |start, limit| Read::List { object, start, limit };
         let mut reads = vec![build_read(EntryPosition::FIRST, FIRST_PAGE_ENTRIES)];

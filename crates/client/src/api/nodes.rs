@@ -6,15 +6,15 @@ use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{InputError, Member, NodeId, NodeStatus, SignedManifest};
 use freshledger_verifier::TrustedManifest;
 
-use crate::discovery::send_request;
-use crate::{Client, Error};
+use crate::tokio_runtime::send_request;
+use crate::{Client, ConnectionFailure, Error, Unavailable};
 
 impl Client {
     /// Returns the report of `node` on itself. Nothing in it is verified.
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, Error> {
         match self.send_to_node(node, Request::GetStatus).await? {
             Response::Status(status) => Ok(status),
-            _ => Err(Error::Unavailable(format!("node {node} did not answer with its status"))),
+            _ => Err(self.describe_wrong_response(node, "its status")),
         }
     }
 
@@ -47,14 +47,20 @@ impl Client {
         request: Request,
     ) -> Result<TrustedManifest, Error> {
         match self.send_to_node(node, request).await? {
-            Response::Manifest(manifest) => self.begin_call().shared.update_manifest(manifest),
-            _ => Err(Error::Unavailable(format!("node {node} did not answer with a manifest"))),
+            Response::Manifest(manifest) => self.begin_call().state.update_manifest(manifest),
+            _ => Err(self.describe_wrong_response(node, "a manifest")),
         }
     }
 
+    fn describe_wrong_response(&self, node: NodeId, expected: &str) -> Error {
+        let address = self.find_member(node).map(|member| member.address).unwrap_or_default();
+        let reason = format!("it did not answer with {expected}");
+        Unavailable::UnreachableNode(ConnectionFailure::new(Some(node), &address, reason)).into()
+    }
+
     async fn send_to_node(&self, node: NodeId, request: Request) -> Result<Response, Error> {
-        let (scope, member) = (self.begin_call(), self.find_member(node)?);
-        let timeout = scope.deadline - tokio::time::Instant::now();
-        send_request(scope.shared, &member.address, Some(node), request, timeout).await
+        let (context, member) = (self.begin_call(), self.find_member(node)?);
+        let timeout = context.deadline - context.runtime.get_time();
+        send_request(context.state, &member.address, Some(node), request, timeout).await
     }
 }

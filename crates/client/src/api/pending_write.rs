@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::{CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{Outcome, Rejection, RequestId, ShardId, Write, compute_expiry};
-use tokio::time::Instant;
+use std::time::Instant;
 
 use super::{Receipt, TargetStatus, WriteRequest};
 use crate::Error;

@@ -8,12 +8,12 @@ use freshledger_verifier::{
     CheckRecorder, HistoryRecorder, Recorder, SavedCheck, SavedHistory, TrustedManifest,
 };
 
-use crate::call::{Call, Scope};
-use crate::job::{Output, Work};
-use crate::random::generate_seed;
+use crate::call::{Call, CallContext};
+use crate::job::Work;
 use crate::{Client, Error};
+use freshledger_protocol::schedule::Class;
 
-impl Scope<'_> {
+impl CallContext<'_> {
     /// Sends `requests` under `nonce`, and returns the verified responses.
     async fn record_step(
         self,
@@ -24,15 +24,14 @@ impl Scope<'_> {
         let mut call = Call::new(self);
         for request in requests {
             let shard = request.shard;
-            let pending =
-                self.shared.trust.lock().tracker.begin_request(nonce, self.is_bulk, vec![request]);
-            call.add_job(shard, Work::Recorded(Arc::new(pending)), ());
+            let pending = self.state.trust.lock().tracker.begin_request(
+                nonce,
+                self.class == Class::Bulk,
+                vec![request],
+            );
+            call.add_job(shard, (), |reply| Work::Record(Arc::new(pending), reply));
         }
-        let responses = call.collect_outputs().await?.into_iter().map(|output| match output {
-            Output::Recorded(response) => *response,
-            _ => unreachable!("the output matches the work"),
-        });
-        Ok(responses.collect())
+        call.collect_results().await
     }
 }
 
@@ -43,10 +42,10 @@ impl Client {
         document: &Identifier,
         principal: &Principal,
     ) -> Result<SavedCheck, Error> {
-        let scope = self.begin_call();
+        let context = self.begin_call();
         let create_recorder =
             |manifest| CheckRecorder::new(manifest, document.clone(), principal.clone());
-        self.run_recorder(create_recorder, || scope).await
+        self.run_recorder(create_recorder, || context).await
     }
 
     /// Reads every write to `document` and keeps the proofs, which can be verified offline for the
@@ -59,20 +58,20 @@ impl Client {
         self.run_recorder(create_recorder, || self.begin_call()).await
     }
 
-    /// Performs the steps of a recorder. `get_scope` supplies the deadline of each step.
+    /// Performs the steps of a recorder. `get_context` supplies the deadline of each step.
     async fn run_recorder<'a, R: Recorder>(
         &self,
         create_recorder: impl Fn(TrustedManifest) -> R,
-        get_scope: impl Fn() -> Scope<'a>,
+        get_context: impl Fn() -> CallContext<'a>,
     ) -> Result<R::Saved, Error> {
         loop {
             let manifest = self.manifest();
             let version = manifest.version;
             let mut recorder = create_recorder(manifest);
             loop {
-                let seed = generate_seed();
+                let seed = get_context().runtime.generate_seed();
                 let (requests, nonce) = (recorder.build_requests(), recorder.derive_nonce(seed));
-                let responses = get_scope().record_step(requests, nonce).await;
+                let responses = get_context().record_step(requests, nonce).await;
                 if self.manifest().version != version {
                     // A proof holds one manifest, so the recording starts again under the new one.
                     break;

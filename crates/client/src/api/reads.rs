@@ -7,12 +7,13 @@ use freshledger_protocol::{
 };
 use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
 use serde::Serialize;
-use tokio::time::Instant;
+use std::time::Instant;
 
 use super::{unwrap_results, unwrap_single};
-use crate::call::{Call, Scope};
-use crate::job::{Class, JobItems, Output, Work, count_list_entries};
+use crate::call::{Call, CallContext};
+use crate::job::{ShardResults, Work};
 use crate::{Client, Error};
+use freshledger_protocol::wire::ShardRequest;
 
 /// Reads wait for a call's earlier reads for at most its remaining time divided by this.
 const HOLD_TIME_DIVISOR: u32 = 4;
@@ -39,17 +40,20 @@ pub struct LeafPage {
     pub leaves: Vec<ProvenLeaf>,
 }
 
+/// The job of a single check has one tag, which this holds without an allocation.
+type JobTags<Tag> = smallvec::SmallVec<[Tag; 1]>;
+
 /// Reads in progress. Each has a `Tag` that comes back with its result.
 pub(super) struct ReadCall<'a, Tag> {
-    call: Call<'a, JobItems<Tag>>,
+    call: Call<'a, JobTags<Tag>, ShardResults>,
     unsent: Vec<(ShardId, Read, Tag)>,
     /// The latest time at which `unsent` is submitted.
     submit_at: Option<Instant>,
 }
 
 impl<'a, Tag: Copy> ReadCall<'a, Tag> {
-    pub(super) fn new(scope: Scope<'a>, read_count: usize) -> Self {
-        let call = Call::new_throttled(scope, Class::Read);
+    pub(super) fn new(context: CallContext<'a>, read_count: usize) -> Self {
+        let call = Call::new(context);
         Self { call, unsent: Vec::with_capacity(read_count), submit_at: None }
     }
 
@@ -60,21 +64,21 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     /// Returns the tags and results of some reads of one shard, or `None` once all are returned.
     pub(super) async fn receive_reads(
         &mut self,
-    ) -> Option<(JobItems<Tag>, Result<JobItems<ProvenRead>, Error>)> {
+    ) -> Option<(JobTags<Tag>, Result<Vec<ProvenRead>, Error>)> {
         if !self.unsent.is_empty() && !self.wait_for_earlier_read().await {
             self.submit_reads();
         }
-        let (tags, output) = self.call.receive_result().await?;
-        Some((tags, output.map(Output::into_reads)))
+        let (tags, results) = self.call.receive_result().await?;
+        Some((tags, results.map(|results| results.reads)))
     }
 
     /// Holds back the unsent reads while earlier ones are in progress, so that they share one request
     /// for each cell, and are sent when the heads of all cells are known. The call waits for its
     /// slowest read anyway. A stalled shard holds them for only a part of the remaining time.
     async fn wait_for_earlier_read(&mut self) -> bool {
-        let deadline = self.call.scope.deadline;
+        let deadline = self.call.context.deadline;
         let submit_at = self.submit_at.get_or_insert_with(|| {
-            let now = Instant::now();
+            let now = self.call.context.runtime.get_time();
             now + (deadline - now) / HOLD_TIME_DIVISOR
         });
         self.call.wait_for_result(*submit_at).await
@@ -87,21 +91,23 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
         while let Some(&(shard, ..)) = remaining.first() {
             let mut entry_count = 0;
             let fitting = remaining.iter().take(SHARD_READS_MAX).take_while(|(other, read, _)| {
-                entry_count += count_list_entries(&[*read]);
+                entry_count +=
+                    if let Read::List { limit, .. } = read { *limit as usize } else { 0 };
                 *other == shard && entry_count <= SHARD_LIST_ENTRIES_MAX
             });
             let (chunk, rest) = remaining.split_at(fitting.count());
             let (reads, tags) = chunk.iter().map(|&(_, read, tag)| (read, tag)).unzip();
-            self.call.add_job(shard, Work::Reads(reads), tags);
+            let request = ShardRequest { reads, ..ShardRequest::new(shard, 0) };
+            self.call.add_job(shard, tags, |reply| Work::Certify(request, reply));
             remaining = rest;
         }
         self.unsent.clear();
     }
 }
 
-impl Scope<'_> {
+impl CallContext<'_> {
     pub(super) fn compute_shard(self, read: &Read) -> ShardId {
-        read.object().compute_shard(self.shared.shard_count)
+        read.object().compute_shard(self.state.shard_count)
     }
 
     pub(super) async fn read_many(self, reads: &[Read]) -> Vec<Result<ProvenRead, Error>> {
@@ -126,7 +132,7 @@ impl Scope<'_> {
             }
         }
         while let Some((indexes, reads)) = call.receive_reads().await {
-            let mut reads = reads.map(JobItems::into_iter);
+            let mut reads = reads.map(Vec::into_iter);
             for index in indexes {
                 let read = reads.as_mut().map(Iterator::next).map_err(|error| error.clone());
                 results[index] = read.transpose();
@@ -142,10 +148,12 @@ impl Scope<'_> {
     ) -> Result<LeafPage, Error> {
         let (LeafRead::Range { count, .. } | LeafRead::History { count, .. }) = read;
         validate_count("count", count, LEAF_READ_COUNT_MAX)?;
-        match self.run_job(self.validate_shard(shard)?, Work::Leaves(read)).await? {
-            Output::Leaves(head, leaves) => Ok(LeafPage { head, leaves }),
-            _ => unreachable!("the output matches the work"),
-        }
+        let request = ShardRequest {
+            leaf_read: Some(read),
+            ..ShardRequest::new(self.validate_shard(shard)?, 0)
+        };
+        let ShardResults { head, leaves, .. } = self.certify_request(request).await?;
+        Ok(LeafPage { head, leaves })
     }
 }
 
@@ -229,9 +237,9 @@ impl Client {
         group: &Identifier,
         principal: &Principal,
     ) -> Result<bool, Error> {
-        let (scope, mut check) = (self.begin_call(), MembershipCheck::new(group, principal));
+        let (context, mut check) = (self.begin_call(), MembershipCheck::new(group, principal));
         loop {
-            let results = scope.read_many(check.reads()).await;
+            let results = context.read_many(check.reads()).await;
             let errors = results.iter().filter_map(|result| result.as_ref().err()).cloned();
             if let Some(error) = errors.reduce(|first, other| first.keep_more_severe(Some(other))) {
                 return Err(error);

@@ -61,7 +61,7 @@ impl Exchange {
     }
 
     pub(crate) fn send_response(&self, response: Response) {
-        drop(self.responses.send(Some(ResponseFrame { id: self.id, response })));
+        drop(self.responses.send(Some(ResponseFrame { id: self.id, response, credit: None })));
     }
 
     pub(crate) fn send_answer(&self) {
@@ -248,7 +248,7 @@ impl Server {
             tokio::select! {
                 frame = outgoing.recv() => writer.send_message(&frame??).await.ok()?,
                 frame = reader.read_message() => {
-                    let RequestFrame { id, request } = frame.ok()??;
+                    let RequestFrame { id, request, .. } = frame.ok()??;
                     let (sent_sizes, responses) = (sent_sizes.clone(), responses.clone());
                     let (node, ledger) = (self.node, self.ledger.clone());
                     self.handler.lock()(Exchange { node, request, ledger, id, sent_sizes, responses });

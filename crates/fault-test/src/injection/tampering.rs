@@ -172,7 +172,7 @@ impl Relay {
                     }
                 }
                 frame = node.reader.read_message::<ResponseFrame>() => {
-                    let Some(ResponseFrame { id, response }) = frame? else { return Ok(()) };
+                    let Some(ResponseFrame { id, response, .. }) = frame? else { return Ok(()) };
                     // The client does not know the id of a duplicate.
                     let Some(key) = request_keys.get(&id) else { continue };
                     let response = match response {
@@ -180,7 +180,7 @@ impl Relay {
                         response => Some(response),
                     };
                     let Some(response) = response else { continue };
-                    client.writer.send_message(&ResponseFrame { id, response }).await?;
+                    client.writer.send_message(&ResponseFrame { id, response, credit: None }).await?;
                 }
             }
         }
@@ -212,7 +212,7 @@ impl State {
         self.tampered_count += 1;
         let shards = vec![request.shards.remove(index)];
         let request = Request::Certified(CertifiedRequest { shards, ..request.clone() });
-        Some(RequestFrame { id: frame.id, request })
+        Some(RequestFrame { id: frame.id, request, schedule: None })
     }
 
     fn alter_request(&mut self, key: &ResponseKey, frame: &RequestFrame) -> Vec<RequestFrame> {

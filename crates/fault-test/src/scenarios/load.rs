@@ -151,7 +151,7 @@ async fn pipeline_requests(parts: ClientParts, node: NodeId, request_count: u64)
                 is_bulk: false,
                 shards: vec![ShardRequest::new(shard, 0)],
             });
-            writer.queue_message(&RequestFrame { id, request });
+            writer.queue_message(&RequestFrame { id, request, schedule: None });
             if id % 256 == 0 || id == request_count {
                 writer.flush().await?;
             }
@@ -163,7 +163,7 @@ async fn pipeline_requests(parts: ClientParts, node: NodeId, request_count: u64)
         let mut refusal_count = 0;
         while !pending_ids.is_empty() {
             let frame = reader.read_message().await?.context("the node closed the connection")?;
-            let ResponseFrame { id, response } = frame;
+            let ResponseFrame { id, response, .. } = frame;
             ensure!(pending_ids.remove(&id), "unexpected id {id} in {response:?}");
             match response {
                 Response::Certified(_) => {}

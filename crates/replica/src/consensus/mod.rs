@@ -132,6 +132,7 @@ impl Consensus {
         if !self.admit_frame(from, &frame) {
             return Ok(Vec::new());
         }
+        self.context.detector.record_frame(from, self.context.tick);
         let mut certification_messages = Vec::new();
         for message in frame.messages {
             let context = &mut self.context;
@@ -301,6 +302,15 @@ impl Consensus {
     /// Returns the leader of `shard`, as far as this node knows.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.replicas.find(shard)?.leader()
+    }
+
+    /// Lists the members of the cell that have stopped answering this node.
+    pub fn list_silent_peers(&self) -> impl Iterator<Item = NodeId> {
+        let members = self.context.cell.members.iter().map(|member| member.id);
+        members.filter(|&member| {
+            member != self.context.node
+                && self.context.detector.is_silent(member, self.context.tick)
+        })
     }
 
     /// Returns the number of shards that this node leads.

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{Cell, NodeId, ShardId, ShardMask};
 
-use super::tuning::ELECTION_TICKS;
+use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
 
 /// A peer counts as down if it has answered no ping of the last this many ticks.
 const PONG_TIMEOUT_TICKS: u64 = ELECTION_TICKS - 2;
+/// A peer counts as silent after this many ticks without a frame, in which two pings were due.
+const SILENCE_TICKS: u64 = 2 * HEARTBEAT_TICKS;
 /// A peer receives leaderships only after it has been up this long, in case it is flapping.
 const STABLE_TICKS: u64 = 4 * ELECTION_TICKS;
 
@@ -52,6 +54,8 @@ impl Default for PeerHealth {
 #[derive(Debug, Default)]
 pub(super) struct FailureDetector {
     peers: BTreeMap<NodeId, PeerHealth>,
+    /// When each peer's last frame arrived.
+    frame_ticks: BTreeMap<NodeId, u64>,
 }
 
 impl FailureDetector {
@@ -72,6 +76,15 @@ impl FailureDetector {
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
         health.eligible_shards = shards;
+    }
+
+    pub(super) fn record_frame(&mut self, peer: NodeId, tick: u64) {
+        self.frame_ticks.insert(peer, tick);
+    }
+
+    /// Holds sooner than `!is_up`: a wrong guess moves only clients, and no leadership.
+    pub(super) fn is_silent(&self, peer: NodeId, tick: u64) -> bool {
+        !self.is_up(peer, tick) || tick >= self.frame_ticks.get(&peer).unwrap_or(&0) + SILENCE_TICKS
     }
 
     pub(super) fn record_failure(&mut self, peer: NodeId) {

@@ -1,28 +1,32 @@
 //! The socket of one client: handshake, authentication, and frames in both directions.
 
+use std::future::poll_fn;
 use std::io;
-use std::net::IpAddr;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::time::Duration;
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
 use freshledger_protocol::wire::{
-    Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
+    Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
 };
 use freshledger_protocol::{ShardMask, decode};
-use freshledger_transport::{FrameError, FrameReader, FrameWriter, SharedStream};
+use freshledger_service::{Action, Session};
+use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::task::{coop, spawn_blocking};
+use tokio::time::{Sleep, sleep, timeout};
 
-use super::ClientService;
-use super::restore_gate::RestoreGate;
-use super::session::Session;
+use super::backend::NodeBackend;
+use super::credentials::Credentials;
+use crate::context::NodeContext;
+use crate::events::{Completion, CompletionSender, Event};
 
 /// Covers TLS and the hello, on a node that a herd keeps busy.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A client that does not read its responses is disconnected, which releases what it holds.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a refusal of the connection, the time that the client has to end its write and read.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
 const HELLO_BYTES_MAX: usize = 1_024;
@@ -30,10 +34,8 @@ const HELLO_BYTES_MAX: usize = 1_024;
 const WRITE_BYTES_MAX: usize = 64 << 10;
 
 struct Connection {
-    address: IpAddr,
-    stream: SharedStream,
-    reader: FrameReader<SharedStream>,
-    writer: FrameWriter<SharedStream>,
+    reader: FrameReader<ReadHalf<TlsStream>>,
+    writer: FrameWriter<WriteHalf<TlsStream>>,
 }
 
 enum CloseReason {
@@ -51,76 +53,202 @@ impl From<FrameError> for CloseReason {
 }
 
 pub(super) async fn serve_connection(
-    service: &Arc<ClientService>,
+    context: &Arc<NodeContext>,
+    credentials: Arc<Credentials>,
     stream: TcpStream,
 ) -> io::Result<()> {
-    let address = stream.peer_addr()?.ip();
-    let stream = timeout(HANDSHAKE_TIMEOUT, service.context.tls.accept_client(stream)).await??;
-    let stream = SharedStream::new(stream);
+    let stream = timeout(HANDSHAKE_TIMEOUT, context.tls.accept_client(stream)).await??;
+    let (reader, writer) = tokio::io::split(stream);
     let mut connection = Connection {
-        reader: FrameReader::new(stream.clone(), HELLO_BYTES_MAX),
-        writer: FrameWriter::new(stream.clone()),
-        address,
-        stream,
+        reader: FrameReader::new(reader, HELLO_BYTES_MAX),
+        writer: FrameWriter::new(writer),
     };
-    match connection.exchange_frames(service).await {
+    match connection.exchange_frames(context, credentials).await {
         Ok(()) => Ok(()),
         Err(CloseReason::Io(error)) => Err(error),
         Err(CloseReason::Refused(refusal)) => {
-            service.context.metrics.count_refusal(&refusal);
+            context.metrics.count_refusal(&refusal);
             timeout(CLOSE_TIMEOUT, connection.refuse(refusal)).await?
         }
     }
 }
 
-impl Connection {
-    async fn exchange_frames(&mut self, service: &Arc<ClientService>) -> Result<(), CloseReason> {
-        let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_frame()).await;
-        let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
-            return Ok(());
-        };
-        let signed = decode_hello(hello)?.credential;
-        let credential = service.credentials.authenticate(signed).map_err(CloseReason::Refused)?;
-        self.reader.set_limit(REQUEST_BYTES_MAX);
-        let (sender, mut completions) = mpsc::unbounded_channel();
-        let mut gate = RestoreGate::new(
-            Arc::clone(service),
-            self.stream.clone(),
-            self.address,
-            sender.clone(),
-        );
-        let mut session = Session::new(Arc::clone(service), credential, sender);
+/// Passes a connection's inputs to its [`Session`], and carries out its outputs.
+struct SessionDriver<'a> {
+    connection: &'a mut Connection,
+    session: Session<CompletionSender>,
+    backend: Arc<NodeBackend>,
+    completions: mpsc::UnboundedReceiver<Completion>,
+    /// Whether the socket has not accepted all frames. Nothing is read or proven meanwhile.
+    is_blocked: bool,
+}
+
+impl SessionDriver<'_> {
+    fn poll_session(
+        &mut self,
+        mut timer: Pin<&mut Sleep>,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<(), CloseReason>> {
         loop {
-            tokio::select! {
-                // Finishing admitted work first keeps a busy client's queue in its own socket.
-                biased;
-                Some(completion) = completions.recv() => session.handle_completion(completion),
-                frame = self.reader.read_frame() => {
-                    let Some(frame) = frame? else { return Ok(()) };
-                    let (request, frame_bytes) = (decode_request(frame)?, frame.len());
-                    if let Some(request) = gate.filter_request(request, frame_bytes, credential) {
-                        session.handle_request(request, frame_bytes);
-                    }
+            std::task::ready!(coop::poll_proceed(context)).made_progress();
+            let now = Instant::now();
+            while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
+                self.handle_completion(now, completion);
+            }
+            let mut has_input = false;
+            if !self.is_blocked
+                && let Poll::Ready(frame) =
+                    pin!(self.connection.reader.read_frame()).poll(context)?
+            {
+                let Some(frame) = frame else { return Poll::Ready(Ok(())) };
+                self.session.handle_request(
+                    now,
+                    &*self.backend,
+                    decode_request(frame)?,
+                    frame.len(),
+                );
+                has_input = true;
+            }
+            self.session.handle_timeout(now);
+            self.execute_actions()?;
+            has_input |= self.write_responses(context).map_err(CloseReason::Io)?;
+            self.execute_actions()?;
+            self.backend.context.deliver_notifications();
+            if let Some(deadline) = self.session.next_deadline().map(Into::into) {
+                // A timer that fires early costs less than one that is moved for each request.
+                if timer.is_elapsed() || deadline < timer.deadline() {
+                    timer.as_mut().reset(deadline);
                 }
+                has_input |= timer.as_mut().poll(context).is_ready();
             }
-            for frame in session.drain_responses() {
-                gate.record_response(&frame);
-                service
-                    .context
-                    .metrics
-                    .count_response(&frame.response, self.writer.queue_message(&frame));
-            }
-            let queued_bytes = self.writer.queued_bytes();
-            if queued_bytes >= WRITE_BYTES_MAX || (queued_bytes > 0 && completions.is_empty()) {
-                let flush = async { timeout(WRITE_TIMEOUT, self.writer.flush()).await? };
-                flush.await.map_err(CloseReason::Io)?;
+            if !has_input {
+                return Poll::Pending;
             }
         }
     }
 
+    fn handle_completion(&mut self, now: Instant, completion: Completion) {
+        let (session, backend) = (&mut self.session, &*self.backend);
+        match completion {
+            Completion::Certified(certified) => session.handle_certified(now, backend, certified),
+            Completion::Refused(handle, shards, refusal) => {
+                session.handle_refused(now, backend, handle, shards, refusal)
+            }
+            Completion::Notified(notification) => {
+                session.handle_notification(now, backend, notification)
+            }
+            Completion::Proven(batch, shard, answer) => {
+                session.handle_disk_answer(batch, shard, answer)
+            }
+            Completion::Answered(handle, response) => {
+                session.handle_query_response(now, backend, handle, response)
+            }
+        }
+    }
+
+    /// Performs one write. Returns whether further responses may be ready.
+    fn write_responses(&mut self, context: &mut Context<'_>) -> io::Result<bool> {
+        let writer = &mut self.connection.writer;
+        while !self.is_blocked
+            && writer.queued_bytes() < WRITE_BYTES_MAX
+            && let Some(frame) = self.session.poll_response(Instant::now(), &*self.backend)
+        {
+            self.backend
+                .context
+                .metrics
+                .count_response(&frame.response, writer.queue_message(&frame));
+        }
+        if !self.is_blocked && writer.queued_bytes() == 0 {
+            return Ok(false);
+        }
+        let was_full = self.is_blocked || writer.queued_bytes() >= WRITE_BYTES_MAX;
+        self.is_blocked = pin!(writer.flush()).poll(context)?.is_pending();
+        if !self.is_blocked {
+            self.session.handle_flushed();
+        }
+        Ok(was_full && !self.is_blocked)
+    }
+
+    fn execute_actions(&mut self) -> Result<(), CloseReason> {
+        while let Some(action) = self.session.poll_action() {
+            let (backend, completions) =
+                (Arc::clone(&self.backend), self.backend.completions.clone());
+            match action {
+                Action::Certify(handle, request) => {
+                    backend.context.core.send(Event::Request(handle, request, completions))
+                }
+                Action::ReadDisk(batch, job, deadline) => drop(spawn_blocking(move || {
+                    let answer = backend.prove_blocking(&job, deadline);
+                    drop(completions.send(Completion::Proven(batch, job.request.shard, answer)));
+                })),
+                Action::Query(handle, query) => drop(tokio::spawn(async move {
+                    let result = backend.answer_query(query).await;
+                    let response = result
+                        .unwrap_or_else(|refusal| Response::Refused(ShardMask::EMPTY, refusal));
+                    drop(completions.send(Completion::Answered(handle, response)));
+                })),
+                Action::Close => {
+                    return Err(CloseReason::Io(io::Error::other(
+                        "the client does not read its responses",
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Drop for SessionDriver<'_> {
+    fn drop(&mut self) {
+        self.session
+            .list_handles()
+            .for_each(|handle| self.backend.context.core.send(Event::Cancel(handle)));
+    }
+}
+
+impl Connection {
+    async fn exchange_frames(
+        &mut self,
+        context: &Arc<NodeContext>,
+        credentials: Arc<Credentials>,
+    ) -> Result<(), CloseReason> {
+        let hello = timeout(HANDSHAKE_TIMEOUT, self.reader.read_frame()).await;
+        let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
+            return Ok(());
+        };
+        let credential = credentials
+            .authenticate(decode_hello(hello)?.credential)
+            .map_err(CloseReason::Refused)?;
+        self.reader.set_limit(REQUEST_BYTES_MAX);
+        let (sender, completions) = mpsc::unbounded_channel();
+        let mut driver = SessionDriver {
+            connection: self,
+            session: Session::new(
+                Instant::now(),
+                Arc::clone(&context.service),
+                sender.clone(),
+                credential,
+            ),
+            backend: Arc::new(NodeBackend::new(
+                Arc::clone(context),
+                sender,
+                credentials,
+                credential,
+            )),
+            completions,
+            is_blocked: false,
+        };
+        let mut timer = pin!(sleep(Duration::ZERO));
+        poll_fn(|context| driver.poll_session(timer.as_mut(), context)).await
+    }
+
     async fn refuse(&mut self, refusal: Refusal) -> io::Result<()> {
         let response = Response::Refused(ShardMask::EMPTY, refusal);
-        self.writer.queue_message(&ResponseFrame { id: ResponseFrame::CONNECTION_ID, response });
+        self.writer.queue_message(&ResponseFrame {
+            id: ResponseFrame::CONNECTION_ID,
+            response,
+            credit: None,
+        });
         self.writer.shutdown().await?;
         // Closing a socket with unread data sends a reset, which could discard the refusal.
         self.reader.discard_input().await
@@ -130,9 +258,10 @@ impl Connection {
 /// Reads the version first, because the rest of another version's hello may have any layout.
 fn decode_hello(frame: &[u8]) -> Result<Hello, CloseReason> {
     if let Some(version) = frame.first_chunk().map(|bytes| u16::from_le_bytes(*bytes))
-        && version != WIRE_VERSION
+        && !(WIRE_VERSION_MIN..=WIRE_VERSION).contains(&version)
     {
-        let reason = format!("wire_version is {version}; expected {WIRE_VERSION}");
+        let reason =
+            format!("wire_version is {version}; expected {WIRE_VERSION_MIN} to {WIRE_VERSION}");
         return Err(CloseReason::Refused(Refusal::Invalid(reason)));
     }
     Ok(decode(frame).map_err(FrameError::from)?)

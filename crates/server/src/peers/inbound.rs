@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 
 use super::{PeerDialer, Purpose};
 use crate::context::NodeContext;
-use crate::core_loop::Event;
+use crate::events::Event;
 use crate::listener::accept_connection;
 
 /// Far above the connections of four peers, including those that a failure left half open.

@@ -13,7 +13,7 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use super::{PeerDialer, Purpose};
-use crate::core_loop::{CoreHandle, Event};
+use crate::events::{CoreHandle, Event};
 
 /// Frames beyond this many queued bytes for one peer are dropped.
 const QUEUE_BYTES_MAX: usize = 64 << 20;

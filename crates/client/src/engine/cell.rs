@@ -1,0 +1,241 @@
+//! One cell's jobs on their way to a node: queued, sent within the node's credit, and retried.
+//!
+//! A job is never in two requests at once, so a client adds no load to a cell that is slow.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_verifier::VerifyError;
+use smallvec::SmallVec;
+
+use super::context::{Action, Context};
+use super::pool::Pool;
+use super::queue::JobQueue;
+use super::requests::{SentRequest, SentRequests};
+use super::tuning::{
+    BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX,
+    SILENCE_BACKOFF,
+};
+use crate::job::{Job, Work};
+use crate::{Error, Unavailable};
+
+pub(super) struct CellClient {
+    pub(super) pool: Pool,
+    pub(super) requests: SentRequests,
+    /// The cost of each class that may be unanswered, as the last response stated it.
+    pub(super) credits: PerClass<usize>,
+    /// Since when jobs have waited without a sign of progress from any node.
+    pub(super) waiting_since: Option<Instant>,
+    queues: PerClass<JobQueue>,
+    /// Failed jobs, with the time of their retry.
+    delayed: Vec<(Instant, Vec<Job>)>,
+    /// When the jobs are next checked for cancellation.
+    scan_at: Instant,
+}
+
+impl CellClient {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            pool: Pool::new(now),
+            requests: SentRequests::default(),
+            credits: PerClass([INITIAL_CREDIT; _]),
+            waiting_since: None,
+            queues: PerClass::default(),
+            delayed: Vec::new(),
+            scan_at: now,
+        }
+    }
+
+    /// Returns whether a new call of `class` may start. An unavailable cell delays only its own jobs.
+    pub(super) fn has_credit(&self, context: &mut Context, class: Class) -> bool {
+        self.queues[class].cost() + self.requests.usage[class].cost < self.credits[class]
+            || self
+                .waiting_since
+                .is_some_and(|since| context.has_reached(since + SILENCE_BACKOFF.initial))
+    }
+
+    pub(super) fn queue_job(&mut self, context: &mut Context, job: Job) {
+        self.waiting_since.get_or_insert(context.now);
+        match &mut self.queues[job.class] {
+            queue if queue.len() < QUEUED_JOBS_MAX => queue.push(job),
+            _ => context.fail_job(&job, Unavailable::NotSent(job.shard)),
+        }
+    }
+
+    /// Handles the timers that can free credit or queue jobs.
+    pub(super) fn handle_timers(&mut self, context: &mut Context) {
+        let now = context.now;
+        if now >= self.scan_at {
+            self.scan_at = now + SILENCE_BACKOFF.initial;
+            self.queues.0.iter_mut().for_each(|queue| queue.remove_finished(now));
+            self.requests
+                .abandon_requests(|request| request.jobs.iter().all(|job| now >= job.deadline));
+        }
+        let due: Vec<_> = self.delayed.extract_if(.., |(retry_at, _)| now >= *retry_at).collect();
+        due.into_iter().flat_map(|(_, jobs)| jobs).for_each(|job| self.queue_job(context, job));
+    }
+
+    pub(super) fn send_jobs(&mut self, context: &mut Context) {
+        loop {
+            Class::ALL.into_iter().for_each(|class| self.send_class(context, class));
+            let Some(node) = self.pool.find_silent_node(context) else { break };
+            self.close_connection(context, node, Unavailable::SilentNode(node).into());
+        }
+        self.pool.advance_connections(context);
+        self.delayed.iter().for_each(|(retry_at, _)| _ = context.has_reached(*retry_at));
+        if !self.requests.is_empty() || self.queues.0.iter().any(|queue| queue.len() > 0) {
+            context.has_reached(self.scan_at);
+        } else {
+            self.waiting_since = None;
+        }
+    }
+
+    fn send_class(&mut self, context: &mut Context, class: Class) {
+        let mut routes = SmallVec::<[(NodeId, ShardMask); 2]>::new();
+        for shard in self.queues[class].shards().iter() {
+            let Some(node) = self.pool.route_shard(context, shard) else { continue };
+            match routes.iter_mut().find(|(other, _)| *other == node) {
+                Some((_, shards)) => shards.insert(shard),
+                None => routes.push((node, shard.into())),
+            }
+        }
+        let usage = self.requests.usage[class];
+        if routes.is_empty()
+            || usage.last_sent_at.is_some_and(|at| {
+                usage.request_count >= 2 && !context.has_reached(at + BATCH_DELAY)
+            })
+        {
+            return;
+        }
+        for (node, shards) in routes {
+            while self.requests.usage[class].cost < self.credits[class]
+                && let Some(batch) = self.queues[class].take_batch(shards, context.now)
+            {
+                self.requests.send_batch(context, node, class, batch);
+                self.pool
+                    .find_connection(node)
+                    .expect("the pool has routed to it")
+                    .record_request(context.now);
+            }
+        }
+        self.pool.maintain_connections(context);
+    }
+
+    /// Closes the connection to `node`, and retries its requests.
+    pub(super) fn close_connection(&mut self, context: &mut Context, node: NodeId, error: Error) {
+        self.pool.close_connection(context, node);
+        self.retry_requests(context, node, &error);
+    }
+
+    pub(super) fn retry_requests(&mut self, context: &mut Context, node: NodeId, error: &Error) {
+        for request in self.requests.abandon_requests(|request| request.node == node) {
+            self.retry_jobs(context, request.jobs, error.clone(), Duration::ZERO);
+        }
+    }
+
+    pub(super) fn handle_refusal(
+        &mut self,
+        context: &mut Context,
+        request: SentRequest,
+        refusal: Refusal,
+    ) {
+        let mut error = Error::from_refusal(request.node, &refusal);
+        let is_repeated = request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
+        let mut delay_min = Duration::ZERO;
+        let must_leave = match (refusal, &request.pending) {
+            // An overload reaches all nodes alike, and moving costs a handshake.
+            (Refusal::Overloaded { retry_after_ms }, _) => {
+                delay_min =
+                    Duration::from_millis(retry_after_ms.into()).min(SILENCE_BACKOFF.initial);
+                is_repeated
+            }
+            (Refusal::ManifestOutdated(signed), Some(pending)) => {
+                let manifest =
+                    context.state.update_manifest(*signed).map_err(|cause| error = cause);
+                !manifest
+                    .is_ok_and(|manifest| manifest.version > pending.request().manifest_version)
+            }
+            // A node proves consistency only up to a head that it has certified itself.
+            (Refusal::Lagging, None) => {
+                let Job { shard, class, deadline, .. } = request.jobs[0];
+                self.queue_job(
+                    context,
+                    Job::new(shard, class, deadline, Work::for_unawaited_head(shard)),
+                );
+                is_repeated
+            }
+            _ => true,
+        };
+        if must_leave {
+            self.pool.record_refusal(context, request.node, request.list_shards());
+        }
+        self.retry_jobs(context, request.jobs, error, delay_min);
+    }
+
+    /// Handles a response from `node` for `jobs` that the verifier did not accept.
+    pub(super) fn handle_verify_error(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        mut jobs: Vec<Job>,
+        error: VerifyError,
+    ) {
+        match &error {
+            VerifyError::InvalidProof(reason) => {
+                tracing::warn!(%node, %reason, "a node sent an invalid proof");
+                self.close_connection(context, node, error.clone().into());
+            }
+            &VerifyError::EpochMismatch { shard, expected, actual } => {
+                context.actions.extend((actual > expected).then_some(Action::DiscoverManifest));
+                self.pool.record_refusal(context, node, shard.into());
+            }
+            VerifyError::Fork(evidence) => {
+                tracing::error!(%evidence, "certified heads conflict");
+                let shard = evidence.heads().smaller().shard;
+                jobs.extract_if(.., |job| job.shard == shard)
+                    .for_each(|job| context.fail_job(&job, error.clone()));
+                // Other shards of the response may be intact. If they are not, each retry finds a fork.
+                return jobs.into_iter().for_each(|job| self.queue_job(context, job));
+            }
+        }
+        self.retry_jobs(context, jobs, error.into(), Duration::ZERO);
+    }
+
+    /// Queues `jobs` again together after at least `delay_min`, or fails them if `error` is final.
+    pub(super) fn retry_jobs(
+        &mut self,
+        context: &mut Context,
+        mut jobs: Vec<Job>,
+        error: Error,
+        delay_min: Duration,
+    ) {
+        // One node's refusal is not proof, so these fail a job only on a second attempt.
+        let is_final = matches!(error, Error::Unauthorized(_) | Error::InvalidInput(_));
+        let error = Arc::new(error);
+        jobs.retain_mut(|job| {
+            // Only its caller can build a recorded request again under a newer manifest.
+            let is_outdated = matches!(&job.work, Work::Record(pending, _)
+                if pending.request().manifest_version < context.state.get_manifest().version);
+            if is_outdated || (is_final && job.failure_count > 0) {
+                context.fail_job(job, Error::clone(&error));
+            }
+            job.caller().record_failure(&error);
+            job.failure_count += 1;
+            job.is_awaited(context.now)
+        });
+        let Some(failure_count) = jobs.iter().map(|job| job.failure_count).min() else { return };
+        context.statistics.retry_count += 1;
+        context.statistics.hedge_count +=
+            u64::from(matches!(*error, Error::Unavailable(Unavailable::SilentNode(_))));
+        let backoff = failure_count
+            .checked_sub(2)
+            .map(|count| RETRY_BACKOFF.compute_delay(count, &mut context.rng));
+        match backoff.unwrap_or_default().max(delay_min) {
+            Duration::ZERO => jobs.into_iter().for_each(|job| self.queue_job(context, job)),
+            delay => self.delayed.push((context.now + delay, jobs)),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The clock, the randomness and the outputs that all parts of the engine share.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Waker;
+use std::time::Instant;
+
+use freshledger_protocol::NodeId;
+use rand::rngs::SmallRng;
+
+use crate::job::Job;
+use crate::state::ClientState;
+use crate::{Error, Statistics};
+
+/// An effect that an engine asks its runtime to carry out. A client has at most one connection to a node.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Action {
+    /// Open a TCP connection to the node at this address.
+    Connect(NodeId, String),
+    /// Run the TLS handshake on that connection, and queue the hello.
+    Handshake(NodeId),
+    /// Send a frame with this payload.
+    Send(NodeId, Vec<u8>),
+    /// Close the connection in any state, and report nothing more about it.
+    Close(NodeId),
+    /// Ask other nodes and the seeds for a newer manifest.
+    DiscoverManifest,
+}
+
+pub(super) struct Context {
+    pub(super) state: Arc<ClientState>,
+    pub(super) now: Instant,
+    pub(super) generate_seed: Box<dyn FnMut() -> [u8; 32] + Send>,
+    /// For delays and the choice of nodes, never for nonces.
+    pub(super) rng: SmallRng,
+    pub(super) actions: VecDeque<Action>,
+    /// Callers are woken together, so a call whose jobs finish together is woken once.
+    pub(super) wakers: Vec<Waker>,
+    /// The counts since the last flush.
+    pub(super) statistics: Statistics,
+    /// The earliest time that [`Self::has_reached`] has seen in the future during this flush.
+    pub(super) deadline: Option<Instant>,
+    pub(super) last_request_id: u64,
+}
+
+impl Context {
+    /// Returns whether `time` has come. If not, the engine is flushed again at `time`.
+    pub(super) fn has_reached(&mut self, time: Instant) -> bool {
+        if self.now < time {
+            self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+        }
+        self.now >= time
+    }
+
+    pub(super) fn generate_request_id(&mut self) -> u64 {
+        self.last_request_id += 1;
+        self.last_request_id
+    }
+
+    pub(super) fn fail_job(&mut self, job: &Job, error: impl Into<Error>) {
+        self.wakers.extend(job.caller().send_error(error.into()));
+    }
+}

@@ -1,0 +1,229 @@
+//! Takes certified responses through the verifier, and their results to the callers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshledger_merkle::Hash;
+use freshledger_protocol::NodeId;
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::CertifiedResponse;
+use freshledger_verifier::{
+    AnswerSequencer, CertifiedAnswer, InvalidProof, LinkId, PendingRequest, Sequenced,
+    VerifiedAnswer, VerifyError,
+};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+
+use super::cell::CellClient;
+use super::context::Context;
+use super::requests::SentRequest;
+use super::tuning::BACKGROUND_TIMEOUT;
+use crate::Unavailable;
+use crate::job::{Inbox, Job, Reply, ShardResults, Work};
+use crate::state::ClientState;
+
+/// A certified response. Its verification is the client's main cost, and may run on any thread.
+pub struct UnverifiedResponse {
+    pub(super) state: Arc<ClientState>,
+    pub(super) request: SentRequest,
+    pub(super) pending: Arc<PendingRequest>,
+    pub(super) response: CertifiedResponse,
+}
+
+/// The input of [`Engine::handle_verified`](super::Engine::handle_verified).
+pub struct VerifiedResponse {
+    request: SentRequest,
+    answers: Result<Vec<VerifiedAnswer>, VerifyError>,
+    recorded: Option<Box<CertifiedResponse>>,
+}
+
+impl UnverifiedResponse {
+    /// Checks the signatures and the proofs.
+    pub fn verify(self) -> VerifiedResponse {
+        let Self { state, request, pending, response } = self;
+        let first_job = &request.jobs[0];
+        let recorded =
+            matches!(first_job.work, Work::Record(..)).then(|| Box::new(response.clone()));
+        let signatures = &state.cells[state.get_cell_index(first_job.shard)].signatures;
+        let answers = pending.verify_response(response, signatures).and_then(|answers| {
+            // The verifier does not know which shards an earlier response has already answered.
+            let is_expected =
+                answers.iter().map(VerifiedAnswer::shard).eq(request.list_shards().iter());
+            if is_expected {
+                Ok(answers)
+            } else {
+                Err(InvalidProof::UnrequestedData(first_job.shard).into())
+            }
+        });
+        VerifiedResponse { request, answers, recorded }
+    }
+}
+
+/// The jobs that one shard's answer is for.
+struct Recipient {
+    node: NodeId,
+    sent_at: Instant,
+    jobs: SmallVec<[Job; 1]>,
+    /// The whole response, for a [`Work::Record`].
+    recorded: Option<Box<CertifiedResponse>>,
+}
+
+/// A job that fetches a proof for the sequencer.
+struct LinkJob {
+    id: LinkId,
+    inbox: Arc<Mutex<Inbox<Vec<Hash>>>>,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Deliveries {
+    sequencer: AnswerSequencer<Recipient>,
+    links: Vec<LinkJob>,
+}
+
+impl Deliveries {
+    pub(super) fn handle_verified(
+        &mut self,
+        context: &mut Context,
+        cells: &mut [CellClient],
+        response: VerifiedResponse,
+    ) {
+        let VerifiedResponse {
+            request: SentRequest { node, class, sent_at, jobs, .. },
+            answers,
+            mut recorded,
+        } = response;
+        let answers = context.state.trust.lock().tracker.record_fork(answers);
+        let answers = match answers {
+            Ok(answers) => answers,
+            Err(error) => {
+                return cells[context.state.get_cell_index(jobs[0].shard)]
+                    .handle_verify_error(context, node, jobs, error);
+            }
+        };
+        let mut jobs = jobs.into_iter().peekable();
+        for answer in answers {
+            let jobs =
+                std::iter::from_fn(|| jobs.next_if(|job| job.shard == answer.shard())).collect();
+            let recipient = Recipient { node, sent_at, jobs, recorded: recorded.take() };
+            self.sequencer.handle_answer(
+                &mut context.state.trust.lock().tracker,
+                recipient,
+                answer,
+            );
+            self.handle_outputs(context, cells, class);
+        }
+    }
+
+    /// Passes the links that have arrived or timed out to the sequencer.
+    pub(super) fn advance_links(&mut self, context: &mut Context, cells: &mut [CellClient]) {
+        while let Some(index) = self.links.iter().position(|link| {
+            !link.inbox.lock().results.is_empty() || context.has_reached(link.deadline)
+        }) {
+            let LinkJob { id, inbox, .. } = self.links.swap_remove(index);
+            let proof = inbox.lock().results.pop().and_then(|(_, result)| result.ok());
+            self.sequencer.handle_link(
+                &mut context.state.trust.lock().tracker,
+                id,
+                proof.as_deref(),
+            );
+            self.handle_outputs(context, cells, Class::Read);
+        }
+    }
+
+    /// Any link gets `link_class`.
+    fn handle_outputs(
+        &mut self,
+        context: &mut Context,
+        cells: &mut [CellClient],
+        link_class: Class,
+    ) {
+        while let Some(output) = self.sequencer.poll_output() {
+            let shard = match &output {
+                Sequenced::Delivered(recipient, _)
+                | Sequenced::Superseded(recipient)
+                | Sequenced::Failed(recipient, _) => recipient.jobs[0].shard,
+                Sequenced::NeedsLink(_, heads) => heads.smaller().shard,
+            };
+            let cell = &mut cells[context.state.get_cell_index(shard)];
+            match output {
+                Sequenced::Delivered(recipient, answer) => {
+                    cell.pool.record_answer(recipient.node, shard);
+                    deliver_answer(context, recipient, answer);
+                }
+                Sequenced::Superseded(Recipient { jobs, .. }) => {
+                    cell.retry_jobs(
+                        context,
+                        jobs.into_vec(),
+                        Unavailable::Superseded(shard).into(),
+                        Duration::ZERO,
+                    );
+                }
+                Sequenced::Failed(Recipient { node, jobs, .. }, error) => {
+                    cell.handle_verify_error(context, node, jobs.into_vec(), error)
+                }
+                Sequenced::NeedsLink(id, heads) => {
+                    let link = LinkJob {
+                        id,
+                        inbox: Arc::default(),
+                        deadline: context.now + BACKGROUND_TIMEOUT,
+                    };
+                    let work = Work::ProveConsistency(heads, Reply::new(&link.inbox));
+                    cell.queue_job(context, Job::new(shard, link_class, link.deadline, work));
+                    self.links.push(link);
+                }
+            }
+        }
+    }
+}
+
+fn deliver_answer(context: &mut Context, recipient: Recipient, answer: CertifiedAnswer) {
+    let Recipient { sent_at, jobs, mut recorded, .. } = recipient;
+    let head = answer.head().clone();
+    {
+        let certified_at = &mut context.state.trust.lock().certified_at[head.shard.index()];
+        *certified_at = Some(sent_at).max(*certified_at);
+    }
+    let mut results = answer.into_results();
+    for job in jobs.into_iter().rev() {
+        context.wakers.extend(match job.work {
+            Work::Certify(request, reply) => reply.send_result(ShardResults {
+                head: head.clone(),
+                reads: take_last(&mut results.reads, request.reads.len()),
+                writes: take_last(&mut results.writes, request.writes.len()),
+                leaves: std::mem::take(&mut results.leaves),
+            }),
+            Work::Record(_, reply) => {
+                recorded.take().and_then(|response| reply.send_result(*response))
+            }
+            Work::ProveConsistency(..) | Work::FetchLogRoot(..) => None,
+        });
+    }
+}
+
+fn take_last<T>(items: &mut Vec<T>, count: usize) -> Vec<T> {
+    if count == items.len() { std::mem::take(items) } else { items.split_off(items.len() - count) }
+}
+
+/// Verifies the response to a request for a consistency proof, and passes its result to the caller.
+pub(super) fn deliver_proof(
+    context: &mut Context,
+    job: &Job,
+    proof: Vec<Hash>,
+) -> Result<(), VerifyError> {
+    let waker = match &job.work {
+        Work::ProveConsistency(heads, reply) => {
+            let result = heads.verify_link(&proof);
+            context.state.trust.lock().tracker.record_fork(result)?;
+            reply.send_result(proof)
+        }
+        Work::FetchLogRoot(head, size, reply) => {
+            reply.send_result(head.verify_prefix(*size, &proof)?.0)
+        }
+        Work::Certify(..) | Work::Record(..) => {
+            return Err(InvalidProof::UnrequestedData(job.shard).into());
+        }
+    };
+    context.wakers.extend(waker);
+    Ok(())
+}

@@ -1,0 +1,88 @@
+//! Holds new calls until each cell that they need has credit, so that an overload delays whole calls.
+//!
+//! A call needs several cells and often two steps. If its jobs competed one by one, nearly every call
+//! would lose a part. `journal/overload.md` has the measurements.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use super::cell::CellClient;
+use super::context::Context;
+use super::tuning::QUEUED_JOBS_MAX;
+use crate::Unavailable;
+use crate::job::{Job, Step};
+use freshledger_protocol::ShardMask;
+
+struct WaitingCall {
+    jobs: Vec<Job>,
+    shards: ShardMask,
+    /// When half of the call's remaining time has passed.
+    late_at: Instant,
+}
+
+impl WaitingCall {
+    fn has_credit(&self, context: &mut Context, cells: &[CellClient]) -> bool {
+        cells.iter().enumerate().all(|(index, cell)| {
+            (context.state.cells[index].shards & self.shards).is_empty()
+                || cell.has_credit(context, self.jobs[0].class)
+        })
+    }
+}
+
+/// The waiting calls of one class.
+#[derive(Default)]
+pub(super) struct CallGate {
+    calls: VecDeque<WaitingCall>,
+    job_count: usize,
+}
+
+impl CallGate {
+    pub(super) fn admit_step(
+        &mut self,
+        context: &mut Context,
+        cells: &mut [CellClient],
+        step: Step,
+    ) {
+        let Step { jobs, is_first } = step;
+        let late_at = context.now + (jobs[0].deadline - context.now) / 2;
+        let call =
+            WaitingCall { shards: jobs.iter().map(|job| job.shard).collect(), jobs, late_at };
+        if !is_first || call.has_credit(context, cells) {
+            return start_jobs(context, cells, call.jobs);
+        }
+        self.job_count += call.jobs.len();
+        self.calls.push_back(call);
+        while self.job_count > QUEUED_JOBS_MAX && self.calls.len() > 1 {
+            self.remove_call(0)
+                .iter()
+                .for_each(|job| context.fail_job(job, Unavailable::NotSent(job.shard)));
+        }
+    }
+
+    /// Starts waiting calls in order. Once the oldest is late the overload is lasting, and the newest
+    /// go first, because the capacity would be wasted on calls that are about to time out.
+    pub(super) fn release_calls(&mut self, context: &mut Context, cells: &mut [CellClient]) {
+        while let Some(oldest) = self.calls.front() {
+            if !oldest.jobs[0].is_awaited(context.now) {
+                self.remove_call(0);
+                continue;
+            }
+            let index = if context.now >= oldest.late_at { self.calls.len() - 1 } else { 0 };
+            if !self.calls[index].has_credit(context, cells) {
+                return;
+            }
+            start_jobs(context, cells, self.remove_call(index));
+        }
+    }
+
+    fn remove_call(&mut self, index: usize) -> Vec<Job> {
+        let call = self.calls.remove(index).expect("the index is in range");
+        self.job_count -= call.jobs.len();
+        call.jobs
+    }
+}
+
+fn start_jobs(context: &mut Context, cells: &mut [CellClient], jobs: Vec<Job>) {
+    jobs.into_iter()
+        .for_each(|job| cells[context.state.get_cell_index(job.shard)].queue_job(context, job));
+}

@@ -1,0 +1,256 @@
+//! The client's connections, batching, credits, retries and failover, without I/O or a clock.
+//!
+//! Programs need this module only to run a client on something other than Tokio, as the simulator
+//! does. `docs/load-control.md` describes the design.
+
+mod cell;
+mod connector;
+mod context;
+mod delivery;
+mod gate;
+mod pool;
+mod queue;
+mod requests;
+mod tuning;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::task::Waker;
+use std::time::Instant;
+
+use freshledger_protocol::schedule::PerClass;
+use freshledger_protocol::wire::{Response, ResponseFrame};
+use freshledger_protocol::{NodeId, decode};
+use freshledger_verifier::InvalidProof;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use self::cell::CellClient;
+pub use self::context::Action;
+use self::context::Context;
+use self::delivery::{Deliveries, deliver_proof};
+pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
+use self::gate::CallGate;
+pub use crate::job::Step;
+pub use crate::runtime::Runtime;
+use crate::state::ClientState;
+use crate::{ConnectionFailure, Error, Statistics, Unavailable};
+
+/// The deterministic core of a client.
+///
+/// The runtime calls [`Self::handle_time`], passes a batch of inputs, calls [`Self::flush`] and
+/// carries out every [`Action`]. It does so again on the next input, or at [`Self::next_deadline`].
+pub struct Engine {
+    context: Context,
+    manifest_version: Option<u64>,
+    cells: Vec<CellClient>,
+    steps: Vec<Step>,
+    gates: PerClass<CallGate>,
+    deliveries: Deliveries,
+}
+
+impl Engine {
+    pub(crate) fn new(
+        state: Arc<ClientState>,
+        now: Instant,
+        mut generate_seed: Box<dyn FnMut() -> [u8; 32] + Send>,
+    ) -> Self {
+        Self {
+            manifest_version: None,
+            cells: state.cells.iter().map(|_| CellClient::new(now)).collect(),
+            steps: Vec::new(),
+            gates: PerClass::default(),
+            deliveries: Deliveries::default(),
+            context: Context {
+                state,
+                now,
+                rng: SmallRng::from_seed(generate_seed()),
+                generate_seed,
+                actions: VecDeque::new(),
+                wakers: Vec::new(),
+                statistics: Statistics::default(),
+                deadline: None,
+                last_request_id: ResponseFrame::CONNECTION_ID,
+            },
+        }
+    }
+
+    /// Advances the clock. `now` must not decrease.
+    pub fn handle_time(&mut self, now: Instant) {
+        self.context.now = now;
+    }
+
+    /// Takes an argument of [`Runtime::submit_step`].
+    pub fn handle_step(&mut self, step: Step) {
+        self.steps.push(step);
+    }
+
+    fn find_cell_index(&self, node: NodeId) -> Option<usize> {
+        self.cells.iter().position(|cell| cell.pool.find_member(node).is_some())
+    }
+
+    /// Completes an [`Action::Connect`].
+    pub fn handle_connected(&mut self, node: NodeId) {
+        let connectors = self.cells.iter_mut().filter_map(|cell| cell.pool.find_connector());
+        connectors.for_each(|connector| connector.handle_connected(node, self.context.now));
+    }
+
+    /// Completes an [`Action::Handshake`].
+    pub fn handle_handshake(&mut self, node: NodeId) {
+        let Some(index) = self.find_cell_index(node) else { return };
+        let (context, cell) = (&mut self.context, &mut self.cells[index]);
+        for replaced in cell.pool.add_connection(context, node) {
+            cell.close_connection(context, replaced, Unavailable::ReplacedNode(replaced).into());
+        }
+        *context.state.cells[index].connect_failure.lock() = None;
+    }
+
+    /// Notes what a call should report if it times out before `node` or another member is connected.
+    pub fn handle_slow_connect(
+        &mut self,
+        node: NodeId,
+        reason: impl ToString,
+    ) -> Option<ConnectionFailure> {
+        let index = self.find_cell_index(node)?;
+        let pool = &self.cells[index].pool;
+        let failure = ConnectionFailure::new(Some(node), &pool.find_member(node)?.address, reason);
+        *self.context.state.cells[index].connect_failure.lock() =
+            Some(failure.clone()).filter(|_| !pool.is_connected());
+        Some(failure)
+    }
+
+    /// Notes that the connection to `node` has failed, in any state.
+    pub fn handle_failure(&mut self, node: NodeId, reason: impl ToString) {
+        let Some((failure, index)) =
+            self.handle_slow_connect(node, reason).zip(self.find_cell_index(node))
+        else {
+            return;
+        };
+        let (context, cell) = (&mut self.context, &mut self.cells[index]);
+        if let Some(connector) = cell.pool.find_connector() {
+            connector.handle_failure(context, node);
+        }
+        cell.close_connection(context, node, Unavailable::LostConnection(failure).into());
+    }
+
+    /// Takes the `payload` of a frame from `node`. The runtime verifies any result, and passes the
+    /// results to [`Self::handle_verified`] in the order of their frames.
+    #[must_use]
+    pub fn handle_frame(&mut self, node: NodeId, payload: &[u8]) -> Option<UnverifiedResponse> {
+        let index = self.find_cell_index(node)?;
+        let (context, cell) = (&mut self.context, &mut self.cells[index]);
+        context.statistics.response_bytes += payload.len() as u64;
+        let frame = decode::<ResponseFrame>(payload)
+            .map_err(|error| {
+                cell.handle_verify_error(
+                    context,
+                    node,
+                    Vec::new(),
+                    InvalidProof::from(error).into(),
+                )
+            })
+            .ok()?;
+        let is_notice = matches!(frame.response, Response::Pending);
+        let unverified = handle_response(context, cell, node, frame);
+        if let Some(connection) = cell.pool.find_connection(node) {
+            connection.record_response(context.now, is_notice, cell.requests.has_request(node));
+        }
+        unverified
+    }
+
+    /// Takes the next verified result of [`Self::handle_frame`].
+    pub fn handle_verified(&mut self, response: VerifiedResponse) {
+        self.deliveries.handle_verified(&mut self.context, &mut self.cells, response);
+    }
+
+    /// Acts on the inputs since the previous call, and wakes the calls that have results.
+    pub fn flush(&mut self) {
+        self.context.deadline = None;
+        self.adopt_manifest();
+        let Self { context, cells, gates, .. } = self;
+        self.deliveries.advance_links(context, cells);
+        cells.iter_mut().for_each(|cell| cell.handle_timers(context));
+        gates.0.iter_mut().for_each(|gate| gate.release_calls(context, cells));
+        for step in self.steps.drain(..) {
+            gates[step.jobs[0].class].admit_step(context, cells, step);
+        }
+        cells.iter_mut().for_each(|cell| cell.send_jobs(context));
+        *context.state.statistics.lock() += std::mem::take(&mut context.statistics);
+        context.wakers.drain(..).for_each(Waker::wake);
+    }
+
+    fn adopt_manifest(&mut self) {
+        let context = &mut self.context;
+        if Some(context.state.manifest_version.load(Ordering::Relaxed)) <= self.manifest_version {
+            return;
+        }
+        let manifest = context.state.get_manifest();
+        self.manifest_version = Some(manifest.version);
+        for (client, cell) in self.cells.iter_mut().zip(&manifest.cells) {
+            for node in client.pool.replace_members(context, &cell.members) {
+                client.close_connection(context, node, Unavailable::ReplacedNode(node).into());
+            }
+        }
+    }
+
+    /// Returns the next effect of the last flush.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.context.actions.pop_front()
+    }
+
+    /// Returns when the next flush is due without any input.
+    pub fn next_deadline(&self) -> Option<Instant> {
+        self.context.deadline
+    }
+}
+
+fn handle_response(
+    context: &mut Context,
+    cell: &mut CellClient,
+    node: NodeId,
+    frame: ResponseFrame,
+) -> Option<UnverifiedResponse> {
+    let ResponseFrame { id, response, credit } = frame;
+    let watched_member = cell.pool.find_watched_member(node, id);
+    match (&response, watched_member) {
+        (Response::Refused(_, refusal), _)
+            if id == ResponseFrame::CONNECTION_ID || watched_member.is_some() =>
+        {
+            cell.close_connection(context, node, Error::from_connection_refusal(node, refusal));
+        }
+        (&Response::MemberState { is_down }, Some(member)) => {
+            cell.pool.record_member_state(context, member, is_down);
+            if is_down {
+                cell.retry_requests(context, member, &Unavailable::SilentNode(member).into());
+            }
+        }
+        _ => {}
+    }
+    let class = cell.requests.find_class(node, id)?;
+    cell.credits[class] = credit.map_or(cell.credits[class], |credit| credit.max(1) as usize);
+    cell.waiting_since = Some(context.now);
+    if matches!(response, Response::Pending) {
+        return None;
+    }
+    let mut request = cell.requests.take_answered(node, id, &response)?;
+    let result = match response {
+        Response::Refused(_, refusal) => {
+            cell.handle_refusal(context, request, refusal);
+            return None;
+        }
+        Response::Certified(response) if let Some(pending) = request.pending.take() => {
+            context.statistics.certificate_count += 1;
+            return Some(UnverifiedResponse {
+                state: Arc::clone(&context.state),
+                request,
+                pending,
+                response,
+            });
+        }
+        Response::ConsistencyProof(proof) => deliver_proof(context, &request.jobs[0], proof),
+        _ => Err(InvalidProof::UnrequestedData(request.jobs[0].shard).into()),
+    };
+    result.unwrap_or_else(|error| cell.handle_verify_error(context, node, request.jobs, error));
+    None
+}

@@ -1,0 +1,351 @@
+//! A cell's connections: one in use, and a spare in another zone whose node watches the first.
+//!
+//! All of a shard's requests go to one node at a time. Heads on one connection arrive in order and
+//! linked, whereas answers that cross between connections cost a further round trip.
+
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::schedule::SILENCE_MAX;
+use freshledger_protocol::wire::{Request, RequestFrame};
+use freshledger_protocol::{Member, NodeId, ShardId, ShardMask, encode};
+use rand::RngExt;
+use rand::seq::SliceRandom;
+
+use super::connector::Connector;
+use super::context::{Action, Context};
+use super::tuning::{
+    BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_LIFETIME,
+    MAINTENANCE_DELAY_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
+};
+
+const CONNECTION_COUNT_MAX: usize = 2;
+
+pub(super) struct Connection {
+    node: NodeId,
+    expires_at: Instant,
+    suspicion_delay: Duration,
+    silence_timeout: Duration,
+    /// Since when a frame is due, and whether the last one was a notice.
+    silence: Option<(Instant, bool)>,
+    /// Whether the spare's node reports this one as down.
+    is_down: bool,
+    refused_shards: ShardMask,
+    refused_at: Option<Instant>,
+    /// The id of this connection's `WatchMember` request, and that member.
+    watch: Option<(u64, NodeId)>,
+}
+
+impl Connection {
+    pub(super) fn record_request(&mut self, now: Instant) {
+        self.silence.get_or_insert((now, false));
+    }
+
+    pub(super) fn record_response(
+        &mut self,
+        now: Instant,
+        is_notice: bool,
+        has_unanswered_request: bool,
+    ) {
+        self.silence = has_unanswered_request.then_some((now, is_notice));
+    }
+
+    /// The higher, the sooner the connection is replaced.
+    fn rank_defects(&self, now: Instant) -> (bool, bool, bool) {
+        (self.is_down, self.refused_at.is_some(), now >= self.expires_at)
+    }
+}
+
+pub(super) struct Pool {
+    /// The members that the client may use. New connections try them in this order.
+    members: Vec<Member>,
+    /// In order of preference.
+    connections: Vec<Connection>,
+    /// With the last time at which it was needed.
+    connector: Option<(Connector, Instant)>,
+    /// The earliest start of a connector, which grows with the connections since the last quiet period.
+    connect_at: Instant,
+    recent_connection_count: u32,
+    maintain_at: Instant,
+    /// Connections that were closed for their silence since the last answer.
+    silent_connection_count: u32,
+}
+
+impl Pool {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            members: Vec::new(),
+            connections: Vec::new(),
+            connector: None,
+            connect_at: now,
+            recent_connection_count: 0,
+            maintain_at: now,
+            silent_connection_count: 0,
+        }
+    }
+
+    /// Adopts the cell's `members`, and returns the connected nodes that are not among them.
+    pub(super) fn replace_members(
+        &mut self,
+        context: &mut Context,
+        members: &[Member],
+    ) -> Vec<NodeId> {
+        let fixed =
+            members.iter().find(|member| Some(member.id) == context.state.fixed_coordinator);
+        self.members = fixed.map_or(members, std::slice::from_ref).to_vec();
+        self.members.shuffle(&mut context.rng);
+        self.stop_connector(context);
+        let nodes = self.connections.iter().map(|connection| connection.node);
+        nodes.filter(|node| self.find_member(*node).is_none()).collect()
+    }
+
+    pub(super) fn find_member(&self, node: NodeId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == node)
+    }
+
+    pub(super) fn find_connection(&mut self, node: NodeId) -> Option<&mut Connection> {
+        self.connections.iter_mut().find(|connection| connection.node == node)
+    }
+
+    pub(super) fn find_connector(&mut self) -> Option<&mut Connector> {
+        self.connector.as_mut().map(|(connector, _)| connector)
+    }
+
+    pub(super) fn is_connected(&self) -> bool {
+        !self.connections.is_empty()
+    }
+
+    /// Adds the connection whose handshake has finished, and returns the nodes whose connections it replaces.
+    pub(super) fn add_connection(&mut self, context: &mut Context, node: NodeId) -> Vec<NodeId> {
+        let now = context.now;
+        let Some(connect_time) =
+            self.find_connector().and_then(|connector| connector.take_connection(node, now))
+        else {
+            return Vec::new();
+        };
+        self.stop_connector(context);
+        let kept_node = self.find_best_node(now);
+        let replaced = self
+            .connections
+            .iter()
+            .map(|connection| connection.node)
+            .filter(|node| Some(*node) != kept_node)
+            .collect();
+        let extra_delay = CONNECT_TIME_FACTOR * connect_time.min(CONNECT_BACKOFF.maximum);
+        self.connections.push(Connection {
+            node,
+            expires_at: now + CONNECTION_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5)),
+            suspicion_delay: SUSPICION_DELAY + extra_delay,
+            silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
+            silence: None,
+            is_down: false,
+            refused_shards: ShardMask::EMPTY,
+            refused_at: None,
+            watch: None,
+        });
+        self.members.sort_by_key(|member| member.id == node);
+        if now >= self.connect_at + MAINTENANCE_DELAY_MAX {
+            self.recent_connection_count = 0;
+        }
+        // The first connection, its spare and one replacement need no delay.
+        let doubling_count = self.recent_connection_count.checked_sub(CONNECTION_COUNT_MAX as u32);
+        self.connect_at = now
+            + doubling_count.map_or(Duration::ZERO, |count| {
+                CONNECT_BACKOFF.compute_delay(count, &mut context.rng)
+            });
+        self.recent_connection_count += 1;
+        self.postpone_maintenance(context);
+        context.statistics.connection_count += 1;
+        replaced
+    }
+
+    /// Returns the node whose connection stays when another one opens: the newest of the best.
+    fn find_best_node(&self, now: Instant) -> Option<NodeId> {
+        let connections = self.connections.iter().rev().filter(|connection| !connection.is_down);
+        connections
+            .min_by_key(|connection| connection.rank_defects(now))
+            .map(|connection| connection.node)
+    }
+
+    /// Returns whether `node` had a connection.
+    pub(super) fn close_connection(&mut self, context: &mut Context, node: NodeId) -> bool {
+        let was_connected =
+            self.connections.extract_if(.., |connection| connection.node == node).count() > 0;
+        if was_connected {
+            context.actions.push_back(Action::Close(node));
+            // A running connector does not have `node` among its candidates.
+            self.stop_connector(context);
+            self.postpone_maintenance(context);
+        }
+        was_connected
+    }
+
+    /// A fault reaches all clients at once, and their handshakes must not.
+    fn postpone_maintenance(&mut self, context: &mut Context) {
+        self.maintain_at =
+            context.now + MAINTENANCE_DELAY_MAX.mul_f64(context.rng.random_range(0.2..1.0));
+    }
+
+    /// Returns the member that request `id` to `node` watches.
+    pub(super) fn find_watched_member(&mut self, node: NodeId, id: u64) -> Option<NodeId> {
+        self.find_connection(node)?
+            .watch
+            .filter(|(watch_id, _)| *watch_id == id)
+            .map(|(_, member)| member)
+    }
+
+    pub(super) fn record_member_state(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        is_down: bool,
+    ) {
+        if let Some(connection) = self.find_connection(node) {
+            connection.is_down = is_down;
+            connection.silence.take_if(|_| is_down);
+        }
+        self.postpone_maintenance(context);
+    }
+
+    /// Makes the other connection the preferred one, at least for `shards`.
+    pub(super) fn record_refusal(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        shards: ShardMask,
+    ) {
+        let Some(connection) = self.find_connection(node) else { return };
+        connection.refused_shards = connection.refused_shards | shards;
+        if connection.refused_at.replace(context.now).is_none() {
+            self.postpone_maintenance(context);
+        }
+    }
+
+    pub(super) fn record_answer(&mut self, node: NodeId, shard: ShardId) {
+        self.silent_connection_count = 0;
+        if let Some(connection) = self.find_connection(node) {
+            connection.refused_shards.remove(shard);
+            connection.refused_at.take_if(|_| connection.refused_shards.is_empty());
+        }
+    }
+
+    /// Returns the node for the requests of `shard`, or `None` to wait for a new connection.
+    pub(super) fn route_shard(&mut self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
+        let rank_connection = |connection: &Connection| {
+            (
+                connection.is_down,
+                connection.refused_at.filter(|_| connection.refused_shards.contains(shard)),
+            )
+        };
+        let ranked = self
+            .connections
+            .iter()
+            .map(|connection| (rank_connection(connection), connection.node));
+        let best = ranked.min_by_key(|(rank, _)| *rank);
+        if let Some(((false, None), node)) = best {
+            return Some(node);
+        }
+        self.request_connection(context);
+        let may_connect_soon = self
+            .find_connector()
+            .is_some_and(|connector| !context.has_reached(connector.started_at + SUSPICION_DELAY));
+        best.filter(|_| !may_connect_soon).map(|(_, node)| node)
+    }
+
+    /// Opens a missing spare or replaces a defective connection, once that is due. Only a client in use calls it.
+    pub(super) fn maintain_connections(&mut self, context: &mut Context) {
+        let has_defect =
+            |connection: &Connection| connection.rank_defects(context.now) != Default::default();
+        if context.now >= self.maintain_at
+            && self.connector.is_none()
+            && (self.connections.len() < CONNECTION_COUNT_MAX
+                || self.connections.iter().any(has_defect))
+        {
+            self.request_connection(context);
+        }
+    }
+
+    fn request_connection(&mut self, context: &mut Context) {
+        if let Some((_, needed_at)) = &mut self.connector {
+            return *needed_at = context.now;
+        }
+        if self.connections.len() == self.members.len() || !context.has_reached(self.connect_at) {
+            return;
+        }
+        let is_connected = |member: &Member| {
+            self.connections.iter().any(|connection| connection.node == member.id)
+        };
+        let mut candidates: Vec<_> =
+            self.members.iter().filter(|member| !is_connected(member)).cloned().collect();
+        let kept_zone = self
+            .find_best_node(context.now)
+            .and_then(|node| self.find_member(node))
+            .map(|member| &member.zone);
+        candidates.sort_by_key(|member| Some(&member.zone) == kept_zone);
+        self.connector = Some((Connector::new(candidates, context.now), context.now));
+    }
+
+    fn stop_connector(&mut self, context: &mut Context) {
+        if let Some((connector, _)) = self.connector.take() {
+            connector.close_attempts(context);
+        }
+    }
+
+    /// Returns a node that has been silent for so long that its connection must be closed.
+    pub(super) fn find_silent_node(&mut self, context: &mut Context) -> Option<NodeId> {
+        for index in 0..self.connections.len() {
+            let Connection {
+                node,
+                silence: Some((since, has_notice)),
+                suspicion_delay,
+                silence_timeout,
+                ..
+            } = self.connections[index]
+            else {
+                continue;
+            };
+            let has_alternative =
+                self.connections.iter().any(|other| other.node != node && !other.is_down);
+            let promised_delay = if has_notice { SILENCE_MAX } else { Duration::ZERO };
+            if !has_alternative && context.has_reached(since + promised_delay + suspicion_delay) {
+                self.request_connection(context);
+            }
+            let doubling_count =
+                if has_alternative { self.silent_connection_count } else { u32::MAX };
+            let timeout = silence_timeout
+                .saturating_mul(2u32.saturating_pow(doubling_count))
+                .min(SILENCE_BACKOFF.maximum);
+            if context.has_reached(since + timeout) {
+                self.silent_connection_count += 1;
+                return Some(node);
+            }
+        }
+        None
+    }
+
+    pub(super) fn advance_connections(&mut self, context: &mut Context) {
+        if let Some((connector, needed_at)) = &mut self.connector {
+            connector.advance_attempts(context);
+            // A connected member would point to a newer manifest itself.
+            if std::mem::take(&mut connector.has_exhausted_candidates)
+                && self.connections.is_empty()
+            {
+                context.actions.push_back(Action::DiscoverManifest);
+            }
+            if context.now >= *needed_at + BACKGROUND_TIMEOUT {
+                self.stop_connector(context);
+                self.postpone_maintenance(context);
+            }
+        }
+        self.connections.sort_by_key(|connection| connection.refused_at.is_some());
+        if let [first, spare] = &mut self.connections[..]
+            && spare.watch.is_none_or(|(_, member)| member != first.node)
+        {
+            let id = context.generate_request_id();
+            spare.watch = Some((id, first.node));
+            context.actions.push_back(Action::Send(
+                spare.node,
+                encode(&RequestFrame::new(id, Request::WatchMember(first.node))),
+            ));
+        }
+    }
+}

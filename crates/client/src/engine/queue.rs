@@ -1,0 +1,116 @@
+//! Jobs of one class that wait to be sent, and their packing into requests within the protocol's limits.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Instant;
+
+use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX};
+use freshledger_protocol::schedule::LIST_ENTRY_COST;
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{ShardId, ShardMask};
+
+use super::tuning::BATCH_COST_MAX;
+use crate::job::{Job, Work};
+
+const _: () = assert!(BATCH_COST_MAX <= SHARD_LIST_ENTRIES_MAX * LIST_ENTRY_COST);
+
+#[derive(Default)]
+pub(super) struct JobQueue {
+    /// Oldest first, so that a call's jobs leave together.
+    jobs: VecDeque<Job>,
+    /// Includes every shard with a job.
+    shards: ShardMask,
+    cost: usize,
+}
+
+/// The jobs of one request.
+#[derive(Default)]
+pub(super) struct Batch {
+    /// Sorted by shard, and within one in the order of their reads and writes.
+    pub(super) jobs: Vec<Job>,
+    pub(super) shards: BTreeMap<ShardId, ShardRequest>,
+    cost: usize,
+}
+
+impl JobQueue {
+    pub(super) fn len(&self) -> usize {
+        self.jobs.len()
+    }
+
+    pub(super) fn shards(&self) -> ShardMask {
+        self.shards
+    }
+
+    pub(super) fn cost(&self) -> usize {
+        self.cost
+    }
+
+    pub(super) fn push(&mut self, job: Job) {
+        self.shards.insert(job.shard);
+        self.cost += job.cost;
+        self.jobs.push_back(job);
+    }
+
+    /// Drops the jobs that were canceled or have expired.
+    pub(super) fn remove_finished(&mut self, now: Instant) {
+        let jobs = std::mem::take(self).jobs.into_iter();
+        jobs.filter(|job| job.is_awaited(now)).for_each(|job| self.push(job));
+    }
+
+    /// Removes as many jobs on `shards` as fit in one request, and marks them as sent.
+    pub(super) fn take_batch(&mut self, shards: ShardMask, now: Instant) -> Option<Batch> {
+        let (mut batch, mut skipped) = (Batch::default(), Vec::new());
+        while let Some(job) =
+            self.jobs.pop_front_if(|job| !shards.contains(job.shard) || batch.has_capacity(job))
+        {
+            if !shards.contains(job.shard) {
+                skipped.push(job);
+                continue;
+            }
+            self.cost -= job.cost;
+            if job.begin_send(now) {
+                batch.add_job(job);
+            }
+        }
+        if self.jobs.is_empty() {
+            self.shards = skipped.iter().map(|job| job.shard).collect();
+        }
+        skipped.into_iter().rev().for_each(|job| self.jobs.push_front(job));
+        batch.jobs.sort_by_key(|job| job.shard);
+        (!batch.jobs.is_empty()).then_some(batch)
+    }
+}
+
+/// Returns the request of `job` if it can share one with other jobs. The leaves of several shards
+/// together could exceed the limit on a response.
+fn find_shareable_request(job: &Job) -> Option<&ShardRequest> {
+    match &job.work {
+        Work::Certify(request, _) if request.leaf_read.is_none() => Some(request),
+        _ => None,
+    }
+}
+
+impl Batch {
+    fn has_capacity(&self, job: &Job) -> bool {
+        let Some(first) = self.jobs.first() else { return true };
+        let Some(request) = find_shareable_request(first).and(find_shareable_request(job)) else {
+            return false;
+        };
+        self.cost + job.cost <= BATCH_COST_MAX
+            && self.shards.get(&job.shard).is_none_or(|merged| {
+                merged.reads.len() + request.reads.len() <= SHARD_READS_MAX
+                    && merged.writes.len() + request.writes.len() <= SHARD_WRITES_MAX
+            })
+    }
+
+    fn add_job(&mut self, job: Job) {
+        if let Work::Certify(request, _) = &job.work {
+            let merged =
+                self.shards.entry(job.shard).or_insert_with(|| ShardRequest::new(job.shard, 0));
+            merged.reads.extend_from_slice(&request.reads);
+            merged.writes.extend_from_slice(&request.writes);
+            merged.leaf_read = request.leaf_read;
+        }
+        self.cost += job.cost;
+        self.jobs.push(job);
+    }
+}

@@ -1,0 +1,152 @@
+//! A cell's unanswered requests, and the credit that they use.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Instant;
+
+use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
+use freshledger_protocol::wire::{RequestFrame, Response, encode_certified_frame};
+use freshledger_protocol::{NodeId, Nonce, ShardMask, encode};
+use freshledger_verifier::PendingRequest;
+
+use super::context::{Action, Context};
+use super::queue::Batch;
+use crate::job::{Job, Work};
+
+/// One request, or the part of one that a response names.
+pub(super) struct SentRequest {
+    pub(super) node: NodeId,
+    pub(super) class: Class,
+    /// `None` for a consistency proof.
+    pub(super) pending: Option<Arc<PendingRequest>>,
+    /// Not empty, and sorted by shard.
+    pub(super) jobs: Vec<Job>,
+    pub(super) sent_at: Instant,
+}
+
+impl SentRequest {
+    pub(super) fn list_shards(&self) -> ShardMask {
+        self.jobs.iter().map(|job| job.shard).collect()
+    }
+}
+
+fn sum_costs(jobs: &[Job]) -> usize {
+    jobs.iter().map(|job| job.cost).sum()
+}
+
+/// The unanswered requests of one class.
+#[derive(Default, Clone, Copy)]
+pub(super) struct Usage {
+    pub(super) request_count: usize,
+    pub(super) cost: usize,
+    pub(super) last_sent_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub(super) struct SentRequests {
+    requests: BTreeMap<(NodeId, u64), SentRequest>,
+    pub(super) usage: PerClass<Usage>,
+}
+
+impl SentRequests {
+    pub(super) fn is_empty(&self) -> bool {
+        self.requests.is_empty()
+    }
+
+    pub(super) fn has_request(&self, node: NodeId) -> bool {
+        self.requests.range((node, 0)..=(node, u64::MAX)).next().is_some()
+    }
+
+    pub(super) fn find_class(&self, node: NodeId, id: u64) -> Option<Class> {
+        self.requests.get(&(node, id)).map(|request| request.class)
+    }
+
+    pub(super) fn send_batch(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        class: Class,
+        batch: Batch,
+    ) {
+        let Batch { jobs, shards, .. } = batch;
+        let timeout = jobs.iter().map(|job| job.deadline - context.now).max().unwrap_or_default();
+        let timeout_ms = timeout.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
+        let (id, schedule) = (context.generate_request_id(), Schedule { class, timeout_ms });
+        let encode_frame =
+            |request| encode(&RequestFrame { id, request, schedule: Some(schedule) });
+        let encode_certified = |pending: Arc<PendingRequest>| {
+            (encode_certified_frame(id, pending.request(), schedule), Some(pending))
+        };
+        let (payload, pending) = match &jobs[0].work {
+            Work::ProveConsistency(heads, _) => (encode_frame(heads.to_request()), None),
+            Work::FetchLogRoot(head, size, _) => {
+                (encode_frame(head.to_prefix_request(*size)), None)
+            }
+            Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
+            Work::Certify(..) => {
+                // The batch is closed, so the nonce is created after all of its calls began.
+                let nonce = Nonce((context.generate_seed)());
+                let shards = shards.into_values().collect();
+                let pending = context.state.trust.lock().tracker.begin_request(
+                    nonce,
+                    class == Class::Bulk,
+                    shards,
+                );
+                encode_certified(Arc::new(pending))
+            }
+        };
+        context.statistics.request_count += u64::from(pending.is_some());
+        context.actions.push_back(Action::Send(node, payload));
+        let usage = &mut self.usage[class];
+        usage.request_count += 1;
+        usage.cost += REQUEST_COST + sum_costs(&jobs);
+        usage.last_sent_at = Some(context.now);
+        self.requests
+            .insert((node, id), SentRequest { node, class, pending, jobs, sent_at: context.now });
+    }
+
+    /// Removes the shards of request `id` that `response` names, or all if it names none of them.
+    pub(super) fn take_answered(
+        &mut self,
+        node: NodeId,
+        id: u64,
+        response: &Response,
+    ) -> Option<SentRequest> {
+        let request = self.requests.get_mut(&(node, id))?;
+        let unanswered = request.list_shards();
+        let named = match response {
+            Response::Certified(response) => {
+                let shards = response.answers.iter().map(|answer| answer.head.shard);
+                shards.filter(|shard| unanswered.contains(*shard)).collect()
+            }
+            Response::Refused(shards, _) => *shards & unanswered,
+            _ => unanswered,
+        };
+        if named.is_empty() || named == unanswered {
+            return self
+                .requests
+                .remove(&(node, id))
+                .inspect(|request| self.release_usage(request));
+        }
+        let jobs: Vec<_> = request.jobs.extract_if(.., |job| named.contains(job.shard)).collect();
+        self.usage[request.class].cost -= sum_costs(&jobs);
+        Some(SentRequest { jobs, pending: request.pending.clone(), ..*request })
+    }
+
+    /// Removes the requests that satisfy `predicate`. Later responses to them are ignored.
+    pub(super) fn abandon_requests(
+        &mut self,
+        predicate: impl Fn(&SentRequest) -> bool,
+    ) -> Vec<SentRequest> {
+        let abandoned = self.requests.extract_if(.., |_, request| predicate(request));
+        let abandoned: Vec<_> = abandoned.map(|(_, request)| request).collect();
+        abandoned.iter().for_each(|request| self.release_usage(request));
+        abandoned
+    }
+
+    fn release_usage(&mut self, request: &SentRequest) {
+        let usage = &mut self.usage[request.class];
+        usage.request_count -= 1;
+        usage.cost -= REQUEST_COST + sum_costs(&request.jobs);
+    }
+}

@@ -1,0 +1,54 @@
+//! Every constant of a client's load control and failover. None affects safety.
+//!
+//! `journal/load-control.md` and `journal/failover.md` have the measurements.
+
+use std::time::Duration;
+
+use freshledger_protocol::limits::REQUEST_BYTES_MAX;
+use freshledger_protocol::schedule::SILENCE_MAX;
+
+use crate::backoff::Backoff;
+
+/// The cost of one request. More goes into further ones, so that the node proves one while the client
+/// verifies another. A restore with 512 checks fits.
+pub(super) const BATCH_COST_MAX: usize = 1_152 << 10;
+/// The credit of each class until a node states one.
+pub(super) const INITIAL_CREDIT: usize = 4 * BATCH_COST_MAX;
+/// While two requests of a class are unanswered, calls accumulate this long to share the next one.
+pub(super) const BATCH_DELAY: Duration = Duration::from_millis(2);
+/// The jobs that may wait for credit, and those that may wait for each cell.
+pub(super) const QUEUED_JOBS_MAX: usize = 262_144;
+
+/// The first retry is immediate. This delays the later ones.
+pub(super) const RETRY_BACKOFF: Backoff = Backoff::from_millis(2, 200);
+/// Retries on a node that asks for a later attempt, before the job moves to another node.
+pub(super) const SAME_NODE_RETRIES_MAX: u32 = 5;
+
+/// A node that has sent nothing for this long after a request may have failed. The client then opens
+/// its spare connection at once, whose node knows.
+pub(super) const SUSPICION_DELAY: Duration = Duration::from_millis(100);
+/// After this silence the client closes the connection. It doubles until a request is answered.
+pub(super) const SILENCE_BACKOFF: Backoff = Backoff::from_millis(1_000, 8_000);
+/// A wait for a node grows by this multiple of its connect time, which measures its distance and load.
+pub(super) const CONNECT_TIME_FACTOR: u32 = 6;
+
+/// The time until further members get a TCP connect, and between a cell's replaced connections.
+pub(super) const CONNECT_BACKOFF: Backoff = Backoff::from_millis(150, 600);
+/// A preferred member may take this long to connect, whatever a nearer one takes.
+pub(super) const ZONE_ROUND_TRIP: Duration = Duration::from_millis(3);
+/// A paused process still completes TCP connects, so a late handshake is followed by another.
+pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
+
+/// A client in use opens or replaces its spare connection at a random time up to this long after a change.
+pub(super) const MAINTENANCE_DELAY_MAX: Duration = Duration::from_secs(5);
+/// A connection of about this age is replaced, so that clients spread again over nodes that have returned.
+pub(super) const CONNECTION_LIFETIME: Duration = Duration::from_secs(600);
+/// The limit on work that no caller's timeout bounds: a link between heads, and a connection attempt.
+pub(super) const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
+
+const _: () = {
+    // A write costs twice its bytes.
+    assert!(BATCH_COST_MAX / 2 < REQUEST_BYTES_MAX);
+    // A notice that TCP must send again, after 200 ms, still arrives in time.
+    assert!(SILENCE_BACKOFF.initial.as_millis() > SILENCE_MAX.as_millis() + 200);
+};

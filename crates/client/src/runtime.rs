@@ -1,0 +1,21 @@
+//! What a client's calls need from their environment.
+
+use std::time::Instant;
+
+use futures_util::future::BoxFuture;
+
+use crate::job::Step;
+
+/// The clock, the randomness and the engine of a [`Client`](crate::Client).
+///
+/// [`Client::open`](crate::Client::open) uses Tokio. A simulator supplies its own.
+pub trait Runtime: Send + Sync {
+    /// Returns the monotonic time.
+    fn get_time(&self) -> Instant;
+    /// Returns a future that ends at `deadline`.
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
+    /// Returns 32 unpredictable bytes. Freshness rests on them.
+    fn generate_seed(&self) -> [u8; 32];
+    /// Passes `step` to [`Engine::handle_step`](crate::engine::Engine::handle_step), in order.
+    fn submit_step(&self, step: Step);
+}

@@ -1,0 +1,134 @@
+//! The state that a client's calls, its engine and its background tasks share.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use freshledger_protocol::{
+    CredentialRole, NodeId, ShardId, ShardMask, SignedCredential, SignedManifest,
+};
+use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TrustedManifest};
+use parking_lot::Mutex;
+
+use crate::{ConnectionFailure, Error, Statistics, Unavailable};
+
+/// The inputs of a client that uses no files.
+#[derive(Debug, Clone)]
+pub struct ClientParts {
+    /// The client's credential.
+    pub credential: SignedCredential,
+    /// A manifest of any age, and the heads that every answer must extend. There may be no heads.
+    pub heads: SavedHeads,
+    /// See [`ClientConfig::seeds`](crate::ClientConfig::seeds).
+    pub seeds: Vec<String>,
+}
+
+pub(crate) struct ClientState {
+    pub(crate) shard_count: u8,
+    pub(crate) window: u64,
+    pub(crate) credential: SignedCredential,
+    pub(crate) seeds: Vec<String>,
+    /// The only coordinator to use in its cell.
+    pub(crate) fixed_coordinator: Option<NodeId>,
+    pub(crate) cells: Vec<CellState>,
+    /// The index in `cells` of each shard.
+    cell_indexes: Vec<u8>,
+    pub(crate) trust: Mutex<Trust>,
+    /// The version of the tracker's manifest, readable without the lock.
+    pub(crate) manifest_version: AtomicU64,
+    pub(crate) statistics: Mutex<Statistics>,
+    /// `None` if the root key did not sign the credential. Only writers pay for that check.
+    role: OnceLock<Option<CredentialRole>>,
+}
+
+pub(crate) struct CellState {
+    pub(crate) shards: ShardMask,
+    pub(crate) signatures: SignatureCache,
+    /// Why the cell has no connection, while it has none.
+    pub(crate) connect_failure: Mutex<Option<ConnectionFailure>>,
+}
+
+/// What the client has verified.
+pub(crate) struct Trust {
+    pub(crate) tracker: HeadTracker,
+    /// For each shard, when this process sent the nonce of the newest head.
+    pub(crate) certified_at: Vec<Option<Instant>>,
+}
+
+impl ClientState {
+    pub(crate) fn new(parts: ClientParts, fixed_coordinator: Option<NodeId>) -> Self {
+        let manifest = parts.heads.manifest();
+        let cells = manifest.cells.iter().map(|cell| CellState {
+            shards: cell.shards,
+            signatures: SignatureCache::default(),
+            connect_failure: Mutex::new(None),
+        });
+        let find_cell = |shard| {
+            manifest.find_shard_cell(shard).expect("a valid manifest assigns every shard") as u8
+        };
+        let trust = Trust {
+            tracker: HeadTracker::from_saved(&parts.heads),
+            certified_at: vec![None; manifest.shard_count.into()],
+        };
+        Self {
+            shard_count: manifest.shard_count,
+            window: manifest.window,
+            credential: parts.credential,
+            seeds: parts.seeds,
+            fixed_coordinator,
+            cells: cells.collect(),
+            cell_indexes: manifest.shards().iter().map(find_cell).collect(),
+            trust: Mutex::new(trust),
+            manifest_version: AtomicU64::new(manifest.version),
+            statistics: Mutex::default(),
+            role: OnceLock::new(),
+        }
+    }
+
+    pub(crate) fn get_cell_index(&self, shard: ShardId) -> usize {
+        self.cell_indexes[shard.index()].into()
+    }
+
+    pub(crate) fn describe_timeout(&self, shard: ShardId, was_sent: bool) -> Error {
+        Error::Unavailable(match &*self.cells[self.get_cell_index(shard)].connect_failure.lock() {
+            Some(failure) => Unavailable::NoConnection(shard, failure.clone()),
+            None if was_sent => Unavailable::Timeout(shard),
+            None => Unavailable::NotSent(shard),
+        })
+    }
+
+    pub(crate) fn get_manifest(&self) -> TrustedManifest {
+        self.trust.lock().tracker.manifest().clone()
+    }
+
+    /// Verifies a manifest from a node, and adopts it if it is newer.
+    pub(crate) fn update_manifest(&self, signed: SignedManifest) -> Result<TrustedManifest, Error> {
+        let current = self.get_manifest();
+        if *current.signed() == signed {
+            return Ok(current);
+        }
+        let manifest = TrustedManifest::open(current.root_key(), signed)
+            .map_err(|error| Error::InvalidProof(error.into()))?;
+        let assignment = manifest.cells.iter().map(|cell| cell.shards);
+        if !assignment.eq(self.cells.iter().map(|cell| cell.shards)) {
+            return Err(Unavailable::MovedShards { manifest_version: manifest.version }.into());
+        }
+        if self.trust.lock().tracker.update_manifest(manifest.clone()) {
+            self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
+        }
+        Ok(manifest)
+    }
+
+    /// Checks the credential locally. A node's refusal would leave a write's outcome unknown.
+    pub(crate) fn check_role(&self, required: CredentialRole) -> Result<(), Error> {
+        let role = self.role.get_or_init(|| {
+            let credential = self.credential.verify(self.get_manifest().root_key());
+            credential.ok().map(|credential| credential.role)
+        });
+        Err(Error::Unauthorized(match *role {
+            Some(role) if role >= required => return Ok(()),
+            Some(role) => format!("its role is {role}; this call needs {required}"),
+            None => "the cluster's root key did not sign it".to_owned(),
+        }))
+    }
+}

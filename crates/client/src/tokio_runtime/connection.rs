@@ -1,0 +1,89 @@
+//! One authenticated connection to a node.
+
+use std::io;
+use std::pin::pin;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
+use freshledger_protocol::wire::Hello;
+use freshledger_transport::{
+    FrameError, FrameReader, FrameWriter, TlsStream, connect_client_socket, get_remote_node,
+};
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+
+use crate::state::ClientState;
+
+/// TCP's own retransmissions back off, and would notice the end of a partition seconds late.
+const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Connects to `address`. While the first attempt is unanswered, short ones run beside it.
+pub(super) async fn connect_persistently(address: String) -> io::Result<TcpStream> {
+    let repeat_connect = async {
+        sleep(CONNECT_INTERVAL / 2).await;
+        loop {
+            if let Ok(result) = timeout(CONNECT_INTERVAL, connect_client_socket(&address)).await {
+                return result;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = connect_client_socket(&address) => result,
+        result = repeat_connect => result,
+    }
+}
+
+/// Its owner polls it directly, so a request or a response passes through no other task.
+pub(crate) struct Connection {
+    reader: FrameReader<ReadHalf<TlsStream>>,
+    writer: FrameWriter<WriteHalf<TlsStream>>,
+    needs_flush: bool,
+}
+
+impl Connection {
+    /// Queues the [`Hello`], which leaves together with the first request.
+    ///
+    /// It fails if the manifest retires the node. The `Hello` holds a bearer credential, and a retired
+    /// node's certificate stays valid. A node that the manifest does not know may be a newer member.
+    pub(crate) fn new(
+        stream: TlsStream,
+        state: &ClientState,
+        wire_version: u16,
+    ) -> io::Result<Self> {
+        let (node, manifest) = (get_remote_node(&stream)?, state.get_manifest());
+        let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+        if replacements.any(|replacement| replacement.retired.id == node) {
+            return Err(io::Error::other(format!("node {node} is retired")));
+        }
+        let (read_half, write_half) = tokio::io::split(stream);
+        let mut writer = FrameWriter::new(write_half);
+        writer.queue_message(&Hello { wire_version, credential: state.credential.clone() });
+        let reader = FrameReader::new(read_half, RESPONSE_BYTES_MAX);
+        Ok(Self { reader, writer, needs_flush: true })
+    }
+
+    pub(crate) fn queue_frame(&mut self, payload: &[u8]) {
+        self.writer.queue_frame(payload);
+        self.needs_flush = true;
+    }
+
+    /// Writes as much of the queue as the socket accepts, and wakes `context` for the rest.
+    pub(crate) fn write_queued(&mut self, context: &mut Context<'_>) -> Result<(), FrameError> {
+        if self.needs_flush {
+            self.needs_flush = pin!(self.writer.flush()).poll(context)?.is_pending();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn poll_frame(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Result<&[u8], FrameError>> {
+        let payload = ready!(pin!(self.reader.read_frame()).poll(context))?
+            .ok_or_else(|| io::Error::other("the node closed the connection"))?;
+        Poll::Ready(Ok(payload))
+    }
+}

@@ -1,0 +1,132 @@
+//! Single requests to one node, and the search for a newer manifest.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use freshledger_protocol::wire::{
+    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION_MIN,
+};
+use freshledger_protocol::{NodeId, decode, encode};
+use freshledger_transport::{
+    ClientTls, ConnectStep, FrameError, connect_client_socket, get_remote_node, resolve_address,
+};
+use futures_util::future::BoxFuture;
+use futures_util::stream::{self, FuturesUnordered};
+use futures_util::{FutureExt, StreamExt};
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, timeout};
+
+use super::connection::Connection;
+use crate::state::ClientState;
+use crate::{ConnectionFailure, Error, Unavailable};
+
+const DISCOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// The least time between the starts of two searches. A slower search continues beside the next.
+const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// Members, and addresses of each seed, that a background search asks. Each costs a handshake.
+const SAMPLE_SIZE: usize = 2;
+
+/// Sends `request` on a new connection to `address`, where `node`, or any node that is not retired,
+/// must answer. `request_timeout` starts when the name in `address` is resolved.
+pub(crate) async fn send_request(
+    state: &ClientState,
+    address: &str,
+    node: Option<NodeId>,
+    request: Request,
+    request_timeout: Duration,
+) -> Result<Response, Error> {
+    let describe_error = |error: FrameError| {
+        Unavailable::UnreachableNode(ConnectionFailure::new(node, address, error))
+    };
+    resolve_address(address).await.map_err(|error| describe_error(error.into()))?;
+    let mut step = Some(ConnectStep::Connect);
+    let exchange = async {
+        let socket = connect_client_socket(address).await?;
+        step = Some(ConnectStep::Handshake);
+        let stream = ClientTls::new(state.get_manifest().root_key()).connect(socket, node).await?;
+        step = None;
+        let node = get_remote_node(&stream)?;
+        // An operator also needs these requests for nodes that are not yet upgraded.
+        let mut connection = Connection::new(stream, state, WIRE_VERSION_MIN)?;
+        connection.queue_frame(&encode(&RequestFrame::new(1, request)));
+        poll_fn(|context| {
+            connection.write_queued(context)?;
+            let frame: ResponseFrame = decode(ready!(connection.poll_frame(context))?)?;
+            Poll::Ready(Ok((node, frame.response)))
+        })
+        .await
+    };
+    let result = timeout(request_timeout, exchange).await.unwrap_or_else(|_| {
+        let unanswered = || io::Error::other("it did not answer before the timeout");
+        Err(step.map_or_else(unanswered, ConnectStep::build_timeout_error).into())
+    });
+    match result.map_err(describe_error)? {
+        (node, Response::Refused(_, refusal)) => Err(Error::from_refusal(node, &refusal)),
+        (_, response) => Ok(response),
+    }
+}
+
+/// The background searches of one client.
+#[derive(Default)]
+pub(super) struct Discovery {
+    searches: FuturesUnordered<BoxFuture<'static, ()>>,
+    started_at: Option<Instant>,
+}
+
+impl Discovery {
+    /// Starts [`discover_manifest`], unless it has just started.
+    pub(super) fn start_search(&mut self, state: &Arc<ClientState>) {
+        if self.started_at.is_none_or(|started_at| started_at.elapsed() >= DISCOVERY_INTERVAL) {
+            self.started_at = Some(Instant::now());
+            let state = Arc::clone(state);
+            self.searches.push(
+                async move { discover_manifest(&state, SAMPLE_SIZE, || false).await }.boxed(),
+            );
+        }
+    }
+
+    pub(super) fn poll_searches(&mut self, context: &mut Context<'_>) {
+        while let Poll::Ready(Some(())) = self.searches.poll_next_unpin(context) {}
+    }
+}
+
+/// Asks `sample_size` members, and as many addresses of each seed, and adopts the newest manifest.
+/// It returns early once `is_finished` holds after a response.
+pub(crate) async fn discover_manifest(
+    state: &ClientState,
+    sample_size: usize,
+    is_finished: impl Fn() -> bool,
+) {
+    let request_manifests = |mut addresses: Vec<String>| {
+        addresses.shuffle(&mut rand::rng());
+        addresses.truncate(sample_size);
+        FuturesUnordered::from_iter(addresses.into_iter().map(|address| async move {
+            let request = Request::GetManifest;
+            send_request(state, &address, None, request, DISCOVERY_REQUEST_TIMEOUT).await
+        }))
+    };
+    let members = state.get_manifest().members().map(|member| member.address.clone()).collect();
+    let seeds: FuturesUnordered<_> = state.seeds.iter().map(|seed| resolve_seed(seed)).collect();
+    let mut responses = stream::select(
+        request_manifests(members),
+        seeds.flat_map_unordered(None, request_manifests),
+    );
+    while !is_finished()
+        && let Some(response) = responses.next().await
+    {
+        if let Ok(Response::Manifest(manifest)) = response
+            && let Err(error) = state.update_manifest(manifest)
+        {
+            tracing::warn!(%error, "a node sent an unusable manifest");
+        }
+    }
+}
+
+async fn resolve_seed(seed: &str) -> Vec<String> {
+    let result = resolve_address(seed).await;
+    let result = result.inspect_err(|error| tracing::warn!(seed, %error, "a seed is unusable"));
+    result.iter().flatten().map(ToString::to_string).collect()
+}

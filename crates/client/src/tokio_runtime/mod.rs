@@ -1,0 +1,72 @@
+//! Runs a client on Tokio: sockets, TLS, timers and the operating system's randomness.
+
+mod connection;
+mod discovery;
+mod driver;
+mod lookup;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Instant;
+
+use futures_util::future::BoxFuture;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio_util::task::AbortOnDropHandle;
+
+pub(crate) use self::discovery::{discover_manifest, send_request};
+use self::driver::run_driver;
+pub(crate) use self::lookup::resolve_names;
+use crate::engine::{Engine, Runtime, Step};
+use crate::state::ClientState;
+
+/// Dropping it closes the connections.
+pub(crate) struct TokioRuntime {
+    state: Arc<ClientState>,
+    /// The task starts with the first call, so a client can be created outside a runtime. Its queue
+    /// holds at most one step for each waiting call.
+    driver: OnceLock<(UnboundedSender<Step>, AbortOnDropHandle<()>)>,
+}
+
+impl TokioRuntime {
+    pub(crate) fn new(state: Arc<ClientState>) -> Self {
+        Self { state, driver: OnceLock::new() }
+    }
+}
+
+/// Returns 32 bytes from the operating system, whose generator no backup or `fork` duplicates.
+fn generate_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect("the operating system provides randomness");
+    seed
+}
+
+impl Runtime for TokioRuntime {
+    fn get_time(&self) -> Instant {
+        tokio::time::Instant::now().into()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep_until(deadline.into()))
+    }
+
+    fn generate_seed(&self) -> [u8; 32] {
+        generate_seed()
+    }
+
+    fn submit_step(&self, step: Step) {
+        let (steps, _) = self.driver.get_or_init(|| {
+            let (sender, receiver) = unbounded_channel();
+            let engine =
+                Engine::new(Arc::clone(&self.state), self.get_time(), Box::new(generate_seed));
+            (
+                sender,
+                AbortOnDropHandle::new(tokio::spawn(run_driver(
+                    Arc::clone(&self.state),
+                    engine,
+                    receiver,
+                ))),
+            )
+        });
+        // The task ends only with its runtime. The step's jobs then time out.
+        drop(steps.send(step));
+    }
+}

@@ -1,0 +1,109 @@
+//! What a client and a node tell each other for load control. No safety rule depends on it.
+//!
+//! The unit of **cost** is one byte of response, or the CPU time that proving and sending one takes.
+
+use std::io;
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::wire::ShardRequest;
+use crate::{LeafRead, Read};
+
+/// A node that has a quorum is never silent for longer on a connection with an unanswered request.
+pub const SILENCE_MAX: Duration = Duration::from_millis(600);
+/// The cost of a request apart from its shards.
+pub const REQUEST_COST: usize = 4_096;
+/// The cost of a head with its consistency proof.
+pub const HEAD_COST: usize = 512;
+/// The cost of a point read, a leaf or a small write.
+pub const ITEM_COST: usize = 1_024;
+/// The entries of a listing share their hashes and their disk reads.
+pub const LIST_ENTRY_COST: usize = 128;
+/// Most histories are far shorter than their request allows. A node counts the real bytes later.
+const LEAF_COUNT_ESTIMATE_MAX: u32 = 256;
+
+/// The share of a node's capacity that a request uses. Requests never mix classes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Class {
+    /// Revocations, removals, trashing and deletions, the heads that they need, and operators' requests.
+    Narrowing,
+    /// Other writes, and the heads that they need.
+    Write,
+    /// The reads that a restored server needs before it is ready.
+    Restore,
+    /// Other reads.
+    Read,
+    /// Background reads and writes.
+    Bulk,
+}
+
+impl Class {
+    /// All classes, the most urgent first.
+    pub const ALL: [Self; 5] =
+        [Self::Narrowing, Self::Write, Self::Restore, Self::Read, Self::Bulk];
+}
+
+/// One value for each [`Class`].
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PerClass<T>(pub [T; Class::ALL.len()]);
+
+impl<T> Index<Class> for PerClass<T> {
+    type Output = T;
+
+    fn index(&self, class: Class) -> &T {
+        &self.0[class as usize]
+    }
+}
+
+impl<T> IndexMut<Class> for PerClass<T> {
+    fn index_mut(&mut self, class: Class) -> &mut T {
+        &mut self.0[class as usize]
+    }
+}
+
+/// How a node is to queue a request.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Schedule {
+    /// The request's class.
+    pub class: Class,
+    /// The time after which no caller waits for the answer.
+    pub timeout_ms: u32,
+}
+
+impl ShardRequest {
+    /// Returns the expected cost of the answer.
+    pub fn estimate_cost(&self) -> usize {
+        let read_costs = self.reads.iter().map(|read| match read {
+            Read::List { limit, .. } => ITEM_COST + *limit as usize * LIST_ENTRY_COST,
+            _ => ITEM_COST,
+        });
+        let leaf_count = match self.leaf_read {
+            Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) => count,
+            None => 0,
+        };
+        let write_bytes = borsh::object_length(&self.writes).expect("every length fits in a u32");
+        let item_count = self.writes.len() + leaf_count.min(LEAF_COUNT_ESTIMATE_MAX) as usize;
+        HEAD_COST + read_costs.sum::<usize>() + item_count * ITEM_COST + 2 * write_bytes
+    }
+}
+
+/// Encodes the last field of a frame, which takes no byte if it is `None`.
+pub(crate) fn serialize_trailer<T: BorshSerialize>(
+    trailer: &Option<T>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    trailer.iter().try_for_each(|value| value.serialize(writer))
+}
+
+/// The inverse of [`serialize_trailer`].
+pub(crate) fn deserialize_trailer<T: BorshDeserialize>(
+    reader: &mut impl io::Read,
+) -> io::Result<Option<T>> {
+    let mut first_byte = [0];
+    if reader.read(&mut first_byte)? == 0 {
+        return Ok(None);
+    }
+    T::deserialize_reader(&mut io::Read::chain(&first_byte[..], reader)).map(Some)
+}

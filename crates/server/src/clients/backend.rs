@@ -1,0 +1,184 @@
+//! Gives a session the node's data: proofs, manifests, status and credentials.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshledger_merkle::log::prove_prefix;
+use freshledger_merkle::state::{Key, PageAccess};
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::{Credential, CredentialRole, ObjectKey, ShardId, ShardMask};
+use freshledger_replica::consensus::MembershipError;
+use freshledger_replica::prover::{ProveError, prove_shard};
+use freshledger_service::{Answer, AnswerJob, Backend, Query};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+
+use super::credentials::Credentials;
+use crate::context::NodeContext;
+use crate::events::{CompletionSender, Event};
+
+/// The node as one connection sees it.
+pub(super) struct NodeBackend {
+    pub(super) context: Arc<NodeContext>,
+    pub(super) completions: CompletionSender,
+    credentials: Arc<Credentials>,
+    credential: Credential,
+    /// The state key of the credential's header.
+    credential_key: Key,
+}
+
+impl Backend for NodeBackend {
+    fn check_manifest_version(&self, version: u64) -> Result<(), Refusal> {
+        let manifest = self.context.manifests.get_newest();
+        if version < manifest.contents.version {
+            return Err(Refusal::ManifestOutdated(Box::new(manifest.signed.clone())));
+        }
+        Ok(())
+    }
+
+    fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
+        self.credentials.authorize(self.credential, role)
+    }
+
+    fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
+        match self.prove_job(job, PageAccess::CachedOnly, &|| false) {
+            Err(error) if error.is_not_cached() => None,
+            result => {
+                Some(result.unwrap_or_else(|error| Err(report_failure(job.request.shard, &error))))
+            }
+        }
+    }
+
+    fn record_latency(&self, class: Class, latency: Duration) {
+        self.context.metrics.class_request_seconds[class].observe(latency.as_secs_f64());
+    }
+}
+
+impl NodeBackend {
+    pub(super) fn new(
+        context: Arc<NodeContext>,
+        completions: CompletionSender,
+        credentials: Arc<Credentials>,
+        credential: Credential,
+    ) -> Self {
+        let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
+        Self { context, completions, credentials, credential, credential_key }
+    }
+
+    /// Its reads end at `deadline`, or when the connection closes.
+    pub(super) fn prove_blocking(&self, job: &AnswerJob, deadline: Option<Instant>) -> Answer {
+        let is_cancelled = || {
+            self.completions.is_closed()
+                || deadline.is_some_and(|deadline| Instant::now() >= deadline)
+        };
+        if is_cancelled() {
+            return Err(Refusal::Overloaded { retry_after_ms: 0 });
+        }
+        self.prove_job(job, PageAccess::Load, &is_cancelled)
+            .map_err(|error| report_failure(job.request.shard, &error))?
+    }
+
+    fn prove_job(
+        &self,
+        job: &AnswerJob,
+        access: PageAccess,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<Answer, ProveError> {
+        let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
+        if let Err(refusal) = self.credentials.authorize_in_state(
+            self.credential,
+            &self.credential_key,
+            &version.state,
+            access,
+        )? {
+            return Ok(Err(refusal));
+        }
+        let log = self.context.shards.get_log(request.shard);
+        let reader = match access {
+            PageAccess::CachedOnly => log.cached_reader(),
+            PageAccess::Load => log.blocking_reader().with_cancellation(is_cancelled),
+        };
+        prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
+    }
+
+    /// A failed task or channel means that the process is stopping.
+    pub(super) async fn answer_query(self: Arc<Self>, query: Query) -> Result<Response, Refusal> {
+        let shards = match query {
+            Query::ConsistencyProof { shard, .. } => shard.into(),
+            _ => self.context.hosted_shards,
+        };
+        Arc::clone(&self).authorize_in_applied_state(shards).await?;
+        match query {
+            Query::ConsistencyProof { shard, from, to } => {
+                spawn_blocking(move || self.prove_consistency(shard, from, to))
+                    .await
+                    .map_err(|_| Refusal::NotActive)?
+            }
+            Query::Manifest => {
+                Ok(Response::Manifest(self.context.manifests.get_newest().signed.clone()))
+            }
+            Query::Status => Ok(Response::Status(
+                self.context.core.get_status().await.ok_or(Refusal::NotActive)?.status,
+            )),
+            Query::InstallManifest(manifest) => {
+                let (reply, result) = oneshot::channel();
+                self.context.core.send(Event::InstallManifest(manifest, reply));
+                match result.await.map_err(|_| Refusal::NotActive)? {
+                    Ok(newest) => Ok(Response::Manifest(newest)),
+                    Err(MembershipError::TooFewActiveMembers(_)) => Err(Refusal::NoQuorum),
+                    Err(error) => Err(Refusal::Invalid(error.to_string())),
+                }
+            }
+        }
+    }
+
+    fn prove_consistency(&self, shard: ShardId, from: u64, to: u64) -> Result<Response, Refusal> {
+        let is_cancelled = || self.completions.is_closed();
+        let reader =
+            self.context.shards.get_log(shard).blocking_reader().with_cancellation(&is_cancelled);
+        prove_prefix(&reader, from, to)
+            .map(Response::ConsistencyProof)
+            .map_err(|error| report_failure(shard, &error))
+    }
+
+    /// Refuses the credential if this node has applied its revocation on any of `shards`. A disk
+    /// reader checks the shards whose pages are not cached.
+    async fn authorize_in_applied_state(self: Arc<Self>, shards: ShardMask) -> Result<(), Refusal> {
+        let cold_shards = self.authorize_in_shards(shards, PageAccess::CachedOnly)?;
+        if !cold_shards.is_empty() {
+            // A corrupt page is skipped, so that a damaged node still reports its status.
+            let authorize = move || self.authorize_in_shards(cold_shards, PageAccess::Load);
+            spawn_blocking(authorize).await.map_err(|_| Refusal::NotActive)??;
+        }
+        Ok(())
+    }
+
+    /// Returns the `shards` that cannot be read with `access`, unless another holds a revocation.
+    fn authorize_in_shards(
+        &self,
+        shards: ShardMask,
+        access: PageAccess,
+    ) -> Result<ShardMask, Refusal> {
+        let mut unread_shards = ShardMask::EMPTY;
+        for shard in shards.iter() {
+            let version = self.context.shards.get_version(shard);
+            match self.credentials.authorize_in_state(
+                self.credential,
+                &self.credential_key,
+                &version.state,
+                access,
+            ) {
+                Ok(result) => result?,
+                Err(_) => unread_shards.insert(shard),
+            }
+        }
+        Ok(unread_shards)
+    }
+}
+
+/// The cause names paths and buckets, so only the log gets it.
+fn report_failure(shard: ShardId, error: &dyn std::error::Error) -> Refusal {
+    tracing::warn!(%shard, %error, "cannot build a proof");
+    Refusal::Storage(format!("data of shard {shard} is unavailable"))
+}

@@ -1,0 +1,70 @@
+//! The messages to the core's thread, and those to a client's connection.
+
+use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::{NodeId, NodeStatus, ShardId, ShardMask, SignedManifest};
+use freshledger_replica::consensus::MembershipError;
+use freshledger_replica::{CertifiedShards, ClientRequest, NodeMetrics, RequestHandle};
+use freshledger_service::{Answer, BatchId, Notification};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+
+use crate::NodeError;
+use crate::shards::ShardEvent;
+
+/// A result that the core, the service or a background task hands to a connection.
+pub(crate) enum Completion {
+    Certified(CertifiedShards),
+    Refused(RequestHandle, ShardMask, Refusal),
+    Notified(Notification),
+    /// One shard's answer, which needed the disk.
+    Proven(BatchId, ShardId, Answer),
+    /// The response to a query.
+    Answered(RequestHandle, Response),
+}
+
+/// Admission bounds this queue.
+pub(crate) type CompletionSender = mpsc::UnboundedSender<Completion>;
+
+pub(crate) enum Event {
+    PeerFrame(NodeId, Vec<u8>, OwnedSemaphorePermit),
+    PeerDisconnected(NodeId),
+    WalSynced(u64),
+    WalLarge,
+    Shard(ShardEvent),
+    Request(RequestHandle, ClientRequest, CompletionSender),
+    Cancel(RequestHandle),
+    GetStatus(oneshot::Sender<CoreStatus>),
+    /// The reply is the node's newest manifest afterward.
+    InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
+    Stop,
+    Failed(NodeError),
+}
+
+pub(crate) struct CoreStatus {
+    pub(crate) status: NodeStatus,
+    pub(crate) metrics: NodeMetrics,
+    pub(crate) is_stopping: bool,
+}
+
+/// The sending side of the core's queue. Each producer bounds its own events: clients by
+/// admission, peers by a byte budget, and the WAL and the apply pool by the core's own limits.
+#[derive(Clone)]
+pub(crate) struct CoreHandle(mpsc::UnboundedSender<Event>);
+
+impl CoreHandle {
+    pub(crate) fn new() -> (Self, mpsc::UnboundedReceiver<Event>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    /// Queues `event`, or drops it if the core has stopped.
+    pub(crate) fn send(&self, event: Event) {
+        drop(self.0.send(event));
+    }
+
+    /// Returns `None` if the core has stopped.
+    pub(crate) async fn get_status(&self) -> Option<CoreStatus> {
+        let (sender, receiver) = oneshot::channel();
+        self.send(Event::GetStatus(sender));
+        receiver.await.ok()
+    }
+}

@@ -1,0 +1,243 @@
+//! The node's one queue: requests wait here for the window, weighted by class.
+//!
+//! Within a class the earliest deadline goes first, so the later steps of a call overtake new calls.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_replica::RequestHandle;
+use parking_lot::Mutex;
+
+use crate::budget::{Budget, Reservation};
+use crate::tuning::{CLASS_WEIGHTS, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX};
+use crate::window::{SegmentCounts, Window};
+
+/// The end of a request's wait. Dropping it returns the request's part of the window.
+#[derive(Debug)]
+pub struct Decision {
+    pub(crate) handle: RequestHandle,
+    /// `None` if the request has expired.
+    pub(crate) window: Option<Reservation>,
+}
+
+/// The gauges of a node's admission.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Load {
+    /// The cost that may be in progress.
+    pub window_bytes: usize,
+    /// Requests that wait for the window.
+    pub waiting_count: usize,
+    /// Memory of unanswered requests.
+    pub request_bytes: usize,
+    /// Memory of unsent responses.
+    pub response_bytes: usize,
+}
+
+/// The cost of each waiting request and its session's `Address`, by the end of its wait.
+type Queue<Address> = BTreeMap<(Instant, RequestHandle), (usize, Address)>;
+
+struct State<Address> {
+    queues: PerClass<Queue<Address>>,
+    /// Whether a request has waited since the last tick.
+    was_full: bool,
+}
+
+pub(crate) struct Admission<Address> {
+    /// The cost in progress: estimated until a response is built, and then its bytes.
+    pub(crate) in_progress: Budget,
+    pub(crate) request_bytes: Budget,
+    pub(crate) response_bytes: Budget,
+    /// One for each connection with an unanswered request.
+    pub(crate) connections: Budget,
+    window: Mutex<Window>,
+    state: Mutex<State<Address>>,
+    /// Copies that a request reads without a lock.
+    window_size: AtomicUsize,
+    waiting_count: AtomicUsize,
+}
+
+impl<Address> Admission<Address> {
+    pub(crate) fn new(window_max: usize) -> Self {
+        let window = Window::new(window_max);
+        Self {
+            in_progress: Budget::default(),
+            request_bytes: Budget::default(),
+            response_bytes: Budget::default(),
+            connections: Budget::default(),
+            window_size: AtomicUsize::new(window.size()),
+            window: Mutex::new(window),
+            state: Mutex::new(State { queues: PerClass::default(), was_full: false }),
+            waiting_count: AtomicUsize::new(0),
+        }
+    }
+
+    pub(crate) fn get_window_size(&self) -> usize {
+        self.window_size.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn is_memory_exhausted(&self) -> bool {
+        self.response_bytes.sum_usage() >= MEMORY_BYTES_MAX
+    }
+
+    /// A request of any cost starts while there is capacity, so a large one cannot starve.
+    fn has_capacity(&self, class: Class) -> bool {
+        self.in_progress.has_capacity(class, self.get_window_size())
+            && self.response_bytes.has_capacity(class, MEMORY_BYTES_MAX)
+    }
+
+    /// Returns the request's part of the window, or queues it until `expires_at`.
+    pub(crate) fn admit_request(
+        &self,
+        handle: RequestHandle,
+        (class, cost): (Class, usize),
+        expires_at: Instant,
+        get_address: impl FnOnce() -> Address,
+    ) -> Option<Reservation> {
+        if self.waiting_count.load(Ordering::SeqCst) > 0 || !self.has_capacity(class) {
+            let mut state = self.state.lock();
+            if !state.queues[class].is_empty() || !self.has_capacity(class) {
+                state.queues[class].insert((expires_at, handle), (cost, get_address()));
+                state.was_full = true;
+                self.waiting_count.fetch_add(1, Ordering::SeqCst);
+                return None;
+            }
+        }
+        Some(self.in_progress.reserve(class, cost))
+    }
+
+    /// Returns an expired request, or else the next one that the window admits.
+    pub(crate) fn poll_decision(&self, now: Instant) -> Option<(Address, Decision)> {
+        if self.waiting_count.load(Ordering::SeqCst) == 0 {
+            return None;
+        }
+        let queues = &mut self.state.lock().queues;
+        let find_expiry = |class: Class| queues[class].first_key_value().map(|(key, _)| key.0);
+        let waiting = Class::ALL.into_iter().filter(|class| !queues[*class].is_empty());
+        let class =
+            waiting.clone().find(|class| find_expiry(*class) <= Some(now)).or_else(|| {
+                let admissible = waiting.filter(|class| self.has_capacity(*class));
+                admissible
+                    .min_by_key(|class| self.in_progress.get_usage(*class) / CLASS_WEIGHTS[*class])
+            })?;
+        let ((expires_at, handle), (cost, address)) = queues[class].pop_first()?;
+        self.waiting_count.fetch_sub(1, Ordering::SeqCst);
+        let window = (now < expires_at).then(|| self.in_progress.reserve(class, cost));
+        Some((address, Decision { handle, window }))
+    }
+
+    /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
+    pub(crate) fn compute_credit(&self, class: Class) -> usize {
+        CREDIT_WINDOW_COUNT * self.get_window_size() / self.connections.get_usage(class).max(1)
+    }
+
+    pub(crate) fn record_latency(&self, latency: Duration) {
+        self.window.lock().record_latency(latency);
+    }
+
+    pub(crate) fn handle_tick(&self, segments: SegmentCounts) {
+        let is_full = self.waiting_count.load(Ordering::SeqCst) > 0;
+        let was_full = std::mem::replace(&mut self.state.lock().was_full, is_full);
+        let mut window = self.window.lock();
+        let has_loss = window.detect_loss(segments);
+        window.adapt_size(was_full, has_loss);
+        self.window_size.store(window.size(), Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_load(&self) -> Load {
+        Load {
+            window_bytes: self.get_window_size(),
+            waiting_count: self.waiting_count.load(Ordering::Relaxed),
+            request_bytes: self.request_bytes.sum_usage(),
+            response_bytes: self.response_bytes.sum_usage(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    const COST: usize = 1_000;
+    const WINDOW: usize = 320 * COST;
+
+    struct Harness {
+        admission: Admission<Class>,
+        now: Instant,
+        request_count: u64,
+    }
+
+    impl Harness {
+        fn new() -> Self {
+            Self { admission: Admission::new(WINDOW), now: Instant::now(), request_count: 0 }
+        }
+
+        /// Returns the reservations of those requests that do not wait.
+        fn add_requests(
+            &mut self,
+            class: Class,
+            count: usize,
+            timeout_ms: u64,
+        ) -> Vec<Reservation> {
+            let expires_at = self.now + Duration::from_millis(timeout_ms);
+            let admit_request = |_| {
+                self.request_count += 1;
+                let handle = RequestHandle(self.request_count);
+                self.admission.admit_request(handle, (class, COST), expires_at, || class)
+            };
+            (0..count).filter_map(admit_request).collect()
+        }
+    }
+
+    #[test]
+    fn each_class_keeps_its_share_of_a_full_window() {
+        let mut harness = Harness::new();
+        let bulk = harness.add_requests(Class::Bulk, 1_000, 1_000);
+        let others = [Class::Read, Class::Restore, Class::Write, Class::Narrowing]
+            .map(|class| harness.add_requests(class, 1_000, 1_000));
+        assert_eq!((bulk.len(), others.each_ref().map(Vec::len)), (320, [70, 120, 60, 60]));
+    }
+
+    #[test]
+    fn waiting_classes_are_served_in_proportion_to_their_weights() {
+        let mut harness = Harness::new();
+        let mut running: VecDeque<_> = harness.add_requests(Class::Read, 10_000, 1_000).into();
+        running.extend(harness.add_requests(Class::Bulk, 10_000, 1_000));
+        let mut counts = PerClass::<usize>::default();
+        for _ in 0..8_000 {
+            running.pop_front();
+            while let Some((class, decision)) = harness.admission.poll_decision(harness.now) {
+                counts[class] += 1;
+                running.extend(decision.window);
+            }
+        }
+        assert!(counts[Class::Read].abs_diff(7 * counts[Class::Bulk]) < 300, "{counts:?}");
+    }
+
+    #[test]
+    fn expired_requests_leave_without_the_window_and_the_earliest_deadline_goes_first() {
+        let mut harness = Harness::new();
+        let mut running = harness.add_requests(Class::Read, 320, 1_000);
+        for timeout_ms in [3_000, 10, 2_000] {
+            assert!(harness.add_requests(Class::Read, 1, timeout_ms).is_empty());
+        }
+        let poll_decision = || {
+            let decision = harness.admission.poll_decision(harness.now + Duration::from_secs(1));
+            decision.map(|(_, decision)| (decision.handle.0, decision.window.is_some()))
+        };
+        assert_eq!([poll_decision(), poll_decision()], [Some((322, false)), None]);
+        running.pop();
+        assert_eq!([poll_decision(), poll_decision()], [Some((323, true)), Some((321, true))]);
+    }
+
+    #[test]
+    fn unsent_responses_stop_their_own_class_but_no_revocation() {
+        let mut harness = Harness::new();
+        let _unsent = harness.admission.response_bytes.reserve(Class::Read, MEMORY_BYTES_MAX);
+        assert!(harness.add_requests(Class::Read, 1, 1_000).is_empty());
+        assert_eq!(harness.add_requests(Class::Narrowing, 1, 1_000).len(), 1);
+    }
+}

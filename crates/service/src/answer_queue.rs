@@ -1,0 +1,236 @@
+//! Builds a connection's answers only as fast as it sends them, and keeps each shard's heads in order.
+//!
+//! The answers under one certificate form a batch and leave in one response, since a response for
+//! each would repeat the certificate. Those that need the disk finish in any order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshledger_merkle::state::prefetch_paths;
+use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
+use freshledger_protocol::{ShardId, ShardMask};
+use freshledger_replica::prover::build_response;
+use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
+
+/// How long an answer waits for the disk reads of the other shards of its batch.
+const BATCH_TIMEOUT: Duration = Duration::from_millis(10);
+/// No further answer is built while this many bytes wait to be sent.
+const BUILT_BYTES_MAX: usize = 1 << 20;
+/// Leaf reads that may wait for the disk at once. Each can return 2 MiB.
+const DISK_LEAF_READS_MAX: usize = 4;
+/// The reads that are prefetched together. Their paths stay in the L1 cache until they are proven.
+const PREFETCH_READ_COUNT: usize = 32;
+
+/// Identifies a batch of answers on one connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BatchId(u64);
+
+/// Everything needed to prove one shard's answer at a certified head.
+#[derive(Debug)]
+pub struct AnswerJob {
+    /// What the client asked of the shard.
+    pub request: ShardRequest,
+    /// The state at the certified head.
+    pub version: Arc<ShardVersion>,
+    /// The leaf index of each of the request's writes.
+    pub write_leaf_indexes: Vec<Option<u64>>,
+    /// Where the consistency proof starts.
+    pub linked_size: u64,
+}
+
+/// The result of an [`AnswerJob`].
+pub type Answer = Result<ShardAnswer, Refusal>;
+
+/// The unsent answers of one request under one certificate.
+struct Batch {
+    id: BatchId,
+    handle: RequestHandle,
+    round: Arc<CertifiedRound>,
+    nonce_index: u32,
+    unsent_shards: ShardMask,
+    unstarted: VecDeque<AnswerJob>,
+    answers: Vec<ShardAnswer>,
+    answer_bytes: usize,
+    refusals: Vec<(ShardId, Refusal)>,
+    /// Until when its answers wait for each other.
+    hold_until: Option<Instant>,
+}
+
+impl Batch {
+    /// Returns the answer's length.
+    fn add_answer(&mut self, shard: ShardId, answer: Answer) -> usize {
+        let answer_bytes = answer.as_ref().map_or(0, count_bytes);
+        match answer {
+            Ok(answer) => self.answers.push(answer),
+            Err(refusal) => self.refusals.push((shard, refusal)),
+        }
+        self.answer_bytes += answer_bytes;
+        answer_bytes
+    }
+
+    /// Overlaps the cache misses of several shards, each of which has only a few reads. Returns the
+    /// number of those jobs.
+    fn prefetch_next_jobs(&self) -> usize {
+        let mut read_count = 0;
+        let last_index = self.unstarted.iter().position(|job| {
+            read_count += job.request.reads.len();
+            read_count >= PREFETCH_READ_COUNT
+        });
+        let job_count = last_index.map_or(self.unstarted.len(), |index| index + 1);
+        prefetch_paths(self.unstarted.range(..job_count).flat_map(|job| {
+            job.request.reads.iter().map(|read| (&job.version.state, read.to_start_key()))
+        }));
+        job_count
+    }
+
+    fn take_response(&mut self, is_urgent: bool) -> Option<(ShardMask, Response)> {
+        let is_complete = self.answers.len() == self.unsent_shards.len();
+        let (shards, response) = if let Some((shard, refusal)) = self.refusals.pop() {
+            (shard.into(), Response::Refused(shard.into(), refusal))
+        } else if !self.answers.is_empty()
+            && (is_complete || is_urgent || self.hold_until.is_none())
+        {
+            let answers = std::mem::take(&mut self.answers);
+            self.answer_bytes = 0;
+            let shards = answers.iter().map(|answer| answer.head.shard).collect();
+            (shards, Response::Certified(build_response(&self.round, self.nonce_index, answers)))
+        } else {
+            return None;
+        };
+        self.unsent_shards = self.unsent_shards - shards;
+        Some((shards, response))
+    }
+}
+
+pub(crate) fn count_bytes(value: &impl borsh::BorshSerialize) -> usize {
+    borsh::object_length(value).expect("every length fits in a u32")
+}
+
+/// The unfinished batches of one connection. Admission bounds their number.
+pub(crate) struct AnswerQueue {
+    batches: VecDeque<Batch>,
+    last_id: u64,
+    /// For each shard, the size of the newest head that was sent or is in a batch.
+    newest_sizes: Vec<u64>,
+    /// The sum of the batches' `answer_bytes`.
+    built_bytes: usize,
+    disk_leaf_shards: ShardMask,
+}
+
+impl AnswerQueue {
+    pub(crate) fn new(shard_count: u8) -> Self {
+        Self {
+            batches: VecDeque::new(),
+            last_id: 0,
+            newest_sizes: vec![0; shard_count.into()],
+            built_bytes: 0,
+            disk_leaf_shards: ShardMask::EMPTY,
+        }
+    }
+
+    /// Makes `size` the connection's newest for the shard of `request`, and returns the size to link
+    /// it to. Returns `None` if a later round has finished first with a larger one.
+    pub(crate) fn advance_head(&mut self, request: &ShardRequest, size: u64) -> Option<u64> {
+        let newest_size = &mut self.newest_sizes[request.shard.index()];
+        (size >= *newest_size)
+            .then(|| request.known_size.clamp(std::mem::replace(newest_size, size), size))
+    }
+
+    /// Adds `jobs`, each of which has just passed [`Self::advance_head`].
+    pub(crate) fn push_batch(
+        &mut self,
+        now: Instant,
+        handle: RequestHandle,
+        (round, nonce_index): (Arc<CertifiedRound>, u32),
+        jobs: Vec<AnswerJob>,
+    ) {
+        self.last_id += 1;
+        self.batches.extend((!jobs.is_empty()).then(|| Batch {
+            id: BatchId(self.last_id),
+            handle,
+            round,
+            nonce_index,
+            unsent_shards: jobs.iter().map(|job| job.request.shard).collect(),
+            answers: Vec::with_capacity(jobs.len()),
+            unstarted: jobs.into(),
+            answer_bytes: 0,
+            refusals: Vec::new(),
+            hold_until: Some(now + BATCH_TIMEOUT),
+        }));
+    }
+
+    pub(crate) fn add_disk_answer(&mut self, id: BatchId, shard: ShardId, answer: Answer) {
+        let batch = self.batches.iter_mut().find(|batch| batch.id == id);
+        self.built_bytes +=
+            batch.expect("a batch stays until every shard is sent").add_answer(shard, answer);
+        self.disk_leaf_shards.remove(shard);
+    }
+
+    pub(crate) fn next_deadline(&self) -> Option<Instant> {
+        self.batches.iter().find_map(|batch| batch.hold_until)
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        self.batches
+            .iter_mut()
+            .for_each(|batch| _ = batch.hold_until.take_if(|until| now >= *until));
+    }
+
+    /// Builds the next response. `start_job` returns an answer, or passes the job to a disk reader.
+    pub(crate) fn poll_response(
+        &mut self,
+        mut start_job: impl FnMut(RequestHandle, BatchId, AnswerJob) -> Option<Answer>,
+    ) -> Option<(RequestHandle, ShardMask, Response)> {
+        let mut blocked_shards = ShardMask::EMPTY;
+        for index in 0..self.batches.len() {
+            self.start_jobs(index, blocked_shards, &mut start_job);
+            let batch = &mut self.batches[index];
+            let (handle, answer_bytes) = (batch.handle, batch.answer_bytes);
+            if let Some((shards, response)) =
+                batch.take_response(self.built_bytes >= BUILT_BYTES_MAX)
+            {
+                self.built_bytes -= answer_bytes - batch.answer_bytes;
+                if batch.unsent_shards.is_empty() {
+                    self.batches.remove(index);
+                }
+                return Some((handle, shards, response));
+            }
+            blocked_shards = blocked_shards | batch.unsent_shards;
+        }
+        None
+    }
+
+    /// Starts the jobs of the batch at `index`, except those behind an unsent head of their shard.
+    fn start_jobs(
+        &mut self,
+        index: usize,
+        blocked_shards: ShardMask,
+        start_job: &mut impl FnMut(RequestHandle, BatchId, AnswerJob) -> Option<Answer>,
+    ) {
+        let batch = &mut self.batches[index];
+        let (mut deferred, mut prefetched_count) = (Vec::new(), 0);
+        while self.built_bytes < BUILT_BYTES_MAX
+            && let Some(AnswerJob { request, .. }) = batch.unstarted.front()
+        {
+            let (shard, is_leaf_read) = (request.shard, request.leaf_read.is_some());
+            if blocked_shards.contains(shard)
+                || (is_leaf_read && self.disk_leaf_shards.len() >= DISK_LEAF_READS_MAX)
+            {
+                deferred.extend(batch.unstarted.pop_front());
+                continue;
+            }
+            if prefetched_count == 0 {
+                prefetched_count = batch.prefetch_next_jobs();
+            }
+            prefetched_count -= 1;
+            let job = batch.unstarted.pop_front().expect("it has a front");
+            match start_job(batch.handle, batch.id, job) {
+                Some(answer) => self.built_bytes += batch.add_answer(shard, answer),
+                None if is_leaf_read => self.disk_leaf_shards.insert(shard),
+                None => {}
+            }
+        }
+        batch.unstarted.extend(deferred);
+    }
+}

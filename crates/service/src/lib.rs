@@ -1,0 +1,23 @@
+//! A node's logic toward its clients. It performs no I/O and reads no clock, so the server and the
+//! simulator run the same code.
+//!
+//! A node has one [`Service`], and one [`Session`] for each connection. `docs/load-control.md`
+//! describes the design.
+
+mod admission;
+mod answer_queue;
+mod budget;
+mod member_watch;
+mod request;
+mod service;
+mod session;
+mod tuning;
+mod window;
+
+pub use admission::{Decision, Load};
+pub use answer_queue::{Answer, AnswerJob, BatchId};
+pub use request::Query;
+pub use service::{Notification, Service, ServiceConfig};
+pub use session::{Action, Backend, Session};
+pub use tuning::{SERVICE_TICK_INTERVAL, WINDOW_MAX_DEFAULT};
+pub use window::SegmentCounts;

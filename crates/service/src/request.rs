@@ -1,0 +1,147 @@
+//! An unanswered request: its validation, its class and its cost.
+
+use std::sync::atomic::Ordering;
+
+use freshledger_protocol::schedule::{Class, REQUEST_COST};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
+use freshledger_protocol::{
+    Command, Credential, CredentialRole, Nonce, ShardId, ShardMask, SignedManifest, Write, encode,
+};
+use freshledger_replica::{ClientRequest, EncodedWrite};
+
+use crate::service::Service;
+
+/// A request that needs no certificate, and which the runtime answers.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Query {
+    /// A consistency proof between two sizes that are known to be certified.
+    ConsistencyProof {
+        /// The shard.
+        shard: ShardId,
+        /// The smaller size.
+        from: u64,
+        /// The larger size.
+        to: u64,
+    },
+    /// The node's newest manifest.
+    Manifest,
+    /// The node's status.
+    Status,
+    /// A manifest to adopt.
+    InstallManifest(Box<SignedManifest>),
+}
+
+/// One shard of a request, until it is certified.
+pub(crate) struct UncertifiedShard {
+    pub(crate) request: ShardRequest,
+    /// Empty until the shard's writes are decided.
+    pub(crate) write_leaf_indexes: Vec<Option<u64>>,
+}
+
+pub(crate) enum Work {
+    /// `shards` is in ascending order.
+    Certified {
+        nonce: Nonce,
+        is_bulk: bool,
+        shards: Vec<UncertifiedShard>,
+    },
+    Query(Query),
+}
+
+impl Work {
+    pub(crate) fn from_certified(
+        request: CertifiedRequest,
+        shard_count: u8,
+    ) -> Result<Self, Refusal> {
+        request.validate(shard_count).map_err(|error| Refusal::Invalid(error.to_string()))?;
+        let CertifiedRequest { nonce, is_bulk, shards, .. } = request;
+        let build_shard = |request| UncertifiedShard { request, write_leaf_indexes: Vec::new() };
+        Ok(Self::Certified {
+            nonce,
+            is_bulk,
+            shards: shards.into_iter().map(build_shard).collect(),
+        })
+    }
+
+    fn list_shard_requests(&self) -> impl Iterator<Item = &ShardRequest> {
+        let shards = if let Self::Certified { shards, .. } = self { &shards[..] } else { &[] };
+        shards.iter().map(|shard| &shard.request)
+    }
+
+    fn list_writes(&self) -> impl Iterator<Item = &Write> {
+        self.list_shard_requests().flat_map(|request| &request.writes)
+    }
+
+    pub(crate) fn list_uncertified_shards(&self) -> ShardMask {
+        self.list_shard_requests().map(|request| request.shard).collect()
+    }
+
+    /// Checks that the node of `service` can answer.
+    pub(crate) fn validate<Address>(&self, service: &Service<Address>) -> Result<(), Refusal> {
+        let check_hosted = |shard| match service.config.hosted_shards.contains(shard) {
+            true => Ok(()),
+            false => Err(Refusal::Invalid(format!("shard {shard} is not in this node's cell"))),
+        };
+        if let Self::Query(Query::ConsistencyProof { shard, from, to }) = *self {
+            check_hosted(shard)?;
+            if !(1..=to).contains(&from) {
+                return Err(Refusal::Invalid(format!("from is {from}; expected 1 to {to}")));
+            }
+            // The proof reveals the root at `to`, which must not be above a certified head.
+            if to > service.certified_sizes[shard.index()].load(Ordering::Relaxed) {
+                return Err(Refusal::Lagging);
+            }
+        }
+        self.list_uncertified_shards().iter().try_for_each(check_hosted)
+    }
+
+    pub(crate) fn find_required_role(&self) -> CredentialRole {
+        let roles = self.list_writes().map(|write| write.body.required_role());
+        match self {
+            Self::Query(Query::InstallManifest(_)) => CredentialRole::Admin,
+            _ => roles.max().unwrap_or(CredentialRole::Reader),
+        }
+    }
+
+    /// Returns the `stated` class, unless the contents do not belong in the share of writes.
+    pub(crate) fn classify(&self, stated: Option<Class>, role: CredentialRole) -> Class {
+        let has_read =
+            |request: &ShardRequest| !request.reads.is_empty() || request.leaf_read.is_some();
+        let is_narrowing = || self.list_writes().all(|write| write.body.is_only_narrowing());
+        match (self, stated) {
+            (Self::Query(Query::Manifest | Query::Status | Query::InstallManifest(_)), _) => {
+                Class::Narrowing
+            }
+            (Self::Certified { is_bulk: true, .. }, _) => Class::Bulk,
+            (_, Some(class @ (Class::Restore | Class::Read | Class::Bulk))) => class,
+            _ if role < CredentialRole::Writer || self.list_shard_requests().any(has_read) => {
+                Class::Read
+            }
+            (_, None | Some(Class::Narrowing)) if is_narrowing() => Class::Narrowing,
+            _ => Class::Write,
+        }
+    }
+
+    pub(crate) fn estimate_cost(&self) -> usize {
+        REQUEST_COST + self.list_shard_requests().map(ShardRequest::estimate_cost).sum::<usize>()
+    }
+}
+
+/// Builds the core's part of a request. It proposes only the writes that are not yet decided.
+pub(crate) fn build_client_request(
+    connection_id: u64,
+    credential: Credential,
+    nonce: Nonce,
+    shards: &[UncertifiedShard],
+) -> ClientRequest {
+    let undecided = shards.iter().filter(|shard| shard.write_leaf_indexes.is_empty());
+    let writes = undecided.flat_map(|UncertifiedShard { request, .. }| {
+        request.writes.iter().map(|write| EncodedWrite {
+            shard: request.shard,
+            request_id: write.request_id,
+            command: encode(&Command::Write(credential.id, write.clone())),
+        })
+    });
+    let shards = shards.iter().map(|shard| shard.request.shard).collect();
+    ClientRequest { connection_id, nonce, shards, writes: writes.collect() }
+}

@@ -1,0 +1,102 @@
+//! The state that all sessions of a node share.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Instant;
+
+use freshledger_protocol::{NodeId, ShardMask};
+use parking_lot::Mutex;
+
+use crate::admission::{Admission, Decision, Load};
+use crate::member_watch::MemberWatch;
+use crate::window::SegmentCounts;
+
+/// The fixed inputs of a [`Service`].
+#[derive(Debug, Clone, Copy)]
+pub struct ServiceConfig {
+    /// The number of shards in the cluster.
+    pub shard_count: u8,
+    /// The shards of this node's cell.
+    pub hosted_shards: ShardMask,
+    /// The largest window.
+    pub window_bytes_max: usize,
+    /// The most spare connections. Further ones are refused, so that they displace no other.
+    pub spare_count_max: usize,
+}
+
+/// An input that the runtime passes to [`Session::handle_notification`](crate::Session::handle_notification).
+#[derive(Debug)]
+pub enum Notification {
+    /// A request's wait has ended.
+    Decided(Decision),
+    /// The member that the session watches has changed its state.
+    MemberChanged,
+}
+
+/// The state that all sessions of a node share. An `Address` is the runtime's way to reach a session.
+///
+/// The runtime drains [`Self::poll_notification`] after each input to the service or to a session,
+/// and after it drops a session.
+pub struct Service<Address> {
+    pub(crate) config: ServiceConfig,
+    pub(crate) admission: Admission<Address>,
+    pub(crate) members: Mutex<MemberWatch<Address>>,
+    /// Whether `members` may have outdated watchers. It changes only under that lock.
+    has_member_change: AtomicBool,
+    /// For each shard, the largest size that this node has seen certified.
+    pub(crate) certified_sizes: Vec<AtomicU64>,
+    last_id: AtomicU64,
+}
+
+impl<Address: Clone> Service<Address> {
+    /// Creates the service of a node without connections.
+    pub fn new(config: ServiceConfig) -> Self {
+        Self {
+            config,
+            admission: Admission::new(config.window_bytes_max),
+            members: Mutex::new(MemberWatch::new()),
+            has_member_change: AtomicBool::new(false),
+            certified_sizes: (0..config.shard_count).map(|_| AtomicU64::new(0)).collect(),
+            last_id: AtomicU64::new(0),
+        }
+    }
+
+    /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
+    pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
+        self.admission.handle_tick(segments);
+        self.update_members(|members| members.handle_tick(now));
+    }
+
+    /// Takes a changed result of [`Node::list_silent_peers`](freshledger_replica::Node::list_silent_peers).
+    pub fn handle_silent_peers(&self, now: Instant, silent_peers: &[NodeId]) {
+        self.update_members(|members| members.handle_silent_peers(silent_peers, now));
+    }
+
+    /// Returns an input for the session at an address.
+    pub fn poll_notification(&self, now: Instant) -> Option<(Address, Notification)> {
+        if self.has_member_change.load(Ordering::Relaxed)
+            && let Some(address) =
+                self.update_members(|members| members.outdated_watchers.pop_front())
+        {
+            return Some((address, Notification::MemberChanged));
+        }
+        let (address, decision) = self.admission.poll_decision(now)?;
+        Some((address, Notification::Decided(decision)))
+    }
+
+    /// Returns the gauges of admission.
+    pub fn get_load(&self) -> Load {
+        self.admission.get_load()
+    }
+
+    /// Returns a new connection id or request handle.
+    pub(crate) fn generate_id(&self) -> u64 {
+        self.last_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    fn update_members<T>(&self, update: impl FnOnce(&mut MemberWatch<Address>) -> T) -> T {
+        let mut members = self.members.lock();
+        let result = update(&mut members);
+        self.has_member_change.store(!members.outdated_watchers.is_empty(), Ordering::Relaxed);
+        result
+    }
+}

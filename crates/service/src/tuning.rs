@@ -1,0 +1,53 @@
+//! Every constant of a node's load control. None affects safety.
+//!
+//! `journal/load-control.md` has the measurements.
+
+use std::time::Duration;
+
+use freshledger_protocol::schedule::{PerClass, SILENCE_MAX};
+
+/// The part of each budget that a class keeps whatever the others do, in the order of `Class::ALL`.
+pub(crate) const CLASS_WEIGHTS: PerClass<usize> = PerClass([6, 6, 12, 7, 1]);
+
+/// The cost in progress that a congested node still admits.
+pub(crate) const WINDOW_MIN: usize = 256 << 10;
+/// The window with which an overload begins: 400 MB/s while a round takes 10 ms.
+pub(crate) const WINDOW_INITIAL: usize = 4 << 20;
+/// The largest window, unless the node's configuration sets another.
+pub const WINDOW_MAX_DEFAULT: usize = 32 << 20;
+/// The window grows by its size divided by this, and shrinks by twice as much.
+pub(crate) const WINDOW_STEP_DIVISOR: usize = 8;
+/// The delay that admitted requests may add to each other: a third of the election timeout.
+pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_millis(100);
+/// A link with a short queue loses packets before [`QUEUE_DELAY_MAX`]. A loss below this delay has
+/// another cause.
+pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20);
+/// A link counts as losing packets if more than one segment in this many is a retransmission.
+pub(crate) const LOSS_SEGMENT_COUNT: u64 = 100;
+/// The estimate of the latency without a queue rises by at most this in one tick.
+pub(crate) const BASE_LATENCY_STEP: Duration = Duration::from_millis(1);
+/// The interval of [`Service::handle_tick`](crate::Service::handle_tick).
+pub const SERVICE_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The credits of a class add up to this many windows, so that its queue does not run empty.
+pub(crate) const CREDIT_WINDOW_COUNT: usize = 2;
+
+/// A request waits at most this long, whatever its timeout.
+pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the memory of unanswered requests, and separately that of unsent responses.
+pub(crate) const MEMORY_BYTES_MAX: usize = 256 << 20;
+/// A request or response that has taken this long waits for a quorum, a disk or its client. It then
+/// leaves the window to others.
+pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(400);
+/// How often a session with unanswered requests looks for stalls.
+pub(crate) const SESSION_TICK_INTERVAL: Duration = SILENCE_MAX.saturating_sub(STALL_TIMEOUT);
+/// A client that does not read its responses for this long is disconnected.
+pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A member counts as down for this long after its silence, in which time it catches up.
+pub(crate) const MEMBER_RECOVERY_DELAY: Duration = Duration::from_secs(1);
+
+const _: () = {
+    assert!(WINDOW_MIN <= WINDOW_INITIAL && WINDOW_INITIAL <= WINDOW_MAX_DEFAULT);
+    // The window shrinks well before congestion could be taken for a stall.
+    assert!(3 * QUEUE_DELAY_MAX.as_millis() < STALL_TIMEOUT.as_millis());
+    assert!(!SESSION_TICK_INTERVAL.is_zero());
+};

@@ -1,0 +1,147 @@
+//! The node's one controller: it sizes the window, the cost that may be in progress at once.
+//!
+//! Its signal is the latency from a request's admission to its response. That includes the wait for
+//! a CPU and for the disk, and a round, whose messages share the node's link with the responses. So
+//! it rises with a queue at any of the three, and the window moves that queue into the node's own,
+//! where classes have their shares and peer traffic does not wait.
+
+use std::time::Duration;
+
+use crate::tuning::{
+    BASE_LATENCY_STEP, LOSS_SEGMENT_COUNT, QUEUE_DELAY_MAX, QUEUE_DELAY_WITH_LOSS_MAX,
+    WINDOW_INITIAL, WINDOW_MIN, WINDOW_STEP_DIVISOR,
+};
+
+/// The TCP segments that the node's host has sent so far.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct SegmentCounts {
+    /// First transmissions.
+    pub sent_count: u64,
+    /// Retransmissions.
+    pub retransmitted_count: u64,
+}
+
+pub(crate) struct Window {
+    segments: SegmentCounts,
+    size: usize,
+    size_max: usize,
+    /// The latency without a queue.
+    base_latency: Duration,
+    /// The samples since the last tick.
+    latencies: Vec<Duration>,
+}
+
+impl Window {
+    pub(crate) fn new(size_max: usize) -> Self {
+        let size = WINDOW_INITIAL.min(size_max);
+        Self {
+            segments: SegmentCounts::default(),
+            size,
+            size_max,
+            base_latency: Duration::ZERO,
+            latencies: Vec::new(),
+        }
+    }
+
+    pub(crate) fn size(&self) -> usize {
+        self.size
+    }
+
+    pub(crate) fn record_latency(&mut self, latency: Duration) {
+        self.latencies.push(latency);
+    }
+
+    /// Returns whether the link has lost packets since the previous call.
+    pub(crate) fn detect_loss(&mut self, segments: SegmentCounts) -> bool {
+        let previous = std::mem::replace(&mut self.segments, segments);
+        let retransmitted_count =
+            segments.retransmitted_count.saturating_sub(previous.retransmitted_count);
+        retransmitted_count * LOSS_SEGMENT_COUNT
+            > segments.sent_count.saturating_sub(previous.sent_count)
+    }
+
+    /// Adapts the size to the last tick, in which requests waited if `was_full`.
+    pub(crate) fn adapt_size(&mut self, was_full: bool, has_loss: bool) {
+        // The median ignores one slow shard and a few large proofs.
+        self.latencies.sort_unstable();
+        let latency = self.latencies.get(self.latencies.len() / 2).copied();
+        self.latencies.clear();
+        if was_full && latency.is_none() {
+            return;
+        }
+        let latency = latency.unwrap_or(self.base_latency);
+        if !was_full || self.size <= WINDOW_MIN {
+            self.base_latency += BASE_LATENCY_STEP;
+        }
+        self.base_latency = self.base_latency.min(latency);
+        let delay_max = if has_loss { QUEUE_DELAY_WITH_LOSS_MAX } else { QUEUE_DELAY_MAX };
+        let step = self.size / WINDOW_STEP_DIVISOR;
+        let size = match (was_full, latency - self.base_latency > delay_max) {
+            (true, true) => self.size - 2 * step,
+            (true, false) => self.size + step,
+            (false, true) => self.size,
+            (false, false) => WINDOW_INITIAL.clamp(self.size - step, self.size + step),
+        };
+        self.size = size.max(WINDOW_MIN).min(self.size_max);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WINDOW_MAX_DEFAULT;
+
+    /// Keeps the window full for 30 s. `measure` maps its size in KiB to a latency in milliseconds
+    /// and a loss. Returns the range of the sizes of the last 10 s, in KiB.
+    fn run_overload(window: &mut Window, measure: fn(u64) -> (u64, bool)) -> (usize, usize) {
+        let run_tick = |_| {
+            let (latency_ms, has_loss) = measure(window.size as u64 >> 10);
+            window.record_latency(Duration::from_millis(latency_ms));
+            window.adapt_size(true, has_loss);
+            window.size >> 10
+        };
+        let sizes: Vec<_> = (0..300).map(run_tick).collect();
+        (*sizes[200..].iter().min().unwrap(), *sizes[200..].iter().max().unwrap())
+    }
+
+    #[test]
+    fn long_queue_is_limited_to_100_ms() {
+        let (min, max) =
+            run_overload(&mut Window::new(WINDOW_MAX_DEFAULT), |kib| (kib / 25, false));
+        assert!(min > 1_800 && max < 2_900, "{min} to {max} KiB");
+    }
+
+    #[test]
+    fn short_queue_is_limited_by_its_losses() {
+        let measure = |kib: u64| (kib.min(750) / 25, kib > 750);
+        let (min, max) = run_overload(&mut Window::new(WINDOW_MAX_DEFAULT), measure);
+        assert!(min > 500 && max < 900, "{min} to {max} KiB");
+    }
+
+    #[test]
+    fn loss_or_latency_that_the_window_does_not_cause_leaves_it_open() {
+        for measure in [|_| (10, true), |_| (200, false)] {
+            let (min, _) = run_overload(&mut Window::new(WINDOW_MAX_DEFAULT), measure);
+            assert_eq!(min << 10, WINDOW_MAX_DEFAULT);
+        }
+    }
+
+    #[test]
+    fn next_overload_starts_with_the_initial_size() {
+        for measure in [|_| (1, false), |kib| (kib, false)] {
+            let mut window = Window::new(WINDOW_MAX_DEFAULT);
+            run_overload(&mut window, measure);
+            (0..30).for_each(|_| window.adapt_size(false, false));
+            assert_eq!(window.size, WINDOW_INITIAL);
+        }
+    }
+
+    #[test]
+    fn few_slow_requests_and_a_stall_do_not_shrink_it() {
+        let mut window = Window::new(WINDOW_INITIAL);
+        [1, 1, 5_000].into_iter().for_each(|ms| window.record_latency(Duration::from_millis(ms)));
+        window.adapt_size(true, false);
+        window.adapt_size(true, true);
+        assert_eq!(window.size, WINDOW_INITIAL);
+    }
+}
