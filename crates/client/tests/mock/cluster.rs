@@ -208,7 +208,7 @@ impl Cluster {
         Client::from_parts(self.build_parts(CredentialRole::Admin), OPTIONS).unwrap()
     }
 
-    /// Returns a client that uses only node 1, so it never hedges.
+    /// Returns a client that uses only node 1.
     pub(crate) fn create_pinned_client(&self) -> Client {
         let options = ClientOptions { coordinator: Some(NodeId(1)), ..OPTIONS };
         Client::from_parts(self.build_parts(CredentialRole::Admin), options).unwrap()
@@ -249,6 +249,10 @@ impl Server {
                 frame = outgoing.recv() => writer.send_message(&frame??).await.ok()?,
                 frame = reader.read_message() => {
                     let RequestFrame { id, request, .. } = frame.ok()??;
+                    // No member is down, so a watch gets no response.
+                    if matches!(request, Request::WatchMember(_)) {
+                        continue;
+                    }
                     let (sent_sizes, responses) = (sent_sizes.clone(), responses.clone());
                     let (node, ledger) = (self.node, self.ledger.clone());
                     self.handler.lock()(Exchange { node, request, ledger, id, sent_sizes, responses });

@@ -12,7 +12,7 @@ use freshledger_transport::TextFile;
 use crate::cluster::{Cluster, OPTIONS, SHORT_TIMEOUT, build_id, build_user, check_access};
 
 #[tokio::test]
-async fn client_hedges_away_from_a_paused_coordinator_and_stays_away() {
+async fn client_leaves_a_paused_coordinator_and_stays_away() {
     let cluster = Cluster::start(4).await;
     let client = cluster.create_client();
     check_access(&client).await.unwrap();
@@ -24,7 +24,7 @@ async fn client_hedges_away_from_a_paused_coordinator_and_stays_away() {
 }
 
 #[tokio::test]
-async fn client_leaves_a_paused_coordinator_although_its_calls_expire_before_a_hedge() {
+async fn client_leaves_a_paused_coordinator_although_its_calls_expire_before_the_silence_timeout() {
     let cluster = Cluster::start(1).await;
     let _paused = cluster.intercept_next_node();
     let client = cluster.create_client().with_timeout(Duration::from_millis(500));
@@ -48,33 +48,9 @@ async fn stalled_cell_gets_at_most_one_copy_for_each_node() {
     nodes.sort();
     assert!(nodes.is_sorted_by(|left, right| left < right), "{nodes:?}");
 
-    // A client without a latency measurement, as in a herd, does not hedge within a second.
+    // A new client, as in a herd, repeats no request within a second.
     assert!(check_access(&new_client.with_timeout(Duration::from_millis(900))).await.is_err());
     assert_eq!(new_client.statistics().hedge_count, 0);
-}
-
-#[tokio::test]
-async fn new_client_does_not_hedge_within_two_seconds_after_an_overload_refusal() {
-    // The refusal arrives before the first hedge, or after it.
-    for request_count in [1, 2] {
-        let cluster = Cluster::start(1).await;
-        let mut exchanges = cluster.intercept_requests(|_| true);
-        let (client, started_at) = (cluster.create_client(), Instant::now());
-        let run_nodes = async {
-            let mut received = Vec::new();
-            while received.len() < 3 {
-                received.push(exchanges.recv().await.unwrap());
-                if received.len() == request_count {
-                    received[0].send_refusal(Refusal::Overloaded { retry_after_ms: 0 });
-                }
-            }
-            // Without the refusal, each hedge follows after 1 to 1.5 s.
-            let (elapsed, expected) = (started_at.elapsed(), request_count as u64 + 1);
-            assert!(elapsed.as_secs() >= expected, "request_count {request_count}: {elapsed:?}");
-            received[2].send_answer();
-        };
-        tokio::join!(check_access(&client), run_nodes).0.unwrap();
-    }
 }
 
 #[tokio::test]
@@ -154,30 +130,6 @@ async fn stalled_shard_fails_only_the_checks_that_need_it() {
     assert!(matches!(restored.heads, Err(Error::Unavailable(_))));
     assert!(matches!(restored.checks[0], Err(Error::Unavailable(_))));
     assert_eq!(restored.checks[1].as_ref().unwrap().decision, Decision::Allowed(Role::Owner));
-}
-
-#[tokio::test]
-async fn running_client_finds_the_fastest_coordinator() {
-    let cluster = Cluster::start(1).await;
-    let (sender, mut check_nodes) = tokio::sync::mpsc::unbounded_channel();
-    let mut slow_node = None;
-    cluster.set_handler(move |exchange| {
-        let is_slow = *slow_node.get_or_insert(exchange.node) == exchange.node;
-        let is_probe = exchange.get_certified().unwrap().shards[0].reads.is_empty();
-        if !is_probe {
-            sender.send(is_slow).unwrap();
-        }
-        // Only probes are slow, so hedges do not move the client.
-        if !(is_slow && is_probe) {
-            exchange.send_answer();
-        }
-    });
-    let (client, started_at) = (cluster.create_client(), Instant::now());
-    while check_nodes.try_recv() != Ok(false) {
-        assert!(started_at.elapsed() < OPTIONS.timeout, "the client never left the slow node");
-        check_access(&client).await.unwrap();
-        tokio::time::sleep(Duration::from_millis(2)).await;
-    }
 }
 
 #[tokio::test]
