@@ -5,6 +5,7 @@ use std::time::Duration;
 use freshledger_protocol::FormatVersion;
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::Tuning;
+use freshledger_service::WINDOW_MAX_DEFAULT;
 
 use crate::random::Random;
 
@@ -13,7 +14,7 @@ use crate::random::Random;
 pub struct Config {
     /// Shards in the cell.
     pub shard_count: u8,
-    /// Clients, each with its own head tracker.
+    /// Clients, each with its own heads and connections.
     pub client_count: usize,
     /// The duplicate window in leaves.
     pub window: u64,
@@ -23,6 +24,10 @@ pub struct Config {
     pub consensus: Tuning,
     /// Settings of each node's certification.
     pub certification: CertificationTuning,
+    /// The largest admission window of each node.
+    pub admission_bytes_max: usize,
+    /// The most spare connections of each node.
+    pub spare_count_max: usize,
     /// Mean one-way delay of a message.
     pub network_delay: Duration,
     /// Mean duration of a WAL sync.
@@ -35,8 +40,16 @@ pub struct Config {
     pub loss_probability: f64,
     /// Probability that a message is delayed by up to seconds.
     pub delay_probability: f64,
-    /// Probability that a client's request is delivered again later, or answered with a replay.
+    /// Probability that a client's request is delivered again later, to any member.
     pub replay_probability: f64,
+    /// Probability that a certified response is replayed in answer to the client's next request.
+    pub response_replay_probability: f64,
+    /// Probability that one shard's answer needs a disk read.
+    pub cache_miss_probability: f64,
+    /// Probability that such a read fails.
+    pub read_error_probability: f64,
+    /// Probability that a client's socket does not accept a response for a while.
+    pub blocked_socket_probability: f64,
     /// Probability that a snapshot transfer fails.
     pub snapshot_failure_probability: f64,
     /// Whether to print faults, calls and status changes to standard error.
@@ -52,6 +65,8 @@ impl Default for Config {
             format_version: FormatVersion::NEWEST,
             consensus: Tuning::default(),
             certification: CertificationTuning::default(),
+            admission_bytes_max: WINDOW_MAX_DEFAULT,
+            spare_count_max: usize::MAX,
             network_delay: Duration::from_millis(1),
             sync_delay: Duration::from_micros(500),
             apply_delay: Duration::from_micros(100),
@@ -59,6 +74,10 @@ impl Default for Config {
             loss_probability: 0.0,
             delay_probability: 0.0,
             replay_probability: 0.0,
+            response_replay_probability: 0.0,
+            cache_miss_probability: 0.0,
+            read_error_probability: 0.0,
+            blocked_socket_probability: 0.0,
             snapshot_failure_probability: 0.0,
             is_traced: false,
         }
@@ -91,6 +110,12 @@ impl Config {
             format_version: FormatVersion::NEWEST,
             consensus,
             certification,
+            admission_bytes_max: random.choose_from(&[
+                8 << 10,
+                WINDOW_MAX_DEFAULT,
+                WINDOW_MAX_DEFAULT,
+            ]),
+            spare_count_max: random.choose_from(&[1, usize::MAX, usize::MAX]),
             network_delay: Duration::from_micros(random.choose_from(&[100, 1_000, 10_000])),
             sync_delay: Duration::from_micros(random.choose_from(&[200, 2_000, 20_000])),
             apply_delay: Duration::from_micros(random.choose_from(&[50, 500, 5_000])),
@@ -98,6 +123,10 @@ impl Config {
             loss_probability: random.choose_from(&[0.0, 0.0, 0.02, 0.2]),
             delay_probability: random.choose_from(&[0.0, 0.02, 0.2]),
             replay_probability: random.choose_from(&[0.0, 0.2]),
+            response_replay_probability: random.choose_from(&[0.0, 0.03]),
+            cache_miss_probability: random.choose_from(&[0.0, 0.1, 0.7]),
+            read_error_probability: random.choose_from(&[0.0, 0.3]),
+            blocked_socket_probability: random.choose_from(&[0.0, 0.1]),
             snapshot_failure_probability: random.choose_from(&[0.0, 0.3]),
             is_traced: false,
         }
@@ -107,5 +136,7 @@ impl Config {
     pub(crate) fn disable_faults(&mut self) {
         (self.loss_probability, self.delay_probability) = (0.0, 0.0);
         (self.replay_probability, self.snapshot_failure_probability) = (0.0, 0.0);
+        (self.response_replay_probability, self.blocked_socket_probability) = (0.0, 0.0);
+        (self.cache_miss_probability, self.read_error_probability) = (0.0, 0.0);
     }
 }

@@ -1,14 +1,25 @@
 //! The keys and the manifest of the simulated cell.
 
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH};
-use freshledger_protocol::{Cell, Manifest, Member, NodeId, ShardId, Signed, SigningKey};
+use freshledger_protocol::{
+    Cell, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId, Signed,
+    SignedCredential, SigningKey,
+};
 use freshledger_verifier::TrustedManifest;
 
 use crate::Config;
 
+/// The credential of every client.
+pub(crate) const CREDENTIAL: Credential =
+    Credential { id: CredentialId(1), role: CredentialRole::Writer };
+
 /// Returns the key of `node`. Node ids start at 1, so id 0 names the root key.
 pub(crate) fn derive_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed(&[node.0 as u8; 32])
+}
+
+pub(crate) fn build_credential() -> SignedCredential {
+    Signed::new(CREDENTIAL, &derive_key(NodeId(0)))
 }
 
 pub(crate) fn build_member(id: NodeId) -> Member {

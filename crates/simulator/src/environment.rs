@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, SignedCredential};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
-use crate::deployment::build_manifest;
-use crate::event::{Event, HostEvent};
-use crate::network::{MESSAGE_DELAY_MAX, Network};
+use crate::deployment::{build_credential, build_manifest};
+use crate::event::{ConnectionId, Event, HostEvent, NodeMessage};
+use crate::network::{MESSAGE_DELAY_MAX, Network, RETRANSMISSION_DELAY_MAX, Stream};
 use crate::observer::Observer;
 use crate::random::Random;
 use crate::{Config, Counter, LinkState};
@@ -18,6 +18,9 @@ use crate::{Config, Counter, LinkState};
 pub(crate) struct Environment {
     pub(crate) config: Config,
     pub(crate) manifest: TrustedManifest,
+    pub(crate) credential: SignedCredential,
+    /// The instant at which every clock reads zero. Only differences from it affect a run.
+    pub(crate) origin: Instant,
     pub(crate) now: Duration,
     pub(crate) random: Random,
     pub(crate) network: Network,
@@ -33,6 +36,8 @@ impl Environment {
         observer.record_members(&manifest.cells[0]);
         Self {
             manifest,
+            credential: build_credential(),
+            origin: Instant::now(),
             now: Duration::ZERO,
             random,
             network: Network::default(),
@@ -54,15 +59,34 @@ impl Environment {
         self.events.insert(key, Box::new(event));
     }
 
-    pub(crate) fn send_message(&mut self, event: Event) {
-        if self.random.random_bool(self.config.loss_probability) {
-            return;
-        }
+    fn draw_delay(&mut self) -> Duration {
         let mut delay = self.random.add_jitter(self.config.network_delay);
         if self.random.random_bool(self.config.delay_probability) {
             delay += self.random.draw_duration(MESSAGE_DELAY_MAX);
         }
-        self.schedule_event(delay, event);
+        delay
+    }
+
+    pub(crate) fn send_message(&mut self, event: Event) {
+        if !self.random.random_bool(self.config.loss_probability) {
+            let delay = self.draw_delay();
+            self.schedule_event(delay, event);
+        }
+    }
+
+    /// Delivers `event` after the earlier ones of `stream`.
+    pub(crate) fn send_in_order(&mut self, stream: &mut Stream, event: Event) {
+        let mut delay = self.draw_delay();
+        if self.random.random_bool(self.config.loss_probability) {
+            delay += self.random.draw_duration(RETRANSMISSION_DELAY_MAX);
+        }
+        stream.arrival_time = stream.arrival_time.max(self.now + delay);
+        self.schedule_event(stream.arrival_time - self.now, event);
+    }
+
+    /// Answers a message for a connection that its host does not have.
+    pub(crate) fn send_reset(&mut self, id: ConnectionId) {
+        self.send_in_order(&mut Stream::default(), id.build_client_event(NodeMessage::Reset));
     }
 
     pub(crate) fn send_frame(&mut self, from: NodeId, to: NodeId, frame: Vec<u8>) {

@@ -1,19 +1,20 @@
 //! The events that the environment schedules for hosts and clients, and their payloads.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
-use freshledger_protocol::{NodeId, ShardId};
-use freshledger_replica::ShardVersion;
+use freshledger_protocol::{NodeId, ShardId, SignedManifest};
+use freshledger_replica::{RequestHandle, ShardVersion};
+use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
 
 use crate::Fault;
 
 pub(crate) enum Event {
     Host(NodeId, HostEvent),
-    Client(usize, ClientEvent),
+    Client(ClientAddress, ClientEvent),
     Fault(Fault),
 }
 
@@ -24,11 +25,12 @@ pub(crate) enum HostEvent {
         sent_at: Duration,
     },
     PeerDisconnected(NodeId),
-    Request {
-        client: usize,
-        frame: RequestFrame,
-    },
-    ClientDisconnected(usize),
+    Message(ConnectionId, ClientMessage),
+    /// A late copy of a client's request, on a new connection.
+    ReplayedRequest(ConnectionId, RequestFrame),
+    ClientConnectionsReset,
+    /// A client searches for a newer manifest.
+    ManifestRequested(ClientAddress),
     StateUnreadable(ShardId),
     LogRootsCorrupted,
     /// The operator installs a manifest.
@@ -54,6 +56,15 @@ pub(crate) enum Task {
     Apply { shard: ShardId, index_max: u64 },
     FinishCheckpoint(Checkpoint),
     FinishSnapshot(ShardId, Option<Checkpoint>),
+    Connection(ConnectionId, Box<ConnectionTask>),
+}
+
+/// Background work of one client connection.
+pub(crate) enum ConnectionTask {
+    ReadDisk(BatchId, AnswerJob, Option<Instant>),
+    Query(RequestHandle, Query),
+    /// The socket accepts data again.
+    Unblock,
 }
 
 /// A shard's state and log, on disk or in transfer.
@@ -64,8 +75,50 @@ pub(crate) struct Checkpoint {
 }
 
 pub(crate) enum ClientEvent {
-    Response(NodeId, Box<ResponseFrame>),
-    Retry(CallId),
+    Wake,
+    Message(ConnectionId, NodeMessage),
+    Manifest(Box<SignedManifest>),
+}
+
+/// What a client sends on a connection.
+pub(crate) enum ClientMessage {
+    Connect,
+    Handshake,
+    Request(RequestFrame),
+    Close,
+}
+
+/// What a node's host sends on a connection.
+pub(crate) enum NodeMessage {
+    Connected,
+    Handshake,
+    Response(Box<ResponseFrame>),
+    Reset,
+}
+
+/// Names one client process of the application with this `index`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ClientAddress {
+    pub(crate) index: usize,
+    pub(crate) process_id: u64,
+}
+
+/// Names a connection between a client and a node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ConnectionId {
+    pub(crate) number: u64,
+    pub(crate) client: ClientAddress,
+    pub(crate) node: NodeId,
+}
+
+impl ConnectionId {
+    pub(crate) fn build_host_event(self, message: ClientMessage) -> Event {
+        Event::Host(self.node, HostEvent::Message(self, message))
+    }
+
+    pub(crate) fn build_client_event(self, message: NodeMessage) -> Event {
+        Event::Client(self.client, ClientEvent::Message(self, message))
+    }
 }
 
 /// Names a call.

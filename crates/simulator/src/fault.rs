@@ -122,6 +122,8 @@ pub enum Fault {
     SetLinks(Vec<u32>, Vec<u32>, LinkState),
     /// Tells the first node that its connection to the second has closed.
     ResetConnection(u32, u32),
+    /// Closes all of a running node's client connections.
+    ResetClientConnections(u32),
     /// Sets the additional duration of a node's WAL syncs.
     DelaySyncs(u32, Duration),
     /// Sets the additional delay of a node's applies.
@@ -130,8 +132,8 @@ pub enum Fault {
     JumpClock(u32, Duration, u64),
     /// Makes a node's monotonic clock run this many times faster than true time.
     SetClockRate(u32, u32),
-    /// Makes the client with this index omit these shards from its requests, as if they were in an
-    /// unreachable cell. An empty mask ends that.
+    /// Delays the parts for these shards of the requests of the client with this index, as if they
+    /// were in a slow cell. An empty mask releases them.
     HoldRequests(usize, ShardMask),
     /// Copies the heads of the client with this index.
     BackUpClient(usize),

@@ -198,9 +198,10 @@ impl World {
     fn schedule_minor_fault(&mut self, node: u32) {
         let client = self.environment.random.random_range(0..self.clients.len());
         let (peer, shard) = (self.split_nodes(node, 1).1[0], self.choose_shard());
-        match self.random().random_range(0..3) {
+        match self.random().random_range(0..4) {
             0 => self.schedule_start(Fault::ResetConnection(peer, node)),
             1 => self.schedule_interval(Fault::BackUpClient(client), Fault::RestoreClient(client)),
+            2 => self.schedule_start(Fault::ResetClientConnections(node)),
             _ => self.schedule_start(Fault::FailStateReads(node, shard)),
         }
     }

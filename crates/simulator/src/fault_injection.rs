@@ -62,6 +62,9 @@ impl World {
             Fault::ResetConnection(node, peer) => {
                 hosts[node].handle_event(environment, HostEvent::PeerDisconnected(NodeId(peer)))?;
             }
+            Fault::ResetClientConnections(node) => {
+                hosts[node].handle_event(environment, HostEvent::ClientConnectionsReset)?;
+            }
             Fault::DelaySyncs(node, delay) => hosts[node].machine.extra_sync_delay = delay,
             Fault::DelayApplies(node, delay) => hosts[node].machine.extra_apply_delay = delay,
             Fault::JumpClock(node, jump, unix_ms) => {
@@ -71,7 +74,9 @@ impl World {
             Fault::SetClockRate(node, rate) => {
                 hosts[node].machine.clock.set_rate(environment.now, rate);
             }
-            Fault::HoldRequests(client, shards) => clients[client].held_shards = shards,
+            Fault::HoldRequests(client, shards) => {
+                clients[client].hold_requests(environment, shards)
+            }
             Fault::BackUpClient(client) => clients[client].back_up_heads(),
             Fault::RestoreClient(client) => clients[client].restore_backup(environment),
         }
@@ -92,7 +97,9 @@ impl World {
         self.environment.config.disable_faults();
         self.environment.end_frame_delays();
         self.inject_fault(Fault::SetLinks(self.list_nodes(), self.list_nodes(), LinkState::Open))?;
-        self.clients.iter_mut().for_each(|client| client.held_shards = ShardMask::EMPTY);
+        for client in &mut self.clients {
+            client.hold_requests(&mut self.environment, ShardMask::EMPTY);
+        }
         for node in self.list_nodes() {
             let host = &mut self.hosts[node];
             host.machine.clear_faults(self.environment.now);

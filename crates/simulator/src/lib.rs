@@ -1,11 +1,11 @@
 //! Deterministic simulation of a cell, and exhaustive models of its protocols.
 //!
-//! A [`World`] runs the production node, state machine, prover, verifier and head tracker on a
+//! A [`World`] runs the production client, service, node, state machine and prover on a
 //! simulated network, disks and clocks. An observer outside the system keeps the true history and
 //! checks every step against it. [`run_seed`] draws a configuration, a workload and faults from one
 //! seed; scripted tests call the same methods directly. See `docs/simulator.md`.
 
-mod client;
+mod application;
 mod config;
 mod deployment;
 mod environment;
@@ -27,10 +27,11 @@ mod statistics;
 #[cfg(feature = "broken-variants")]
 mod variant;
 mod violation;
+pub mod virtual_client;
 pub mod workload;
 mod world;
 
-pub use client::{Call, CallResult};
+pub use application::{Call, CallResult};
 pub use config::Config;
 pub use event::CallId;
 pub use fault::{CoordinatorFault, CrashKind, DiskFault, Fault, LinkState, StorageStep};

@@ -1,6 +1,6 @@
-//! The network. It loses, delays and reorders all messages, and each direction of a peer link can
-//! be cut or held. A peer frame is never duplicated, because mutual TLS rules that out, but it may
-//! reach a later process of its receiver.
+//! The network. It loses, delays and reorders peer frames, and each direction of a peer link can be
+//! cut or held. A peer frame is never duplicated, because mutual TLS rules that out, but it may reach
+//! a later process of its receiver. A client's connection delivers in order, so a loss only delays it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,6 +12,15 @@ use crate::event::Event;
 
 /// Long enough for a message to outlive several elections and a recovery.
 pub(crate) const MESSAGE_DELAY_MAX: Duration = Duration::from_secs(3);
+/// The longest time until TCP has sent a lost segment again.
+pub(crate) const RETRANSMISSION_DELAY_MAX: Duration = Duration::from_millis(400);
+
+/// One direction of a client's connection.
+#[derive(Default)]
+pub(crate) struct Stream {
+    /// When its last message arrives.
+    pub(crate) arrival_time: Duration,
+}
 
 #[derive(Default)]
 struct Link {

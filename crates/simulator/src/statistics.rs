@@ -42,11 +42,29 @@ pub enum Counter {
     Snapshot,
     /// Records were removed from the start of a WAL.
     WalTruncation,
-    /// A client accepted one shard's certified answer.
+    /// A client verified one shard's certified answer.
     Answer,
-    /// A client needed a consistency proof for replies that crossed.
+    /// An answer arrived after a newer head than it was linked to, from another connection.
     CrossedReply,
-    /// A client received a write's proven outcome.
+    /// A client received a consistency proof between two of its heads.
+    Link,
+    /// A client sent a request to another coordinator than its previous one.
+    Failover,
+    /// A spare connection began to watch a member.
+    SpareWatch,
+    /// A spare connection reported its member as down.
+    MemberDownReport,
+    /// A client received a notice that its request is in progress.
+    PendingNotice,
+    /// A request waited for the admission window.
+    QueuedRequest,
+    /// An answer needed a disk read.
+    DiskAnswer,
+    /// A client's socket did not accept a response at once.
+    BlockedSocket,
+    /// A read that a call returned was compared with the reference.
+    ProvenRead,
+    /// A client received a write's receipt.
     AcknowledgedWrite,
     /// A check ended with a decision.
     Decision,

@@ -1,7 +1,8 @@
 //! The objects that clients work on, and random calls to them. They are few, so that calls conflict.
 
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, Principal, Role, ShardId, WriteBody,
+    DocumentChange, EntryPosition, GroupChange, Identifier, ObjectKey, Principal, Read, Role,
+    ShardId, WriteBody,
 };
 use rand::RngExt;
 
@@ -53,18 +54,32 @@ pub(crate) fn build_write_to_all_shards(shard_count: u8) -> Call {
 }
 
 pub(crate) fn generate_call(random: &mut Random) -> Call {
+    let build_call = random.choose_from(&[Call::Write, Call::Write, Call::ExpiringWrite]);
     match random.random_range(0..10) {
-        0..=4 => Call::Write(vec![generate_write(random)]),
-        5 => Call::Write((0..3).map(|_| generate_write(random)).collect()),
+        0..=4 => build_call(vec![generate_write(random)]),
+        5 => build_call((0..3).map(|_| generate_write(random)).collect()),
         _ => generate_read(random),
     }
 }
 
 pub(crate) fn generate_read(random: &mut Random) -> Call {
-    if random.random_ratio(1, 5) {
-        return Call::GetHeads;
+    let (document, user) =
+        (random.random_range(0..DOCUMENT_COUNT), random.random_range(0..USER_COUNT));
+    match random.random_range(0..6) {
+        0 => Call::GetHeads,
+        1 | 2 => build_reads(document, random.random_range(0..GROUP_COUNT), &build_user(user)),
+        _ => build_check(document, user),
     }
-    build_check(random.random_range(0..DOCUMENT_COUNT), random.random_range(0..USER_COUNT))
+}
+
+/// Returns the reads that a check makes. A check does not return them, so the observer cannot see them.
+fn build_reads(document: u32, group: u32, user: &Principal) -> Call {
+    let position = EntryPosition::for_principal(user);
+    Call::Read(vec![
+        Read::Access { object: ObjectKey::for_document(&build_identifier(document)), position },
+        Read::Entry { object: ObjectKey::for_group(&build_identifier(group)), position },
+        Read::Header { object: ObjectKey::for_account(user) },
+    ])
 }
 
 fn generate_write(random: &mut Random) -> WriteBody {

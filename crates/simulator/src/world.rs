@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ReplicaStatus};
 
-use crate::client::Client;
+use crate::application::Application;
 use crate::environment::Environment;
 use crate::event::Event;
 use crate::host::Hosts;
@@ -20,7 +20,7 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct World {
     pub(crate) environment: Environment,
     pub(crate) hosts: Hosts,
-    pub(crate) clients: Vec<Client>,
+    pub(crate) clients: Vec<Application>,
 }
 
 impl World {
@@ -29,7 +29,7 @@ impl World {
         let mut environment = Environment::new(config, Random::new(seed));
         environment.trace_line(format_args!("{config:?}"));
         let hosts = Hosts::start(&mut environment)?;
-        let clients = (0..config.client_count).map(|index| Client::new(index, &environment));
+        let clients = (0..config.client_count).map(|index| Application::new(index, &environment));
         Ok(Self { clients: clients.collect(), environment, hosts })
     }
 
@@ -69,8 +69,8 @@ impl World {
             environment.increment_counter(Counter::Event);
             match event {
                 Event::Host(node, event) => self.hosts.handle_event(environment, node, event)?,
-                Event::Client(client, event) => {
-                    self.clients[client].handle_event(environment, event)?;
+                Event::Client(address, event) => {
+                    self.clients[address.index].handle_event(environment, address, event)?;
                 }
                 Event::Fault(fault) => self.inject_fault(fault)?,
             }
@@ -121,8 +121,8 @@ impl World {
         })
     }
 
-    /// Starts `call` on the client with index `client`. It retries through random `coordinators`
-    /// until it has a result or `timeout` has passed.
+    /// Starts `call` on the client with index `client`. It reaches only `coordinators` and their
+    /// successors, and ends with a result or at `timeout`.
     pub fn start_call(
         &mut self,
         client: usize,
@@ -130,7 +130,9 @@ impl World {
         call: Call,
         timeout: Duration,
     ) -> CallId {
-        let coordinators = coordinators.iter().copied().map(NodeId).collect();
+        let is_restricted = !self.list_members().iter().all(|node| coordinators.contains(node));
+        let coordinators =
+            is_restricted.then(|| coordinators.iter().copied().map(NodeId).collect());
         self.clients[client].start_call(&mut self.environment, coordinators, call, timeout)
     }
 
@@ -145,8 +147,7 @@ impl World {
         Ok(self.get_result(call).expect("the call has ended").clone())
     }
 
-    /// Repeats `call` until it has a proven result. A write repeats with a new id and base if it
-    /// was outside its window.
+    /// Repeats `call` until it has a proven result.
     pub fn complete_call(
         &mut self,
         client: usize,

@@ -21,7 +21,7 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::PerClass;
 use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{NodeId, decode};
+use freshledger_protocol::{NodeId, SignedManifest, decode};
 use freshledger_verifier::InvalidProof;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -104,6 +104,11 @@ impl Engine {
             cell.close_connection(context, replaced, Unavailable::ReplacedNode(replaced).into());
         }
         *context.state.cells[index].connect_failure.lock() = None;
+    }
+
+    /// Completes an [`Action::DiscoverManifest`]: verifies `manifest`, and adopts it if it is newer.
+    pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), Error> {
+        self.context.state.update_manifest(manifest).map(drop)
     }
 
     /// Notes what a call should report if it times out before `node` or another member is connected.

@@ -13,8 +13,8 @@ use crate::violation::check_property;
 
 #[derive(Default)]
 pub(crate) struct Deadlines {
-    /// The start and the deadline of each write's call.
-    calls: BTreeMap<RequestId, Range<Duration>>,
+    /// The start and the deadline of each write's call, and whether its expiry is relative.
+    calls: BTreeMap<RequestId, (Range<Duration>, bool)>,
     /// The latest start of a logged narrowing of each object.
     narrowing_starts: BTreeMap<ObjectKey, Duration>,
     /// Whether a clock was set back by more than the property assumes.
@@ -22,8 +22,13 @@ pub(crate) struct Deadlines {
 }
 
 impl Deadlines {
-    pub(super) fn record_call(&mut self, request_id: RequestId, call: Range<Duration>) {
-        self.calls.insert(request_id, call);
+    pub(super) fn record_call(
+        &mut self,
+        request_id: RequestId,
+        call: Range<Duration>,
+        is_expiry_relative: bool,
+    ) {
+        self.calls.insert(request_id, (call, is_expiry_relative));
     }
 
     /// Notes that a clock was set to `unix_ms` at the true time `now`.
@@ -38,7 +43,7 @@ impl Deadlines {
         version: FormatVersion,
     ) -> Result<(), Violation> {
         let Some(effect) = effect else { return Ok(()) };
-        let call = &self.calls[&write.request_id];
+        let (call, _) = &self.calls[&write.request_id];
         let narrowing_start = self.narrowing_starts.entry(effect.object_key).or_default();
         let is_covered = effect.is_widening && version >= FormatVersion::V2 && !self.has_slow_clock;
         check_property!(

@@ -11,23 +11,23 @@ mod history;
 mod positions;
 mod reference;
 mod signatures;
+mod writes;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
-use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    EntryPosition, Head, Leaf, LeafContent, NodeId, Outcome, Read, Rejection, RequestId, ShardId,
-    Write, decode,
+    Certificate, EntryPosition, Head, Leaf, LeafContent, NodeId, Nonce, Outcome, Read, Rejection,
+    ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
-use freshledger_verifier::{CertifiedAnswer, ProvenRead};
+use freshledger_verifier::ProvenRead;
 
 use self::deadlines::Deadlines;
 use self::history::{LoggedWrite, ShardHistory};
+use self::writes::Writes;
 use crate::violation::{build_violation, check_property};
 use crate::{Config, Counter, Statistics, Violation};
 
@@ -47,8 +47,9 @@ pub(crate) struct Observer {
     shards: Vec<ShardHistory>,
     epoch_members: BTreeMap<u64, Vec<NodeId>>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
-    /// Writes that a client issued and that have no leaf yet.
-    unlogged_writes: BTreeMap<RequestId, Write>,
+    /// When a client sent each nonce.
+    nonce_times: BTreeMap<[u8; 32], Timestamp>,
+    writes: Writes,
 }
 
 impl Observer {
@@ -61,7 +62,8 @@ impl Observer {
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
             epoch_members: BTreeMap::new(),
             leaders: BTreeMap::new(),
-            unlogged_writes: BTreeMap::new(),
+            nonce_times: BTreeMap::new(),
+            writes: Writes::default(),
         }
     }
 
@@ -83,9 +85,11 @@ impl Observer {
         self.shards[shard.index()].heads.range(..=size_max).next_back().map(|(_, head)| *head)
     }
 
-    pub(crate) fn record_write(&mut self, write: &Write, call: Range<Duration>) {
-        self.deadlines.record_call(write.request_id, call);
-        self.unlogged_writes.insert(write.request_id, write.clone());
+    pub(crate) fn record_nonce(&mut self, nonce: Nonce) -> Result<(), Violation> {
+        let now = self.take_timestamp();
+        let previous = self.nonce_times.insert(nonce.0, now);
+        check_property!(Freshness, previous.is_none(), "a client sent {nonce:?} twice");
+        Ok(())
     }
 
     pub(crate) fn record_election(
@@ -130,12 +134,7 @@ impl Observer {
         for bytes in &leaves[history.leaves.len()..] {
             let leaf: Leaf = decode(bytes).expect("the state machine encoded the leaf");
             if let LeafContent::Write { write, outcome, .. } = &leaf.content {
-                let issued = self.unlogged_writes.remove(&write.request_id);
-                check_property!(
-                    LateWrite,
-                    issued.as_ref() == Some(write),
-                    "{write:?} was applied twice or never issued"
-                );
+                self.writes.record_leaf(write, *outcome)?;
                 let is_stale = *outcome == Outcome::Rejected(Rejection::StaleBase);
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
                 logged_count += 1;
@@ -163,6 +162,17 @@ impl Observer {
             history.heads.get(&size).map_or(size == 0, |expected| expected.head == *head),
             "{head:?} is not in the true history"
         );
+        self.check_freshness(sent_at, shard, size)
+    }
+
+    /// Checks that `size` includes every head of `shard` that a client accepted before `sent_at`.
+    pub(crate) fn check_freshness(
+        &self,
+        sent_at: Timestamp,
+        shard: ShardId,
+        size: u64,
+    ) -> Result<(), Violation> {
+        let history = &self.shards[shard.index()];
         let accepted_size = history.find_accepted_size(sent_at);
         if size >= accepted_size {
             return Ok(());
@@ -183,29 +193,26 @@ impl Observer {
         Err(build_violation!(Linearizability, "{detail}"))
     }
 
-    /// Checks an answer that a client's tracker delivered, and records what it acknowledges.
-    pub(crate) fn record_answer(
+    /// Checks a node's `answer` to `request`, which a client sent with `nonce`.
+    pub(crate) fn check_answer(
         &mut self,
+        nonce: Nonce,
         request: &ShardRequest,
-        answer: &CertifiedAnswer,
+        certificate: &Certificate,
+        answer: &ShardAnswer,
     ) -> Result<(), Violation> {
-        let Head { shard, size, .. } = *answer.head().head();
-        self.statistics.add_count(Counter::Answer, 1);
-        self.record_acceptance(shard, size);
-        answer.results().reads.iter().try_for_each(|read| self.check_read(read))?;
-        for (write, receipt) in request.writes.iter().zip(&answer.results().writes) {
-            let Some(receipt) = receipt else { continue };
-            let leaf =
-                self.shards[shard.index()].leaves[..size as usize].get(receipt.leaf_index as usize);
+        let (sent_at, Head { shard, size, .. }) = (self.nonce_times[&nonce.0], answer.head);
+        self.check_head(sent_at, &answer.head)?;
+        self.check_certificate(sent_at, certificate, &answer.head)?;
+        for (write, leaf_index) in request.writes.iter().zip(&answer.write_leaf_indexes) {
+            let Some(leaf_index) = *leaf_index else { continue };
+            let leaf = self.shards[shard.index()].leaves[..size as usize].get(leaf_index as usize);
             let logged = leaf.and_then(|leaf| leaf.logged.as_ref());
             check_property!(
                 Durability,
-                logged.is_some_and(
-                    |logged| logged.write == *write && logged.outcome == receipt.outcome
-                ),
-                "the log of size {size} lacks {receipt:?} of {write:?}"
+                logged.is_some_and(|logged| logged.write == *write),
+                "the log of size {size} lacks {write:?} at index {leaf_index}"
             );
-            self.record_acknowledgement(shard, receipt.leaf_index);
         }
         Ok(())
     }
@@ -217,7 +224,7 @@ impl Observer {
         leaf.acknowledged_at = leaf.acknowledged_at.min(self.now);
     }
 
-    fn record_acceptance(&mut self, shard: ShardId, size: u64) {
+    pub(crate) fn record_acceptance(&mut self, shard: ShardId, size: u64) {
         let now = self.take_timestamp();
         let leaves = self.shards[shard.index()].leaves[..size as usize].iter_mut().rev();
         leaves
@@ -225,7 +232,8 @@ impl Observer {
             .for_each(|leaf| leaf.accepted_at = now);
     }
 
-    fn check_read(&self, proven: &ProvenRead) -> Result<(), Violation> {
+    pub(crate) fn check_read(&mut self, proven: &ProvenRead) -> Result<(), Violation> {
+        self.statistics.add_count(Counter::ProvenRead, 1);
         let read = proven.read();
         let object = self.shards[proven.shard().index()].find_object(read.object(), proven.size());
         let is_covered = |entry: &EntryPosition| match read {

@@ -1,0 +1,168 @@
+//! An application's calls: what each asks of the client, and the checks of its result.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use freshledger_client::{Client, Error, Receipt, WriteRequest};
+use freshledger_protocol::{
+    Identifier, Outcome, Principal, Read, RequestId, Write, WriteBody, compute_expiry,
+};
+use freshledger_verifier::{CheckResult, Decision, ProvenRead, SavedHeads};
+use rand::RngExt;
+
+use crate::Violation;
+use crate::environment::Environment;
+use crate::observer::{Observer, Timestamp};
+use crate::violation::{build_violation, check_property};
+
+/// What an application asks of a client.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Call {
+    /// A certified head of every shard.
+    GetHeads,
+    /// A check of a principal's access to a document.
+    Check(Identifier, Principal),
+    /// Independent reads.
+    Read(Vec<Read>),
+    /// Independent writes. The client chooses their ids and bases, and reissues them.
+    Write(Vec<WriteBody>),
+    /// Independent writes that are never reissued. Their base is the client's newest head, however
+    /// old, and they expire at the call's deadline.
+    ExpiringWrite(Vec<WriteBody>),
+}
+
+/// How a call ended.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum CallResult {
+    /// Every head or read is proven.
+    Proven,
+    /// The check's decision.
+    Decided(Decision),
+    /// The proven outcomes, in the call's order.
+    Written(Vec<Outcome>),
+    /// The call timed out or was abandoned.
+    Unknown,
+}
+
+/// What the client returned, with the arguments that the observer needs.
+pub(super) enum CallOutput {
+    Heads(Result<SavedHeads, Error>),
+    Check(Identifier, Principal, Result<CheckResult, Error>),
+    Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
+    Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
+}
+
+/// A call in progress.
+pub(super) struct LiveCall {
+    pub(super) call: Call,
+    /// Its start and its deadline.
+    pub(super) interval: Range<Duration>,
+    pub(super) started_at: Timestamp,
+    pub(super) process_id: u64,
+}
+
+impl LiveCall {
+    /// Returns the future that makes the call on `client`.
+    pub(super) fn build_task(
+        &self,
+        environment: &mut Environment,
+        client: &Client,
+    ) -> impl Future<Output = CallOutput> + use<> {
+        let client = client.with_timeout(self.interval.end - self.interval.start);
+        let (call, writes) = (self.call.clone(), self.issue_writes(environment, &client));
+        async move {
+            match call {
+                Call::GetHeads => CallOutput::Heads(client.fetch_heads().await),
+                Call::Check(document, principal) => {
+                    let result = client.check(&document, &principal).await;
+                    CallOutput::Check(document, principal, result)
+                }
+                Call::Read(reads) => {
+                    let results = client.read_many(&reads).await;
+                    CallOutput::Reads(reads, results)
+                }
+                Call::Write(bodies) | Call::ExpiringWrite(bodies) => {
+                    CallOutput::Writes(bodies, client.write_many(writes).await)
+                }
+            }
+        }
+    }
+
+    fn issue_writes(&self, environment: &mut Environment, client: &Client) -> Vec<WriteRequest> {
+        let (Call::Write(bodies) | Call::ExpiringWrite(bodies)) = &self.call else {
+            return Vec::new();
+        };
+        let Environment { observer, random, config, .. } = environment;
+        let Range { start, end } = self.interval;
+        let expiry_ms = compute_expiry(start.as_millis() as u64, end - start).unwrap_or(0);
+        let issue_write = |body: WriteBody| {
+            observer.record_write_call(self.process_id, &body);
+            if matches!(self.call, Call::Write(_)) {
+                return body.into();
+            }
+            let (heads, shard) = (client.trusted_heads(), body.compute_shard(config.shard_count));
+            let base_size = heads.get_head(shard).map_or(0, |head| head.size);
+            let request_id = RequestId(random.random()).with_expiry(expiry_ms);
+            let write = Write { request_id, base_size, if_version: None, body };
+            observer.record_write(self.process_id, &write, start..end, false);
+            write.into()
+        };
+        bodies.iter().cloned().map(issue_write).collect()
+    }
+
+    /// Checks every part of `output` against the true history.
+    pub(super) fn check_output(
+        &self,
+        observer: &mut Observer,
+        output: CallOutput,
+    ) -> Result<CallResult, Violation> {
+        let (started_at, mut errors) = (self.started_at, Vec::new());
+        let mut call_result = CallResult::Proven;
+        match output {
+            CallOutput::Heads(Err(error)) | CallOutput::Check(.., Err(error)) => errors.push(error),
+            CallOutput::Heads(Ok(heads)) => {
+                heads.heads().iter().try_for_each(|head| observer.check_head(started_at, head))?;
+            }
+            CallOutput::Check(document, principal, Ok(result)) => {
+                observer.check_freshness(started_at, result.shard, result.size)?;
+                observer.check_decision(started_at, &document, &principal, &result)?;
+                call_result = CallResult::Decided(result.decision);
+            }
+            CallOutput::Reads(reads, results) => {
+                for (read, result) in reads.iter().zip(results) {
+                    let Ok(proven) = result.map_err(|error| errors.push(error)) else { continue };
+                    check_property!(
+                        ValidResponse,
+                        proven.read() == read,
+                        "{read:?} gave {proven:?}"
+                    );
+                    observer.check_freshness(started_at, proven.shard(), proven.size())?;
+                    observer.check_read(&proven)?;
+                }
+            }
+            CallOutput::Writes(bodies, results) => {
+                let mut outcomes = Vec::new();
+                for (body, result) in bodies.iter().zip(results) {
+                    match observer.check_write_result(self.process_id, started_at, body, &result)? {
+                        Some(outcome) => outcomes.push(outcome),
+                        None => errors.extend(result.err()),
+                    }
+                }
+                call_result = CallResult::Written(outcomes);
+            }
+        }
+        errors.iter().try_for_each(check_error)?;
+        Ok(if errors.is_empty() { call_result } else { CallResult::Unknown })
+    }
+}
+
+/// Checks that the injected faults explain `error`.
+fn check_error(error: &Error) -> Result<(), Violation> {
+    match error {
+        // The process has already checked that only replayed responses were invalid.
+        Error::Unavailable(_) | Error::InvalidProof(_) => Ok(()),
+        Error::OutcomeUnknown(cause) => check_error(cause),
+        Error::Fork(_) => Err(build_violation!(Consistency, "{error}")),
+        _ => Err(build_violation!(ValidResponse, "{error}")),
+    }
+}

@@ -1,0 +1,136 @@
+//! A client process's ends of its connections, and the faults of its requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshledger_protocol::wire::{CertifiedRequest, Request, RequestFrame};
+use freshledger_protocol::{NodeId, ShardMask};
+use rand::RngExt;
+
+use crate::environment::Environment;
+use crate::event::{ClientAddress, ClientMessage, ConnectionId, Event, HostEvent, NodeMessage};
+use crate::network::{MESSAGE_DELAY_MAX, Stream};
+
+struct Socket {
+    id: ConnectionId,
+    stream: Stream,
+    /// The parts of requests that are for held shards.
+    held_frames: Vec<RequestFrame>,
+}
+
+pub(super) struct Sockets {
+    address: ClientAddress,
+    /// The only nodes that the process reaches, apart from their successors. `None` means all.
+    pub(super) coordinators: Option<Vec<NodeId>>,
+    sockets: BTreeMap<NodeId, Socket>,
+    held_shards: ShardMask,
+}
+
+impl Sockets {
+    pub(super) fn new(address: ClientAddress, coordinators: Option<Vec<NodeId>>) -> Self {
+        Self { address, coordinators, sockets: BTreeMap::new(), held_shards: ShardMask::EMPTY }
+    }
+
+    pub(super) fn is_open(&self, id: ConnectionId) -> bool {
+        self.sockets.get(&id.node).is_some_and(|socket| socket.id == id)
+    }
+
+    fn is_reachable(&self, environment: &Environment, node: NodeId) -> bool {
+        self.coordinators.as_ref().is_none_or(|nodes| nodes.contains(&node))
+            || environment.manifest.cells[0].replacements.iter().any(|replacement| {
+                replacement.successor == node
+                    && self.is_reachable(environment, replacement.retired.id)
+            })
+    }
+
+    fn allocate_id(&self, environment: &mut Environment, node: NodeId) -> ConnectionId {
+        ConnectionId { number: environment.allocate_id(), client: self.address, node }
+    }
+
+    pub(super) fn open_connection(&mut self, environment: &mut Environment, node: NodeId) {
+        let id = self.allocate_id(environment, node);
+        let socket = Socket { id, stream: Stream::default(), held_frames: Vec::new() };
+        let previous = self.sockets.insert(node, socket);
+        assert!(previous.is_none(), "the engine opened a second connection to node {node}");
+        if self.is_reachable(environment, node) {
+            self.send_message(environment, node, ClientMessage::Connect);
+        } else {
+            environment.schedule_event(Duration::ZERO, id.build_client_event(NodeMessage::Reset));
+        }
+    }
+
+    pub(super) fn close_connection(&mut self, environment: &mut Environment, node: NodeId) {
+        if let Some(Socket { id, mut stream, .. }) = self.sockets.remove(&node) {
+            environment.send_in_order(&mut stream, id.build_host_event(ClientMessage::Close));
+        }
+    }
+
+    pub(super) fn close_all(mut self, environment: &mut Environment) {
+        while let Some(&node) = self.sockets.keys().next() {
+            self.close_connection(environment, node);
+        }
+    }
+
+    fn get_socket(&mut self, node: NodeId) -> &mut Socket {
+        self.sockets.get_mut(&node).expect("the engine uses only open connections")
+    }
+
+    pub(super) fn send_message(
+        &mut self,
+        environment: &mut Environment,
+        node: NodeId,
+        message: ClientMessage,
+    ) {
+        let Socket { id, stream, .. } = self.get_socket(node);
+        environment.send_in_order(stream, id.build_host_event(message));
+    }
+
+    /// Sends `frame` without its held shards, perhaps with a late copy to any member.
+    pub(super) fn send_request(
+        &mut self,
+        environment: &mut Environment,
+        node: NodeId,
+        mut frame: RequestFrame,
+    ) {
+        if let Request::Certified(request) = &mut frame.request {
+            let held = request.shards.extract_if(.., |part| self.held_shards.contains(part.shard));
+            let held = CertifiedRequest { shards: held.collect(), ..*request };
+            if !held.shards.is_empty() {
+                let (id, schedule, request) = (frame.id, frame.schedule, Request::Certified(held));
+                self.get_socket(node).held_frames.push(RequestFrame { id, request, schedule });
+            }
+            if request.shards.is_empty() {
+                return;
+            }
+        }
+        if environment.random.random_bool(environment.config.replay_probability) {
+            let members: Vec<_> = environment.manifest.members().map(|member| member.id).collect();
+            let member = environment.random.choose_from(&members);
+            let event =
+                HostEvent::ReplayedRequest(self.allocate_id(environment, member), frame.clone());
+            let delay = environment.random.draw_duration(MESSAGE_DELAY_MAX);
+            environment.schedule_event(delay, Event::Host(member, event));
+        }
+        self.send_message(environment, node, ClientMessage::Request(frame));
+    }
+
+    /// Holds the requests for `shards` from now on, and sends those held for other shards.
+    pub(super) fn hold_requests(&mut self, environment: &mut Environment, shards: ShardMask) {
+        self.held_shards = shards;
+        for node in Vec::from_iter(self.sockets.keys().copied()) {
+            for frame in std::mem::take(&mut self.get_socket(node).held_frames) {
+                self.send_request(environment, node, frame);
+            }
+        }
+    }
+
+    /// Asks the reachable current members for their manifests, as a client asks its seeds.
+    pub(super) fn request_manifests(&self, environment: &mut Environment) {
+        for member in environment.manifest.clone().members() {
+            if self.is_reachable(environment, member.id) {
+                let event = HostEvent::ManifestRequested(self.address);
+                environment.send_message(Event::Host(member.id, event));
+            }
+        }
+    }
+}

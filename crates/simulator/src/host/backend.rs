@@ -1,0 +1,81 @@
+//! Gives the sessions a node's data, with random cache misses and read errors.
+
+use std::time::Instant;
+
+use freshledger_merkle::log::prove_prefix;
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
+use freshledger_protocol::{CredentialRole, ShardMask};
+use freshledger_replica::Node;
+use freshledger_replica::prover::prove_shard;
+use freshledger_service::{Answer, AnswerJob, Backend, Query};
+use rand::RngExt;
+
+use super::machine::Machine;
+use super::shard::ShardRuntime;
+use crate::environment::Environment;
+
+/// A process as its connections see it during one event.
+pub(super) struct NodeBackend<'a> {
+    pub(super) environment: &'a mut Environment,
+    pub(super) machine: &'a Machine,
+    pub(super) node: &'a mut Node,
+    pub(super) shards: &'a [ShardRuntime],
+    pub(super) manifest_version: u64,
+    /// The node's monotonic clock.
+    pub(super) now: Instant,
+    /// The shards whose answers need the disk.
+    pub(super) uncached_shards: ShardMask,
+}
+
+impl Backend for NodeBackend<'_> {
+    fn check_manifest_version(&self, version: u64) -> Result<(), Refusal> {
+        if version < self.manifest_version {
+            return Err(Refusal::ManifestOutdated(Box::new(self.node.manifest().clone())));
+        }
+        Ok(())
+    }
+
+    fn authorize(&self, _: CredentialRole) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
+        (!self.uncached_shards.contains(job.request.shard)).then(|| Ok(self.prove_job(job)))
+    }
+}
+
+impl NodeBackend<'_> {
+    /// Draws `uncached_shards`.
+    pub(super) fn evict_pages(&mut self) {
+        let Environment { manifest, random, config, .. } = self.environment;
+        let shards = manifest.shards().iter();
+        self.uncached_shards =
+            shards.filter(|_| random.random_bool(config.cache_miss_probability)).collect();
+    }
+
+    pub(super) fn prove_from_disk(&mut self, job: &AnswerJob, deadline: Option<Instant>) -> Answer {
+        if deadline.is_some_and(|deadline| self.now >= deadline) {
+            return Err(Refusal::Overloaded { retry_after_ms: 0 });
+        }
+        if self.environment.random.random_bool(self.environment.config.read_error_probability) {
+            return Err(Refusal::Storage("injected read error".to_owned()));
+        }
+        Ok(self.prove_job(job))
+    }
+
+    fn prove_job(&self, job: &AnswerJob) -> ShardAnswer {
+        let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
+        let log = &self.shards[request.shard.index()].log;
+        prove_shard(request, version, write_leaf_indexes, *linked_size, log, PageAccess::Load)
+            .expect("the log and the state of a certified head are in memory")
+    }
+
+    pub(super) fn answer_query(&self, query: Query) -> Response {
+        let Query::ConsistencyProof { shard, from, to } = query else {
+            unreachable!("an engine does not send {query:?}");
+        };
+        let proof = prove_prefix(&self.shards[shard.index()].log, from, to);
+        Response::ConsistencyProof(proof.expect("the node has certified the size `to`"))
+    }
+}

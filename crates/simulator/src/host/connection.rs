@@ -1,0 +1,197 @@
+//! One client connection: the production [`Session`], its socket, and the checks of its responses.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::wire::{Request, RequestFrame, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::{Nonce, ShardId, encode};
+use freshledger_service::{Action, Service, Session};
+use rand::RngExt;
+
+use super::backend::NodeBackend;
+use super::node_requests::NodeRequests;
+use crate::deployment::CREDENTIAL;
+use crate::environment::Environment;
+use crate::event::{ConnectionId, ConnectionTask, NodeMessage, Task};
+use crate::network::Stream;
+use crate::violation::{build_violation, check_property};
+use crate::{Counter, Violation};
+
+/// The longest disk read, and the longest time that a socket is blocked. Sessions take it for a stall.
+const STALL_DURATION_MAX: Duration = Duration::from_secs(1);
+
+pub(super) struct Connection {
+    id: ConnectionId,
+    pub(super) session: Session<ConnectionId>,
+    stream: Stream,
+    pub(super) unread_frames: VecDeque<RequestFrame>,
+    /// The frame that the socket has not accepted. Nothing is read or proven meanwhile.
+    blocked_frame: Option<ResponseFrame>,
+    pub(super) has_input: bool,
+    /// Whether it carries one replayed request, and closes after that.
+    pub(super) is_replay: bool,
+    /// By request id and shard.
+    unanswered: BTreeMap<(u64, ShardId), (Nonce, ShardRequest)>,
+    /// The size of each shard's last head.
+    sent_sizes: BTreeMap<ShardId, u64>,
+}
+
+impl Connection {
+    pub(super) fn new(now: Instant, service: Arc<Service<ConnectionId>>, id: ConnectionId) -> Self {
+        Self {
+            id,
+            session: Session::new(now, service, id, CREDENTIAL),
+            stream: Stream::default(),
+            unread_frames: VecDeque::new(),
+            blocked_frame: None,
+            has_input: false,
+            is_replay: false,
+            unanswered: BTreeMap::new(),
+            sent_sizes: BTreeMap::new(),
+        }
+    }
+
+    pub(super) fn is_due(&self, now: Instant) -> bool {
+        self.has_input || self.session.next_deadline().is_some_and(|deadline| now >= deadline)
+    }
+
+    pub(super) fn send_message(&mut self, environment: &mut Environment, message: NodeMessage) {
+        environment.send_in_order(&mut self.stream, self.id.build_client_event(message));
+    }
+
+    /// Passes the unread frames to the session, and carries out its outputs. Returns whether the
+    /// connection stays open.
+    pub(super) fn poll_session(
+        &mut self,
+        backend: &mut NodeBackend,
+        requests: &mut NodeRequests,
+    ) -> Result<bool, Violation> {
+        let now = backend.now;
+        self.has_input = false;
+        while let Some(frame) = self.unread_frames.pop_front_if(|_| self.blocked_frame.is_none()) {
+            if let Request::Certified(request) = &frame.request {
+                for part in &request.shards {
+                    self.unanswered.insert((frame.id, part.shard), (request.nonce, part.clone()));
+                }
+            }
+            let frame_bytes = encode(&frame).len();
+            self.session.handle_request(now, backend, frame, frame_bytes);
+        }
+        self.session.handle_timeout(now);
+        self.write_responses(backend)?;
+        while let Some(action) = self.session.poll_action() {
+            match action {
+                Action::Certify(handle, request) => {
+                    requests.submit_request(backend, self.id, handle, request);
+                }
+                Action::ReadDisk(batch, job, deadline) => {
+                    backend.environment.increment_counter(Counter::DiskAnswer);
+                    self.schedule_task(backend, ConnectionTask::ReadDisk(batch, job, deadline));
+                }
+                Action::Query(handle, query) => {
+                    self.schedule_task(backend, ConnectionTask::Query(handle, query));
+                }
+                Action::Close => return Ok(false),
+            }
+        }
+        let is_idle = self.session.next_deadline().is_none();
+        check_property!(
+            Progress,
+            !is_idle || self.unanswered.is_empty(),
+            "the idle session of {:?} has not answered {:?}",
+            self.id,
+            self.unanswered.keys()
+        );
+        Ok(!(is_idle && self.is_replay))
+    }
+
+    fn write_responses(&mut self, backend: &mut NodeBackend) -> Result<(), Violation> {
+        backend.evict_pages();
+        while self.blocked_frame.is_none()
+            && let Some(frame) = self.session.poll_response(backend.now, backend)
+        {
+            let environment = &mut *backend.environment;
+            self.check_response(environment, &frame)?;
+            if environment.random.random_bool(environment.config.blocked_socket_probability) {
+                environment.increment_counter(Counter::BlockedSocket);
+                self.blocked_frame = Some(frame);
+                self.schedule_task(backend, ConnectionTask::Unblock);
+            } else {
+                self.write_frame(environment, frame);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_frame(&mut self, environment: &mut Environment, frame: ResponseFrame) {
+        self.send_message(environment, NodeMessage::Response(Box::new(frame)));
+        self.session.handle_flushed();
+    }
+
+    fn schedule_task(&self, backend: &mut NodeBackend, task: ConnectionTask) {
+        let delay = backend.environment.random.draw_duration(STALL_DURATION_MAX);
+        let task = Task::Connection(self.id, Box::new(task));
+        backend.machine.schedule_task(backend.environment, delay, task);
+    }
+
+    pub(super) fn finish_task(&mut self, backend: &mut NodeBackend, task: ConnectionTask) {
+        match task {
+            ConnectionTask::ReadDisk(batch, job, deadline) => {
+                let answer = backend.prove_from_disk(&job, deadline);
+                self.session.handle_disk_answer(batch, job.request.shard, answer);
+            }
+            ConnectionTask::Query(handle, query) => {
+                let response = backend.answer_query(query);
+                self.session.handle_query_response(backend.now, backend, handle, response);
+            }
+            ConnectionTask::Unblock => {
+                let frame = self.blocked_frame.take().expect("the socket is blocked");
+                self.write_frame(backend.environment, frame);
+            }
+        }
+    }
+
+    /// Checks `frame` as it leaves the node, so that neither a lost connection nor the client's own
+    /// newer head masks a stale certificate.
+    fn check_response(
+        &mut self,
+        environment: &mut Environment,
+        ResponseFrame { id, response, .. }: &ResponseFrame,
+    ) -> Result<(), Violation> {
+        let ConnectionId { node, client, .. } = self.id;
+        let mut take_request = |shard| {
+            self.unanswered.remove(&(*id, shard)).ok_or_else(|| {
+                build_violation!(
+                    ValidResponse,
+                    "node {node} answered shard {shard} of request {id} twice"
+                )
+            })
+        };
+        match response {
+            Response::Certified(response) => {
+                for answer in &response.answers {
+                    let (observer, head) = (&mut environment.observer, &answer.head);
+                    let (nonce, request) = take_request(head.shard)?;
+                    observer.check_answer(nonce, &request, &response.certificate, answer)?;
+                    let previous_size = self.sent_sizes.insert(head.shard, head.size);
+                    check_property!(
+                        Consistency,
+                        previous_size <= Some(head.size),
+                        "node {node} sent {head:?} after size {previous_size:?} on one connection"
+                    );
+                }
+            }
+            Response::Refused(shards, refusal) => {
+                environment.increment_counter(Counter::Refusal);
+                environment.trace_line(format_args!(
+                    "node {node} refuses request {id} of process {}: {refusal}",
+                    client.process_id
+                ));
+                shards.iter().try_for_each(|shard| take_request(shard).map(drop))?;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}
