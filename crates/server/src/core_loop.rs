@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use crate::NodeError;
 use crate::context::NodeContext;
 use crate::events::{Completion, CompletionSender, CoreStatus, Event};
-use crate::peers::PeerLinks;
+use crate::peers::PeerChannels;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;
 
@@ -43,7 +43,7 @@ pub(crate) struct CoreLoop {
     node: Node,
     clock: Clock,
     context: Arc<NodeContext>,
-    links: PeerLinks,
+    channels: PeerChannels,
     wal: std::sync::mpsc::Sender<WalCommand>,
     /// For each request, its unanswered shards and its connection.
     requests: HashMap<RequestHandle, (ShardMask, CompletionSender)>,
@@ -57,14 +57,14 @@ impl CoreLoop {
         node: Node,
         clock: Clock,
         context: Arc<NodeContext>,
-        links: PeerLinks,
+        channels: PeerChannels,
         wal: std::sync::mpsc::Sender<WalCommand>,
     ) -> Self {
         Self {
             node,
             clock,
             context,
-            links,
+            channels,
             wal,
             requests: HashMap::new(),
             silent_peers: Vec::new(),
@@ -186,7 +186,9 @@ impl CoreLoop {
     fn build_status(&self) -> NodeStatus {
         let (mut status, shards) = (self.node.status(), &self.context.shards);
         status.missing_segment_count = shards.count_missing_segments();
-        for replica in status.replicas.iter_mut().filter(|it| !shards.is_disk_good(it.shard)) {
+        for replica in
+            status.replicas.iter_mut().filter(|replica| !shards.is_disk_good(replica.shard))
+        {
             replica.state = replica.state.min(ReplicaState::Backfilling);
         }
         status
@@ -200,7 +202,7 @@ impl CoreLoop {
 
     fn execute_output(&mut self, output: Output) {
         match output {
-            Output::Send { to, frame } => self.links.send_frame(to, frame),
+            Output::Send { to, frame } => self.channels.send_frame(to, frame),
             // If the WAL thread has stopped, its `Event::Failed` is already queued.
             Output::Persist { sequence, record, mark } => {
                 drop(self.wal.send(WalCommand::Append { sequence, record, mark }))

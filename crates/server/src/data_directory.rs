@@ -101,7 +101,7 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
     Ok(RecoveredWal { wal, replay, mark_file, mark })
 }
 
-/// A missing or corrupt WAL is replaced by an empty, unformatted one, which gate 1 treats as a
+/// A missing or corrupt WAL is replaced by an empty, unformatted one, which recovery treats as a
 /// lost disk. The damaged files are kept for an operator until the next such event.
 fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeError> {
     let directory = get_wal_directory(config);

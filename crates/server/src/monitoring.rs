@@ -34,8 +34,8 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-type Context = State<Arc<NodeContext>>;
-type Unavailable = (StatusCode, String);
+type NodeState = State<Arc<NodeContext>>;
+type ErrorResponse = (StatusCode, String);
 
 pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeContext>) {
     let router = Router::new()
@@ -55,20 +55,20 @@ pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeCon
     }
 }
 
-async fn get_core_status(context: &NodeContext) -> Result<CoreStatus, Unavailable> {
+async fn get_core_status(context: &NodeContext) -> Result<CoreStatus, ErrorResponse> {
     let status = tokio::time::timeout(STATUS_TIMEOUT, context.core.get_status()).await;
     status.ok().flatten().ok_or_else(|| build_unavailable("the core thread does not respond"))
 }
 
-fn build_unavailable(reason: &str) -> Unavailable {
+fn build_unavailable(reason: &str) -> ErrorResponse {
     (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }
 
-async fn check_health(State(context): Context) -> Result<&'static str, Unavailable> {
+async fn check_health(State(context): NodeState) -> Result<&'static str, ErrorResponse> {
     get_core_status(&context).await.map(|_| "healthy\n")
 }
 
-async fn check_readiness(State(context): Context) -> Result<&'static str, Unavailable> {
+async fn check_readiness(State(context): NodeState) -> Result<&'static str, ErrorResponse> {
     let CoreStatus { status, is_stopping, .. } = get_core_status(&context).await?;
     match status.replicas.iter().filter(|replica| replica.state != ReplicaState::Active).count() {
         _ if is_stopping => Err(build_unavailable("the node is stopping")),
@@ -79,7 +79,7 @@ async fn check_readiness(State(context): Context) -> Result<&'static str, Unavai
     }
 }
 
-async fn render_metrics(State(context): Context) -> Result<impl IntoResponse, Unavailable> {
+async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, ErrorResponse> {
     let CoreStatus { status, metrics, .. } = get_core_status(&context).await?;
     let mut root = Registry::default();
     register_process_metrics(&mut root);
@@ -122,9 +122,11 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
             status.replicas.iter().map(|replica| (replica.shard.0.into(), get_value(replica)));
         registry.register(name, help, build_gauge_family("shard", values));
     };
-    register_by_shard("replica_active", "1 past both gates and not backfilling", &|replica| {
-        (replica.state == ReplicaState::Active).into()
-    });
+    register_by_shard(
+        "replica_active",
+        "1 if recovered, caught up and not backfilling",
+        &|replica| (replica.state == ReplicaState::Active).into(),
+    );
     register_by_shard("replica_leader", "1 on the leader", &|replica| {
         (replica.leader == Some(status.node)).into()
     });
@@ -133,7 +135,7 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         replica.unapplied_entry_count
     });
     let peers = build_gauge_family("peer", status.waiting_for.iter().map(|peer| (peer.0, 1)));
-    registry.register("waiting_for_peer", "Peers whose answers gate 1 needs", peers);
+    registry.register("waiting_for_peer", "Peers whose answers log recovery needs", peers);
     register_gauges(
         registry,
         [

@@ -27,7 +27,7 @@ use crate::manifest_store::ManifestStore;
 use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
-use crate::peers::{PeerDialer, PeerLinks, accept_peers};
+use crate::peers::{PeerChannels, PeerDialer, accept_peers};
 use crate::shards::{Shards, ShardsConfig};
 use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
@@ -98,8 +98,8 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
     let client_runtime = start_client_runtime(&config, &context)?;
     tracing::info!(node = %config.id, has_mark = mark.is_some(), is_vouched, "node started");
-    let links = PeerLinks::new(dialer.clone(), core);
-    let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), links, wal);
+    let channels = PeerChannels::new(dialer.clone(), core);
+    let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), channels, wal);
     let core_runtime = Builder::new_current_thread().enable_all().build()?;
     let result = core_runtime.block_on(async {
         tokio::spawn(accept_peers(

@@ -9,7 +9,7 @@ mod outbound;
 
 pub(crate) use dialer::PeerDialer;
 pub(crate) use inbound::accept_peers;
-pub(crate) use outbound::PeerLinks;
+pub(crate) use outbound::PeerChannels;
 
 /// The version of the peer protocol: the first byte on a connection.
 const PEER_PROTOCOL_VERSION: u8 = 1;

@@ -28,38 +28,38 @@ const ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 
 type QueuedFrame = (Vec<u8>, OwnedSemaphorePermit);
 
-struct Link {
+struct PeerChannel {
     frames: mpsc::UnboundedSender<QueuedFrame>,
     free_bytes: Arc<Semaphore>,
 }
 
 /// One queue and one task for each peer that the core has sent to.
-pub(crate) struct PeerLinks {
+pub(crate) struct PeerChannels {
     dialer: PeerDialer,
     core: CoreHandle,
-    links: HashMap<NodeId, Link>,
+    channels: HashMap<NodeId, PeerChannel>,
 }
 
-impl PeerLinks {
+impl PeerChannels {
     pub(crate) fn new(dialer: PeerDialer, core: CoreHandle) -> Self {
-        Self { dialer, core, links: HashMap::new() }
+        Self { dialer, core, channels: HashMap::new() }
     }
 
     pub(crate) fn send_frame(&mut self, peer: NodeId, frame: Vec<u8>) {
-        let link = self.links.entry(peer).or_insert_with(|| {
+        let channel = self.channels.entry(peer).or_insert_with(|| {
             let (frames, queue) = mpsc::unbounded_channel();
-            tokio::spawn(run_link(self.dialer.clone(), self.core.clone(), peer, queue));
-            Link { frames, free_bytes: Arc::new(Semaphore::new(QUEUE_BYTES_MAX)) }
+            tokio::spawn(run_channel(self.dialer.clone(), self.core.clone(), peer, queue));
+            PeerChannel { frames, free_bytes: Arc::new(Semaphore::new(QUEUE_BYTES_MAX)) }
         });
         let frame_bytes = frame.len().min(QUEUE_BYTES_MAX) as u32;
-        if let Ok(permit) = Arc::clone(&link.free_bytes).try_acquire_many_owned(frame_bytes) {
-            drop(link.frames.send((frame, permit)));
+        if let Ok(permit) = Arc::clone(&channel.free_bytes).try_acquire_many_owned(frame_bytes) {
+            drop(channel.frames.send((frame, permit)));
         }
     }
 }
 
-/// Connects whenever there is something to send, so the link to a retired peer stays idle.
-async fn run_link(
+/// Connects whenever there is something to send, so the channel to a retired peer stays idle.
+async fn run_channel(
     dialer: PeerDialer,
     core: CoreHandle,
     peer: NodeId,

@@ -13,7 +13,7 @@ use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::CommittedEntry;
 use parking_lot::{Condvar, Mutex};
 
-use super::context::Context;
+use super::context::StorageContext;
 use super::shard::{ApplyError, free_retired_versions};
 use super::{ShardEvent, checkpoints};
 
@@ -24,10 +24,10 @@ const BATCH_BYTES: usize = 1024;
 /// about 10 KB of replaced state, which cannot be freed before the core has received the results.
 const TURN_BYTES: usize = 32 << 10;
 
-type Batch = Vec<(ShardId, Vec<CommittedEntry>)>;
+type ApplyBatch = Vec<(ShardId, Vec<CommittedEntry>)>;
 
 /// The core bounds the entries that it has handed over but not seen applied.
-struct Queue {
+struct ApplyQueue {
     entries: [VecDeque<CommittedEntry>; SHARD_COUNT_MAX as usize],
     /// The shards that have entries and no owner.
     ready_shards: VecDeque<ShardId>,
@@ -44,7 +44,7 @@ struct Queue {
 }
 
 pub(super) struct ApplyPool {
-    queue: Mutex<Queue>,
+    queue: Mutex<ApplyQueue>,
 }
 
 /// Until it is dropped, queued entries wake no thread.
@@ -63,7 +63,7 @@ impl Drop for WakeupDeferral {
 
 impl ApplyPool {
     pub(super) fn new() -> Self {
-        let queue = Queue {
+        let queue = ApplyQueue {
             entries: std::array::from_fn(|_| VecDeque::new()),
             ready_shards: VecDeque::new(),
             busy_shards: ShardMask::EMPTY,
@@ -105,15 +105,15 @@ impl ApplyPool {
         }
     }
 
-    pub(super) fn run_worker(&self, context: &Context) {
-        let (mut batch, wakeup) = (Batch::new(), Arc::default());
+    pub(super) fn run_worker(&self, context: &StorageContext) {
+        let (mut batch, wakeup) = (ApplyBatch::new(), Arc::default());
         while self.replace_batch(&mut batch, &wakeup) {
             apply_batch(context, &mut batch);
         }
     }
 
     /// Releases the shards in `batch` and waits for others. Returns false once the pool is closed.
-    fn replace_batch(&self, batch: &mut Batch, wakeup: &Arc<Condvar>) -> bool {
+    fn replace_batch(&self, batch: &mut ApplyBatch, wakeup: &Arc<Condvar>) -> bool {
         let mut queue = self.queue.lock();
         for (shard, _) in batch.drain(..) {
             if queue.entries[shard.index()].is_empty() {
@@ -139,7 +139,7 @@ impl ApplyPool {
         !queue.is_closed
     }
 
-    fn wake_thread(&self, queue: &mut Queue) {
+    fn wake_thread(&self, queue: &mut ApplyQueue) {
         if !queue.is_wakeup_pending && !queue.ready_shards.is_empty() {
             queue.is_wakeup_pending =
                 queue.idle_threads.pop().is_some_and(|wakeup| wakeup.notify_one());
@@ -160,7 +160,7 @@ fn count_bytes(entries: &[CommittedEntry]) -> usize {
     entries.iter().map(|entry| entry.data.len()).sum()
 }
 
-fn apply_batch(context: &Context, batch: &mut Batch) {
+fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
     let (mut applied, mut errors) = (Vec::new(), Vec::new());
     for (shard, entries) in batch.iter_mut() {
         context.recently_applied_bytes.fetch_add(count_bytes(entries) as u64, Relaxed);

@@ -4,7 +4,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use super::ShardEvent;
-use super::context::{Cancelled, Context};
+use super::cancelled::Cancelled;
+use super::context::StorageContext;
 use super::shard::{Shard, free_retired_versions};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -23,7 +24,7 @@ const BLOCKING_DIRTY_PERCENT: u64 = 70;
 /// The two shares are of at most this much cache, because a restart reads each dirty page again.
 const DIRTY_BUDGET_BYTES_MAX: u64 = 4 << 30;
 
-pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_checkpoints(context: &StorageContext) -> Result<(), Cancelled> {
     let interval_seconds = f64::from(context.settings.checkpoint_interval_seconds.get());
     let shard_count = context.shards.len() as f64;
     // Shards take turns, so that a WAL fsync never competes with the writes of a whole cycle.
@@ -54,14 +55,14 @@ pub(super) fn run_checkpoints(context: &Context) -> Result<(), Cancelled> {
 }
 
 /// Checkpoints one shard if there are too many dirty pages, and returns whether it did.
-fn save_dirtiest_shard(context: &Context) -> bool {
+fn save_dirtiest_shard(context: &StorageContext) -> bool {
     let find_shard = || context.shards.iter().max_by_key(|shard| shard.get_dirty_bytes());
     exceeds_dirty_limit(context, BACKGROUND_DIRTY_PERCENT)
         && find_shard().is_some_and(|shard| save_checkpoint(context, shard))
 }
 
 /// Checkpoints `shard` on the calling apply thread if the checkpoint thread has fallen behind.
-pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
+pub(super) fn limit_unsaved_changes(context: &StorageContext, shard: &Shard) {
     let shard_count = context.shards.len() as u64;
     let dirty_bytes_max = compute_dirty_limit(context, BLOCKING_DIRTY_PERCENT);
     // Each first test is the cheaper one, and skips shards that hold less than their share.
@@ -74,16 +75,16 @@ pub(super) fn limit_unsaved_changes(context: &Context, shard: &Shard) {
     }
 }
 
-fn exceeds_dirty_limit(context: &Context, percent: u64) -> bool {
+fn exceeds_dirty_limit(context: &StorageContext, percent: u64) -> bool {
     context.cache.get_statistics().dirty_bytes > compute_dirty_limit(context, percent)
 }
 
-fn compute_dirty_limit(context: &Context, percent: u64) -> u64 {
+fn compute_dirty_limit(context: &StorageContext, percent: u64) -> u64 {
     context.cache.budget_bytes().min(DIRTY_BUDGET_BYTES_MAX) * percent / 100
 }
 
 /// Returns whether a new checkpoint was saved.
-fn save_checkpoint(context: &Context, shard: &Shard) -> bool {
+fn save_checkpoint(context: &StorageContext, shard: &Shard) -> bool {
     if context.shutdown.is_cancelled() {
         return false;
     }

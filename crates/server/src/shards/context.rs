@@ -9,6 +9,7 @@ use freshledger_protocol::ShardId;
 use freshledger_storage::state::PageCache;
 use tokio_util::sync::CancellationToken;
 
+use super::cancelled::Cancelled;
 use super::damage::DamageSet;
 use super::node_archive::NodeArchive;
 use super::rate_limit::RateLimit;
@@ -32,7 +33,7 @@ pub(crate) struct StorageCounters {
     pub(crate) repaired_file_count: AtomicU64,
 }
 
-pub(super) struct Context {
+pub(super) struct StorageContext {
     /// In ascending order of id.
     pub(super) shards: Vec<Shard>,
     pub(super) archive: NodeArchive,
@@ -55,12 +56,7 @@ pub(super) struct Context {
     pub(super) counters: StorageCounters,
 }
 
-/// The node is shutting down, so a wait ended early.
-#[derive(Debug, thiserror::Error)]
-#[error("the node is shutting down")]
-pub(crate) struct Cancelled;
-
-impl Context {
+impl StorageContext {
     pub(super) fn find_shard(&self, id: ShardId) -> Option<&Shard> {
         self.shards
             .binary_search_by_key(&id, |shard| shard.id)

@@ -4,7 +4,8 @@ use std::error::Error;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use super::context::{Cancelled, Context};
+use super::cancelled::Cancelled;
+use super::context::StorageContext;
 
 /// The delay before a damaged target is verified again.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -28,7 +29,7 @@ impl<'a> ScrubTarget<'a> {
 }
 
 /// It has a thread of its own, because a pass over all segments or pages can take days.
-pub(super) fn run_shard_file_scrub(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_shard_file_scrub(context: &StorageContext) -> Result<(), Cancelled> {
     let scrub_identity = || context.archive.identity.scrub_local_copy().map(u64::from);
     let mut targets = vec![ScrubTarget::new("the archive's identity", scrub_identity)];
     for shard in &context.shards {
@@ -42,7 +43,7 @@ pub(super) fn run_shard_file_scrub(context: &Context) -> Result<(), Cancelled> {
 }
 
 pub(super) fn run_file_scrub(
-    context: &Context,
+    context: &StorageContext,
     mut targets: Vec<ScrubTarget>,
 ) -> Result<(), Cancelled> {
     let mut next_pass_at = Instant::now() + context.settings.get_first_scrub_delay();
@@ -61,7 +62,7 @@ pub(super) fn run_file_scrub(
     }
 }
 
-fn scrub_target(context: &Context, ScrubTarget { name, scrub }: &mut ScrubTarget) {
+fn scrub_target(context: &StorageContext, ScrubTarget { name, scrub }: &mut ScrubTarget) {
     match scrub() {
         Ok(file_count) => {
             if file_count > 0 {

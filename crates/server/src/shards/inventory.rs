@@ -43,7 +43,8 @@ impl Inventory {
     }
 
     pub(super) fn add_missing(&mut self, segments: Vec<u64>) {
-        self.unconfirmed.extend(segments.into_iter().filter(|&it| self.missing.insert(it)));
+        self.unconfirmed
+            .extend(segments.into_iter().filter(|&segment| self.missing.insert(segment)));
     }
 
     pub(super) fn mark_repaired(&mut self, segment: u64) {

@@ -2,6 +2,7 @@
 
 mod apply_pool;
 mod cache_size;
+mod cancelled;
 mod checkpoint_store;
 mod checkpoints;
 mod context;
@@ -35,8 +36,9 @@ use freshledger_storage::state::{CacheStatistics, PageCache};
 use tokio::sync::Semaphore;
 
 use self::apply_pool::ApplyPool;
-use self::context::Context;
-pub(crate) use self::context::{Cancelled, StorageCounters};
+pub(crate) use self::cancelled::Cancelled;
+use self::context::StorageContext;
+pub(crate) use self::context::StorageCounters;
 pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
 use self::node_archive::NodeArchive;
@@ -105,7 +107,7 @@ pub enum ShardError {
 /// All shards of a node. Only `open`, `drop` and the methods for the scrub block; they must run
 /// outside an async runtime.
 pub(crate) struct Shards {
-    context: Arc<Context>,
+    context: Arc<StorageContext>,
     pool: Arc<ApplyPool>,
     snapshot_permits: Arc<Semaphore>,
     connection_permits: Arc<Semaphore>,
@@ -131,7 +133,7 @@ impl Shards {
             PageCache::new(settings.cache_mib.map_or_else(choose_default, convert_mib_to_bytes));
         let shards = shard::open_shards(&config, &archive.objects, &cache)?;
         archive.attach_shards(&config, &shards)?;
-        let context = Context {
+        let context = StorageContext {
             shards,
             archive,
             damage: Default::default(),
@@ -285,7 +287,7 @@ impl Shards {
     fn spawn_thread(
         &mut self,
         name: &str,
-        run: impl FnOnce(&Context) -> Result<(), Cancelled> + Send + 'static,
+        run: impl FnOnce(&StorageContext) -> Result<(), Cancelled> + Send + 'static,
     ) -> Result<(), ShardError> {
         let context = self.context.clone();
         let thread = std::thread::Builder::new().name(name.into()).spawn(move || run(&context));

@@ -11,7 +11,8 @@ use freshledger_merkle::state::{
     KEY_MIN, Key, PAGE_BYTES, PageHandle, Query, Record, increment_key,
 };
 
-use super::context::{Cancelled, Context};
+use super::cancelled::Cancelled;
+use super::context::StorageContext;
 use super::shard::Shard;
 use super::transfer::{PeerClient, TransferError, try_each_peer};
 
@@ -20,7 +21,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Each batch comes from the newest version, so a pass of many minutes retains no old version.
 const PAGES_PER_BATCH: usize = 256;
 
-pub(super) fn run_page_scrub(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_page_scrub(context: &StorageContext) -> Result<(), Cancelled> {
     let mut next_pass_at = Instant::now() + context.settings.get_first_scrub_delay();
     loop {
         context.sleep(POLL_INTERVAL)?;
@@ -40,7 +41,11 @@ pub(super) fn run_page_scrub(context: &Context) -> Result<(), Cancelled> {
 }
 
 /// Verifies pages from `first` on, and returns the key at which the next batch starts.
-fn scrub_batch(context: &Context, shard: &Shard, first: &Key) -> Result<Option<Key>, Cancelled> {
+fn scrub_batch(
+    context: &StorageContext,
+    shard: &Shard,
+    first: &Key,
+) -> Result<Option<Key>, Cancelled> {
     let pages = shard.get_version().state.list_pages(first, PAGES_PER_BATCH);
     // Like any failed read, a failed verification queues the page for repair.
     for error in pages.iter().filter_map(|page| page.verify_stored_copy().err()) {
@@ -50,7 +55,7 @@ fn scrub_batch(context: &Context, shard: &Shard, first: &Key) -> Result<Option<K
     Ok(pages.last().and_then(|page| increment_key(&page.summary().prefix.last_key())))
 }
 
-fn repair_damaged_pages(context: &Context) -> Result<(), Cancelled> {
+fn repair_damaged_pages(context: &StorageContext) -> Result<(), Cancelled> {
     let mut unrepaired_count = 0;
     for shard in &context.shards {
         // A shard that is saving a checkpoint keeps its queue for the next call.
@@ -82,7 +87,7 @@ fn repair_damaged_pages(context: &Context) -> Result<(), Cancelled> {
 }
 
 struct Repair<'a> {
-    context: &'a Context,
+    context: &'a StorageContext,
     shard: &'a Shard,
     /// The pages that are still damaged.
     pages: Vec<Arc<PageHandle>>,

@@ -15,7 +15,8 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 
-use super::context::{Cancelled, Context};
+use super::cancelled::Cancelled;
+use super::context::StorageContext;
 use super::shard::Shard;
 use super::transfer::{HeldSegments, PeerClient, TransferError};
 
@@ -24,10 +25,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const LISTING_INTERVAL: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
-pub(super) fn run_replication_check(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Cancelled> {
     let now = Instant::now();
     let mut checks: Vec<_> = (context.shards.iter())
-        .map(|shard| Check { context, shard, listed_generation: 0, list_at: now, query_at: now })
+        .map(|shard| ReplicationCheck {
+            context,
+            shard,
+            listed_generation: 0,
+            list_at: now,
+            query_at: now,
+        })
         .collect();
     let (mut previous_peers, mut was_archive_replaced) = (Vec::new(), false);
     loop {
@@ -51,15 +58,15 @@ pub(super) fn run_replication_check(context: &Context) -> Result<(), Cancelled> 
     }
 }
 
-struct Check<'a> {
-    context: &'a Context,
+struct ReplicationCheck<'a> {
+    context: &'a StorageContext,
     shard: &'a Shard,
     listed_generation: u64,
     list_at: Instant,
     query_at: Instant,
 }
 
-impl Check<'_> {
+impl ReplicationCheck<'_> {
     fn find_missing_segments(&mut self) {
         let Shard { id, log, inventory, .. } = self.shard;
         let damaged_segments = log.take_damaged_segments();

@@ -8,7 +8,8 @@ use freshledger_protocol::NodeId;
 use freshledger_storage::StorageError;
 use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
 
-use super::context::{Cancelled, Context};
+use super::cancelled::Cancelled;
+use super::context::StorageContext;
 use super::settings::convert_mib_to_bytes;
 use super::shard::Shard;
 use super::transfer::{TransferError, try_each_peer};
@@ -23,7 +24,7 @@ const REPAIR_BATCH_COUNT: usize = 8;
 /// Uploads and removals make their own checks. This one only informs the status and the metrics.
 const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_maintenance(context: &StorageContext) -> Result<(), Cancelled> {
     let mut tasks: Vec<_> =
         context.shards.iter().map(|shard| Maintenance::new(context, shard)).collect();
     loop {
@@ -39,7 +40,7 @@ pub(super) fn run_maintenance(context: &Context) -> Result<(), Cancelled> {
     }
 }
 
-pub(super) fn run_archive_check(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_archive_check(context: &StorageContext) -> Result<(), Cancelled> {
     loop {
         context.archive.check_identity();
         context.sleep(ARCHIVE_CHECK_INTERVAL)?;
@@ -47,7 +48,7 @@ pub(super) fn run_archive_check(context: &Context) -> Result<(), Cancelled> {
 }
 
 /// Verifies every segment, local or archived, newest first, and reports the damaged ones.
-pub(super) fn run_scrub(context: &Context) -> Result<(), Cancelled> {
+pub(super) fn run_scrub(context: &StorageContext) -> Result<(), Cancelled> {
     context.sleep(context.settings.get_first_scrub_delay())?;
     loop {
         let segment_counts: Vec<u64> = context
@@ -66,7 +67,7 @@ pub(super) fn run_scrub(context: &Context) -> Result<(), Cancelled> {
     }
 }
 
-fn scrub_segment(context: &Context, shard: &Shard, segment: u64) -> Result<(), Cancelled> {
+fn scrub_segment(context: &StorageContext, shard: &Shard, segment: u64) -> Result<(), Cancelled> {
     match shard.log.scrub_segment(segment, context.settings.compute_horizon_unix_seconds()) {
         Ok(byte_count) => context.throttle_scrub(byte_count),
         Err(error) => {
@@ -82,7 +83,7 @@ fn scrub_segment(context: &Context, shard: &Shard, segment: u64) -> Result<(), C
 }
 
 struct Maintenance<'a> {
-    context: &'a Context,
+    context: &'a StorageContext,
     shard: &'a Shard,
     /// The repair continues below this segment, so that one which fails does not block the others.
     segment_end: u64,
@@ -94,7 +95,7 @@ struct Maintenance<'a> {
 }
 
 impl<'a> Maintenance<'a> {
-    fn new(context: &'a Context, shard: &'a Shard) -> Self {
+    fn new(context: &'a StorageContext, shard: &'a Shard) -> Self {
         let now = Instant::now();
         Self {
             context,
@@ -156,7 +157,7 @@ impl<'a> Maintenance<'a> {
     }
 
     fn apply_retention(&mut self) {
-        let Context { settings, counters, shards, archive, .. } = self.context;
+        let StorageContext { settings, counters, shards, archive, .. } = self.context;
         if archive.is_replaced() {
             // The archive check counts that error, and retention resumes as soon as it ends.
             self.retention_at = Instant::now();

@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::messages::*;
 use super::{TransferError, TransferStream};
-use crate::shards::context::Context;
+use crate::shards::context::StorageContext;
 use crate::shards::shard::Shard;
 
 /// Allows for a source that reads a whole chunk from a busy disk. It is below the pin's timeout.
@@ -26,7 +26,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Runs `transfer` with one peer after another, `preferred_peer` first, until it succeeds.
 pub(in crate::shards) fn try_each_peer<T>(
-    context: &Context,
+    context: &StorageContext,
     shard: &Shard,
     preferred_peer: Option<NodeId>,
     mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
@@ -45,21 +45,25 @@ pub(in crate::shards) fn try_each_peer<T>(
     Err(TransferError::NoSource)
 }
 
-struct Connection {
+struct TransferConnection {
     reader: FrameReader<ReadHalf<Box<dyn TransferStream>>>,
     writer: FrameWriter<WriteHalf<Box<dyn TransferStream>>>,
 }
 
 /// Fetches one shard's data from one peer, within the node's rate limit. Its methods block.
 pub(in crate::shards) struct PeerClient<'a> {
-    context: &'a Context,
+    context: &'a StorageContext,
     shard: &'a Shard,
     pub(in crate::shards) peer: NodeId,
-    connection: Option<Connection>,
+    connection: Option<TransferConnection>,
 }
 
 impl<'a> PeerClient<'a> {
-    pub(in crate::shards) fn new(context: &'a Context, shard: &'a Shard, peer: NodeId) -> Self {
+    pub(in crate::shards) fn new(
+        context: &'a StorageContext,
+        shard: &'a Shard,
+        peer: NodeId,
+    ) -> Self {
         Self { context, shard, peer, connection: None }
     }
 
@@ -172,7 +176,8 @@ impl<'a> PeerClient<'a> {
         &mut self,
         operation: Operation,
     ) -> Result<T, TransferError> {
-        let (context, request) = (self.context, Request { shard: self.shard.id, operation });
+        let (context, request) =
+            (self.context, TransferRequest { shard: self.shard.id, operation });
         let was_connected = self.connection.is_some();
         let (response, byte_count) = match context.block_on(self.exchange_frames(&request))? {
             Err(error) if was_connected && error.kind() != io::ErrorKind::InvalidData => {
@@ -187,14 +192,14 @@ impl<'a> PeerClient<'a> {
 
     async fn exchange_frames<T: BorshDeserialize>(
         &mut self,
-        request: &Request,
-    ) -> io::Result<(Response<T>, u64)> {
+        request: &TransferRequest,
+    ) -> io::Result<(TransferResponse<T>, u64)> {
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
             None => {
                 let (reader, writer) =
                     tokio::io::split(self.context.peers.connect(self.peer).await?);
-                Connection {
+                TransferConnection {
                     reader: FrameReader::new(reader, RESPONSE_BYTES_MAX),
                     writer: FrameWriter::new(writer),
                 }

@@ -1,4 +1,4 @@
-//! The messages of a transfer connection. Each request gets one [`Response`].
+//! The messages of a transfer connection. Each request gets one [`TransferResponse`].
 
 use std::ops::Range;
 
@@ -17,7 +17,7 @@ pub(super) const CHUNK_LEAF_BYTES_MAX: usize = 1 << 20;
 pub(super) const CHUNK_SEGMENT_COUNT_MAX: u64 = 16_384;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
-pub(super) struct Request {
+pub(super) struct TransferRequest {
     pub(super) shard: ShardId,
     pub(super) operation: Operation,
 }
@@ -37,7 +37,7 @@ pub(super) enum Operation {
 }
 
 /// The operation's result, or the reason for a refusal.
-pub(super) type Response<T> = Result<T, String>;
+pub(super) type TransferResponse<T> = Result<T, String>;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct PinnedHead {

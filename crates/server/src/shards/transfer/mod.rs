@@ -20,7 +20,7 @@ pub(super) use self::client::{PeerClient, try_each_peer};
 pub(super) use self::messages::HeldSegments;
 pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot};
 pub(super) use self::source::{PinnedVersions, serve_connection};
-use super::context::Cancelled;
+use super::cancelled::Cancelled;
 
 /// An authenticated connection to a peer.
 pub(crate) trait TransferStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}

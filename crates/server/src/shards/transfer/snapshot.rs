@@ -13,7 +13,8 @@ use super::TransferError;
 use super::client::{PeerClient, try_each_peer};
 use super::messages::{CHUNK_RECORD_COUNT_MAX, PinnedHead};
 use crate::shards::ShardEvent;
-use crate::shards::context::{Cancelled, Context};
+use crate::shards::cancelled::Cancelled;
+use crate::shards::context::StorageContext;
 use crate::shards::shard::Shard;
 
 /// Replaying a leaf changes a random page, which may have to be read and must be written. That is
@@ -29,7 +30,7 @@ pub(in crate::shards) struct SnapshotRequest {
 }
 
 /// Installs a peer's version and reports the result. No entry of the shard may be applied meanwhile.
-pub(in crate::shards) fn fetch_snapshot(context: &Context, request: &SnapshotRequest) {
+pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &SnapshotRequest) {
     let (shard, start) = (context.get_shard(request.shard), Instant::now());
     let result = try_each_peer(context, shard, Some(request.preferred_peer), |client| {
         let current = shard.get_version();
@@ -59,7 +60,7 @@ pub(in crate::shards) fn fetch_snapshot(context: &Context, request: &SnapshotReq
 }
 
 struct Snapshot<'a, 'b> {
-    context: &'a Context,
+    context: &'a StorageContext,
     shard: &'a Shard,
     client: &'a mut PeerClient<'b>,
     pinned: PinnedHead,

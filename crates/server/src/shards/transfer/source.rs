@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use super::TransferStream;
 use super::messages::*;
-use crate::shards::context::Context;
+use crate::shards::context::StorageContext;
 
 /// A pin outlives its connection, so that a receiver can reconnect and resume. It holds replaced
 /// pages, so it expires soon after its last use.
@@ -57,7 +57,7 @@ impl PinnedVersions {
 
 /// Answers requests until the peer closes `stream`.
 pub(in crate::shards) async fn serve_connection(
-    context: Arc<Context>,
+    context: Arc<StorageContext>,
     stream: impl TransferStream,
 ) -> Result<(), AnyError> {
     let (reader, writer) = tokio::io::split(stream);
@@ -67,14 +67,14 @@ pub(in crate::shards) async fn serve_connection(
         let context = context.clone();
         let result = tokio::task::spawn_blocking(move || answer_request(&context, request)).await?;
         writer.queue_frame(
-            &result.unwrap_or_else(|error| encode(&Response::<()>::Err(error.to_string()))),
+            &result.unwrap_or_else(|error| encode(&TransferResponse::<()>::Err(error.to_string()))),
         );
         timeout(IDLE_TIMEOUT, writer.flush()).await??;
     }
     Ok(())
 }
 
-fn answer_request(context: &Context, request: Request) -> Result<Vec<u8>, AnyError> {
+fn answer_request(context: &StorageContext, request: TransferRequest) -> Result<Vec<u8>, AnyError> {
     let shard = context.find_shard(request.shard).ok_or("the shard is not on this node")?;
     let reader = shard.log.blocking_reader();
     match request.operation {
@@ -125,5 +125,5 @@ fn answer_request(context: &Context, request: Request) -> Result<Vec<u8>, AnyErr
 }
 
 fn encode_success(value: impl BorshSerialize) -> Vec<u8> {
-    encode(&Response::Ok(value))
+    encode(&TransferResponse::Ok(value))
 }
