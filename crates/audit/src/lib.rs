@@ -1,4 +1,4 @@
-//! Reconciles a backup with the ledger, reads the log, and audits it.
+//! Reconciles a backup with the ledger, reads the log, and checks saved heads.
 //!
 //! Every record and leaf comes from a [`Client`](freshledger_client::Client), which has verified
 //! it. This crate decides what to read so that a result is complete. `docs/audit.md` is its manual.
@@ -9,17 +9,13 @@ mod feed;
 mod history;
 mod range_reader;
 mod reconcile;
-mod replay;
 
 pub use change::Change;
 pub use consistency::verify_saved_heads;
 pub use feed::{ChangeFeed, ChangeFilter};
 pub use history::{History, read_history};
+pub use range_reader::RangeReader;
 pub use reconcile::{DocumentChanges, IncompleteReconciliation, PrincipalChanges, Reconciliation};
-pub use replay::{
-    AuditError, AuditOptions, AuditProgress, AuditReport, Finding, FindingKind, VerifiedShard,
-    audit_ledger,
-};
 
 use freshledger_client::SavedHeads;
 use freshledger_protocol::ShardId;

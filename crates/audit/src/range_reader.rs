@@ -18,7 +18,8 @@ const PENDING_LEAVES_MAX: u64 = 4 * PAGE_LEAF_COUNT;
 type ShardRange = (ShardId, Range<u64>);
 type PageRequest = BoxFuture<'static, (ShardRange, Result<LeafPage, Error>)>;
 
-pub(crate) struct RangeReader {
+/// A reader of verified leaves, which sends its requests with bulk priority.
+pub struct RangeReader {
     client: Client,
     unrequested: VecDeque<ShardRange>,
     pending: FuturesOrdered<PageRequest>,
@@ -26,7 +27,8 @@ pub(crate) struct RangeReader {
 }
 
 impl RangeReader {
-    pub(crate) fn new(client: &Client) -> Self {
+    /// Creates a reader without a range.
+    pub fn new(client: &Client) -> Self {
         Self {
             client: client.with_bulk_priority(),
             unrequested: VecDeque::new(),
@@ -36,7 +38,7 @@ impl RangeReader {
     }
 
     /// Queues `range`, which must end at or below a head that the client has delivered.
-    pub(crate) fn add_range(&mut self, shard: ShardId, range: Range<u64>) {
+    pub fn add_range(&mut self, shard: ShardId, range: Range<u64>) {
         if !range.is_empty() {
             self.unrequested.push_back((shard, range));
         }
@@ -45,7 +47,7 @@ impl RangeReader {
     /// Returns the next leaves, at least one, or `None` after the last range.
     ///
     /// After an error or a cancellation, the next call continues at the same leaf.
-    pub(crate) async fn read_page(&mut self) -> Result<Option<(ShardId, Vec<ProvenLeaf>)>, Error> {
+    pub async fn read_page(&mut self) -> Result<Option<(ShardId, Vec<ProvenLeaf>)>, Error> {
         self.request_pages();
         let Some(((shard, range), result)) = self.pending.next().await else { return Ok(None) };
         let leaf_count = result.as_ref().map_or(0, |page| page.leaves.len() as u64);

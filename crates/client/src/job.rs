@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use freshledger_protocol::ShardId;
 use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};

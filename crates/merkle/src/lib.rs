@@ -1,10 +1,10 @@
-//! Log tree and state tree: hashing, proving and verifying.
+//! The paged state tree and its prover. Clients do not link this crate.
 //!
-//! The crate performs no I/O. Provers read stored data through traits that the caller implements.
+//! It performs no I/O: pages are read through a trait that the caller implements. It re-exports
+//! [`freshledger_proof`], so that a node's code has one path to both trees.
 
-pub mod log;
-mod sha256;
+#![forbid(unsafe_code)]
+
 pub mod state;
 
-/// A SHA-256 digest.
-pub type Hash = [u8; 32];
+pub use freshledger_proof::{Hash, log};

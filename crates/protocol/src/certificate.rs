@@ -1,7 +1,7 @@
 //! Certificates: a majority's signatures over a batch of nonces and a set of heads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 
 use crate::{ClusterId, NodeId, ShardMask, Signable, Signature};
 

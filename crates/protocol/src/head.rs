@@ -1,8 +1,8 @@
 //! Tree heads, and the tree that commits to a round's heads.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
-use freshledger_merkle::log::{self, MemoryTree};
+use freshledger_proof::Hash;
+use freshledger_proof::log::{self, MemoryTree};
 use serde::{Deserialize, Serialize};
 
 use crate::{ShardId, encode};

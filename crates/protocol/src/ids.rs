@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::{BitAnd, BitOr, Sub};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::{Hash, log};
+use freshledger_proof::{Hash, log};
 use serde::{Deserialize, Serialize};
 
 macro_rules! define_numeric_id {

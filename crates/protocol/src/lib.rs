@@ -2,6 +2,8 @@
 //!
 //! The order of fields and of enum variants is part of the byte formats in `docs/formats.md`.
 
+#![forbid(unsafe_code)]
+
 mod certificate;
 mod credential;
 mod encoding;
@@ -31,7 +33,7 @@ pub use encoding::{DecodeError, decode, encode};
 pub use error::InputError;
 pub use expiry::compute_expiry;
 pub use format_version::FormatVersion;
-pub use freshledger_merkle::Hash;
+pub use freshledger_proof::Hash;
 pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
 pub use identifier::Identifier;
 pub use ids::{ClusterId, CredentialId, NodeId, Nonce, RequestId, ShardId, ShardMask};

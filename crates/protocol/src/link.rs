@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 use std::hash::Hasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use sha2::{Digest, Sha256};
 
 use crate::limits::LINK_TOKEN_BYTES_MIN;

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use hex::FromHex;
 use sha2::{Digest, Sha256};
 

@@ -1,8 +1,8 @@
 //! Reads, and the state tree queries that prover and verifier both derive from them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
-use freshledger_merkle::state::{Key, Query};
+use freshledger_proof::Hash;
+use freshledger_proof::state::{Key, Query};
 
 use crate::limits::ACCESS_RECORD_LIMIT;
 use crate::{ObjectKey, Principal};

@@ -1,8 +1,8 @@
 //! Keys and values of the state tree.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
-use freshledger_merkle::state::{KEY_BYTES, Key};
+use freshledger_proof::Hash;
+use freshledger_proof::state::{KEY_BYTES, Key};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 

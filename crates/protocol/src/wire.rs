@@ -4,7 +4,7 @@
 //! waiting. Nothing in a [`Response`] may be believed before the verifier has accepted it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,

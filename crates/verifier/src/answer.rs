@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use freshledger_merkle::{Hash, log};
+use freshledger_proof::{Hash, log};
 use freshledger_protocol::{Nonce, ShardId};
 
 use crate::{
@@ -92,10 +92,10 @@ impl Link {
         known_pair: Option<HeadPair>,
         head: &CertifiedHead,
         size: u64,
-        proof: Vec<Hash>,
+        proof: &[Hash],
     ) -> Result<Self, VerifyError> {
         if let Some(heads) = known_pair.filter(|heads| heads.smaller().size == size) {
-            heads.verify_link(&proof)?;
+            heads.verify_link(proof)?;
             let log_root = heads.smaller().log_root;
             return Ok(if size == head.size {
                 Self::KnownHead
@@ -103,7 +103,7 @@ impl Link {
                 Self::Proven { size, log_root }
             });
         }
-        let (log_root, _) = log::verify_prefix(size, head.size, &head.log_root, &proof)
+        let (log_root, _) = log::verify_prefix(size, head.size, &head.log_root, proof)
             .map_err(|error| InvalidProof::Consistency(head.shard, error))?;
         Ok(Self::Proven { size, log_root })
     }

@@ -5,7 +5,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::{Hash, log};
+use freshledger_proof::{Hash, log};
 use freshledger_protocol::wire::Request;
 use freshledger_protocol::{Certificate, Head};
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshledger_merkle::{log, state};
+use freshledger_proof::{log, state};
 use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
 use freshledger_protocol::{DecodeError, ManifestError, NodeId, ShardId};
 

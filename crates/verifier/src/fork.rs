@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use freshledger_merkle::{Hash, log};
+use freshledger_proof::{Hash, log};
 use freshledger_protocol::wire::Request;
 
 use crate::{CertifiedHead, InvalidProof, VerifyError};

@@ -1,6 +1,6 @@
 //! Checks that an answer's leaves hold the request's writes and answer its leaf read.
 
-use freshledger_merkle::log;
+use freshledger_proof::log;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{Leaf, LeafContent, LeafRead, Outcome, ShardId, Write, decode};
 

@@ -7,6 +7,8 @@
 //! 2. [`PendingRequest::verify_response`] checks signatures and proofs. Its result is unreadable.
 //! 3. [`HeadTracker::accept_answer`] advances the head and returns the [`CertifiedAnswer`].
 
+#![forbid(unsafe_code)]
+
 mod access_records;
 mod answer;
 mod broken_variant;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshledger_merkle::state::{self, ProofInput, ProvenRecords, Record};
+use freshledger_proof::state::{self, Record};
 use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
 use freshledger_protocol::{
     Entry, EntryPosition, Header, Nonce, ObjectStatus, Read, ShardId, Version, decode,
@@ -85,55 +85,21 @@ impl ProvenRead {
     }
 }
 
-/// One shard's reads, with the head and the state proof that answer them.
-pub(crate) struct ShardReads<'a> {
-    pub(crate) reads: &'a [Read],
-    pub(crate) head: &'a CertifiedHead,
-    pub(crate) proof: &'a [u8],
-}
-
-/// Verifies each proof against its head, for the queries that the client derives from its own reads.
-/// Returns the results of each element of `shards`.
+/// Verifies `proof` against `head`, for the queries that the client derives from its own `reads`.
 pub(crate) fn verify_reads(
-    shards: &[ShardReads<'_>],
-    start: &Arc<RequestStart>,
-) -> Result<Vec<Vec<ProvenRead>>, InvalidProof> {
-    let read_count: usize = shards.iter().map(|shard| shard.reads.len()).sum();
-    let mut queries = Vec::with_capacity(2 * read_count);
-    let mut queried_shards = Vec::with_capacity(shards.len().min(read_count));
-    for shard in shards {
-        let query_start = queries.len();
-        shard.reads.iter().for_each(|read| read.append_queries(&mut queries));
-        if !shard.reads.is_empty() {
-            queried_shards.push((shard, query_start..queries.len()));
-        } else if !shard.proof.is_empty() {
-            return Err(InvalidProof::UnrequestedData(shard.head.shard));
-        }
-    }
-    let inputs = queried_shards.iter().map(|(shard, query_range)| ProofInput {
-        root: &shard.head.state_root,
-        queries: &queries[query_range.clone()],
-        proof: shard.proof,
-    });
-    let records = state::verify_proofs(&inputs.collect::<Vec<_>>())
-        .map_err(|(index, error)| InvalidProof::State(queried_shards[index].0.head.shard, error))?;
-    let mut records = records.iter();
-    let mut results = Vec::with_capacity(shards.len());
-    for shard in shards {
-        results.push(match shard.reads {
-            [] => Vec::new(),
-            _ => decode_reads(shard, records.next().expect("each proof has a result"), start)?,
-        });
-    }
-    Ok(results)
-}
-
-fn decode_reads(
-    &ShardReads { reads, head, .. }: &ShardReads<'_>,
-    records: &ProvenRecords<'_>,
+    reads: &[Read],
+    head: &CertifiedHead,
+    proof: &[u8],
     start: &Arc<RequestStart>,
 ) -> Result<Vec<ProvenRead>, InvalidProof> {
     let (shard, size) = (head.shard, head.size);
+    if reads.is_empty() {
+        return proof.is_empty().then(Vec::new).ok_or(InvalidProof::UnrequestedData(shard));
+    }
+    let mut queries = Vec::with_capacity(2 * reads.len());
+    reads.iter().for_each(|read| read.append_queries(&mut queries));
+    let records = state::verify_proof(&head.state_root, &queries, proof)
+        .map_err(|error| InvalidProof::State(shard, error))?;
     let mut query_results = records.iter();
     let mut take_result = || query_results.next().expect("each query has a result");
     let mut proven_reads = Vec::with_capacity(reads.len());

@@ -3,14 +3,14 @@
 use std::iter::zip;
 use std::sync::Arc;
 
-use freshledger_merkle::log;
+use freshledger_proof::log;
 use freshledger_protocol::ShardId;
 use freshledger_protocol::wire::{CertifiedRequest, CertifiedResponse, ShardAnswer};
 
 use crate::answer::Link;
 use crate::certified_head::Certification;
 use crate::leaves::verify_leaves;
-use crate::reads::{ShardReads, verify_reads};
+use crate::reads::verify_reads;
 use crate::request_start::RequestStart;
 use crate::{
     CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults, SignatureCache,
@@ -72,31 +72,21 @@ impl PendingRequest {
         &self,
         _: &NonceIncluded,
         heads: Vec<CertifiedHead>,
-        mut answers: Vec<ShardAnswer>,
+        answers: Vec<ShardAnswer>,
     ) -> Result<Vec<VerifiedAnswer>, VerifyError> {
-        let mut links = Vec::with_capacity(answers.len());
-        let mut shard_reads = Vec::with_capacity(answers.len());
-        for (head, answer) in heads.iter().zip(&mut answers) {
-            let index = self.find_shard_index(head.shard)?;
-            let (request, known_head) =
-                (&self.request.shards[index], self.known_heads[index].clone());
-            let pair = known_head.map(|known| HeadPair::from_sequence(known, head.clone()));
-            let proof = std::mem::take(&mut answer.consistency_proof);
-            links.push((
-                request,
-                Link::verify_proof(pair.transpose()?, head, answer.linked_size, proof)?,
-            ));
-            shard_reads.push(ShardReads {
-                reads: &request.reads,
-                head,
-                proof: &answer.state_proof,
-            });
-        }
-        let reads = verify_reads(&shard_reads, &self.start)?;
         let mut verified_answers = Vec::with_capacity(answers.len());
-        for ((head, answer), ((request, link), reads)) in
-            zip(zip(heads, answers), zip(links, reads))
-        {
+        // All links come first, so that an invalid proof of one shard hides no fork of another.
+        let mut links = Vec::with_capacity(answers.len());
+        for (head, answer) in zip(&heads, &answers) {
+            let index = self.find_shard_index(head.shard)?;
+            let known_head = self.known_heads[index].clone();
+            let pair = known_head.map(|known| HeadPair::from_sequence(known, head.clone()));
+            let proof = &answer.consistency_proof;
+            let link = Link::verify_proof(pair.transpose()?, head, answer.linked_size, proof)?;
+            links.push((&self.request.shards[index], link));
+        }
+        for ((head, answer), (request, link)) in zip(zip(heads, answers), links) {
+            let reads = verify_reads(&request.reads, &head, &answer.state_proof, &self.start)?;
             let (writes, leaves) = verify_leaves(request, &head, answer)?;
             let results = ProvenResults { reads, writes, leaves };
             let unlinked = CertifiedAnswer { head, nonce: self.request.nonce, results };

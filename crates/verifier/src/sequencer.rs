@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use freshledger_protocol::{ShardId, ShardMask};
 
 use crate::{

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use freshledger_merkle::log::{self, MemoryTree};
-use freshledger_merkle::state::{self, Editor, PageAccess, ProofInput, Query, StateTree};
+use freshledger_merkle::state::{self, Editor, PageAccess, Query, StateTree};
 use freshledger_protocol::{EntryPosition, ObjectKey, ObjectKind, Read};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -151,12 +151,11 @@ fn measure_checks(trees: &[StateTree], check_count: usize, rng: &mut SmallRng) {
         let shards = sample_shards(check_count, check_count);
         let proofs = samples.measure("prove ns, prefetch by request", || prove_shards(&shards, 64));
         let roots = Vec::from_iter(shards.iter().map(|(tree, _)| tree.root()));
-        let inputs = Vec::from_iter((0..shards.len()).map(|index| ProofInput {
-            root: &roots[index],
-            queries: &shards[index].1,
-            proof: &proofs[index],
-        }));
-        samples.measure("verify ns", || drop(state::verify_proofs(&inputs).unwrap()));
+        samples.measure("verify ns", || {
+            for (((_, queries), root), proof) in shards.iter().zip(&roots).zip(&proofs) {
+                black_box(state::verify_proof(root, queries, proof).unwrap());
+            }
+        });
     }
     samples.print_medians(&format!("one cell's part of {check_count} checks"));
 }

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use clap::Args;
-use freshledger_audit::{
-    AuditError, AuditOptions, AuditProgress, AuditReport, Finding, VerifiedShard, audit_ledger,
-    verify_saved_heads,
-};
+use freshledger_audit::verify_saved_heads;
 use freshledger_client::{ClientConfig, Error as ClientError, load_cursor};
+use freshledger_replay::{
+    AuditError, AuditOptions, AuditProgress, AuditReport, Finding, VerifiedShard, audit_ledger,
+};
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use indicatif::{ProgressBar, ProgressStyle};

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, PublicKey, ShardId};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use freshledger_protocol::NodeId;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::CertifiedResponse;

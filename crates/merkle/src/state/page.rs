@@ -8,6 +8,7 @@ use std::ops::Range;
 use super::cache_line::prefetch_slice;
 use super::hashing::{hash_branch, hash_leaf};
 use super::prefix::{KEY_BITS, compare_keys, count_common_bits};
+use super::proof_codec::trim_trailing_zeros;
 use super::{KEY_BYTES, KEY_MIN, Key, Prefix, VALUE_BYTES_MAX};
 use crate::Hash;
 
@@ -363,8 +364,4 @@ impl Page {
         }
         Some(page)
     }
-}
-
-pub(super) fn trim_trailing_zeros(bytes: &[u8]) -> &[u8] {
-    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
 }

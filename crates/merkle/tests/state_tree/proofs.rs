@@ -1,8 +1,7 @@
 //! Proof sizes, and proofs that must be rejected.
 
 use freshledger_merkle::state::{
-    EMPTY_ROOT, KEY_MAX, KEY_MIN, PageAccess, ProofError, ProofInput, Query, prefetch_paths,
-    verify_proof, verify_proofs,
+    EMPTY_ROOT, KEY_MAX, KEY_MIN, PageAccess, ProofError, Query, prefetch_paths, verify_proof,
 };
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -45,7 +44,6 @@ fn each_of_many_proofs_is_compared_with_its_own_root() {
     let models = Vec::from_iter((0..40).map(|index| make_documents(10 * index, 4)));
     let trees = Vec::from_iter(models.iter().map(build_tree));
     let roots = Vec::from_iter(trees.iter().map(|tree| tree.root()));
-    // Whole trees exceed one batch of nodes, and checks share one.
     let query_sets =
         [Vec::from_iter((0..4).flat_map(|index| make_check_queries(index, 1))), vec![FULL_RANGE]];
     let get_queries = |index: usize| &query_sets[usize::from(index % 13 == 12)];
@@ -55,17 +53,12 @@ fn each_of_many_proofs_is_compared_with_its_own_root() {
     let proofs = Vec::from_iter(
         (0..40).map(|index| assert_proven(&trees[index], &models[index], get_queries(index))),
     );
-    let inputs = Vec::from_iter((0..40).map(|index| ProofInput {
-        root: &roots[index],
-        queries: get_queries(index),
-        proof: &proofs[index],
-    }));
-    let expected = inputs.iter().map(|it| verify_proof(it.root, it.queries, it.proof).unwrap());
-    assert_eq!(verify_proofs(&inputs), Ok(expected.collect()));
-    for index in 0..inputs.len() {
-        let mut inputs = inputs.clone();
-        inputs[index].root = &roots[(index + 1) % roots.len()];
-        assert_eq!(verify_proofs(&inputs), Err((index, ProofError::RootMismatch)));
+    for (index, proof) in proofs.iter().enumerate() {
+        let other_root = &roots[(index + 1) % roots.len()];
+        assert_eq!(
+            verify_proof(other_root, get_queries(index), proof),
+            Err(ProofError::RootMismatch)
+        );
     }
 }
 

@@ -4,8 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use freshledger_merkle::state::{
-    KEY_MAX, KEY_MIN, PageAccess, ProofInput, Query, StateTree, increment_key, prefetch_paths,
-    verify_proof, verify_proofs,
+    KEY_MAX, KEY_MIN, PageAccess, Query, StateTree, increment_key, prefetch_paths, verify_proof,
 };
 
 use crate::workload::{Dataset, SKEWS, Traffic, insert_documents};
@@ -84,15 +83,9 @@ fn measure_checks(
                 .collect::<Result<Vec<_>, _>>()
         })?;
         verifying.measure(check_count, || {
-            let inputs =
-                requests.iter().zip(&proofs).zip(&roots).map(|(((_, checks), proof), root)| {
-                    ProofInput { root, queries: &checks.queries, proof }
-                });
-            let results = verify_proofs(&Vec::from_iter(inputs)).map_err(|(_, error)| error)?;
-            requests
-                .iter()
-                .zip(&results)
-                .try_for_each(|((_, checks), records)| checks.compare_results(records))
+            requests.iter().zip(&proofs).zip(&roots).try_for_each(|(((_, checks), proof), root)| {
+                checks.compare_results(&verify_proof(root, &checks.queries, proof)?)
+            })
         })?;
         proof_bytes += proofs.iter().map(Vec::len).sum::<usize>();
     }

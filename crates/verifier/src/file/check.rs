@@ -10,7 +10,7 @@ use freshledger_protocol::{Identifier, Nonce, Principal, PublicKey, Read, Signed
 use serde::{Deserialize, Serialize};
 
 use super::check_v1::CheckV1;
-use super::transcript::{Recorder, Step, Transcript, replay_steps};
+use super::transcript::{RecordedStep, Recorder, Transcript, replay_steps};
 use super::{Encoded, FileError, format_versioned_file};
 use crate::{Check, CheckResult, InvalidProof, ProvenRead, TrustedManifest, VerifyError};
 
@@ -25,7 +25,7 @@ pub(super) struct CheckFile {
     decision: String,
     role: Option<String>,
     manifest: Encoded<SignedManifest>,
-    steps: Vec<Step>,
+    steps: Vec<RecordedStep>,
 }
 
 /// A finished check with the responses that prove it.

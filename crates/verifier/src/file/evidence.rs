@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use freshledger_protocol::PublicKey;
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,7 @@
 //! The file of a head store or a cursor.
 
 use borsh::BorshSerialize;
-use freshledger_merkle::Hash;
+use freshledger_proof::Hash;
 use freshledger_protocol::{Certificate, Head, PublicKey, ShardId, SignedManifest, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};

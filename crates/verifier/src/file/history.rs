@@ -10,7 +10,7 @@ use freshledger_protocol::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::transcript::{Recorder, Step, Transcript, replay_steps};
+use super::transcript::{RecordedStep, Recorder, Transcript, replay_steps};
 use super::{Encoded, FileError, format_file};
 use crate::{InvalidProof, ProvenLeaf, ProvenRead, TrustedManifest, VerifyError};
 
@@ -21,7 +21,7 @@ pub(super) const FORMAT: &str = "freshledger-history";
 pub(super) struct HistoryFile {
     document: String,
     manifest: Encoded<SignedManifest>,
-    steps: Vec<Step>,
+    steps: Vec<RecordedStep>,
 }
 
 /// All writes to a document, with the responses that prove them included and complete.

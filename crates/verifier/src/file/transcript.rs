@@ -44,7 +44,7 @@ pub trait Recorder {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Step {
+pub(super) struct RecordedStep {
     /// The first step's nonce, or the random input of a later step's nonce.
     seed: Encoded<[u8; 32]>,
     responses: Vec<Encoded<CertifiedResponse>>,
@@ -55,7 +55,7 @@ pub(super) struct Step {
 pub(super) struct Transcript {
     /// The heads of `steps` alone.
     tracker: HeadTracker,
-    steps: Vec<Step>,
+    steps: Vec<RecordedStep>,
 }
 
 impl Transcript {
@@ -67,7 +67,7 @@ impl Transcript {
         self.tracker.manifest()
     }
 
-    pub(super) fn steps(&self) -> &[Step] {
+    pub(super) fn steps(&self) -> &[RecordedStep] {
         &self.steps
     }
 
@@ -109,7 +109,7 @@ impl Transcript {
         let decoded = decode_results(results)?;
         self.tracker = tracker;
         let responses = responses.into_iter().map(Encoded).collect();
-        self.steps.push(Step { seed: Encoded(seed), responses });
+        self.steps.push(RecordedStep { seed: Encoded(seed), responses });
         Ok(decoded)
     }
 }
@@ -118,7 +118,7 @@ impl Transcript {
 /// The caller must compare the result's steps with `steps`.
 pub(super) fn replay_steps<R: Recorder>(
     mut recorder: R,
-    steps: &[Step],
+    steps: &[RecordedStep],
     nonce: Nonce,
 ) -> Result<R::Saved, VerifyError> {
     for (step_index, step) in steps.iter().enumerate() {

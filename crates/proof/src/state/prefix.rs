@@ -4,11 +4,12 @@ use std::cmp::Ordering;
 
 use super::{KEY_BYTES, KEY_MIN, Key};
 
-pub(super) const KEY_BITS: u16 = KEY_BYTES as u16 * 8;
+/// The length of every key in bits.
+pub const KEY_BITS: u16 = KEY_BYTES as u16 * 8;
 
 /// Returns bit `index` of `key`, which is also the index of the child that holds `key`.
 #[inline]
-pub(super) fn get_bit(key: &Key, index: u16) -> usize {
+pub fn get_bit(key: &Key, index: u16) -> usize {
     usize::from(key[usize::from(index / 8)] >> (7 - index % 8) & 1)
 }
 
@@ -34,7 +35,7 @@ fn find_different_word(left: &Key, right: &Key) -> Option<(usize, u64, u64)> {
 
 /// Returns the number of leading bits that `left` and `right` share.
 #[inline]
-pub(super) fn count_common_bits(left: &Key, right: &Key) -> u16 {
+pub fn count_common_bits(left: &Key, right: &Key) -> u16 {
     find_different_word(left, right).map_or(KEY_BITS, |(offset, left, right)| {
         offset as u16 * 8 + (left ^ right).leading_zeros() as u16
     })
@@ -42,7 +43,7 @@ pub(super) fn count_common_bits(left: &Key, right: &Key) -> u16 {
 
 /// Compares keys. Most differ in their first word, which this decides without calling `memcmp`.
 #[inline]
-pub(super) fn compare_keys(left: &Key, right: &Key) -> Ordering {
+pub fn compare_keys(left: &Key, right: &Key) -> Ordering {
     find_different_word(left, right).map_or(Ordering::Equal, |(_, left, right)| left.cmp(&right))
 }
 
@@ -93,7 +94,7 @@ impl Prefix {
     }
 
     /// Returns the longest prefix of both `left` and `right`.
-    pub(super) fn from_common_bits(left: &Key, right: &Key) -> Self {
+    pub fn from_common_bits(left: &Key, right: &Key) -> Self {
         Self::new(left, count_common_bits(left, right))
     }
 
@@ -122,7 +123,7 @@ impl Prefix {
 
     /// Returns whether `key` is below, among or above the keys with this prefix.
     #[inline]
-    pub(super) fn locate_key(&self, key: &Key) -> Ordering {
+    pub fn locate_key(&self, key: &Key) -> Ordering {
         let common_bit_count = count_common_bits(&self.bits, key);
         if common_bit_count >= self.bit_count {
             Ordering::Equal
@@ -134,13 +135,13 @@ impl Prefix {
     }
 
     /// Returns whether a key in the non-empty range `first..=last` has this prefix.
-    pub(super) fn intersects_range(&self, first: &Key, last: &Key) -> bool {
+    pub fn intersects_range(&self, first: &Key, last: &Key) -> bool {
         self.locate_key(first).is_le() && self.locate_key(last).is_ge()
     }
 
     /// Returns this prefix followed by the bit `side`.
     #[inline]
-    pub(super) fn append_bit(&self, side: usize) -> Self {
+    pub fn append_bit(&self, side: usize) -> Self {
         let mut bits = self.bits;
         set_bit(&mut bits, self.bit_count, side);
         Self { bit_count: self.bit_count + 1, bits }

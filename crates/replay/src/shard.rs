@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use freshledger_audit::RangeReader;
 use freshledger_client::CertifiedHead;
 use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
@@ -14,11 +15,10 @@ use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::state::StateStore;
 
-use super::checkpoint::{ArchivePosition, Checkpoint, StoredCheckpoint};
-use super::report::ShardError;
-use super::window::restore_machine;
-use super::{Context, Finding, FindingKind, VerifiedShard, get_shard_directory, remove_checkpoint};
-use crate::range_reader::RangeReader;
+use crate::checkpoint::{ArchivePosition, Checkpoint, StoredCheckpoint};
+use crate::report::ShardError;
+use crate::window::restore_machine;
+use crate::{Context, Finding, FindingKind, VerifiedShard, get_shard_directory, remove_checkpoint};
 
 const CHECKPOINT_INTERVAL_MIN: Duration = Duration::from_secs(10);
 /// After a slow checkpoint, the replay runs this many times as long before the next one.

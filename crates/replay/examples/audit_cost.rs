@@ -8,13 +8,12 @@ use std::num::NonZeroUsize;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use freshledger_audit::{
-    AuditOptions, ChangeFeed, ChangeFilter, Reconciliation, audit_ledger, read_history,
-};
+use freshledger_audit::{ChangeFeed, ChangeFilter, Reconciliation, read_history};
 use freshledger_client::{
     Client, ClientConfig, ClientOptions, SavedHeads, WriteRequest, save_cursor,
 };
 use freshledger_protocol::{DocumentChange, Identifier, ObjectKey, Principal, Role, WriteBody};
+use freshledger_replay::{AuditOptions, audit_ledger};
 use rustix::time::{ClockId, clock_gettime};
 
 type Result<T = ()> = std::result::Result<T, Box<dyn Error>>;

@@ -5,14 +5,14 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshledger_audit::RangeReader;
 use freshledger_client::Error as ClientError;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{Frontier, HashReader, LeafReader, ReadError, Subtree, hash_leaf};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 
-use super::{AuditError, Context};
-use crate::range_reader::RangeReader;
+use crate::{AuditError, Context};
 
 /// Answers the reads of [`StateMachine::restore`]: one frontier, then the leaves after it in order.
 struct WindowReader<'a> {

@@ -1,6 +1,5 @@
 //! The bytes of a state proof. Every node has exactly one accepted encoding.
 
-use super::page::trim_trailing_zeros;
 use super::prefix::{KEY_BITS, combine_keys, count_common_bits, get_mask};
 use super::{KEY_MIN, Key, Prefix};
 use crate::Hash;
@@ -35,8 +34,16 @@ fn select_bits(key: &Key, start: u16, end: u16) -> Key {
     combine_keys(&bits, get_mask(start), |bits, mask| bits & !mask)
 }
 
+/// Returns `bytes` without its trailing zero bytes.
+#[inline]
+pub fn trim_trailing_zeros(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
+}
+
+/// Encodes a proof.
+///
 /// In each method, `depth` is the length of the node's position, which the verifier knows.
-pub(super) struct ProofWriter {
+pub struct ProofWriter {
     bytes: Vec<u8>,
     flag_byte_index: usize,
     /// The next flag's bit in the current flag byte, or 0 if that byte is full.
@@ -44,7 +51,8 @@ pub(super) struct ProofWriter {
 }
 
 impl ProofWriter {
-    pub(super) fn with_capacity(capacity: usize) -> Self {
+    /// Creates an empty proof that can hold `capacity` bytes.
+    pub fn with_capacity(capacity: usize) -> Self {
         Self { bytes: Vec::with_capacity(capacity), flag_byte_index: 0, flag_mask: 0 }
     }
 
@@ -61,14 +69,15 @@ impl ProofWriter {
         self.flag_mask <<= 1;
     }
 
+    /// Writes the `hash` of a subtree without an active query.
     #[inline]
-    pub(super) fn write_hash(&mut self, hash: &Hash) {
+    pub fn write_hash(&mut self, hash: &Hash) {
         self.bytes.extend_from_slice(hash);
     }
 
     /// Writes the branch whose prefix is the first `bit_count` bits of `key`.
     #[inline]
-    pub(super) fn write_branch(&mut self, depth: u16, key: &Key, bit_count: u16, predicted: &Key) {
+    pub fn write_branch(&mut self, depth: u16, key: &Key, bit_count: u16, predicted: &Key) {
         if bit_count == depth {
             return self.write_flag(false);
         }
@@ -78,7 +87,8 @@ impl ProofWriter {
         self.write_extension(depth, bit_count, key, predicted);
     }
 
-    pub(super) fn write_leaf(&mut self, depth: u16, key: &Key, value: &[u8], predicted: &Key) {
+    /// Writes the record with `key` and `value`.
+    pub fn write_leaf(&mut self, depth: u16, key: &Key, value: &[u8], predicted: &Key) {
         self.write_flag(true);
         self.write_flag(true);
         self.write_extension(depth, KEY_BITS, key, predicted);
@@ -100,7 +110,8 @@ impl ProofWriter {
         }
     }
 
-    pub(super) fn into_bytes(self) -> Vec<u8> {
+    /// Returns the encoded proof.
+    pub fn into_bytes(self) -> Vec<u8> {
         self.bytes
     }
 }

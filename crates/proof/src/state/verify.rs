@@ -2,7 +2,7 @@
 
 use std::ops::Index;
 
-use super::hash_queue::{DeferredHash, HashQueue};
+use super::hashing::{hash_branch, hash_leaf};
 use super::prefix::{get_bit, set_bit};
 use super::proof_codec::{NodeHeader, ProofReader};
 use super::query::{ActiveSet, MatchRange, QueryTracker};
@@ -11,10 +11,6 @@ use crate::Hash;
 
 /// The number of branches above a record in a tree of a billion.
 const TYPICAL_DEPTH: usize = 32;
-/// Nearly every node of a proof comes with a sibling's hash or with a value.
-const TYPICAL_NODE_BYTES_MIN: usize = 24;
-/// Nodes that are hashed together: enough to fill the lanes, and few enough for the L2 cache.
-const BATCH_NODE_COUNT: usize = 1_024;
 
 /// A proven record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,76 +54,28 @@ pub fn verify_proof<'a>(
     queries: &[Query],
     proof: &'a [u8],
 ) -> Result<ProvenRecords<'a>, ProofError> {
-    let results = verify_proofs(&[ProofInput { root, queries, proof }]);
-    Ok(results.map_err(|(_, error)| error)?.remove(0))
-}
-
-/// The arguments of [`verify_proof`].
-#[derive(Clone, Copy, Debug)]
-pub struct ProofInput<'a, 'q> {
-    /// The hash of the tree.
-    pub root: &'q Hash,
-    /// The verifier's own queries.
-    pub queries: &'q [Query],
-    /// The untrusted proof.
-    pub proof: &'a [u8],
-}
-
-/// Runs [`verify_proof`] on each of `inputs`, and hashes their nodes together, which is faster.
-/// An error holds the index of an invalid input.
-pub fn verify_proofs<'a>(
-    inputs: &[ProofInput<'a, '_>],
-) -> Result<Vec<ProvenRecords<'a>>, (usize, ProofError)> {
-    let proof_bytes: usize = inputs.iter().map(|input| input.proof.len()).sum();
-    let node_count = (proof_bytes / TYPICAL_NODE_BYTES_MIN).min(2 * BATCH_NODE_COUNT);
-    let mut hashes = HashQueue::with_capacity(node_count);
-    let mut results = Vec::with_capacity(inputs.len());
-    let mut roots = Vec::with_capacity(inputs.len());
-    for (index, input) in inputs.iter().enumerate() {
-        let (root, records) = read_proof(input, &mut hashes).map_err(|error| (index, error))?;
-        roots.push((index, root, records));
-        if hashes.len() >= BATCH_NODE_COUNT || index + 1 == inputs.len() {
-            for (index, root, records) in roots.drain(..) {
-                if hashes.resolve_hash(root) != *inputs[index].root {
-                    return Err((index, ProofError::RootMismatch));
-                }
-                results.push(records);
-            }
-            hashes.truncate(0);
-        }
-    }
-    Ok(results)
-}
-
-/// Returns the root that the proof leads to, and the records that hold under that root.
-fn read_proof<'a>(
-    &ProofInput { queries, proof, .. }: &ProofInput<'a, '_>,
-    hashes: &mut HashQueue,
-) -> Result<(DeferredHash<'a>, ProvenRecords<'a>), ProofError> {
     let (tracker, active) = QueryTracker::new(queries);
     let mut verifier = Verifier {
         tracker,
         reader: ProofReader::new(proof),
-        hashes,
         key: KEY_MIN,
         siblings: Vec::with_capacity(TYPICAL_DEPTH),
         records: Vec::with_capacity(queries.len()),
     };
-    let root = match proof {
-        [] => DeferredHash::Known(&EMPTY_ROOT),
+    let computed_root = match proof {
+        [] => EMPTY_ROOT,
         _ => verifier.read_subtree(0, active)?,
     };
     verifier.reader.finish()?;
-    Ok((
-        root,
-        ProvenRecords { records: verifier.records, matches: verifier.tracker.into_matches() },
-    ))
+    if computed_root != *root {
+        return Err(ProofError::RootMismatch);
+    }
+    Ok(ProvenRecords { records: verifier.records, matches: verifier.tracker.into_matches() })
 }
 
 struct Verifier<'a, 'q> {
     tracker: QueryTracker<'q>,
     reader: ProofReader<'a>,
-    hashes: &'q mut HashQueue,
     /// Starts with the current node's position. A node changes only the bits after its position.
     key: Key,
     /// The prefix length and sibling hash of each common-path branch that awaits its child's hash.
@@ -137,13 +85,9 @@ struct Verifier<'a, 'q> {
 
 impl<'a> Verifier<'a, '_> {
     /// Reads the subtree at a position of `depth` bits, and returns its hash.
-    fn read_subtree(
-        &mut self,
-        mut depth: u16,
-        active: ActiveSet,
-    ) -> Result<DeferredHash<'a>, ProofError> {
+    fn read_subtree(&mut self, mut depth: u16, active: ActiveSet) -> Result<Hash, ProofError> {
         if active.is_empty() {
-            return self.reader.read_array().map(DeferredHash::Known);
+            return self.reader.read_array().copied();
         }
         let (path, sibling_count) = (self.tracker.find_common_path(active), self.siblings.len());
         let mut hash = loop {
@@ -153,7 +97,7 @@ impl<'a> Verifier<'a, '_> {
                     if self.tracker.match_leaf(active, &self.key) {
                         self.records.push(Record { key: self.key, value });
                     }
-                    break self.hashes.queue_leaf(&self.key, value);
+                    break hash_leaf(&self.key, value);
                 }
             };
             if !path.passes_branch(depth, &self.key, bit_count) {
@@ -164,9 +108,9 @@ impl<'a> Verifier<'a, '_> {
             depth = bit_count + 1;
         };
         for (bit_count, sibling) in self.siblings.drain(sibling_count..).rev() {
-            let (child, sibling) =
-                ((get_bit(&self.key, bit_count), hash), DeferredHash::Known(sibling));
-            hash = self.hashes.queue_branch(&self.key, bit_count, child, sibling);
+            let mut child_hashes = [*sibling; 2];
+            child_hashes[get_bit(&self.key, bit_count)] = hash;
+            hash = hash_branch(&Prefix::new(&self.key, bit_count), &child_hashes);
         }
         Ok(hash)
     }
@@ -176,18 +120,16 @@ impl<'a> Verifier<'a, '_> {
         depth: u16,
         bit_count: u16,
         mut active: ActiveSet,
-    ) -> Result<DeferredHash<'a>, ProofError> {
+    ) -> Result<Hash, ProofError> {
         if bit_count > depth {
             active = self.tracker.enter_prefix(active, &Prefix::new(&self.key, bit_count));
         }
-        let start = self.hashes.len();
         let mut read_child = |side| {
             let child_active = self.tracker.enter_child(active, bit_count, side);
             set_bit(&mut self.key, bit_count, side);
             self.read_subtree(bit_count + 1, child_active)
         };
-        let (left, right) = (read_child(0)?, read_child(1)?);
-        let hash = self.hashes.queue_branch(&self.key, bit_count, (0, left), right);
-        Ok(self.hashes.compact_subtree(start, hash))
+        let child_hashes = [read_child(0)?, read_child(1)?];
+        Ok(hash_branch(&Prefix::new(&self.key, bit_count), &child_hashes))
     }
 }

@@ -36,13 +36,14 @@ struct ActiveQuery {
 
 /// The active queries of one node: a range of `QueryTracker::stack`.
 #[derive(Clone, Copy)]
-pub(super) struct ActiveSet {
+pub struct ActiveSet {
     start: usize,
     end: usize,
 }
 
 impl ActiveSet {
-    pub(super) fn is_empty(self) -> bool {
+    /// Returns whether no query is active.
+    pub fn is_empty(self) -> bool {
         self.start == self.end
     }
 }
@@ -52,9 +53,9 @@ impl ActiveSet {
 /// Most branches of a proof lie on such a path. There the whole set moves to one child, so the
 /// traversal is a loop with no filtering and no jump that depends on a key bit.
 #[derive(Clone, Copy)]
-pub(super) struct CommonPath<'a> {
+pub struct CommonPath<'a> {
     /// The lowest `first`. A proof omits key bits that equal this key's.
-    pub(super) key: &'a Key,
+    pub key: &'a Key,
     bit_count: u16,
 }
 
@@ -62,7 +63,7 @@ impl CommonPath<'_> {
     /// Returns whether the path continues past the branch at a position of `depth` bits whose prefix
     /// is the first `bit_count` bits of `key`. Does not read `key` if the two lengths are equal.
     #[inline]
-    pub(super) fn passes_branch(&self, depth: u16, key: &Key, bit_count: u16) -> bool {
+    pub fn passes_branch(&self, depth: u16, key: &Key, bit_count: u16) -> bool {
         bit_count < self.bit_count
             && (bit_count == depth || count_common_bits(self.key, key) >= bit_count)
     }
@@ -75,7 +76,8 @@ pub(super) struct MatchRange {
     pub(super) count: u32,
 }
 
-pub(super) struct QueryTracker<'a> {
+/// The state of all queries during one traversal.
+pub struct QueryTracker<'a> {
     queries: &'a [Query],
     matches: Vec<MatchRange>,
     matched_record_count: usize,
@@ -85,7 +87,7 @@ pub(super) struct QueryTracker<'a> {
 
 impl<'a> QueryTracker<'a> {
     /// Returns the tracker and the root's active set.
-    pub(super) fn new(queries: &'a [Query]) -> (Self, ActiveSet) {
+    pub fn new(queries: &'a [Query]) -> (Self, ActiveSet) {
         let mut stack = Vec::with_capacity(4 * queries.len() + 64);
         for (query, index) in queries.iter().zip(0..) {
             if query.limit > 0 && compare_keys(&query.first, &query.last).is_le() {
@@ -99,7 +101,7 @@ impl<'a> QueryTracker<'a> {
 
     /// Returns the common path of `active`, which must not be empty.
     #[inline]
-    pub(super) fn find_common_path(&self, active: ActiveSet) -> CommonPath<'a> {
+    pub fn find_common_path(&self, active: ActiveSet) -> CommonPath<'a> {
         let get_query = |entry: &ActiveQuery| &self.queries[entry.index as usize];
         let query = get_query(&self.stack[active.start]);
         let (mut first, mut last) = (&query.first, &query.last);
@@ -133,7 +135,7 @@ impl<'a> QueryTracker<'a> {
     }
 
     /// Narrows `active` to a branch whose `prefix` is longer than its position.
-    pub(super) fn enter_prefix(&mut self, active: ActiveSet, prefix: &Prefix) -> ActiveSet {
+    pub fn enter_prefix(&mut self, active: ActiveSet, prefix: &Prefix) -> ActiveSet {
         self.push_subset(active, |query, _| {
             let (first, last) = (prefix.locate_key(&query.first), prefix.locate_key(&query.last));
             (first.is_le() && last.is_ge()).then_some([first.is_eq(), last.is_eq()])
@@ -142,12 +144,7 @@ impl<'a> QueryTracker<'a> {
 
     /// Narrows `active` to child `side` of a branch whose prefix has `bit_count` bits.
     #[inline]
-    pub(super) fn enter_child(
-        &mut self,
-        active: ActiveSet,
-        bit_count: u16,
-        side: usize,
-    ) -> ActiveSet {
+    pub fn enter_child(&mut self, active: ActiveSet, bit_count: u16, side: usize) -> ActiveSet {
         self.push_subset(active, |query, is_inside| {
             let is_on_side = [&query.first, &query.last].map(|key| get_bit(key, bit_count) == side);
             // Only `first` can exclude the left child, and only `last` the right child.
@@ -157,7 +154,7 @@ impl<'a> QueryTracker<'a> {
     }
 
     /// Counts the leaf `key` for each active query that contains it. Returns whether any does.
-    pub(super) fn match_leaf(&mut self, active: ActiveSet, key: &Key) -> bool {
+    pub fn match_leaf(&mut self, active: ActiveSet, key: &Key) -> bool {
         let end = self.matched_record_count + 1;
         for entry in &self.stack[active.start..active.end] {
             let query = &self.queries[entry.index as usize];

@@ -10,9 +10,9 @@ use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::log::{SEGMENT_LEAF_COUNT, list_archived_segments, scan_archived_segment};
 
-use super::report::ShardError;
-use super::shard::ShardReplay;
-use super::{AuditError, Finding, FindingKind};
+use crate::report::ShardError;
+use crate::shard::ShardReplay;
+use crate::{AuditError, Finding, FindingKind};
 
 const BATCH_BYTES: usize = 2 << 20;
 
