@@ -130,26 +130,32 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
 
     /// Returns the result of any job, or `None` if none is left. At the deadline all jobs fail.
     pub(crate) async fn receive_result(&mut self) -> Option<(Tag, Result<T, Error>)> {
+        let (index, result) = self.receive_indexed_result().await?;
+        Some((self.tags[index].take().expect("a job finishes once").1, result))
+    }
+
+    async fn receive_indexed_result(&mut self) -> Option<(usize, Result<T, Error>)> {
         if !self.wait_for_result(self.context.deadline).await && self.pending_count > 0 {
             self.expire_jobs();
         }
         let (index, result) = self.received.pop()?;
         self.pending_count -= 1;
-        Some((self.tags[index].take().expect("a job finishes once").1, result))
+        Some((index, result))
     }
 
-    /// Returns the results of all jobs in any order, or the most severe of their errors.
+    /// Returns the results of all jobs in order, or the most severe of their errors.
     pub(crate) async fn collect_results(mut self) -> Result<Vec<T>, Error> {
         let (mut results, mut failure) = (Vec::with_capacity(self.pending_count), None);
         while (failure.is_none() || self.has_result())
-            && let Some((_, result)) = self.receive_result().await
+            && let Some((index, result)) = self.receive_indexed_result().await
         {
             match result {
-                Ok(result) => results.push(result),
+                Ok(result) => results.push((index, result)),
                 Err(error) => failure = Some(error.keep_more_severe(failure)),
             }
         }
-        failure.map_or(Ok(results), Err)
+        results.sort_unstable_by_key(|(index, _)| *index);
+        failure.map_or_else(|| Ok(results.into_iter().map(|(_, result)| result).collect()), Err)
     }
 
     fn expire_jobs(&mut self) {

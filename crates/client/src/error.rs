@@ -6,7 +6,7 @@ use std::sync::Arc;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
-use freshledger_verifier::{ForkEvidence, InvalidProof, VerifyError};
+use freshledger_verifier::{CallEnded, ForkEvidence, InvalidProof, SearchError, VerifyError};
 
 /// The error of a call. For a write, every variant except [`Self::OutcomeUnknown`] guarantees that
 /// the write had no effect and never will.
@@ -165,6 +165,26 @@ impl From<VerifyError> for Error {
             VerifyError::InvalidProof(reason) => Self::InvalidProof(reason),
             VerifyError::Fork(evidence) => Self::Fork(evidence),
             VerifyError::EpochMismatch { .. } => Unavailable::OtherEpoch(error).into(),
+        }
+    }
+}
+
+impl From<CallEnded> for Error {
+    fn from(cause: CallEnded) -> Self {
+        Self::Unavailable(match cause {
+            CallEnded::CallerLeft => Unavailable::CallerLeft,
+            CallEnded::DeadlinePassed => Unavailable::DeadlinePassed,
+        })
+    }
+}
+
+impl From<SearchError> for Error {
+    fn from(error: SearchError) -> Self {
+        match error {
+            SearchError::WithinWindow { base_size, size } => {
+                Unavailable::UnusableBase { base_size, size }.into()
+            }
+            SearchError::InvalidProof(reason) => Self::InvalidProof(reason),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The head file, which several processes may share, and the manifest file.
 //!
-//! A writer holds a file lock from reading the stored heads until it has replaced them. It keeps the
-//! larger head of each shard, and only after it has proof that the larger extends the smaller.
+//! A writer holds a file lock from reading the stored heads until it has replaced them. The verifier's
+//! [`UnlinkedHeads`] decides what it writes.
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{PublicKey, SignedManifest};
 use freshledger_transport::{FileError, TextFile};
-use freshledger_verifier::{HeadPair, SavedHeads, TrustedManifest};
+use freshledger_verifier::{SavedHeads, TrustedManifest, UnlinkedHeads};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -54,9 +54,12 @@ impl HeadStore {
     /// Returns the store, and its heads with the newer of the two files' manifests.
     pub(crate) fn open(config: &ClientConfig) -> Result<(Self, SavedHeads), FileError> {
         let ClientConfig { root_key, head_file, manifest_file, .. } = config.clone();
-        let configured = SavedHeads::new(read_manifest(&manifest_file, &root_key)?, []);
-        let heads = merge_heads(&configured, read_heads(&head_file, &root_key)?.as_ref());
-        let manifest_file_version = configured.manifest().version;
+        let manifest = read_manifest(&manifest_file, &root_key)?;
+        let manifest_file_version = manifest.version;
+        let heads = match read_heads(&head_file, &root_key)? {
+            Some(stored) => stored.with_newer_manifest(&manifest),
+            None => SavedHeads::new(manifest, []),
+        };
         let flushed = Flushed { heads: heads.clone(), manifest_file_version }.into();
         Ok((
             Self { root_key, head_file, manifest_file, flushed, pending_flush: None.into() },
@@ -135,25 +138,16 @@ impl HeadStore {
         let lock = self.acquire_lock(context.deadline.into()).await?;
         let stored =
             self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
+        let mut merged = current.clone();
         if let Some(stored) = &stored {
             if stored.manifest().version > current.manifest().version {
                 // Another process has learned of a retired node, which must get no credential.
                 drop(context.state.update_manifest(stored.manifest().signed().clone()));
             }
-            let pairs = stored.heads().iter().filter_map(|head| {
-                let own = current.get_head(head.shard)?;
-                // Both descend from the flushed head, so they are linked if the smaller is that head.
-                let smaller = std::cmp::min_by_key(own, head, |head| head.size);
-                let is_linked = own.size != head.size
-                    && flushed
-                        .heads
-                        .get_head(head.shard)
-                        .is_some_and(|base| base.head() == smaller.head());
-                (!is_linked).then(|| HeadPair::new(own.clone(), head.clone()))
-            });
-            context.link_heads(pairs.collect()).await?;
+            merged = context
+                .link_heads(UnlinkedHeads::for_merge(current, stored, &flushed.heads))
+                .await?;
         }
-        let merged = merge_heads(current, stored.as_ref());
         let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
         // The lock moves into the task, which outlives this future if the caller cancels it.
         self.run_blocking(move |store| store.write_files(&merged, is_new_manifest, lock)).await?;
@@ -215,13 +209,6 @@ impl HeadStore {
 
 fn list_sizes(heads: &SavedHeads) -> impl Iterator<Item = u64> {
     heads.heads().iter().map(|head| head.size)
-}
-
-/// Returns the newer manifest and the larger head of each shard.
-fn merge_heads(own: &SavedHeads, stored: Option<&SavedHeads>) -> SavedHeads {
-    let Some(stored) = stored else { return own.clone() };
-    let manifest = std::cmp::max_by_key(own.manifest(), stored.manifest(), |it| it.version);
-    SavedHeads::new(manifest.clone(), own.heads().iter().chain(stored.heads()).cloned())
 }
 
 fn read_manifest(path: &Path, root_key: &PublicKey) -> Result<TrustedManifest, FileError> {

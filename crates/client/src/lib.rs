@@ -17,17 +17,15 @@ mod state;
 mod statistics;
 mod tokio_runtime;
 
-pub use api::{
-    LeafPage, ListedEntry, Listing, ObjectSummary, Receipt, Restored, TargetStatus, WriteRequest,
-    load_cursor, save_cursor,
-};
+pub use api::{LeafPage, ObjectSummary, Receipt, Restored, TargetStatus, load_cursor, save_cursor};
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
 pub use error::{ConnectionFailure, Error, Unavailable};
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
-    CertifiedHead, CheckResult, Decision, ForkEvidence, ForkKind, InvalidProof, ProvenLeaf,
-    ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedManifest,
+    CertifiedHead, CheckResult, Decision, ForkEvidence, ForkKind, InvalidProof, ListedEntry,
+    Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedManifest,
+    WriteRequest,
 };
 pub use state::ClientParts;
 pub use statistics::Statistics;

@@ -20,6 +20,21 @@ pub struct WriteReceipt {
     pub timestamp_ms: u64,
 }
 
+impl WriteReceipt {
+    /// Returns `None` unless the proven `leaf` holds exactly the `expected` write.
+    pub(crate) fn from_leaf(leaf_index: u64, leaf: &Leaf, expected: &Write) -> Option<Self> {
+        let LeafContent::Write { write, outcome, previous_leaf_index, .. } = &leaf.content else {
+            return None;
+        };
+        (write == expected).then_some(Self {
+            leaf_index,
+            outcome: *outcome,
+            is_first_write: previous_leaf_index.is_none(),
+            timestamp_ms: leaf.timestamp_ms,
+        })
+    }
+}
+
 /// A leaf that is proven to be in a certified log.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[non_exhaustive]
@@ -90,20 +105,8 @@ impl IncludedLeaves {
         let shard = self.shard;
         let bytes =
             self.find_leaf(leaf_index).ok_or(InvalidProof::MissingLeaf(shard, leaf_index))?;
-        let Leaf { timestamp_ms, content, .. } = decode(bytes)?;
-        match content {
-            LeafContent::Write { write, outcome, previous_leaf_index, .. }
-                if write == *expected =>
-            {
-                Ok(WriteReceipt {
-                    leaf_index,
-                    outcome,
-                    is_first_write: previous_leaf_index.is_none(),
-                    timestamp_ms,
-                })
-            }
-            _ => Err(InvalidProof::WriteMismatch(shard)),
-        }
+        WriteReceipt::from_leaf(leaf_index, &decode(bytes)?, expected)
+            .ok_or(InvalidProof::WriteMismatch(shard))
     }
 
     fn take_leaves(&mut self, read: LeafRead, size: u64) -> Result<Vec<ProvenLeaf>, InvalidProof> {

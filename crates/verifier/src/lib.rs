@@ -6,6 +6,10 @@
 //! 1. [`HeadTracker::begin_request`] binds a nonce to the heads known before it is sent.
 //! 2. [`PendingRequest::verify_response`] checks signatures and proofs. Its result is unreadable.
 //! 3. [`HeadTracker::accept_answer`] advances the head and returns the [`CertifiedAnswer`].
+//!
+//! A decision that takes several requests is a step machine, which states its next request and takes
+//! the proven results: [`Check`], [`MembershipCheck`], [`ListingScan`], [`PendingWrite`],
+//! [`HistorySearch`] and [`UnlinkedHeads`].
 
 #![forbid(unsafe_code)]
 
@@ -17,16 +21,21 @@ mod check;
 mod error;
 mod file;
 mod fork;
+mod history_search;
 mod interval;
 mod leaves;
+mod listing;
 mod manifest;
 mod membership_check;
+mod pending_write;
 mod quorum;
 mod reads;
 mod request;
 mod request_start;
 mod sequencer;
 mod tracker;
+mod unlinked_heads;
+mod write_request;
 
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
@@ -38,11 +47,16 @@ pub use file::{
     VerifiedFile, verify_file,
 };
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
+pub use history_search::{HistorySearch, SearchError, WriteAbsent, WriteProof};
 pub use leaves::{ProvenLeaf, WriteReceipt};
+pub use listing::{ListedEntry, Listing, ListingScan};
 pub use manifest::TrustedManifest;
 pub use membership_check::MembershipCheck;
+pub use pending_write::{CallEnded, PendingWrite, WriteDecision};
 pub use quorum::SignatureCache;
 pub use reads::ProvenRead;
 pub use request::PendingRequest;
 pub use sequencer::{AnswerSequencer, LinkId, Sequenced};
 pub use tracker::{Acceptance, HeadTracker, UnlinkedAnswer};
+pub use unlinked_heads::UnlinkedHeads;
+pub use write_request::WriteRequest;

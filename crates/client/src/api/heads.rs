@@ -6,7 +6,9 @@ use freshledger_proof::Hash;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, PublicKey, ShardId};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
-use freshledger_verifier::{self as verifier, CertifiedHead, HeadPair, SavedHeads, VerifyError};
+use freshledger_verifier::{
+    self as verifier, CertifiedHead, SavedHeads, UnlinkedHeads, VerifyError,
+};
 
 use crate::call::{Call, CallContext};
 use crate::job::Work;
@@ -28,19 +30,19 @@ pub fn load_cursor(path: &Path, root_key: &PublicKey) -> Result<SavedHeads, Erro
 }
 
 impl CallContext<'_> {
-    /// Proves for each pair that the larger head extends the smaller one.
+    /// Fetches the consistency proofs that `unlinked` needs, and returns its heads.
     pub(crate) async fn link_heads(
         self,
-        pairs: Result<Vec<HeadPair>, VerifyError>,
-    ) -> Result<(), Error> {
-        let pairs = self.state.trust.lock().tracker.record_fork(pairs)?;
+        unlinked: Result<UnlinkedHeads, VerifyError>,
+    ) -> Result<SavedHeads, Error> {
+        let unlinked = self.state.trust.lock().tracker.record_fork(unlinked)?;
         let mut call = Call::new(self);
-        for pair in pairs {
-            if (1..pair.larger().size).contains(&pair.smaller().size) {
-                call.add_job(pair.smaller().shard, (), |reply| Work::ProveConsistency(pair, reply));
-            }
+        for pair in unlinked.pairs() {
+            call.add_job(pair.smaller().shard, (), |reply| {
+                Work::ProveConsistency(pair.clone(), reply)
+            });
         }
-        call.collect_results().await.map(drop)
+        Ok(unlinked.verify_links(&call.collect_results().await?)?)
     }
 
     pub(super) async fn fetch_heads(self) -> Result<SavedHeads, Error> {
@@ -86,11 +88,6 @@ impl Client {
         }
         let context = self.begin_call();
         let heads = context.fetch_heads().await?;
-        let pairs = cursor.heads().iter().map(|earlier| {
-            let later = heads.get_head(earlier.shard).expect("every shard has a fresh head");
-            HeadPair::from_sequence(earlier.clone(), later.clone())
-        });
-        context.link_heads(pairs.collect()).await?;
-        Ok(heads)
+        context.link_heads(UnlinkedHeads::for_cursor(cursor, &heads)).await
     }
 }

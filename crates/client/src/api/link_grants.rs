@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::{DocumentChange, EntryPosition, ObjectKey, Principal, Read, WriteBody};
+use freshledger_verifier::WriteRequest;
 
-use super::WriteRequest;
 use crate::Error;
 use crate::call::CallContext;
 
@@ -20,7 +20,7 @@ impl CallContext<'_> {
         let (mut errors, mut reads, mut errors_if_absent) =
             (BTreeMap::new(), Vec::new(), Vec::new());
         for (index, request) in requests.iter().enumerate() {
-            let WriteBody::Document { document, changes } = &request.body else { continue };
+            let WriteBody::Document { document, changes } = request.body() else { continue };
             for change in changes {
                 let DocumentChange::Grant(grantee @ Principal::Link(link), _) = change else {
                     continue;

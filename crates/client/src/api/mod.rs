@@ -5,7 +5,6 @@ mod heads;
 mod link_grants;
 mod listings;
 mod nodes;
-mod pending_write;
 mod proofs;
 mod reads;
 mod target;
@@ -14,10 +13,9 @@ mod writes;
 
 pub use checks::Restored;
 pub use heads::{load_cursor, save_cursor};
-pub use listings::{ListedEntry, Listing};
 pub use reads::{LeafPage, ObjectSummary};
 pub use target::TargetStatus;
-pub use writes::{Receipt, WriteRequest};
+pub use writes::Receipt;
 
 /// Returns the results of a batch in which every item has finished.
 fn unwrap_results<T>(results: Vec<Option<T>>) -> Vec<T> {

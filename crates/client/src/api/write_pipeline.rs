@@ -1,32 +1,24 @@
-//! Gives writes their `request_id` and `base_size`, and reissues them only with proof.
-//!
-//! The engine retries a write byte for byte. A write gets a new identity in just two cases, and in
-//! both no copy of the old one was or can be applied:
-//!
-//! - Its leaf records a stale base, which every duplicate gets too.
-//! - A certified head is beyond its window, and the object's history since its base lacks it.
+//! Sends a call's writes in chunks. The verifier's [`PendingWrite`] decides on each attempt.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::SHARD_WRITES_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, LeafContent, LeafRead, Principal, Read, RequestId,
-    ShardId, Write, WriteBody,
+use freshledger_protocol::{Outcome, RequestId, ShardId, Write, WriteBody};
+use freshledger_verifier::{
+    HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
-use freshledger_verifier::WriteReceipt;
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::pending_write::{Decided, PendingWrite};
-use super::{Receipt, WriteRequest, unwrap_results, unwrap_single};
+use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
 use crate::backoff::Backoff;
 use crate::call::CallContext;
 use crate::client::CallerCheck;
-use crate::{Client, Error, Unavailable};
+use crate::{Client, Error};
 
 /// A base is refreshed unless it was certified this recently. On a shard that takes 10,000 writes/s
 /// it has then used 8% of the default window, and the rest outlasts a failover.
@@ -84,7 +76,8 @@ impl<'a> WritePipeline<'a> {
         unwrap_results(results)
     }
 
-    fn validate_write(self, WriteRequest { body, .. }: &WriteRequest) -> Result<ShardId, Error> {
+    fn validate_write(self, request: &WriteRequest) -> Result<ShardId, Error> {
+        let body = request.body();
         body.validate()?;
         self.context.state.check_role(body.required_role())?;
         Ok(self.context.validate_shard(body.compute_shard(self.context.state.shard_count))?)
@@ -107,16 +100,25 @@ impl<'a> WritePipeline<'a> {
             // A head from before the backoff would be rejected for any write during it.
             let has_backed_off = rejection_count > IMMEDIATE_REISSUE_COUNT;
             let base_age_max = if has_backed_off { Duration::ZERO } else { BASE_AGE_MAX };
-            let decisions =
-                self.with_class_of(&chunk).decide_chunk(shard, &mut chunk, base_age_max).await;
+            let proofs =
+                self.with_class_of(&chunk).send_chunk(shard, &mut chunk, base_age_max).await;
+            let proofs = proofs.unwrap_or_else(|error| vec![Err(error); chunk.len()]);
             let attempt = started_at..self.context.runtime.get_time();
-            for (mut pending, decision) in chunk.into_iter().zip(decisions).rev() {
-                if matches!(decision, Err(Error::OutcomeUnknown(_))) {
-                    expired_at = expired_at.max(pending.expired_at);
+            for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
+                if matches!(proof, Err(Error::OutcomeUnknown(_))) {
+                    expired_at = expired_at.max(pending.expired_at());
                 }
-                match pending.handle_decision(shard, decision, &attempt) {
-                    Some(result) => results.push((pending.index, result)),
-                    None => queue.push_front(pending),
+                let index = pending.index();
+                match proof.map(|proof| pending.handle_proof(proof, attempt.clone())) {
+                    Ok(WriteDecision::Applied { receipt, size }) => {
+                        results
+                            .push((index, Ok(build_receipt(shard, size, receipt, pending.body()))));
+                    }
+                    Ok(WriteDecision::Rejected(cause)) => {
+                        results.push((index, Err(Error::Rejected(cause))))
+                    }
+                    Ok(WriteDecision::Reissue) => queue.push_front(pending),
+                    Err(error) => results.push((index, Err(error))),
                 }
             }
             rejection_count = if results.len() == result_count { rejection_count + 1 } else { 0 };
@@ -152,88 +154,56 @@ impl<'a> WritePipeline<'a> {
     }
 
     fn with_class_of(self, chunk: &[PendingWrite]) -> Self {
-        let is_narrowing = chunk.iter().all(|pending| pending.request.body.is_only_narrowing());
+        let is_narrowing = chunk.iter().all(|pending| pending.body().is_only_narrowing());
         let class = if is_narrowing { Class::Narrowing } else { Class::Write };
         Self { context: self.context.with_class(class), ..self }
     }
 
-    /// Sends `chunk`. A decision of `None` is proof that the write was not and cannot be applied.
-    async fn decide_chunk(
+    /// Performs one attempt of each write of `chunk`, and returns their proofs.
+    async fn send_chunk(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],
         base_age_max: Duration,
-    ) -> Vec<Result<Option<Decided>, Error>> {
-        let write_count = chunk.len();
-        let fail_all = |error: Error| vec![Err(error); write_count];
-        let needs_base = chunk.iter().any(|pending| pending.request.identity.is_none());
-        let base = match needs_base {
-            true => self.get_base_size(shard, base_age_max).await,
-            false => Ok((0, false)),
+    ) -> Result<Vec<Result<WriteProof, Error>>, Error> {
+        let (base_size, is_fetched) = match chunk.iter().any(PendingWrite::needs_base) {
+            true => self.get_base_size(shard, base_age_max).await?,
+            false => (0, false),
         };
-        let (base_size, is_fetched) = match base.and_then(|base| self.check_caller().map(|()| base))
-        {
-            Ok(base) => base,
-            Err(error) => return fail_all(error),
-        };
-        let (mut generator, now) = (self.create_generator(), self.context.runtime.get_time());
-        let begin_attempt = |pending: &mut PendingWrite| {
-            pending.begin_attempt(
-                RequestId(generator.random()),
-                base_size,
-                now,
-                self.context.deadline,
-            )
-        };
-        let identities: Vec<_> = chunk.iter_mut().map(begin_attempt).collect();
-        let build_writes = || {
-            Vec::from_iter(
-                chunk
-                    .iter()
-                    .zip(&identities)
-                    .map(|(pending, identity)| pending.build_write(*identity)),
-            )
-        };
-        let request = ShardRequest { writes: build_writes(), ..ShardRequest::new(shard, 0) };
+        let mut generator = self.create_generator();
+        PendingWrite::begin_attempts(
+            chunk,
+            base_size,
+            self.context.runtime.get_time(),
+            self.context.deadline,
+            || self.caller_check.is_none_or(|is_caller_waiting| is_caller_waiting()),
+            move || RequestId(generator.random()),
+        )?;
+        let writes = chunk.iter().map(PendingWrite::build_write).collect();
         let context =
             CallContext { has_started: self.context.has_started || is_fetched, ..self.context };
-        let (size, receipts) = match context.certify_request(request).await {
-            Ok(results) => (results.head.size, results.writes),
-            Err(error) => return fail_all(error),
-        };
-        let decisions =
-            receipts.iter().map(|receipt| {
-                receipt.map(
-                    |WriteReceipt { leaf_index, outcome, timestamp_ms, is_first_write, .. }| {
-                        Decided { leaf_index, outcome, timestamp_ms, size, is_first_write }
-                    },
-                )
-            });
-        if receipts.iter().all(Option::is_some) {
-            return decisions.map(Ok).collect();
+        let results =
+            context.certify_request(ShardRequest { writes, ..ShardRequest::new(shard, 0) }).await?;
+        let size = results.head.size;
+        let proofs = results
+            .writes
+            .iter()
+            .map(|receipt| receipt.map(|receipt| Ok(WriteProof::Logged { receipt, size })));
+        let proofs: Vec<_> = proofs.collect();
+        if proofs.iter().all(Option::is_some) {
+            return Ok(proofs.into_iter().flatten().collect());
         }
         let mut searches = Vec::new();
-        for (decision, write) in decisions.zip(build_writes()) {
+        for (proof, pending) in proofs.into_iter().zip(&*chunk) {
             searches.push(async move {
-                let None = decision else { return Ok(decision) };
-                let found = self.search_history(shard, &write).await;
+                if let Some(proof) = proof {
+                    return proof;
+                }
+                let found = self.search_history(pending.build_write()).await;
                 found.map_err(|cause| Error::OutcomeUnknown(Box::new(cause)))
             });
         }
-        join_all(searches).await
-    }
-
-    /// Fails unless the caller still waits. It must run after the base is chosen: the process can
-    /// pause between the two, and a later base could include a revocation that the write must not undo.
-    fn check_caller(self) -> Result<(), Error> {
-        let cause = if self.caller_check.is_some_and(|is_caller_waiting| !is_caller_waiting()) {
-            Unavailable::CallerLeft
-        } else if self.context.runtime.get_time() >= self.context.deadline {
-            Unavailable::DeadlinePassed
-        } else {
-            return Ok(());
-        };
-        Err(cause.into())
+        Ok(join_all(searches).await)
     }
 
     /// Returns a recent size of `shard`, and whether it took a request.
@@ -253,76 +223,30 @@ impl<'a> WritePipeline<'a> {
         Ok((self.context.certify_request(ShardRequest::new(shard, 0)).await?.head.size, true))
     }
 
-    /// Checks a node's unproven claim that `write` was outside its window, and returns the write's
-    /// leaf if an earlier copy was applied.
-    async fn search_history(self, shard: ShardId, write: &Write) -> Result<Option<Decided>, Error> {
-        const PAGE_LEAVES: u32 = 64;
-        let read = Read::Header { object: write.body.compute_object_key() };
+    async fn search_history(self, write: Write) -> Result<WriteProof, Error> {
         let context = CallContext { has_started: true, ..self.context.with_class(Class::Read) };
-        let reads = context
-            .certify_request(ShardRequest { reads: vec![read], ..ShardRequest::new(shard, 0) })
-            .await?
-            .reads;
-        let (base_size, size) = (write.base_size, reads[0].size());
-        if size < base_size.saturating_add(self.context.state.window) {
-            return Err(Unavailable::UnusableBase { base_size, size }.into());
-        }
-        let mut next_index = reads[0].header().map(|header| header.last_leaf_index);
-        while let Some(start) = next_index.filter(|index| *index >= base_size) {
-            let read = LeafRead::History { start, count: PAGE_LEAVES };
-            for leaf in context.read_leaves(shard, read).await?.leaves {
-                let decoded = leaf.decode().map_err(Error::InvalidProof)?;
-                next_index = decoded.previous_leaf_index();
-                if let LeafContent::Write { write: logged, outcome, .. } = decoded.content
-                    && logged == *write
-                {
-                    return Ok(Some(Decided {
-                        leaf_index: leaf.index,
-                        timestamp_ms: decoded.timestamp_ms,
-                        outcome,
-                        size,
-                        is_first_write: next_index.is_none(),
-                    }));
-                }
+        let mut search = HistorySearch::new(&context.state.get_manifest(), write);
+        loop {
+            let results = context.certify_request(search.build_request()).await?;
+            if let Some(proof) = search.handle_results(&results.reads, &results.leaves)? {
+                return Ok(proof);
             }
         }
-        Ok(None)
     }
 }
 
-/// Returns the length of the next chunk, which ends before a second write to any key. A chunk is
-/// applied and reissued in any order, so a grant in it could undo a revocation that follows it.
-fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
-    let (mut chunk_bytes, mut written_keys) = (0, HashSet::new());
-    let requests = queue.iter().take(count_max).map(|pending| &pending.request);
-    let fitting = requests.clone().zip(requests.skip(1)).take_while(|(previous, next)| {
-        chunk_bytes += borsh::object_length(&previous.body).expect("every length fits in a u32");
-        // A caller that chooses the base decides the order itself, and gets no reissue.
-        if previous.identity.is_none() {
-            written_keys.extend(list_written_keys(&previous.body));
-        }
-        chunk_bytes < CHUNK_BYTES
-            && !list_written_keys(&next.body).any(|key| written_keys.contains(&key))
-    });
-    1 + fitting.count()
+fn build_receipt(shard: ShardId, size: u64, receipt: WriteReceipt, body: &WriteBody) -> Receipt {
+    let WriteReceipt { leaf_index, outcome, is_first_write, .. } = receipt;
+    let target = TargetStatus::new(body, outcome, is_first_write);
+    Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed, target }
 }
 
-/// Lists the object's id with the principal of each change, or with `None` for a change of status.
-/// Accounts and credentials have only one possible change, so their order does not matter.
-fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = (&Identifier, Option<&Principal>)> {
-    (0..).map_while(move |index: usize| match body {
-        WriteBody::Document { document, changes } => Some(match changes.get(index)? {
-            DocumentChange::Grant(principal, _) | DocumentChange::Revoke(principal) => {
-                (document, Some(principal))
-            }
-            DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
-                (document, None)
-            }
-        }),
-        WriteBody::Group { group, changes } => {
-            let (GroupChange::Add(member) | GroupChange::Remove(member)) = changes.get(index)?;
-            Some((group, Some(member)))
-        }
-        WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => None,
-    })
+/// Returns the length of the next chunk.
+fn count_chunk_writes(queue: &VecDeque<PendingWrite>, count_max: usize) -> usize {
+    let mut chunk_bytes = 0;
+    PendingWrite::count_independent(queue.iter().take(count_max).take_while(|pending| {
+        let has_capacity = chunk_bytes < CHUNK_BYTES;
+        chunk_bytes += borsh::object_length(pending.body()).expect("every length fits in a u32");
+        has_capacity
+    }))
 }

@@ -1,62 +1,13 @@
 //! The calls that write.
 
 use freshledger_protocol::{
-    CredentialId, DocumentChange, GroupChange, Identifier, Principal, RequestId, Role, ShardId,
-    Version, Write, WriteBody,
+    CredentialId, DocumentChange, GroupChange, Identifier, Principal, Role, ShardId, WriteBody,
 };
+use freshledger_verifier::WriteRequest;
 use serde::Serialize;
 
 use super::write_pipeline::WritePipeline;
 use crate::{Client, Error, TargetStatus};
-
-/// One atomic write to one object.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct WriteRequest {
-    pub(super) body: WriteBody,
-    pub(super) if_version: Option<Version>,
-    /// The `request_id` and `base_size`, if the caller chose them.
-    pub(super) identity: Option<(RequestId, u64)>,
-    /// The `request_id` of the one reissue of a write with an `identity`.
-    reissue_id: Option<RequestId>,
-}
-
-impl WriteRequest {
-    /// Makes the write apply only if its object has exactly this `version`.
-    #[must_use]
-    pub fn if_version(self, version: Version) -> Self {
-        Self { if_version: Some(version), ..self }
-    }
-
-    /// Lets a request made from a [`Write`] succeed on an object that others keep narrowing.
-    ///
-    /// If its leaf records a stale base, the client sends it once more, with the same base and with
-    /// `request_id`, whose last 8 bytes it may replace with an expiry.
-    #[must_use]
-    pub fn with_reissue_id(self, request_id: RequestId) -> Self {
-        Self { reissue_id: Some(request_id), ..self }
-    }
-
-    /// Prepares a reissue. Returns `false` if the caller chose the identity and has no further one.
-    pub(super) fn advance_identity(&mut self) -> bool {
-        let Some((request_id, _)) = &mut self.identity else { return true };
-        self.reissue_id.take().map(|reissue_id| *request_id = reissue_id).is_some()
-    }
-}
-
-/// The client chooses the `request_id` and `base_size`, and reissues the write when that is safe.
-impl From<WriteBody> for WriteRequest {
-    fn from(body: WriteBody) -> Self {
-        Self { body, if_version: None, identity: None, reissue_id: None }
-    }
-}
-
-/// The write is sent exactly as it is and never reissued, so the caller can get
-/// [`Rejection::StaleBase`](freshledger_protocol::Rejection::StaleBase).
-impl From<Write> for WriteRequest {
-    fn from(Write { request_id, base_size, if_version, body }: Write) -> Self {
-        Self { body, if_version, identity: Some((request_id, base_size)), reissue_id: None }
-    }
-}
 
 /// The proven acknowledgement of a write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -74,7 +25,7 @@ pub struct Receipt {
 }
 
 impl Client {
-    /// Performs one write, given as a [`WriteBody`], a [`WriteRequest`] or a [`Write`].
+    /// Performs one write, given as a [`WriteBody`], a [`WriteRequest`] or a [`Write`](freshledger_protocol::Write).
     pub async fn write(&self, request: impl Into<WriteRequest>) -> Result<Receipt, Error> {
         WritePipeline::new(self).write_one(request.into()).await
     }
@@ -82,7 +33,7 @@ impl Client {
     /// Performs any number of independent writes, and returns a result for each, in order.
     ///
     /// Writes to one grant, membership or status take effect in the given order, unless they are
-    /// given as a [`Write`]; others in any order. For a bulk load, use [`Self::with_bulk_priority`]
+    /// given as a [`Write`](freshledger_protocol::Write); others in any order. For a bulk load, use [`Self::with_bulk_priority`]
     /// and keep two or more calls of tens of thousands of writes in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
         WritePipeline::new(self).write_many(requests).await

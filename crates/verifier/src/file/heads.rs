@@ -60,6 +60,15 @@ impl SavedHeads {
         Self::new(manifest, heads)
     }
 
+    /// Replaces the manifest if `manifest` has a higher version.
+    #[must_use]
+    pub fn with_newer_manifest(mut self, manifest: &TrustedManifest) -> Self {
+        if manifest.version > self.manifest.version {
+            self.manifest = manifest.clone();
+        }
+        self
+    }
+
     /// Returns the manifest.
     pub fn manifest(&self) -> &TrustedManifest {
         &self.manifest

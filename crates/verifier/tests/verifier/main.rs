@@ -2,10 +2,13 @@
 
 mod checks;
 mod files;
+mod head_merges;
 mod heads;
 mod history;
 mod interleavings;
 mod ledger;
+mod listings;
 mod quorum;
 mod responses;
 mod tampering;
+mod writes;

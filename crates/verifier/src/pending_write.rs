@@ -1,0 +1,201 @@
+//! One write across its attempts: the identity and expiry of each, and whether another follows.
+//!
+//! An attempt is retried byte for byte. A write gets a new identity only for a [`WriteProof`] that no
+//! copy of the old one was or can be applied:
+//!
+//! - Its leaf records a stale base, which every duplicate gets too.
+//! - A certified head is beyond its window, and the object's history since its base lacks it.
+//!
+//! A first attempt has no expiry, so any narrowing of its object since its base rejects it, whatever
+//! the clocks read. Only a reissue may follow such a narrowing, and only for a short time.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::limits::{CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
+use freshledger_protocol::{
+    DocumentChange, GroupChange, Identifier, Outcome, Principal, Rejection, RequestId, Write,
+    WriteBody, compute_expiry,
+};
+
+use crate::{WriteProof, WriteReceipt, WriteRequest};
+
+/// A reissue lives this long plus twice the time since the previous attempt started. It does not
+/// live until the deadline, because its caller may be canceled or killed before that.
+const LIFETIME_MIN: Duration = Duration::from_millis(100);
+const LIFETIME_MAX: Duration = Duration::from_millis(WRITE_LIFETIME_MS_MAX);
+
+/// What follows an attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[must_use]
+pub enum WriteDecision {
+    /// The write took effect.
+    Applied {
+        /// The write's leaf.
+        receipt: WriteReceipt,
+        /// The size of a certified head that includes the leaf.
+        size: u64,
+    },
+    /// The write had no effect, and never will.
+    Rejected(Rejection),
+    /// The attempt had no effect, and never will. Begin another one.
+    Reissue,
+}
+
+/// Why no further attempt may begin.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum CallEnded {
+    /// `is_caller_waiting` returned `false`.
+    #[error("the caller stopped waiting")]
+    CallerLeft,
+    /// `now` is not before `deadline`.
+    #[error("the deadline passed")]
+    DeadlinePassed,
+}
+
+/// One write in progress. Call [`Self::begin_attempts`], send [`Self::build_write`], and pass the
+/// result to [`Self::handle_proof`], for as long as that demands a reissue.
+#[derive(Debug)]
+pub struct PendingWrite {
+    index: usize,
+    request: WriteRequest,
+    /// The `request_id` and `base_size` of the attempt that has no proof yet.
+    identity: Option<(RequestId, u64)>,
+    expired_at: Option<Instant>,
+    /// The timestamp of the leaf that rejected the previous attempt, and that attempt's interval.
+    rejection: Option<(u64, Range<Instant>)>,
+}
+
+impl PendingWrite {
+    /// Starts the write that has `index` in its caller's batch.
+    pub fn new(index: usize, request: WriteRequest) -> Self {
+        Self { index, request, identity: None, expired_at: None, rejection: None }
+    }
+
+    /// Returns the write's index in its caller's batch.
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// Returns the object and its changes.
+    pub fn body(&self) -> &WriteBody {
+        &self.request.body
+    }
+
+    /// Returns `false` if the caller chose the base.
+    pub fn needs_base(&self) -> bool {
+        self.request.identity.is_none()
+    }
+
+    /// Returns when the newest attempt's expiry has passed on every node, if it has one. If its
+    /// outcome is unknown, the call must not return earlier: the write could then follow a narrowing
+    /// that begins after the call.
+    pub fn expired_at(&self) -> Option<Instant> {
+        self.expired_at
+    }
+
+    /// Returns how many leading `writes` may be sent together: those before a second write to any
+    /// key. They are applied and reissued in any order, so a grant could undo a later revocation.
+    pub fn count_independent<'a>(writes: impl IntoIterator<Item = &'a Self>) -> usize {
+        let (mut written_keys, mut last_write) = (HashSet::new(), None);
+        let independent = writes.into_iter().take_while(|&write| {
+            // A caller that chooses the base decides the order itself.
+            if let Some(previous) = last_write.replace(write).filter(|last| last.needs_base()) {
+                written_keys.extend(list_written_keys(previous.body()));
+            }
+            !list_written_keys(write.body()).any(|key| written_keys.contains(&key))
+        });
+        independent.count()
+    }
+
+    /// Gives each of `writes` its next identity: the caller's, or else a generated id and `base_size`.
+    ///
+    /// `base_size` must be certified before `now` is read. The process can pause at any time, and a
+    /// base from after the call's end could include a revocation that the write must not undo.
+    ///
+    /// # Panics
+    /// If the previous attempt of a write has no proof, so that both could be applied.
+    pub fn begin_attempts(
+        writes: &mut [Self],
+        base_size: u64,
+        now: Instant,
+        deadline: Instant,
+        is_caller_waiting: impl FnOnce() -> bool,
+        mut generate_id: impl FnMut() -> RequestId,
+    ) -> Result<(), CallEnded> {
+        if !is_caller_waiting() {
+            return Err(CallEnded::CallerLeft);
+        }
+        if now >= deadline {
+            return Err(CallEnded::DeadlinePassed);
+        }
+        for write in writes {
+            assert!(write.identity.is_none(), "a reissue needs a proof for the previous attempt");
+            let (request_id, base_size) =
+                write.request.identity.unwrap_or((generate_id(), base_size));
+            let expiry = write.take_expiry(now, deadline);
+            let request_id =
+                expiry.map_or(request_id, |(expiry_ms, _)| request_id.with_expiry(expiry_ms));
+            write.identity = Some((request_id, base_size));
+            write.expired_at = expiry.map(|(_, expired_at)| expired_at);
+        }
+        Ok(())
+    }
+
+    /// Returns the expiry that the previous rejection permits, and when it has passed on every node.
+    fn take_expiry(&mut self, now: Instant, deadline: Instant) -> Option<(u64, Instant)> {
+        let (timestamp_ms, attempt) = self.rejection.take()?;
+        let lifetime = (LIFETIME_MIN + 2 * (now - attempt.start)).min(LIFETIME_MAX);
+        let expired_at = deadline.min(attempt.end + lifetime + CLOCK_ERROR_MAX);
+        let timeout = expired_at.saturating_duration_since(attempt.end);
+        Some((compute_expiry(timestamp_ms, timeout)?, expired_at))
+    }
+
+    /// Returns the write of the attempt in progress.
+    ///
+    /// # Panics
+    /// If no attempt has begun.
+    pub fn build_write(&self) -> Write {
+        let (request_id, base_size) = self.identity.expect("an attempt has begun");
+        let WriteRequest { body, if_version, .. } = self.request.clone();
+        Write { request_id, base_size, if_version, body }
+    }
+
+    /// Takes the `proof` for [`Self::build_write`], which was sent and proven within `attempt`.
+    pub fn handle_proof(&mut self, proof: WriteProof, attempt: Range<Instant>) -> WriteDecision {
+        match proof {
+            WriteProof::Absent(_) if self.needs_base() => {}
+            WriteProof::Absent(_) => return WriteDecision::Rejected(Rejection::StaleBase),
+            WriteProof::Logged { receipt, size } => match receipt.outcome {
+                Outcome::Rejected(Rejection::StaleBase) if self.request.advance_identity() => {
+                    self.rejection = Some((receipt.timestamp_ms, attempt));
+                }
+                Outcome::Rejected(rejection) => return WriteDecision::Rejected(rejection),
+                _ => return WriteDecision::Applied { receipt, size },
+            },
+        }
+        self.identity = None;
+        WriteDecision::Reissue
+    }
+}
+
+/// Lists the object's id with the principal of each change, or with `None` for a change of status.
+/// Accounts and credentials have only one possible change, so their order does not matter.
+fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = (&Identifier, Option<&Principal>)> {
+    (0..).map_while(move |index: usize| match body {
+        WriteBody::Document { document, changes } => Some(match changes.get(index)? {
+            DocumentChange::Grant(principal, _) | DocumentChange::Revoke(principal) => {
+                (document, Some(principal))
+            }
+            DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
+                (document, None)
+            }
+        }),
+        WriteBody::Group { group, changes } => {
+            let (GroupChange::Add(member) | GroupChange::Remove(member)) = changes.get(index)?;
+            Some((group, Some(member)))
+        }
+        WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => None,
+    })
+}

@@ -1,0 +1,57 @@
+//! A write as its caller states it.
+
+use freshledger_protocol::{RequestId, Version, Write, WriteBody};
+
+/// One atomic write to one object.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WriteRequest {
+    pub(crate) body: WriteBody,
+    pub(crate) if_version: Option<Version>,
+    /// The `request_id` and `base_size`, if the caller chose them.
+    pub(crate) identity: Option<(RequestId, u64)>,
+    /// The `request_id` of the one reissue of a write with an `identity`.
+    reissue_id: Option<RequestId>,
+}
+
+impl WriteRequest {
+    /// Returns the object and its changes.
+    pub fn body(&self) -> &WriteBody {
+        &self.body
+    }
+
+    /// Makes the write apply only if its object has exactly this `version`.
+    #[must_use]
+    pub fn if_version(self, version: Version) -> Self {
+        Self { if_version: Some(version), ..self }
+    }
+
+    /// Lets a request made from a [`Write`] succeed on an object that others keep narrowing.
+    ///
+    /// If its leaf records a stale base, the client sends it once more, with the same base and with
+    /// `request_id`, whose last 8 bytes it may replace with an expiry.
+    #[must_use]
+    pub fn with_reissue_id(self, request_id: RequestId) -> Self {
+        Self { reissue_id: Some(request_id), ..self }
+    }
+
+    /// Prepares a reissue. Returns `false` if the caller chose the identity and has no further one.
+    pub(crate) fn advance_identity(&mut self) -> bool {
+        let Some((request_id, _)) = &mut self.identity else { return true };
+        self.reissue_id.take().map(|reissue_id| *request_id = reissue_id).is_some()
+    }
+}
+
+/// The client chooses the `request_id` and `base_size`, and reissues the write when that is safe.
+impl From<WriteBody> for WriteRequest {
+    fn from(body: WriteBody) -> Self {
+        Self { body, if_version: None, identity: None, reissue_id: None }
+    }
+}
+
+/// The write is sent exactly as it is and never reissued, so the caller can get
+/// [`Rejection::StaleBase`](freshledger_protocol::Rejection::StaleBase).
+impl From<Write> for WriteRequest {
+    fn from(Write { request_id, base_size, if_version, body }: Write) -> Self {
+        Self { body, if_version, identity: Some((request_id, base_size)), reissue_id: None }
+    }
+}

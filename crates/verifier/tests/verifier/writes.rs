@@ -1,0 +1,190 @@
+//! When a write is reissued, and with which identity.
+
+use std::slice;
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{Manifest, Rejection, RequestId, Write};
+use freshledger_verifier::*;
+
+use crate::ledger::*;
+
+const GRANT: &str = "grant d user:u viewer";
+const REVOKE: &str = "revoke d user:u";
+const GENERATED_ID: RequestId = RequestId([0xff; 16]);
+const WINDOW: usize = 200;
+const LATENCY: Duration = Duration::from_millis(10);
+const STALE_BASE: WriteDecision = WriteDecision::Rejected(Rejection::StaleBase);
+
+/// A ledger whose leaves have timestamp 0, and one write whose attempts take [`LATENCY`].
+struct WriteTest {
+    ledger: TestLedger,
+    pending: PendingWrite,
+    start: Instant,
+}
+
+impl WriteTest {
+    fn new(request: impl Into<WriteRequest>, script: &str) -> Self {
+        let manifest = Manifest { window: WINDOW as u64, ..build_manifest(1, 1, 1) };
+        let mut ledger = TestLedger::from_manifest(sign_manifest(manifest));
+        ledger.apply_script(script);
+        Self { ledger, pending: PendingWrite::new(0, request.into()), start: Instant::now() }
+    }
+
+    fn try_begin_attempt(
+        &mut self,
+        base_size: u64,
+        timeout_ms: u64,
+        is_caller_waiting: bool,
+    ) -> Result<Write, CallEnded> {
+        PendingWrite::begin_attempts(
+            slice::from_mut(&mut self.pending),
+            base_size,
+            self.start + LATENCY,
+            self.start + Duration::from_millis(timeout_ms),
+            || is_caller_waiting,
+            || GENERATED_ID,
+        )?;
+        Ok(self.pending.build_write())
+    }
+
+    fn begin_attempt(&mut self, base_size: u64) -> Write {
+        self.try_begin_attempt(base_size, 60_000, true).unwrap()
+    }
+
+    fn handle_proof(&mut self, proof: WriteProof) -> WriteDecision {
+        self.pending.handle_proof(proof, self.start..self.start + LATENCY)
+    }
+
+    fn send_write(&mut self) -> WriteDecision {
+        let request = ShardRequest {
+            writes: vec![self.pending.build_write()],
+            ..ShardRequest::new(SHARD, 0)
+        };
+        let answer = self.ledger.run_request(&mut self.ledger.create_tracker(), request).unwrap();
+        let receipt = answer.results().writes[0].unwrap();
+        self.handle_proof(WriteProof::Logged { receipt, size: answer.head().size })
+    }
+
+    fn search_history(&mut self) -> Result<WriteDecision, SearchError> {
+        let mut search = HistorySearch::new(&self.ledger.manifest, self.pending.build_write());
+        let mut tracker = self.ledger.create_tracker();
+        loop {
+            let answer = self.ledger.run_request(&mut tracker, search.build_request()).unwrap();
+            let results = answer.into_results();
+            if let Some(proof) = search.handle_results(&results.reads, &results.leaves)? {
+                return Ok(self.handle_proof(proof));
+            }
+        }
+    }
+}
+
+fn build_fixed_write() -> Write {
+    Write {
+        request_id: RequestId([1; 16]),
+        base_size: 0,
+        if_version: None,
+        body: parse_body(GRANT),
+    }
+}
+
+fn build_grants(count: usize) -> String {
+    "grant d user:other viewer;".repeat(count)
+}
+
+#[test]
+fn only_a_reissue_has_an_expiry_and_it_precedes_the_deadline_by_the_clock_error() {
+    for (timeout_ms, expected) in [(60_000, Some((120, 380))), (300, Some((40, 300))), (259, None)]
+    {
+        let mut test = WriteTest::new(parse_body(GRANT), REVOKE);
+        assert_eq!(test.begin_attempt(0).request_id, GENERATED_ID);
+        assert_eq!(test.send_write(), WriteDecision::Reissue);
+        let reissue = test.try_begin_attempt(1, timeout_ms, true).unwrap();
+        let (expiry_ms, expired_at_ms) = expected.unzip();
+        let expected_id = expiry_ms.map_or(GENERATED_ID, |ms| GENERATED_ID.with_expiry(ms));
+        assert_eq!((reissue.request_id, reissue.base_size), (expected_id, 1));
+        assert_eq!(
+            test.pending.expired_at(),
+            expired_at_ms.map(|ms| test.start + Duration::from_millis(ms))
+        );
+        assert!(matches!(test.send_write(), WriteDecision::Applied { size: 3, .. }));
+    }
+}
+
+#[test]
+fn no_attempt_begins_after_the_call_has_ended() {
+    let mut test = WriteTest::new(parse_body(GRANT), "");
+    assert_eq!(test.try_begin_attempt(0, 60_000, false), Err(CallEnded::CallerLeft));
+    assert_eq!(test.try_begin_attempt(0, 10, true), Err(CallEnded::DeadlinePassed));
+}
+
+#[test]
+#[should_panic(expected = "a reissue needs a proof")]
+fn reissue_without_a_proof_panics() {
+    let mut test = WriteTest::new(parse_body(GRANT), "");
+    test.begin_attempt(0);
+    test.begin_attempt(0);
+}
+
+#[test]
+fn fixed_base_is_reissued_only_once_and_only_with_a_reissue_id() {
+    let mut test = WriteTest::new(build_fixed_write(), REVOKE);
+    assert_eq!(test.begin_attempt(1), build_fixed_write());
+    assert_eq!(test.send_write(), STALE_BASE);
+
+    let request_id = RequestId([2; 16]);
+    let mut test =
+        WriteTest::new(WriteRequest::from(build_fixed_write()).with_reissue_id(request_id), REVOKE);
+    test.begin_attempt(1);
+    assert_eq!(test.send_write(), WriteDecision::Reissue);
+    // The timeout is too short for an expiry, so the revocation also rejects the reissue.
+    assert_eq!(
+        test.try_begin_attempt(1, 20, true),
+        Ok(Write { request_id, ..build_fixed_write() })
+    );
+    assert_eq!(test.send_write(), STALE_BASE);
+}
+
+#[test]
+fn search_proves_absence_only_beyond_the_window() {
+    let requests = [WriteRequest::from(parse_body(GRANT)), build_fixed_write().into()];
+    for (request, expected) in requests.into_iter().zip([WriteDecision::Reissue, STALE_BASE]) {
+        let mut test = WriteTest::new(request, &build_grants(WINDOW - 1));
+        let write = test.begin_attempt(0);
+        let size = WINDOW as u64 - 1;
+        assert_eq!(test.search_history(), Err(SearchError::WithinWindow { base_size: 0, size }));
+        test.ledger.apply_script(&build_grants(1));
+        assert_eq!(test.search_history(), Ok(expected));
+        assert_eq!(test.ledger.apply_write(&write), None);
+    }
+}
+
+#[test]
+fn search_finds_a_write_at_its_base_behind_several_pages() {
+    // With 192 later leaves, the write is the first leaf of the fourth page.
+    for later_count in [191, 192] {
+        let mut test = WriteTest::new(parse_body(GRANT), &build_grants(3));
+        let write = test.begin_attempt(3);
+        assert_eq!(test.ledger.apply_write(&write), Some(3));
+        test.ledger.apply_script(&(build_grants(later_count) + &"trash other;".repeat(10)));
+        let decision = test.search_history().unwrap();
+        assert!(
+            matches!(decision, WriteDecision::Applied { receipt, .. } if receipt.leaf_index == 3)
+        );
+    }
+}
+
+#[test]
+fn second_write_to_a_key_is_not_sent_with_the_first() {
+    let parse_write = |text| PendingWrite::new(0, parse_body(text).into());
+    for (texts, expected_count) in [
+        ([GRANT, REVOKE, "trash d"], 1),
+        ([GRANT, "trash d", "untrash d"], 2),
+        (["add g user:u", GRANT, "remove g user:u"], 2),
+        ([GRANT, "revoke d user:v", "revoke e user:u"], 3),
+    ] {
+        assert_eq!(PendingWrite::count_independent(&texts.map(parse_write)), expected_count);
+    }
+    let fixed = PendingWrite::new(0, build_fixed_write().into());
+    assert_eq!(PendingWrite::count_independent(&[fixed, parse_write(REVOKE)]), 2);
+}
