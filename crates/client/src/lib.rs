@@ -24,8 +24,8 @@ pub use error::{ConnectionFailure, Error, Unavailable};
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
     CertifiedHead, CheckResult, Decision, ForkEvidence, ForkKind, InvalidProof, ListedEntry,
-    Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedManifest,
-    WriteRequest,
+    Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedHead,
+    TrustedManifest, WriteRequest,
 };
 pub use state::ClientParts;
 pub use statistics::Statistics;

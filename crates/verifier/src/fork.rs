@@ -1,4 +1,4 @@
-//! Compares two certified heads of one shard, and keeps them as evidence if they conflict.
+//! Compares two trusted heads of one shard, and keeps them as evidence if they conflict.
 
 use std::fmt;
 use std::sync::Arc;
@@ -6,9 +6,9 @@ use std::sync::Arc;
 use freshledger_proof::{Hash, log};
 use freshledger_protocol::wire::Request;
 
-use crate::{CertifiedHead, InvalidProof, VerifyError};
+use crate::{CertifiedHead, InvalidProof, TrustedHead, VerifyError};
 
-/// How two certified heads conflict.
+/// How two trusted heads conflict.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ForkKind {
     /// The heads differ at one size, or the larger one has the lower epoch.
@@ -25,7 +25,7 @@ pub enum ForkKind {
     Rollback,
 }
 
-/// Two certified heads of one shard that a correct cluster never produces.
+/// Two trusted heads of one shard that a correct cluster never produces.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub struct ForkEvidence {
     heads: HeadPair,
@@ -61,16 +61,17 @@ impl fmt::Display for ForkEvidence {
     }
 }
 
-/// Two certified heads of one shard, which a consistency proof may link.
+/// Two trusted heads of one shard, which a consistency proof may link.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct HeadPair {
-    smaller: CertifiedHead,
-    larger: CertifiedHead,
+    smaller: TrustedHead,
+    larger: TrustedHead,
 }
 
 impl HeadPair {
     /// Orders two heads by size. Fails if they conflict in a way that needs no proof.
-    pub fn new(first: CertifiedHead, second: CertifiedHead) -> Result<Self, VerifyError> {
+    pub fn new(first: impl Into<TrustedHead>, second: CertifiedHead) -> Result<Self, VerifyError> {
+        let (first, second) = (first.into(), TrustedHead::from(second));
         if first.shard != second.shard {
             return Err(InvalidProof::UnexpectedShard(second.shard).into());
         }
@@ -81,15 +82,16 @@ impl HeadPair {
     /// Like [`Self::new`], where `later` was certified for a nonce sent after `earlier` was accepted.
     /// A smaller `later` is then a rollback.
     pub fn from_sequence(
-        earlier: CertifiedHead,
+        earlier: impl Into<TrustedHead>,
         later: CertifiedHead,
     ) -> Result<Self, VerifyError> {
+        let earlier = earlier.into();
         let is_rollback = later.size < earlier.size;
         let heads = Self::new(earlier, later)?;
         if is_rollback { Err(heads.into_error(ForkKind::Rollback)) } else { Ok(heads) }
     }
 
-    pub(crate) fn order_heads(first: CertifiedHead, second: CertifiedHead) -> Self {
+    pub(crate) fn order_heads(first: TrustedHead, second: TrustedHead) -> Self {
         if first.size <= second.size {
             Self { smaller: first, larger: second }
         } else {
@@ -98,18 +100,19 @@ impl HeadPair {
     }
 
     /// Returns the head with the smaller size.
-    pub fn smaller(&self) -> &CertifiedHead {
+    pub fn smaller(&self) -> &TrustedHead {
         &self.smaller
     }
 
     /// Returns the head with the larger size.
-    pub fn larger(&self) -> &CertifiedHead {
+    pub fn larger(&self) -> &TrustedHead {
         &self.larger
     }
 
     /// Returns the request for the proof that [`Self::verify_link`] needs.
     pub fn to_request(&self) -> Request {
-        self.larger.to_prefix_request(self.smaller.size)
+        let Self { smaller, larger } = self;
+        Request::GetConsistencyProof { shard: larger.shard, from: smaller.size, to: larger.size }
     }
 
     /// Checks that the larger head extends the smaller one.
@@ -117,8 +120,11 @@ impl HeadPair {
     /// A proof that merely fails is invalid, since anyone can make one. It is evidence of a fork
     /// only if it links the larger head to another root at the smaller size.
     pub fn verify_link(&self, proof: &[Hash]) -> Result<(), VerifyError> {
-        let (prefix_root, proof) = self.larger.verify_prefix(self.smaller.size, proof)?;
-        if prefix_root == self.smaller.log_root {
+        let Self { smaller, larger } = self;
+        let (prefix_root, proof) =
+            log::verify_prefix(smaller.size, larger.size, &larger.log_root, proof)
+                .map_err(|error| InvalidProof::Consistency(larger.shard, error))?;
+        if prefix_root == smaller.log_root {
             Ok(())
         } else {
             self.verify_prefix_root(&prefix_root, proof)
@@ -148,10 +154,7 @@ impl HeadPair {
 }
 
 /// Fails if two heads of one shard are [`ForkKind::ConflictingHeads`].
-pub(crate) fn check_conflict(
-    first: &CertifiedHead,
-    second: &CertifiedHead,
-) -> Result<(), VerifyError> {
+pub(crate) fn check_conflict(first: &TrustedHead, second: &TrustedHead) -> Result<(), VerifyError> {
     let is_conflict = if first.size == second.size {
         first.head() != second.head()
     } else {

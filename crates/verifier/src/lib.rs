@@ -34,6 +34,7 @@ mod request;
 mod request_start;
 mod sequencer;
 mod tracker;
+mod trusted_head;
 mod unlinked_heads;
 mod write_request;
 
@@ -58,5 +59,6 @@ pub use reads::ProvenRead;
 pub use request::PendingRequest;
 pub use sequencer::{AnswerSequencer, LinkId, Sequenced};
 pub use tracker::{Acceptance, HeadTracker, UnlinkedAnswer};
+pub use trusted_head::{PinnedHead, TrustedHead};
 pub use unlinked_heads::UnlinkedHeads;
 pub use write_request::WriteRequest;

@@ -14,7 +14,7 @@ use crate::reads::verify_reads;
 use crate::request_start::RequestStart;
 use crate::{
     CertifiedAnswer, CertifiedHead, HeadPair, InvalidProof, ProvenResults, SignatureCache,
-    TrustedManifest, VerifiedAnswer, VerifyError,
+    TrustedHead, TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
 /// A request with the manifest and the heads that its responses are checked against.
@@ -23,7 +23,7 @@ pub struct PendingRequest {
     pub(crate) request: CertifiedRequest,
     pub(crate) manifest: TrustedManifest,
     /// One element for each of `request.shards`.
-    pub(crate) known_heads: Vec<Option<CertifiedHead>>,
+    pub(crate) known_heads: Vec<Option<TrustedHead>>,
     pub(crate) start: Arc<RequestStart>,
 }
 

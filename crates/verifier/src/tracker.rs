@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use freshledger_proof::Hash;
 use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
-use freshledger_protocol::{Nonce, ShardId};
+use freshledger_protocol::{Head, InputError, Nonce, ShardId};
 
 use crate::answer::Link;
 use crate::fork::check_conflict;
 use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
-    CertifiedAnswer, CertifiedHead, ForkEvidence, HeadPair, PendingRequest, SavedHeads,
+    CertifiedAnswer, ForkEvidence, HeadPair, PendingRequest, PinnedHead, SavedHeads, TrustedHead,
     TrustedManifest, VerifiedAnswer, VerifyError,
 };
 
@@ -58,7 +58,7 @@ impl UnlinkedAnswer {
 #[derive(Debug, Clone)]
 pub struct HeadTracker {
     manifest: TrustedManifest,
-    heads: Vec<Option<CertifiedHead>>,
+    heads: Vec<Option<TrustedHead>>,
     /// The sizes of `heads`, kept flat because every request copies them.
     sizes: KnownSizes,
     /// At most one for each shard.
@@ -83,9 +83,23 @@ impl HeadTracker {
         tracker
     }
 
-    /// Returns the manifest and the heads, for a head store or a cursor.
+    /// Makes every later answer for its shard extend `head`, which the caller trusts out of band.
+    pub fn pin_head(&mut self, head: Head) -> Result<(), InputError> {
+        if !matches!(self.heads.get(head.shard.index()), Some(None)) {
+            let reason = format!("shard {} does not exist or already has a head", head.shard);
+            return Err(InputError::new("head", reason));
+        }
+        self.set_head(TrustedHead::Pinned(Arc::new(PinnedHead {
+            head,
+            manifest: self.manifest.clone(),
+        })));
+        Ok(())
+    }
+
+    /// Returns the manifest and the certified heads, for a head store or a cursor.
     pub fn to_saved(&self) -> SavedHeads {
-        SavedHeads::new(self.manifest.clone(), self.heads.iter().flatten().cloned())
+        let heads = self.heads.iter().flatten().filter_map(TrustedHead::as_certified);
+        SavedHeads::new(self.manifest.clone(), heads.cloned())
     }
 
     /// Returns the newest manifest.
@@ -94,7 +108,7 @@ impl HeadTracker {
     }
 
     /// Returns the newest head of `shard`.
-    pub fn get_head(&self, shard: ShardId) -> Option<&CertifiedHead> {
+    pub fn get_head(&self, shard: ShardId) -> Option<&TrustedHead> {
         self.heads.get(shard.index())?.as_ref()
     }
 
@@ -165,9 +179,9 @@ impl HeadTracker {
     }
 
     fn compare_answer(&mut self, answer: VerifiedAnswer) -> Result<Acceptance, VerifyError> {
-        let head = &answer.unlinked.head;
+        let head = TrustedHead::from(answer.unlinked.head.clone());
         if let Some(newest) = self.get_head(head.shard) {
-            check_conflict(newest, head)?;
+            check_conflict(newest, &head)?;
             let pair_heads = || HeadPair::order_heads(newest.clone(), head.clone());
             if head.size < newest.size {
                 let is_linked = matches!(answer.link, Link::KnownHead) || head.size == 0;
@@ -188,11 +202,12 @@ impl HeadTracker {
         if Some(head.epoch) < self.manifest.get_epoch(head.shard) {
             return Ok(Acceptance::Superseded(None));
         }
-        self.set_head(head.clone());
+        self.set_head(head);
         Ok(Acceptance::Delivered(answer.unlinked))
     }
 
-    pub(crate) fn set_head(&mut self, head: CertifiedHead) {
+    pub(crate) fn set_head(&mut self, head: impl Into<TrustedHead>) {
+        let head = head.into();
         let index = head.shard.index();
         self.sizes[index] = head.size;
         self.heads[index] = Some(head);

@@ -64,10 +64,9 @@ impl System for LedgerSystem {
 
     fn restore_session(&self, client_index: u64) -> LedgerSession {
         let heads = self.old_heads[&client_index].iter().copied();
-        self.build_session(SavedHeads::from_trusted_heads(
-            self.parts.heads.manifest().clone(),
-            heads,
-        ))
+        let session = self.create_session(client_index);
+        session.client.pin_heads(heads).expect("a new client has no head");
+        session
     }
 }
 

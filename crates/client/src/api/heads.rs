@@ -4,7 +4,7 @@ use std::path::Path;
 
 use freshledger_proof::Hash;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{InputError, PublicKey, ShardId};
+use freshledger_protocol::{Head, InputError, PublicKey, ShardId};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
 use freshledger_verifier::{
     self as verifier, CertifiedHead, SavedHeads, UnlinkedHeads, VerifyError,
@@ -56,6 +56,15 @@ impl CallContext<'_> {
 }
 
 impl Client {
+    /// Makes every answer of a new client extend `heads`, which the caller trusts out of band.
+    ///
+    /// They have no certificate, so [`Self::trusted_heads`] omits them. Fails for a shard that does
+    /// not exist or already has a head.
+    pub fn pin_heads(&self, heads: impl IntoIterator<Item = Head>) -> Result<(), Error> {
+        let mut trust = self.begin_call().state.trust.lock();
+        Ok(heads.into_iter().try_for_each(|head| trust.tracker.pin_head(head))?)
+    }
+
     /// Returns a fresh head of `shard`.
     pub async fn fetch_head(&self, shard: ShardId) -> Result<CertifiedHead, Error> {
         let context = self.begin_call();

@@ -1,14 +1,18 @@
 //! The file of a head store or a cursor.
 
+use std::borrow::Cow;
+
 use borsh::BorshSerialize;
 use freshledger_proof::Hash;
-use freshledger_protocol::{Certificate, Head, PublicKey, ShardId, SignedManifest, encode};
+use freshledger_protocol::{Certificate, PublicKey, ShardId, SignedManifest, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::{Encoded, Envelope, FileError, format_file};
 use crate::certified_head::Certification;
-use crate::{CertifiedHead, InvalidProof, SignatureCache, TrustedManifest, VerifyError};
+use crate::{
+    CertifiedHead, InvalidProof, SignatureCache, TrustedHead, TrustedManifest, VerifyError,
+};
 
 const FORMAT: &str = "freshledger-heads";
 
@@ -41,25 +45,6 @@ impl SavedHeads {
         Self { manifest, heads }
     }
 
-    /// Pins `heads` that the caller trusts out of band. They carry no certificate, so a third party
-    /// cannot verify a file or fork evidence that holds one.
-    pub fn from_trusted_heads(
-        manifest: TrustedManifest,
-        heads: impl IntoIterator<Item = Head>,
-    ) -> Self {
-        let certification = Certification {
-            certificate: Certificate {
-                nonce_root: [0; 32],
-                heads_root: [0; 32],
-                signatures: Vec::new(),
-            },
-            heads: heads.into_iter().collect(),
-            heads_proof: Vec::new(),
-        };
-        let heads = certification.assume_verified(&manifest);
-        Self::new(manifest, heads)
-    }
-
     /// Replaces the manifest if `manifest` has a higher version.
     #[must_use]
     pub fn with_newer_manifest(mut self, manifest: &TrustedManifest) -> Self {
@@ -86,7 +71,8 @@ impl SavedHeads {
 
     /// Returns the file's text.
     pub fn to_json(&self) -> String {
-        format_file(FORMAT, &HeadTable::new(&self.manifest, &self.heads))
+        let heads: Vec<_> = self.heads.iter().cloned().map(TrustedHead::from).collect();
+        format_file(FORMAT, &HeadTable::new(&self.manifest, &heads))
     }
 
     /// Parses a file from any source, and verifies every certificate in it.
@@ -134,17 +120,17 @@ struct CertificationRow {
 }
 
 impl HeadTable {
-    pub(super) fn new(newest_manifest: &TrustedManifest, heads: &[CertifiedHead]) -> Self {
+    pub(super) fn new(newest_manifest: &TrustedManifest, heads: &[TrustedHead]) -> Self {
         let (mut manifests, mut certifications) = (vec![newest_manifest], Vec::new());
         let mut rows = Vec::with_capacity(heads.len());
         for head in heads {
             let manifest_index = intern_value(&mut manifests, head.manifest());
             let certification_index =
-                intern_value(&mut certifications, (manifest_index, head.certification()));
+                intern_value(&mut certifications, (manifest_index, get_certification(head)));
             rows.push(HeadRow { shard: head.shard, size: head.size, certification_index });
         }
         let certifications = certifications.into_iter().map(|(manifest_index, certification)| {
-            CertificationRow { manifest_index, certification: Encoded(certification.clone()) }
+            CertificationRow { manifest_index, certification: Encoded(certification.into_owned()) }
         });
         let mut table = Self {
             heads: rows,
@@ -200,6 +186,22 @@ impl HeadTable {
         };
         let heads = self.heads.iter().map(find_head).collect::<Option<_>>();
         Ok((manifest, heads.ok_or(InvalidProof::FieldMismatch("heads"))?))
+    }
+}
+
+/// A pinned head, which only fork evidence can hold, is stored without a signature.
+fn get_certification(head: &TrustedHead) -> Cow<'_, Certification> {
+    match head {
+        TrustedHead::Certified(certified) => Cow::Borrowed(certified.certification()),
+        TrustedHead::Pinned(pinned) => Cow::Owned(Certification {
+            certificate: Certificate {
+                nonce_root: [0; 32],
+                heads_root: [0; 32],
+                signatures: Vec::new(),
+            },
+            heads: vec![pinned.head],
+            heads_proof: Vec::new(),
+        }),
     }
 }
 

@@ -212,14 +212,13 @@ fn saved_heads_restore_the_tracker_and_detect_corruption() {
 fn heads_without_a_certificate_convince_no_third_party() {
     let mut ledger = TestLedger::new(4, "");
     let head = freshledger_protocol::Head { size: 9, ..*save_heads().heads()[0] };
-    let pinned = SavedHeads::from_trusted_heads(ledger.manifest.clone(), [head]);
-    assert!(matches!(
-        SavedHeads::from_json(&pinned.to_json(), &get_root_key()),
-        Err(FileError::Verify(_))
-    ));
-    let Err(VerifyError::Fork(evidence)) =
-        ledger.refresh_heads(&mut HeadTracker::from_saved(&pinned))
-    else {
+    let mut tracker = ledger.create_tracker();
+    tracker.pin_head(head).unwrap();
+    assert_eq!(tracker.to_saved().heads(), []);
+    for shard in [head.shard, freshledger_protocol::ShardId(4)] {
+        assert!(tracker.pin_head(freshledger_protocol::Head { shard, size: 0, ..head }).is_err());
+    }
+    let Err(VerifyError::Fork(evidence)) = ledger.refresh_heads(&mut tracker) else {
         panic!("expected a rollback")
     };
     assert!(matches!(

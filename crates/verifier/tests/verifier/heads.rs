@@ -53,7 +53,7 @@ fn replies_that_link_to_the_previous_reply_need_no_extra_request() {
         );
         for answer in answers {
             let answer = expect_delivery(tracker.accept_answer(answer).unwrap());
-            assert_eq!(tracker.get_head(SHARD), Some(answer.head()));
+            assert_eq!(tracker.get_head(SHARD).unwrap().as_certified(), Some(answer.head()));
         }
     }
 }

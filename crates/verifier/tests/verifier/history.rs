@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{Nonce, ObjectKey, Principal, Read, Role, ShardId, Version};
-use freshledger_verifier::{Decision, HeadTracker, ProvenRead, SavedHeads, SignatureCache};
+use freshledger_verifier::{Decision, HeadTracker, ProvenRead, SignatureCache};
 
 use crate::ledger::*;
 
@@ -170,7 +170,8 @@ impl History {
         let heads = manifest.shards().iter().zip(head_times).filter_map(|(shard, time)| {
             Some(self.ledgers[time?].prove_request(&ShardRequest::new(shard, 0), 0).head)
         });
-        let mut tracker = HeadTracker::from_saved(&SavedHeads::from_trusted_heads(manifest, heads));
+        let mut tracker = HeadTracker::new(manifest);
+        heads.for_each(|head| tracker.pin_head(head).unwrap());
         let (shard, ledger) = (compute_shard(read.object()), &mut self.ledgers[time]);
         let pending = tracker.begin_request(NONCE, false, vec![build_read_request(shard, read)]);
         let request = &pending.request().shards[0];
