@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::wire::{Refusal, WIRE_VERSION};
 use freshledger_protocol::{InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
 use freshledger_verifier::{CallEnded, ForkEvidence, InvalidProof, SearchError, VerifyError};
@@ -63,6 +63,9 @@ pub enum Unavailable {
     /// The client closed its connection to the node in favor of another.
     #[error("the connection to node {0} was replaced")]
     ReplacedNode(NodeId),
+    /// The node does not speak the client's wire version.
+    #[error("node {0} is older than this client; upgrade the nodes before the clients")]
+    OutdatedNode(NodeId),
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),
@@ -144,6 +147,11 @@ impl Error {
     /// A node that does not know this wire version says nothing about the call, which others may answer.
     pub(crate) fn from_connection_refusal(node: NodeId, refusal: &Refusal) -> Self {
         match refusal {
+            Refusal::Invalid(reason)
+                if *reason == format!("wire_version is {WIRE_VERSION}; expected 1") =>
+            {
+                Unavailable::OutdatedNode(node).into()
+            }
             Refusal::Invalid(_) => Unavailable::Refused(node, refusal.clone()).into(),
             _ => Self::from_refusal(node, refusal),
         }

@@ -135,9 +135,11 @@ impl Connector {
                 *stage = Stage::InHandshake { started_at };
                 // Two late handshakes indicate an overload rather than a pause.
                 let delay = if late_count == 0 { HANDSHAKE_DELAY } else { CONNECT_BACKOFF.maximum };
+                let queue_time = connect_time.saturating_sub(ZONE_ROUND_TRIP);
                 self.handshake_at = context.now
                     + delay
-                    + (CONNECT_TIME_FACTOR * connect_time).min(CONNECT_BACKOFF.maximum);
+                    + (2 * connect_time + CONNECT_TIME_FACTOR * queue_time)
+                        .min(CONNECT_BACKOFF.maximum);
             }
             return;
         }

@@ -89,7 +89,7 @@ impl Deliveries {
         response: VerifiedResponse,
     ) {
         let VerifiedResponse {
-            request: SentRequest { node, class, sent_at, jobs, .. },
+            request: SentRequest { node, sent_at, jobs, .. },
             answers,
             mut recorded,
         } = response;
@@ -111,7 +111,7 @@ impl Deliveries {
                 recipient,
                 answer,
             );
-            self.handle_outputs(context, cells, class);
+            self.handle_outputs(context, cells);
         }
     }
 
@@ -127,17 +127,11 @@ impl Deliveries {
                 id,
                 proof.as_deref(),
             );
-            self.handle_outputs(context, cells, Class::Read);
+            self.handle_outputs(context, cells);
         }
     }
 
-    /// Any link gets `link_class`.
-    fn handle_outputs(
-        &mut self,
-        context: &mut Context,
-        cells: &mut [CellClient],
-        link_class: Class,
-    ) {
+    fn handle_outputs(&mut self, context: &mut Context, cells: &mut [CellClient]) {
         while let Some(output) = self.sequencer.poll_output() {
             let shard = match &output {
                 Sequenced::Delivered(recipient, _)
@@ -169,7 +163,8 @@ impl Deliveries {
                         deadline: context.now + BACKGROUND_TIMEOUT,
                     };
                     let work = Work::ProveConsistency(heads, Reply::new(&link.inbox));
-                    cell.queue_job(context, Job::new(shard, link_class, link.deadline, work));
+                    // Answers of every class wait for the link.
+                    cell.queue_job(context, Job::new(shard, Class::Narrowing, link.deadline, work));
                     self.links.push(link);
                 }
             }

@@ -61,7 +61,13 @@ impl CallGate {
 
     /// Starts waiting calls in order. Once the oldest is late the overload is lasting, and the newest
     /// go first, because the capacity would be wasted on calls that are about to time out.
-    pub(super) fn release_calls(&mut self, context: &mut Context, cells: &mut [CellClient]) {
+    /// Returns whether any call has left.
+    pub(super) fn release_calls(
+        &mut self,
+        context: &mut Context,
+        cells: &mut [CellClient],
+    ) -> bool {
+        let call_count = self.calls.len();
         while let Some(oldest) = self.calls.front() {
             if !oldest.jobs[0].is_awaited(context.now) {
                 self.remove_call(0);
@@ -69,10 +75,11 @@ impl CallGate {
             }
             let index = if context.now >= oldest.late_at { self.calls.len() - 1 } else { 0 };
             if !self.calls[index].has_credit(context, cells) {
-                return;
+                break;
             }
             start_jobs(context, cells, self.remove_call(index));
         }
+        self.calls.len() < call_count
     }
 
     fn remove_call(&mut self, index: usize) -> Vec<Job> {

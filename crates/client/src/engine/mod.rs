@@ -176,11 +176,15 @@ impl Engine {
         let Self { context, cells, gates, .. } = self;
         self.deliveries.advance_links(context, cells);
         cells.iter_mut().for_each(|cell| cell.handle_timers(context));
-        gates.0.iter_mut().for_each(|gate| gate.release_calls(context, cells));
+        gates.0.iter_mut().for_each(|gate| _ = gate.release_calls(context, cells));
         for step in self.steps.drain(..) {
             gates[step.jobs[0].class].admit_step(context, cells, step);
         }
         cells.iter_mut().for_each(|cell| cell.send_jobs(context));
+        // Sending drops canceled jobs, which frees credit without a further input.
+        while gates.0.iter_mut().any(|gate| gate.release_calls(context, cells)) {
+            cells.iter_mut().for_each(|cell| cell.send_jobs(context));
+        }
         *context.state.statistics.lock() += std::mem::take(&mut context.statistics);
         context.wakers.drain(..).for_each(Waker::wake);
     }

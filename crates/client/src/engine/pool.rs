@@ -278,6 +278,8 @@ impl Pool {
             self.members.iter().filter(|member| !is_connected(member)).cloned().collect();
         let kept_zone = self
             .find_best_node(context.now)
+            // Otherwise the only node that answers could be in the kept zone, and never be tried.
+            .filter(|_| self.connections.iter().any(|connection| connection.refused_at.is_none()))
             .and_then(|node| self.find_member(node))
             .map(|member| &member.zone);
         candidates.sort_by_key(|member| Some(&member.zone) == kept_zone);

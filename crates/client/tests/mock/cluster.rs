@@ -12,9 +12,8 @@ use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
 use freshledger_protocol::{
-    Cell, Credential, CredentialId, CredentialRole, DocumentChange, Identifier, Manifest, Member,
-    NodeId, Principal, Role, ShardId, ShardMask, Signed, SignedCredential, SignedManifest, Write,
-    WriteBody,
+    Cell, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId, ShardMask,
+    Signed, SignedCredential, SignedManifest, Write,
 };
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, FrameReader, FrameWriter, NodeTls, PrivateKey, TextFile,
@@ -23,9 +22,9 @@ use freshledger_transport::{
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::task::JoinHandle;
 
 use crate::ledger::{Ledger, derive_node_key};
+pub(crate) use crate::ledger::{build_grant, build_id, build_user};
 
 /// For calls that must succeed, however slow the machine is.
 pub(crate) const OPTIONS: ClientOptions =
@@ -85,7 +84,6 @@ pub(crate) struct Cluster {
     /// The manifest that new clients start with.
     manifest: TrustedManifest,
     handler: Handler,
-    accept_tasks: Mutex<Vec<(NodeId, JoinHandle<()>)>>,
 }
 
 impl Cluster {
@@ -107,7 +105,7 @@ impl Cluster {
         let manifest = sign_manifest(&root_key, manifest);
         let ledger = Arc::new(Mutex::new(Ledger::new(manifest.clone())));
         let handler: Handler = Arc::new(Mutex::new(Box::new(|exchange| exchange.send_answer())));
-        let cluster = Self { root_key, ledger, manifest, handler, accept_tasks: Mutex::default() };
+        let cluster = Self { root_key, ledger, manifest, handler };
         cluster.spawn_nodes(listeners);
         cluster
     }
@@ -125,13 +123,18 @@ impl Cluster {
 
     /// Gives new clients a manifest whose addresses close every connection at once.
     pub(crate) async fn retire_addresses(&mut self) {
-        let (members, listeners) = bind_members().await;
-        for listener in listeners {
+        for listener in self.replace_addresses().await {
             tokio::spawn(async move { while listener.accept().await.is_ok() {} });
         }
+    }
+
+    /// Gives new clients a manifest with the addresses of the returned listeners.
+    pub(crate) async fn replace_addresses(&mut self) -> Vec<TcpListener> {
+        let (members, listeners) = bind_members().await;
         let mut manifest = Manifest::clone(&self.manifest);
         manifest.cells[0].members = members;
         self.manifest = sign_manifest(&self.root_key, manifest);
+        listeners
     }
 
     /// Gives new clients a manifest in which node 6 has replaced node 1 at the same address, where
@@ -151,21 +154,12 @@ impl Cluster {
             let tls = NodeTls::new(&self.root_key.to_public_key(), &identity).unwrap();
             let (ledger, handler) = (self.ledger.clone(), self.handler.clone());
             let server = Server { node, tls, ledger, handler };
-            let task = tokio::spawn(async move {
+            tokio::spawn(async move {
                 while let Ok((stream, _)) = listener.accept().await {
                     tokio::spawn(server.clone().serve_connection(stream));
                 }
             });
-            self.accept_tasks.lock().push((node, task));
         }
-    }
-
-    /// Makes new connects to `node` fail. Its connections stay open.
-    pub(crate) async fn close_listener(&self, node: NodeId) {
-        let task = self.accept_tasks.lock().extract_if(.., |(other, _)| *other == node).next();
-        let (_, task) = task.unwrap();
-        task.abort();
-        assert!(task.await.unwrap_err().is_cancelled());
     }
 
     pub(crate) fn set_handler(&self, handler: impl FnMut(Exchange) + Send + 'static) {
@@ -281,20 +275,6 @@ async fn bind_members() -> (Vec<Member>, Vec<TcpListener>) {
 fn sign_manifest(root_key: &PrivateKey, manifest: Manifest) -> TrustedManifest {
     let signed = Signed::new(manifest, &root_key.to_signing_key());
     TrustedManifest::open(&root_key.to_public_key(), signed).unwrap()
-}
-
-pub(crate) fn build_id(index: usize) -> Identifier {
-    Identifier::parse("id", format!("id-{index}")).unwrap()
-}
-
-pub(crate) fn build_user(index: usize) -> Principal {
-    Principal::User(build_id(index))
-}
-
-/// Builds a write that makes a user a viewer of a document.
-pub(crate) fn build_grant(document_index: usize, user_index: usize) -> WriteBody {
-    let changes = vec![DocumentChange::Grant(build_user(user_index), Role::Viewer)];
-    WriteBody::Document { document: build_id(document_index), changes }
 }
 
 /// Checks user 0 on document 0.

@@ -169,6 +169,22 @@ async fn seed_leads_to_the_manifest_when_every_member_is_gone() {
 }
 
 #[tokio::test]
+async fn timeout_names_the_step_of_the_connection() {
+    let mut cluster = Cluster::start(1).await;
+    let mut listeners = cluster.replace_addresses().await;
+    for expected in ["the TLS handshake timed out", "the TCP connect"] {
+        let result =
+            check_access(&cluster.create_pinned_client().with_timeout(SHORT_TIMEOUT)).await;
+        let message = result.unwrap_err().to_string();
+        assert!(
+            message.contains("node 1 at 127.0.0.1:") && message.contains(expected),
+            "{message}"
+        );
+        listeners.clear();
+    }
+}
+
+#[tokio::test]
 async fn retired_node_gets_no_credential_as_a_seed_or_at_its_successors_address() {
     let mut cluster = Cluster::start(1).await;
     let retired_address = cluster.retire_first_node();

@@ -8,8 +8,9 @@ use freshledger_merkle::log::{MemoryLog, MemoryTree, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardAnswer};
 use freshledger_protocol::{
-    Certificate, Command, CredentialId, FormatVersion, NodeId, NodeSignature, RequestId,
-    RoundStatement, ShardMask, SigningKey, Write, WriteBody, build_heads_tree, encode,
+    Certificate, Command, CredentialId, DocumentChange, FormatVersion, Identifier, NodeId,
+    NodeSignature, Principal, RequestId, Role, RoundStatement, ShardMask, SigningKey, Write,
+    WriteBody, build_heads_tree, encode,
 };
 use freshledger_replica::prover::{build_response, prove_shard};
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
@@ -17,6 +18,20 @@ use freshledger_replica::{CertifiedRound, CommittedEntry, EntryData, RaftPositio
 
 pub(crate) fn derive_node_key(node: NodeId) -> SigningKey {
     SigningKey::from_seed(&[node.0 as u8; 32])
+}
+
+pub(crate) fn build_id(index: usize) -> Identifier {
+    Identifier::parse("id", format!("id-{index}")).unwrap()
+}
+
+pub(crate) fn build_user(index: usize) -> Principal {
+    Principal::User(build_id(index))
+}
+
+/// Builds a write that makes a user a viewer of a document.
+pub(crate) fn build_grant(document_index: usize, user_index: usize) -> WriteBody {
+    let changes = vec![DocumentChange::Grant(build_user(user_index), Role::Viewer)];
+    WriteBody::Document { document: build_id(document_index), changes }
 }
 
 struct Shard {
@@ -68,7 +83,7 @@ impl Ledger {
     /// Replaces the log with `size` unrelated leaves, and returns the previous ledger.
     pub(crate) fn replace_history(&mut self, size: usize) -> Self {
         let previous = std::mem::replace(self, Self::new(self.manifest.clone()));
-        (0..size).for_each(|index| self.write(crate::cluster::build_grant(index, 1)));
+        (0..size).for_each(|index| self.write(build_grant(index, 1)));
         previous
     }
 
@@ -111,7 +126,9 @@ impl Ledger {
         let (nonce_root, heads_root) = (nonce_tree.root(), heads_tree.root());
         let cluster_id = self.manifest.cluster_id;
         let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
-        let signatures = (1..=3).map(NodeId).map(|node| NodeSignature {
+        let cell_index = self.manifest.find_shard_cell(request.shards[0].shard).unwrap();
+        let signers = &self.manifest.cells[cell_index].members[..3];
+        let signatures = signers.iter().map(|member| member.id).map(|node| NodeSignature {
             node,
             shard_mask,
             signature: derive_node_key(node).sign(&statement),

@@ -7,15 +7,15 @@ use freshledger_verifier::*;
 
 use crate::ledger::*;
 
-fn build_ledger(size: usize) -> TestLedger {
+pub(crate) fn build_ledger(size: usize) -> TestLedger {
     TestLedger::new(1, &"trash d;".repeat(size))
 }
 
-fn build_fork(size: usize) -> TestLedger {
+pub(crate) fn build_fork(size: usize) -> TestLedger {
     TestLedger::new(1, &"trash fork;".repeat(size))
 }
 
-fn build_tracker(size: usize) -> HeadTracker {
+pub(crate) fn build_tracker(size: usize) -> HeadTracker {
     let mut ledger = build_ledger(size);
     let mut tracker = ledger.create_tracker();
     ledger.refresh_heads(&mut tracker).unwrap();
@@ -23,7 +23,11 @@ fn build_tracker(size: usize) -> HeadTracker {
 }
 
 /// Verifies `ledger`'s head with a proof from `linked_size`, without passing it to `tracker`.
-fn fetch_answer(tracker: &HeadTracker, mut ledger: TestLedger, linked_size: u64) -> VerifiedAnswer {
+pub(crate) fn fetch_answer(
+    tracker: &HeadTracker,
+    mut ledger: TestLedger,
+    linked_size: u64,
+) -> VerifiedAnswer {
     let pending = begin_head_request(tracker);
     let answer = ledger.prove_request(&ShardRequest::new(SHARD, 0), linked_size);
     verify_single(&pending, ledger.certify_answers(pending.request().nonce, vec![answer])).unwrap()

@@ -10,5 +10,6 @@ mod ledger;
 mod listings;
 mod quorum;
 mod responses;
+mod sequencer;
 mod tampering;
 mod writes;

@@ -1,0 +1,165 @@
+//! A herd in zone `a` opens its first connections.
+
+use std::time::Duration;
+
+use freshledger_client::Error;
+use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::{NodeId, ShardMask, encode};
+
+use crate::harness::NodeState::{self, *};
+use crate::harness::{Harness, TIMEOUT_MS};
+
+const CLIENT_COUNT: usize = 3_000;
+
+#[derive(Debug, Default)]
+struct HerdResult {
+    client_counts: [usize; 5],
+    connect_count: usize,
+    handshake_count: usize,
+    elapsed_ms_max: u64,
+}
+
+impl HerdResult {
+    /// Checks that each node's clients are within 10% of its part of `weights`.
+    #[track_caller]
+    fn assert_distribution(&self, weights: [usize; 5]) {
+        for (count, weight) in self.client_counts.into_iter().zip(weights) {
+            let expected = CLIENT_COUNT * weight / weights.iter().sum::<usize>();
+            assert!(count.abs_diff(expected) <= expected / 10, "{self:?}");
+        }
+    }
+}
+
+fn create_harness(seed: u64, states: [NodeState; 5], round_trip_ms: u64) -> Harness {
+    let mut harness = Harness::new(seed);
+    harness.states[..5].copy_from_slice(&states);
+    harness.zone_round_trip = Duration::from_millis(round_trip_ms);
+    harness
+}
+
+fn connect_herd(states: [NodeState; 5], round_trip_ms: u64) -> HerdResult {
+    let mut result = HerdResult::default();
+    for seed in 0..CLIENT_COUNT as u64 {
+        let mut harness = create_harness(seed, states, round_trip_ms);
+        harness.start_head_call(0);
+        result.elapsed_ms_max = result.elapsed_ms_max.max(harness.wait_for_request());
+        result.client_counts[harness.take_request().node.0 as usize - 1] += 1;
+        result.connect_count += harness.connect_count;
+        result.handshake_count += harness.handshake_count;
+    }
+    result
+}
+
+#[test]
+fn herd_spreads_evenly_although_the_nearest_node_answers_first() {
+    // A client prefers its own zone to one that is more than 3 ms away.
+    for round_trip_ms in [1, 2, 3] {
+        let result = connect_herd([Live; 5], round_trip_ms);
+        result.assert_distribution([1; 5]);
+        assert_eq!(result.handshake_count, CLIENT_COUNT);
+    }
+}
+
+#[test]
+fn unreachable_zone_costs_no_handshake_and_delays_the_slowest_client_by_1_ms() {
+    for state in [DropsPackets, RefusesConnections] {
+        for states in [[Live, Live, state, state, Live], [state, state, Live, Live, Live]] {
+            let result = connect_herd(states, 2);
+            result.assert_distribution(states.map(|state| usize::from(state == Live)));
+            assert_eq!(result.handshake_count, CLIENT_COUNT);
+            assert!(result.elapsed_ms_max <= 5, "{states:?}: {result:?}");
+        }
+    }
+}
+
+#[test]
+fn paused_zone_is_left_with_a_second_handshake() {
+    let result = connect_herd([Live, Live, Paused, Paused, Live], 2);
+    result.assert_distribution([1, 1, 0, 0, 1]);
+    assert!(
+        result.handshake_count < CLIENT_COUNT * 3 / 2 && result.elapsed_ms_max <= 15,
+        "{result:?}"
+    );
+}
+
+#[test]
+fn overload_causes_at_most_two_handshakes_for_each_client() {
+    assert!(connect_herd([Overloaded; 5], 2).handshake_count <= 2 * CLIENT_COUNT);
+}
+
+#[test]
+fn congestion_causes_two_connects_and_one_handshake_for_each_client() {
+    let result = connect_herd([DropsPackets, DropsPackets, Overloaded, Overloaded, Overloaded], 40);
+    result.assert_distribution([0, 0, 1, 1, 1]);
+    assert_eq!((result.connect_count, result.handshake_count), (2 * CLIENT_COUNT, CLIENT_COUNT));
+}
+
+#[test]
+fn only_reachable_zone_is_found_wherever_it_is_in_the_order() {
+    for (state, elapsed_ms_max) in [(DropsPackets, 300), (RefusesConnections, 10)] {
+        let result = connect_herd([state, state, state, state, Live], 2);
+        result.assert_distribution([0, 0, 0, 0, 1]);
+        assert!(result.elapsed_ms_max <= elapsed_ms_max, "{result:?}");
+    }
+}
+
+#[test]
+fn dropped_syn_is_followed_by_another_connect_before_tcp_would_resend_it() {
+    for seed in 0..100 {
+        let mut harness = create_harness(seed, [DropsPackets; 5], 2);
+        harness.start_head_call(0);
+        harness.advance_ms(100);
+        harness.states.fill(Live);
+        assert!(harness.wait_for_request() < 200);
+    }
+}
+
+#[test]
+fn connect_and_handshake_that_outlast_every_race_complete() {
+    for seed in 0..20 {
+        let states = [DropsPackets, HighLatency, DropsPackets, HighLatency, HighLatency];
+        let mut harness = create_harness(seed, states, 2);
+        harness.start_head_call(0);
+        assert!(harness.wait_for_request() < 8_000);
+    }
+}
+
+#[test]
+fn failing_handshakes_back_off_are_reported_and_end_after_the_last_call() {
+    let mut harness = create_harness(0, [FailsHandshakes; 5], 2);
+    let result = harness.start_head_call(0);
+    harness.advance_ms(1_000);
+    assert!(harness.discovery_count > 0 && harness.handshake_count <= 35);
+    harness.advance_ms(TIMEOUT_MS + 12_000);
+    let message = result.take().unwrap().unwrap_err().to_string();
+    assert!(message.contains("cannot connect to a node of shard 0: node "), "{message}");
+    assert!(message.ends_with("invalid certificate"), "{message}");
+    assert_eq!(harness.engine.next_deadline(), None);
+}
+
+/// Runs a call in which each node but `upgraded_node` refuses the hello, as one of wire version 1 does.
+fn run_call_on_old_nodes(seed: u64, upgraded_node: Option<NodeId>) -> Result<u64, Error> {
+    let mut harness = Harness::new(seed);
+    harness.client = harness.client.with_timeout(Duration::from_secs(5));
+    let result = harness.start_head_call(0);
+    let refusal = Refusal::Invalid("wire_version is 2; expected 1".to_owned());
+    let response = Response::Refused(ShardMask::EMPTY, refusal);
+    let payload = encode(&ResponseFrame::new(ResponseFrame::CONNECTION_ID, response));
+    while result.borrow().is_none() {
+        match harness.requests.pop_front() {
+            Some(request) if Some(request.node) == upgraded_node => harness.send_answer(&request),
+            Some(request) => harness.send_payload(request.node, &payload),
+            None => harness.advance_ms(1),
+        }
+        assert!(harness.handshake_count < 15);
+    }
+    result.take().unwrap()
+}
+
+#[test]
+fn node_of_wire_version_1_is_skipped_or_named_as_needing_an_upgrade() {
+    (0..20).for_each(|seed| assert_eq!(run_call_on_old_nodes(seed, Some(NodeId(3))), Ok(0)));
+    let error = run_call_on_old_nodes(0, None).unwrap_err();
+    assert!(matches!(error, Error::Unavailable(_)), "{error:?}");
+    assert!(error.to_string().contains("upgrade the node"), "{error}");
+}

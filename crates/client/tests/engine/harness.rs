@@ -1,0 +1,365 @@
+//! One client in zone `a`, and its network. Nodes 1 to 5 have shards 0 and 1, and nodes 6 to 10 shard 2.
+//!
+//! The engine is flushed only after an input or at its own deadline, so a lost wake-up fails a test.
+//! Every flush also checks the rules of [`Action`], and that no cell has more than two connections.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use freshledger_client::engine::{Action, Engine, Runtime};
+use freshledger_client::{Client, ClientOptions, ClientParts, Error, SavedHeads, TrustedManifest};
+use freshledger_protocol::schedule::Schedule;
+use freshledger_protocol::wire::{
+    Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
+};
+use freshledger_protocol::{
+    Cell, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId, ShardMask,
+    Signed, decode, encode,
+};
+
+use crate::ledger::{Ledger, derive_node_key};
+use crate::runtime::{CallResult, Executor, VirtualRuntime};
+
+pub(crate) const TIMEOUT_MS: u64 = 30_000;
+
+pub(crate) fn get_zone(node: NodeId) -> &'static str {
+    ["a", "a", "b", "b", "c"][(node.0 as usize - 1) % 5]
+}
+
+static CLIENT_PARTS: LazyLock<ClientParts> = LazyLock::new(|| {
+    let build_member = |id| Member {
+        id,
+        public_key: derive_node_key(id).public_key(),
+        zone: get_zone(id).to_owned(),
+        address: format!("client-address-{id}"),
+        peer_address: format!("peer-address-{id}"),
+    };
+    let cells = [(0b011, 1..=5), (0b100, 6..=10)].map(|(shards, ids)| Cell {
+        epoch: 1,
+        shards: ShardMask(shards),
+        members: ids.map(NodeId).map(build_member).collect(),
+        replacements: Vec::new(),
+    });
+    let root_key = derive_node_key(NodeId(0));
+    let cluster_id = root_key.public_key().to_cluster_id();
+    let manifest =
+        Manifest { cluster_id, version: 1, shard_count: 3, window: 1_000, cells: cells.into() };
+    let manifest = TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key));
+    let credential = Credential { id: CredentialId(1), role: CredentialRole::Writer };
+    ClientParts {
+        credential: Signed::new(credential, &root_key),
+        heads: SavedHeads::new(manifest.unwrap(), []),
+        seeds: Vec::new(),
+    }
+});
+
+/// How a node treats new connections.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum NodeState {
+    Live,
+    DropsPackets,
+    RefusesConnections,
+    FailsHandshakes,
+    /// Completes TCP connects, but no handshake.
+    Paused,
+    /// Takes 300 ms for a handshake.
+    Overloaded,
+    /// Takes 3 s for a connect, and as long for a handshake.
+    HighLatency,
+}
+
+enum SocketEvent {
+    Connected,
+    Handshake,
+    Failed(&'static str),
+}
+
+/// A request that a node has received.
+#[derive(Debug, Clone)]
+pub(crate) struct Received {
+    pub(crate) node: NodeId,
+    pub(crate) id: u64,
+    pub(crate) request: Request,
+    pub(crate) schedule: Schedule,
+}
+
+impl Received {
+    pub(crate) fn list_shard_requests(&self) -> &[ShardRequest] {
+        if let Request::Certified(request) = &self.request { &request.shards } else { &[] }
+    }
+
+    /// Returns the part of the request that is for `shard`.
+    pub(crate) fn select_shard(&self, shard: u8) -> Self {
+        let mut part = self.clone();
+        if let Request::Certified(request) = &mut part.request {
+            request.shards.retain(|request| request.shard == ShardId(shard));
+        }
+        part
+    }
+}
+
+pub(crate) struct Connection {
+    sent_sizes: [u64; 64],
+    /// The id of the last `WatchMember` request, and its member.
+    pub(crate) watch: Option<(u64, NodeId)>,
+}
+
+pub(crate) struct Harness {
+    pub(crate) client: Client,
+    pub(crate) ledger: Ledger,
+    /// In order of node id.
+    pub(crate) states: [NodeState; 10],
+    pub(crate) zone_round_trip: Duration,
+    pub(crate) connections: BTreeMap<NodeId, Connection>,
+    pub(crate) requests: VecDeque<Received>,
+    pub(crate) connect_count: usize,
+    pub(crate) handshake_count: usize,
+    pub(crate) discovery_count: usize,
+    pub(crate) engine: Engine,
+    runtime: Arc<VirtualRuntime>,
+    executor: Executor,
+    /// Every socket, with its next event.
+    sockets: BTreeMap<NodeId, Option<(Instant, SocketEvent)>>,
+    has_input: bool,
+}
+
+impl Harness {
+    pub(crate) fn new(seed: u64) -> Self {
+        let runtime = Arc::new(VirtualRuntime::new(seed));
+        let options =
+            ClientOptions { timeout: Duration::from_millis(TIMEOUT_MS), coordinator: None };
+        let (client, engine) =
+            Client::with_runtime(CLIENT_PARTS.clone(), options, runtime.clone()).unwrap();
+        Self {
+            ledger: Ledger::new(client.manifest()),
+            client,
+            states: [NodeState::Live; _],
+            zone_round_trip: Duration::ZERO,
+            connections: BTreeMap::new(),
+            requests: VecDeque::new(),
+            connect_count: 0,
+            handshake_count: 0,
+            discovery_count: 0,
+            engine,
+            runtime,
+            executor: Executor::default(),
+            sockets: BTreeMap::new(),
+            has_input: false,
+        }
+    }
+
+    /// Returns a client with the node that it uses for the first cell, and the node of its spare.
+    pub(crate) fn with_spare(seed: u64) -> (Self, NodeId, NodeId) {
+        let mut harness = Self::new(seed);
+        let node = harness.run_head_call();
+        harness.advance_ms(5_000);
+        assert_eq!(harness.run_head_call(), node);
+        let spare = *harness.connections.keys().find(|other| **other != node).expect("no spare");
+        (harness, node, spare)
+    }
+
+    pub(crate) fn start_call<T: 'static>(
+        &mut self,
+        call: impl AsyncFnOnce(Client) -> T + 'static,
+    ) -> CallResult<T> {
+        let client = self.client.clone();
+        let result = self.executor.spawn_call(async move { call(client).await });
+        self.advance_ms(0);
+        result
+    }
+
+    /// Starts a call that returns the size of a fresh head of `shard`.
+    pub(crate) fn start_head_call(&mut self, shard: u8) -> CallResult<Result<u64, Error>> {
+        self.start_call(async move |client| Ok(client.fetch_head(ShardId(shard)).await?.size))
+    }
+
+    /// Completes a call on shard 0 without advancing the clock, and returns the node that it used.
+    #[track_caller]
+    pub(crate) fn run_head_call(&mut self) -> NodeId {
+        let (result, request) = (self.start_head_call(0), self.take_request());
+        self.send_answer(&request);
+        result.take().unwrap().unwrap();
+        request.node
+    }
+
+    /// Returns the only request that has arrived.
+    #[track_caller]
+    pub(crate) fn take_request(&mut self) -> Received {
+        assert_eq!(self.requests.len(), 1, "expected exactly 1 request");
+        self.requests.pop_front().unwrap()
+    }
+
+    pub(crate) fn send_payload(&mut self, node: NodeId, payload: &[u8]) {
+        assert!(self.connections.contains_key(&node), "node {node} has no connection");
+        if let Some(response) = self.engine.handle_frame(node, payload) {
+            self.engine.handle_verified(response.verify());
+        }
+        self.has_input = true;
+        self.advance_ms(0);
+    }
+
+    pub(crate) fn send_response(
+        &mut self,
+        request: &Received,
+        response: Response,
+        credit: Option<u32>,
+    ) {
+        self.send_payload(
+            request.node,
+            &encode(&ResponseFrame { id: request.id, response, credit }),
+        );
+    }
+
+    /// Applies the writes of `request`, and returns a correct node's response.
+    pub(crate) fn build_response(&mut self, request: &Received) -> Response {
+        let connection = self.connections.get_mut(&request.node).unwrap();
+        self.ledger.handle_request(&request.request, &mut connection.sent_sizes)
+    }
+
+    pub(crate) fn send_answer(&mut self, request: &Received) {
+        let response = self.build_response(request);
+        self.send_response(request, response, None);
+    }
+
+    /// Answers requests until none is left, and returns them.
+    pub(crate) fn answer_requests(&mut self) -> Vec<Received> {
+        let answer_next = || self.requests.pop_front().inspect(|request| self.send_answer(request));
+        std::iter::from_fn(answer_next).collect()
+    }
+
+    pub(crate) fn send_refusal(&mut self, request: &Received, refusal: Refusal) {
+        let shards = request.list_shard_requests().iter().map(|request| request.shard).collect();
+        self.send_response(request, Response::Refused(shards, refusal), None);
+    }
+
+    /// Answers the watch on the connection to `spare`.
+    pub(crate) fn send_watch_response(&mut self, spare: NodeId, response: Response) {
+        let (id, _) = self.connections[&spare].watch.unwrap();
+        self.send_payload(spare, &encode(&ResponseFrame::new(id, response)));
+    }
+
+    pub(crate) fn reset_connection(&mut self, node: NodeId) {
+        self.handle_socket_event(node, SocketEvent::Failed("connection reset"));
+        self.advance_ms(0);
+    }
+
+    pub(crate) fn advance_ms(&mut self, duration_ms: u64) {
+        let end = self.runtime.get_time() + Duration::from_millis(duration_ms);
+        loop {
+            while self.handle_due_inputs() {}
+            if self.runtime.get_time() == end {
+                return;
+            }
+            let event_times = self.sockets.values().flatten().map(|(time, _)| *time);
+            let times = event_times.chain(self.engine.next_deadline());
+            self.runtime
+                .set_time(times.chain(self.runtime.find_next_timer()).fold(end, Instant::min));
+        }
+    }
+
+    /// Advances the clock until a request arrives, and returns the milliseconds that this took.
+    #[track_caller]
+    pub(crate) fn wait_for_request(&mut self) -> u64 {
+        let has_request = |elapsed_ms: &u64| {
+            self.advance_ms(1.min(*elapsed_ms));
+            !self.requests.is_empty()
+        };
+        (0..TIMEOUT_MS).find(has_request).expect("no request before the timeout")
+    }
+
+    /// Returns whether it has flushed the engine.
+    fn handle_due_inputs(&mut self) -> bool {
+        let now = self.runtime.get_time();
+        self.engine.handle_time(now);
+        self.executor.poll_calls();
+        for step in std::mem::take(&mut *self.runtime.steps.lock()) {
+            self.engine.handle_step(step);
+            self.has_input = true;
+        }
+        let events = self.sockets.iter_mut().filter_map(|(node, event)| {
+            event.take_if(|(time, _)| *time <= now).map(|(_, event)| (*node, event))
+        });
+        for (node, event) in Vec::from_iter(events) {
+            self.handle_socket_event(node, event);
+        }
+        let is_due = |engine: &Engine| engine.next_deadline().is_some_and(|time| time <= now);
+        if !std::mem::take(&mut self.has_input) && !is_due(&self.engine) {
+            return false;
+        }
+        self.engine.flush();
+        assert!(!is_due(&self.engine), "a deadline that has passed causes a busy loop");
+        while let Some(action) = self.engine.poll_action() {
+            self.execute_action(action);
+        }
+        let first_cell_count = self.connections.range(..=NodeId(5)).count();
+        assert!(first_cell_count <= 2 && self.connections.len() - first_cell_count <= 2);
+        true
+    }
+
+    fn handle_socket_event(&mut self, node: NodeId, event: SocketEvent) {
+        self.has_input = true;
+        match event {
+            SocketEvent::Connected => self.engine.handle_connected(node),
+            SocketEvent::Handshake => {
+                self.connections.insert(node, Connection { sent_sizes: [0; _], watch: None });
+                self.engine.handle_handshake(node);
+            }
+            SocketEvent::Failed(reason) => {
+                self.execute_action(Action::Close(node));
+                self.engine.handle_failure(node, reason);
+            }
+        }
+    }
+
+    /// Returns the end of the step that `success` completes.
+    fn schedule_event(&self, node: NodeId, success: SocketEvent) -> Option<(Instant, SocketEvent)> {
+        use NodeState::*;
+        use SocketEvent::*;
+        let round_trip = if get_zone(node) == "a" { Duration::ZERO } else { self.zone_round_trip };
+        let (delay, event) = match (self.states[node.0 as usize - 1], success) {
+            (DropsPackets, _) | (Paused, Handshake) => return None,
+            (RefusesConnections, _) => (round_trip, Failed("connection refused")),
+            (FailsHandshakes, Handshake) => (round_trip, Failed("invalid certificate")),
+            (Overloaded, Handshake) => (Duration::from_millis(300), Handshake),
+            (HighLatency, event) => (Duration::from_secs(3), event),
+            (_, event) => (round_trip, event),
+        };
+        Some((self.runtime.get_time() + delay, event))
+    }
+
+    fn execute_action(&mut self, action: Action) {
+        match action {
+            Action::Connect(node, _) => {
+                self.connect_count += 1;
+                let event = self.schedule_event(node, SocketEvent::Connected);
+                assert!(self.sockets.insert(node, event).is_none(), "node {node} has two sockets");
+            }
+            Action::Handshake(node) => {
+                self.handshake_count += 1;
+                let event = self.schedule_event(node, SocketEvent::Handshake);
+                assert!(self.sockets.insert(node, event).is_some(), "node {node} has no socket");
+            }
+            Action::Send(node, payload) => {
+                let connection =
+                    self.connections.get_mut(&node).expect("a send needs a connection");
+                let RequestFrame { id, request, schedule } = decode(&payload).unwrap();
+                if let Request::WatchMember(member) = request {
+                    return connection.watch = Some((id, member));
+                }
+                self.requests.push_back(Received {
+                    node,
+                    id,
+                    request,
+                    schedule: schedule.unwrap(),
+                });
+            }
+            Action::Close(node) => {
+                self.sockets.remove(&node);
+                self.connections.remove(&node);
+                self.requests.retain(|request| request.node != node);
+            }
+            Action::DiscoverManifest => self.discovery_count += 1,
+        }
+    }
+}

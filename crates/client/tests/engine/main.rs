@@ -1,0 +1,10 @@
+//! The client's engine in virtual time. Each test plays the nodes.
+
+mod connections;
+mod credits;
+mod failover;
+mod harness;
+mod heads;
+#[path = "../mock/ledger.rs"]
+mod ledger;
+mod runtime;
