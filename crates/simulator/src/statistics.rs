@@ -62,6 +62,8 @@ pub enum Counter {
     DiskAnswer,
     /// A client's socket did not accept a response at once.
     BlockedSocket,
+    /// A session had a request certified again, because it had already sent a newer head.
+    RepeatedCertification,
     /// A read that a call returned was compared with the reference.
     ProvenRead,
     /// A client received a write's receipt.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::wire::{Request, RequestFrame, Response, ResponseFrame, ShardRequest};
-use freshledger_protocol::{Nonce, ShardId, encode};
+use freshledger_protocol::{Nonce, ShardId, ShardMask, encode};
 use freshledger_service::{Action, Service, Session};
 use rand::RngExt;
 
@@ -33,6 +33,8 @@ pub(super) struct Connection {
     pub(super) is_replay: bool,
     /// By request id and shard.
     unanswered: BTreeMap<(u64, ShardId), (Nonce, ShardRequest)>,
+    /// The shards that the session has passed to the node, by nonce.
+    submitted_shards: BTreeMap<[u8; 32], ShardMask>,
     /// The size of each shard's last head.
     sent_sizes: BTreeMap<ShardId, u64>,
 }
@@ -48,6 +50,7 @@ impl Connection {
             has_input: false,
             is_replay: false,
             unanswered: BTreeMap::new(),
+            submitted_shards: BTreeMap::new(),
             sent_sizes: BTreeMap::new(),
         }
     }
@@ -83,6 +86,12 @@ impl Connection {
         while let Some(action) = self.session.poll_action() {
             match action {
                 Action::Certify(handle, request) => {
+                    let shards =
+                        self.submitted_shards.entry(request.nonce.0).or_insert(ShardMask::EMPTY);
+                    if !(*shards & request.shards).is_empty() {
+                        backend.environment.increment_counter(Counter::RepeatedCertification);
+                    }
+                    *shards = *shards | request.shards;
                     requests.submit_request(backend, self.id, handle, request);
                 }
                 Action::ReadDisk(batch, job, deadline) => {

@@ -114,6 +114,7 @@ pub(crate) fn a_superseded_process_does_not_hide_an_unacknowledged_revocation() 
         world.partition_network(&[&[1, 2, 3, 5]])?;
         world.inject_fault(Fault::SwitchHost(3))?;
         world.wait_until_active(&[3])?;
+        connect_client(&mut world, WRITER, &[5])?;
         world.partition_network(&[&[1, 2, 3]])?;
         set_links(&mut world, &[5], &[1], LinkState::Open)?;
         let revocation =

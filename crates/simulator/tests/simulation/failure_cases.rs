@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{DocumentChange, ShardId};
 use freshledger_replica::consensus::Tuning;
-use freshledger_simulator::workload::{build_check, build_document_write};
+use freshledger_simulator::workload::{build_check, build_document_write, build_user};
 use freshledger_simulator::{
     Call, CallResult, Config, Counter, CrashKind, DiskFault, Fault, LinkState, StorageStep,
 };
@@ -29,7 +29,10 @@ fn build_snapshot_config() -> Config {
 #[test]
 fn old_replies_and_duplicate_requests_at_a_resumed_leader_certify_no_revoked_grant() -> ScriptResult
 {
-    let mut world = start_with_grant(Config { replay_probability: 1.0, ..Config::default() })?;
+    let config =
+        Config { replay_probability: 1.0, response_replay_probability: 1.0, ..Config::default() };
+    let mut world = start_with_grant(config)?;
+    connect_client(&mut world, READER, &[1])?;
     set_links(&mut world, &NODES, &[1], LinkState::Held)?;
     world.start_call(2, &[1], build_check(0, 0), CALL_TIMEOUT);
     world.run_for(Duration::from_millis(100))?;
@@ -89,6 +92,7 @@ fn follower_reads_during_a_leadership_transfer_on_slow_storage_are_fresh() -> Sc
 #[test]
 fn concurrent_writes_that_finish_out_of_order_are_each_visible_at_once() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
+    [3, 4, 5].into_iter().try_for_each(|node| connect_client(&mut world, WRITER, &[node]))?;
     let mut deletions = Vec::new();
     for (node, delay_ms) in [(5, 120), (4, 60), (3, 0)] {
         world.inject_fault(Fault::DelayApplies(node, Duration::from_millis(delay_ms)))?;
@@ -192,6 +196,7 @@ fn a_leader_that_cannot_read_its_state_leaves_a_distant_follower_at_a_valid_pref
 #[test]
 fn an_isolated_leader_with_one_follower_answers_nothing() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
+    connect_client(&mut world, 2, &[1, 2])?;
     world.partition_network(&[&[1, 2], &[3, 4, 5]])?;
     complete_change(&mut world, &[3], build_write(DocumentChange::Delete))?;
     assert_eq!(get_leader(&world, 1), Some(1), "node 1 has not noticed yet");
@@ -209,7 +214,8 @@ fn a_replica_from_an_old_disk_image_and_two_lagging_peers_certify_nothing() -> S
     let mut world = start_with_revocation_on_majority()?;
     world.partition_network(&[&[3, 4, 5]])?;
     restart_damaged(&mut world, 3, DiskFault::RollBack)?;
-    let write = world.start_call(2, &[3, 4, 5], build_unrelated_write(), CALL_TIMEOUT);
+    let write = build_expiring_write(DocumentChange::Revoke(build_user(1)));
+    let write = world.start_call(2, &[3, 4, 5], write, CALL_TIMEOUT);
     assert_eq!(run_check(&mut world, &[3, 4, 5])?, CallResult::Unknown);
     assert_eq!(world.wait_for_result(write)?, CallResult::Unknown);
     assert_denied_after_healing(&mut world)

@@ -129,6 +129,7 @@ fn a_nonce_does_not_join_a_round_that_was_signed_before_it_arrived() -> ScriptRe
 #[test]
 fn a_write_that_a_read_has_shown_stays_visible_without_an_acknowledgement() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
+    connect_client(&mut world, WRITER, &[5])?;
     // Node 5 forwards the revocation to the leader, and never learns its outcome.
     world.partition_network(&[&[1, 2, 3]])?;
     set_links(&mut world, &[5], &[1], LinkState::Open)?;

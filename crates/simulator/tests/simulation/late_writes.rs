@@ -8,10 +8,16 @@ use freshledger_simulator::{Call, CallResult, Config, Counter, CrashKind, Fault,
 
 use crate::script::*;
 
+/// Pauses node 5, to which the writer has a connection.
+fn pause_connected_node(world: &mut World) -> ScriptResult {
+    connect_client(world, WRITER, &[5])?;
+    world.inject_fault(Fault::Pause(5))
+}
+
 /// Leaves a grant that has timed out in the paused node 5, and then revokes.
 fn start_with_paused_grant(config: Config) -> ScriptResult<World> {
     let mut world = start_with_grant(config)?;
-    world.inject_fault(Fault::Pause(5))?;
+    pause_connected_node(&mut world)?;
     let grant = world.start_call(WRITER, &[5], build_grant(), Duration::from_millis(50));
     assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
     complete_change(&mut world, &[1], build_revocation())?;
@@ -60,8 +66,11 @@ fn a_late_grant_is_not_applied_on_either_side_of_the_end_of_its_window() -> Scri
 #[test]
 fn a_late_copy_of_an_acknowledged_grant_is_a_duplicate() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
+    world.inject_fault(Fault::Pause(1))?;
+    connect_client(&mut world, WRITER, &[1, 5])?;
+    world.inject_fault(Fault::Resume(1))?;
     world.inject_fault(Fault::Pause(5))?;
-    // Some of these go to node 5 first, and succeed through node 1 on a retry.
+    // The first of these goes to node 5, and succeeds through node 1 on a retry.
     for _ in 0..8 {
         world.complete_call(WRITER, &[1, 5], build_grant())?;
     }
@@ -70,12 +79,12 @@ fn a_late_copy_of_an_acknowledged_grant_is_a_duplicate() -> ScriptResult {
 }
 
 fn build_public_grant() -> Call {
-    build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor))
+    build_expiring_write(DocumentChange::Grant(Principal::Anyone, Role::Editor))
 }
 
 /// Leaves a grant to `anyone` in the paused node 5, and revokes user 0 right after its deadline.
 fn revoke_after_public_grant_expires(world: &mut World) -> ScriptResult {
-    world.inject_fault(Fault::Pause(5))?;
+    pause_connected_node(world)?;
     let grant = world.start_call(WRITER, &[5], build_public_grant(), Duration::from_secs(1));
     assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
     world.run_for(Duration::from_millis(1))?;
@@ -148,7 +157,7 @@ fn a_cell_upgrades_only_after_its_stopped_member_is_replaced() -> ScriptResult {
 #[test]
 fn an_unexpired_grant_follows_the_revocation_of_another_principal() -> ScriptResult {
     let mut world = start_with_grant(Config::default())?;
-    world.inject_fault(Fault::Pause(5))?;
+    pause_connected_node(&mut world)?;
     let grant = world.start_call(WRITER, &[5], build_public_grant(), CALL_TIMEOUT);
     complete_change(&mut world, &[1], build_revocation())?;
     world.inject_fault(Fault::Resume(5))?;

@@ -24,6 +24,10 @@ pub(crate) fn build_write(change: DocumentChange) -> Call {
     Call::Write(vec![build_document_write(0, change)])
 }
 
+pub(crate) fn build_expiring_write(change: DocumentChange) -> Call {
+    Call::ExpiringWrite(vec![build_document_write(0, change)])
+}
+
 pub(crate) fn build_grant() -> Call {
     build_write(DocumentChange::Grant(build_user(0), Role::Editor))
 }
@@ -73,6 +77,16 @@ pub(crate) fn complete_change(
     let result = world.complete_call(WRITER, coordinators, write)?;
     assert_eq!(result, CallResult::Written(vec![Outcome::Changed]));
     Ok(())
+}
+
+/// Gives `client` a connection to one of `coordinators` and a recent head, so that its next write or
+/// check reaches that node at once, even if the node is paused or has no quorum by then.
+pub(crate) fn connect_client(
+    world: &mut World,
+    client: usize,
+    coordinators: &[u32],
+) -> ScriptResult {
+    world.complete_call(client, coordinators, Call::GetHeads).map(drop)
 }
 
 pub(crate) fn start_check(world: &mut World, coordinators: &[u32]) -> CallId {

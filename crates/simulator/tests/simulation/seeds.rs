@@ -19,9 +19,11 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
         AnswerAfterUnacknowledgedWrite,
         AccountDeletionRace,
     ];
-    for counter in
-        [&faults[..], &recoveries, &writes, &scenarios, &[Decision, CrossedReply, Refusal]].concat()
-    {
+    let clients =
+        [Decision, ProvenRead, CrossedReply, Link, Failover, SpareWatch, MemberDownReport];
+    let sessions =
+        [Refusal, PendingNotice, QueuedRequest, DiskAnswer, BlockedSocket, RepeatedCertification];
+    for counter in [&faults[..], &recoveries, &writes, &scenarios, &clients, &sessions].concat() {
         assert!(total.get_count(counter) >= 50, "too few of {counter:?}:\n{total}");
     }
 }
