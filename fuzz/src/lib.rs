@@ -62,7 +62,7 @@ pub fn build_startup(node: u8) -> Startup {
         peer_address: format!("node{member}:2"),
     });
     let cell = Cell {
-        epoch: 1,
+        epoch: freshledger_protocol::limits::FIRST_EPOCH,
         shards: shard.into(),
         members: members.collect(),
         replacements: Vec::new(),

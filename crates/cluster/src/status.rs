@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Manifest, Member, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
+    Cell, Epoch, Manifest, Member, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
 };
 use serde::Serialize;
 
@@ -99,7 +99,7 @@ pub struct CellReport {
     /// The cell's index.
     pub cell: usize,
     /// Its epoch in the directory's manifest.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The lowest number of active replicas that any of its shards has.
     pub active_replica_count: usize,
     /// Whether every shard has a majority of replicas that sign.

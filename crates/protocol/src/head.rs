@@ -5,7 +5,7 @@ use freshledger_proof::Hash;
 use freshledger_proof::log::{self, MemoryTree};
 use serde::{Deserialize, Serialize};
 
-use crate::{ShardId, encode};
+use crate::{Epoch, ShardId, encode};
 
 /// A commitment to a shard's whole history and current state.
 #[derive(
@@ -24,7 +24,7 @@ pub struct Head {
     /// The shard.
     pub shard: ShardId,
     /// The epoch whose members may certify this head.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The number of leaves in the log tree.
     pub size: u64,
     /// Root of the log tree.

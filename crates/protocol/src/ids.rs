@@ -34,6 +34,18 @@ define_numeric_id! {
     /// A credential, as recorded in the leaves that it wrote.
     CredentialId(u32)
 }
+define_numeric_id! {
+    /// One membership of a cell, numbered from 1. Each replacement of a member begins the next.
+    Epoch(u64)
+}
+
+impl Epoch {
+    /// Returns the epoch that follows this one.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
 
 impl ShardId {
     /// Returns the shard's number as a slice index.

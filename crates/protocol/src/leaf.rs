@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use crate::{
-    ClusterId, CredentialId, FormatVersion, NodeId, ShardId, Signable, Signature, SignedManifest,
-    Write,
+    ClusterId, CredentialId, Epoch, FormatVersion, NodeId, ShardId, Signable, Signature,
+    SignedManifest, Write,
 };
 
 /// An input of a shard's state machine. It adds at most one leaf.
@@ -16,7 +16,7 @@ pub enum Command {
     /// Starts the shard's next epoch, which the manifest's cell must have reached.
     Epoch(SignedManifest),
     /// Activates an epoch, given a quorum of old members' signatures of its [`EpochStatement`].
-    Activation(u64, Vec<(NodeId, Signature)>),
+    Activation(Epoch, Vec<(NodeId, Signature)>),
     /// Applies the rest of its Raft entry under at least this version. It adds no leaf, and has a
     /// lasting effect only through the `format_version` of the entry's leaves.
     Upgrade(FormatVersion),
@@ -60,7 +60,7 @@ pub enum LeafContent {
     /// See [`Command::Epoch`].
     Epoch(SignedManifest),
     /// See [`Command::Activation`].
-    Activation(u64, Vec<(NodeId, Signature)>),
+    Activation(Epoch, Vec<(NodeId, Signature)>),
 }
 
 /// The result of a write that reached the log.
@@ -112,7 +112,7 @@ pub struct EpochStatement {
     /// The shard whose replica applied the leaf.
     pub shard: ShardId,
     /// The new epoch.
-    pub epoch: u64,
+    pub epoch: Epoch,
 }
 
 impl Signable for EpochStatement {

@@ -36,7 +36,7 @@ pub use format_version::FormatVersion;
 pub use freshledger_proof::Hash;
 pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
 pub use identifier::Identifier;
-pub use ids::{ClusterId, CredentialId, NodeId, Nonce, RequestId, ShardId, ShardMask};
+pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
 pub use leaf::{Command, EpochStatement, Leaf, LeafContent, Outcome, Rejection};
 pub use link::LinkHash;
 pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};

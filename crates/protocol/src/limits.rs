@@ -1,5 +1,7 @@
 //! Fixed sizes of the protocol, and the limits on one request.
 
+use crate::Epoch;
+
 use std::time::Duration;
 
 /// Replicas of a shard, which is also the number of nodes in a cell.
@@ -9,7 +11,7 @@ pub const QUORUM: usize = 3;
 /// Shards in a cluster: one bit each in a [`ShardMask`](crate::ShardMask).
 pub const SHARD_COUNT_MAX: u8 = 64;
 /// Epoch of every cell when a cluster is created.
-pub const FIRST_EPOCH: u64 = 1;
+pub const FIRST_EPOCH: Epoch = Epoch(1);
 /// Default duplicate window in leaves: 13 seconds on a shard that takes 10,000 writes/s.
 pub const WINDOW_DEFAULT: u64 = 131_072;
 /// Largest duplicate window in leaves. It takes at least 900 MB for each shard.

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX, WINDOW_MAX};
 use crate::{
-    ClusterId, InputError, NodeId, PublicKey, Replacement, ShardId, ShardMask, Signable, Signed,
+    ClusterId, Epoch, InputError, NodeId, PublicKey, Replacement, ShardId, ShardMask, Signable,
+    Signed,
 };
 
 /// A node, as a member of a cell.
@@ -28,7 +29,7 @@ pub struct Member {
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Cell {
     /// Rises by one with each change of `members`.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The cell's shards.
     pub shards: ShardMask,
     /// The members in this epoch.

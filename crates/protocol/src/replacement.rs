@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::FIRST_EPOCH;
-use crate::{Cell, InputError, Manifest, Member, NodeId};
+use crate::{Cell, Epoch, InputError, Manifest, Member, NodeId};
 
 /// The difference between two consecutive epochs.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -16,8 +16,8 @@ pub struct Replacement {
 
 impl Cell {
     /// Returns the members in `epoch`, or `None` if the cell has not had that epoch.
-    pub fn list_epoch_members(&self, epoch: u64) -> Option<Vec<&Member>> {
-        let first_undone = usize::try_from(epoch.checked_sub(FIRST_EPOCH)?).ok()?;
+    pub fn list_epoch_members(&self, epoch: Epoch) -> Option<Vec<&Member>> {
+        let first_undone = usize::try_from(epoch.0.checked_sub(FIRST_EPOCH.0)?).ok()?;
         let mut members: Vec<&Member> = self.members.iter().collect();
         for Replacement { retired, successor } in
             self.replacements.get(first_undone..)?.iter().rev()
@@ -28,9 +28,9 @@ impl Cell {
     }
 
     /// Iterates over the nodes that are members in `epoch` or in any later one.
-    pub fn list_members_since(&self, epoch: u64) -> impl Iterator<Item = &Member> {
+    pub fn list_members_since(&self, epoch: Epoch) -> impl Iterator<Item = &Member> {
         let replacements =
-            self.replacements.iter().skip(epoch.saturating_sub(FIRST_EPOCH) as usize);
+            self.replacements.iter().skip(epoch.0.saturating_sub(FIRST_EPOCH.0) as usize);
         self.members.iter().chain(replacements.map(|replacement| &replacement.retired))
     }
 
@@ -62,7 +62,7 @@ impl Manifest {
             retired: std::mem::replace(slot, successor),
             successor: successor_id,
         });
-        cell.epoch += 1;
+        cell.epoch = cell.epoch.next();
         manifest.version += 1;
         manifest.validate()?;
         Ok(manifest)
@@ -76,7 +76,7 @@ impl Manifest {
     /// Checks that each history leads back to the first epoch, and reuses no id or key.
     pub(crate) fn validate_replacements(&self) -> Result<(), InputError> {
         for (cell_index, cell) in self.cells.iter().enumerate() {
-            if cell.epoch != FIRST_EPOCH + cell.replacements.len() as u64
+            if cell.epoch.0 != FIRST_EPOCH.0 + cell.replacements.len() as u64
                 || cell.list_epoch_members(FIRST_EPOCH).is_none()
             {
                 let reason =

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
-use crate::{NodeId, ShardId};
+use crate::{Epoch, NodeId, ShardId};
 
 /// How far a replica has come since its process started, in order.
 #[derive(
@@ -36,7 +36,7 @@ pub struct ReplicaStatus {
     /// The Raft term.
     pub term: u64,
     /// The epoch of the newest applied head.
-    pub epoch: u64,
+    pub epoch: Epoch,
     /// The commit position: the size of the newest applied head.
     pub size: u64,
     /// Raft entries that are known to be committed and not yet applied.

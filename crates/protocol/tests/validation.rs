@@ -20,7 +20,7 @@ fn build_manifest() -> Manifest {
         peer_address: format!("peer:{id}"),
     };
     let cells = [(0b011, 1..=5), (0b100, 6..=10)].map(|(mask, ids)| Cell {
-        epoch: 1,
+        epoch: Epoch(1),
         shards: ShardMask(mask),
         members: ids.map(build_member).collect(),
         replacements: Vec::new(),

@@ -7,7 +7,7 @@ use freshledger_protocol::wire::*;
 use freshledger_protocol::*;
 
 const HEAD: Head =
-    Head { shard: ShardId(1), epoch: 2, size: 3, log_root: [4; 32], state_root: [5; 32] };
+    Head { shard: ShardId(1), epoch: Epoch(2), size: 3, log_root: [4; 32], state_root: [5; 32] };
 
 #[track_caller]
 fn assert_hex(actual: impl AsRef<[u8]>, expected: &str) {
@@ -141,7 +141,8 @@ fn manifest_and_membership_leaves_match_their_vectors() {
         peer_address: "h:2".into(),
     };
     let replacements = vec![Replacement { retired: member.clone(), successor: NodeId(10) }];
-    let cells = vec![Cell { epoch: 5, shards: ShardMask(7), members: vec![member], replacements }];
+    let cells =
+        vec![Cell { epoch: Epoch(5), shards: ShardMask(7), members: vec![member], replacements }];
     let cluster_id = ClusterId([1; 32]);
     let manifest = Manifest { cluster_id, version: 2, shard_count: 3, window: 4, cells };
     assert_hex(
@@ -154,12 +155,12 @@ fn manifest_and_membership_leaves_match_their_vectors() {
          4bcd9f09fbf7c7ad3dc1640baf5641519e754f4bf5a6a8044526ba12f824a2e4d33d200b",
     );
     assert_hex(
-        encode(&LeafContent::Activation(2, vec![(NodeId(8), Signature([6; 64]))])),
+        encode(&LeafContent::Activation(Epoch(2), vec![(NodeId(8), Signature([6; 64]))])),
         "0202000000000000000100000008000000060606060606060606060606060606060606060606060606060606\
          06060606060606060606060606060606060606060606060606060606060606060606060606",
     );
     assert_hex(
-        EpochStatement { cluster_id, shard: ShardId(2), epoch: 3 }.to_message(),
+        EpochStatement { cluster_id, shard: ShardId(2), epoch: Epoch(3) }.to_message(),
         "66726573686c65646765722f76312f65706f6368000101010101010101010101010101010101010101010101\
          010101010101010101020300000000000000",
     );

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{
-    Cell, Head, Manifest, Member, NodeId, ShardId, ShardMask, Signed, SigningKey,
+    Cell, Epoch, Head, Manifest, Member, NodeId, ShardId, ShardMask, Signed, SigningKey,
 };
 use freshledger_replica::consensus::{Consensus, Startup, Tuning, WalReplay, format_record};
 use freshledger_replica::{Output, RaftPosition, ShardVersion, Time};
@@ -34,7 +34,7 @@ fn derive_key(node: u8) -> SigningKey {
 }
 
 fn build_version(shard: ShardId, position: RaftPosition) -> ShardVersion {
-    let head = Head { shard, epoch: 1, size: 0, log_root: [0; 32], state_root: [0; 32] };
+    let head = Head { shard, epoch: Epoch(1), size: 0, log_root: [0; 32], state_root: [0; 32] };
     ShardVersion { position, head, state: StateTree::new(), is_activated: true }
 }
 
@@ -55,7 +55,7 @@ fn start_node(node: u8) -> Consensus {
         peer_address: format!("node{member}:2"),
     });
     let cells = vec![Cell {
-        epoch: 1,
+        epoch: Epoch(1),
         shards: SHARDS,
         members: members.collect(),
         replacements: Vec::new(),

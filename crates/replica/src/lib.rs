@@ -18,5 +18,5 @@ pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
 pub use node::{Node, NodeMetrics};
 pub use output::{CertifiedRound, CertifiedShards, Output};
 pub use version::{
-    AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion, WriteResult,
+    AppliedEntry, CommittedEntry, EntryData, RaftIndex, RaftPosition, ShardVersion, WriteResult,
 };

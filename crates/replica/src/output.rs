@@ -6,7 +6,7 @@ use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Certificate, NodeId, ShardId, ShardMask, SignedManifest};
 
-use crate::{CommittedEntry, Mark, RequestHandle, ShardVersion};
+use crate::{CommittedEntry, Mark, RaftIndex, RequestHandle, ShardVersion};
 
 /// An effect of the node's inputs.
 #[derive(Debug)]
@@ -46,7 +46,7 @@ pub enum Output {
         /// The peer to ask first.
         from: NodeId,
         /// The lowest Raft index at which a snapshot is of use.
-        index_min: u64,
+        index_min: RaftIndex,
     },
     /// Serve this manifest to clients, and replace the manifest file. The WAL holds it too, so
     /// nothing waits for the file.

@@ -1,11 +1,44 @@
 //! What passes between Raft and a shard's state machine.
 
+use std::fmt;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{Head, RequestId};
+
+/// The index of a Raft entry. An entry yields any number of leaves, so this is never a log size.
+///
+/// The consensus module unwraps it for raft-rs, whose indexes are plain integers.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct RaftIndex(pub u64);
+
+impl RaftIndex {
+    /// Returns the index of the following entry.
+    #[must_use]
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+}
+
+impl fmt::Display for RaftIndex {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
 
 /// The position of a Raft entry. The order is Raft's "at least as up to date".
 #[derive(
@@ -25,7 +58,7 @@ pub struct RaftPosition {
     /// The entry's term.
     pub term: u64,
     /// The entry's index.
-    pub index: u64,
+    pub index: RaftIndex,
 }
 
 /// The data of a Raft entry that is not empty.

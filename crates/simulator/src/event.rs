@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardId, SignedManifest};
-use freshledger_replica::{RequestHandle, ShardVersion};
+use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
 
@@ -40,7 +40,7 @@ pub(crate) enum HostEvent {
         process_id: u64,
         shard: ShardId,
         from: NodeId,
-        index_min: u64,
+        index_min: RaftIndex,
     },
     /// Background work of the process `process_id`. It ends with that process.
     Task {
@@ -53,7 +53,7 @@ pub(crate) enum HostEvent {
 pub(crate) enum Task {
     Wake,
     FinishSync { record_count: usize },
-    Apply { shard: ShardId, index_max: u64 },
+    Apply { shard: ShardId, index_max: RaftIndex },
     FinishCheckpoint(Checkpoint),
     FinishSnapshot(ShardId, Option<Checkpoint>),
     Connection(ConnectionId, Box<ConnectionTask>),

@@ -1,6 +1,6 @@
 //! The operator's side of a membership change.
 
-use freshledger_protocol::{Member, NodeId, ReplicaState, Signed};
+use freshledger_protocol::{Epoch, Member, NodeId, ReplicaState, Signed};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
@@ -13,7 +13,7 @@ use crate::{Counter, Fault, Violation, World};
 /// Runs from this seed on also replace members.
 pub const FIRST_MEMBERSHIP_SEED: u64 = 1 << 32;
 /// Enough for a run to replace every founding member.
-const EPOCH_MAX: u64 = 6;
+const EPOCH_MAX: Epoch = Epoch(6);
 
 impl World {
     /// Returns the ids of the members in the operator's newest manifest.

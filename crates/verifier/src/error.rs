@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshledger_proof::{log, state};
 use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
-use freshledger_protocol::{DecodeError, ManifestError, NodeId, ShardId};
+use freshledger_protocol::{DecodeError, Epoch, ManifestError, NodeId, ShardId};
 
 use crate::ForkEvidence;
 
@@ -21,9 +21,9 @@ pub enum VerifyError {
         /// The shard.
         shard: ShardId,
         /// The epoch in the request's manifest.
-        expected: u64,
+        expected: Epoch,
         /// The unverified epoch in the response.
-        actual: u64,
+        actual: Epoch,
     },
     /// Quorums signed two heads that break the ledger's promises.
     #[error(transparent)]

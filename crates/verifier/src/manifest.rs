@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use freshledger_protocol::{
-    Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey, ShardId, SignedManifest,
+    Epoch, Manifest, ManifestError, ObjectKey, ObjectKind, PublicKey, ShardId, SignedManifest,
 };
 
 /// A valid manifest that the root key signed. Clones share it.
@@ -35,7 +35,7 @@ impl TrustedManifest {
         &self.0.signed
     }
 
-    pub(crate) fn get_epoch(&self, shard: ShardId) -> Option<u64> {
+    pub(crate) fn get_epoch(&self, shard: ShardId) -> Option<Epoch> {
         Some(self.cells[self.find_shard_cell(shard)?].epoch)
     }
 

@@ -29,7 +29,13 @@ pub const RESTORE: Workload =
     Workload { name: "restore", shard_count: 22, checks_per_shard: 4, consistency_hash_count: 13 };
 
 pub fn build_head(shard: u8) -> Head {
-    Head { shard: ShardId(shard), epoch: 1, size: LOG_SIZE, log_root: [1; 32], state_root: [2; 32] }
+    Head {
+        shard: ShardId(shard),
+        epoch: freshledger_protocol::Epoch(1),
+        size: LOG_SIZE,
+        log_root: [1; 32],
+        state_root: [2; 32],
+    }
 }
 
 impl Workload {

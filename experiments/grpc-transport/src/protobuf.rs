@@ -15,7 +15,9 @@ fn parse_hashes(bytes: Vec<u8>) -> Result<Vec<Hash>> {
     Ok(hashes.to_vec())
 }
 
-pub fn convert_request(wire::RequestFrame { id, request, schedule: None }: wire::RequestFrame) -> CertifiedRequest {
+pub fn convert_request(
+    wire::RequestFrame { id, request, schedule: None }: wire::RequestFrame,
+) -> CertifiedRequest {
     let wire::Request::Certified(request) = request else { unreachable!("no workload sends it") };
     let convert_read = |read: &protocol::Read| Read {
         object: encode(read.object()),
@@ -58,14 +60,18 @@ pub fn parse_request(request: CertifiedRequest) -> Result<wire::RequestFrame> {
         is_bulk: request.is_bulk,
         shards: request.shards.into_iter().map(parse_shard).collect::<Result<_>>()?,
     };
-    Ok(wire::RequestFrame { id: request.id, request: wire::Request::Certified(certified), schedule: None })
+    Ok(wire::RequestFrame {
+        id: request.id,
+        request: wire::Request::Certified(certified),
+        schedule: None,
+    })
 }
 
 pub fn convert_head(head: protocol::Head) -> Head {
     let protocol::Head { shard, epoch, size, log_root, state_root } = head;
     Head {
         shard: shard.0.into(),
-        epoch,
+        epoch: epoch.0,
         size,
         log_root: log_root.into(),
         state_root: state_root.into(),
@@ -76,7 +82,13 @@ pub fn parse_head(
     Head { shard, epoch, size, log_root, state_root }: Head,
 ) -> Result<protocol::Head> {
     let (log_root, state_root) = (parse_array(log_root)?, parse_array(state_root)?);
-    Ok(protocol::Head { shard: ShardId(shard.try_into()?), epoch, size, log_root, state_root })
+    Ok(protocol::Head {
+        shard: ShardId(shard.try_into()?),
+        epoch: protocol::Epoch(epoch),
+        size,
+        log_root,
+        state_root,
+    })
 }
 
 pub fn convert_response(frame: wire::ResponseFrame) -> CertifiedResponse {
@@ -142,5 +154,9 @@ pub fn parse_response(response: CertifiedResponse) -> Result<wire::ResponseFrame
         heads_proof: parse_hashes(response.heads_proof)?,
         answers: response.answers.into_iter().map(parse_answer).collect::<Result<_>>()?,
     };
-    Ok(wire::ResponseFrame { id: response.id, response: wire::Response::Certified(certified), credit: None })
+    Ok(wire::ResponseFrame {
+        id: response.id,
+        response: wire::Response::Certified(certified),
+        credit: None,
+    })
 }

@@ -14,8 +14,8 @@ use freshledger_protocol::wire::{
     Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
 use freshledger_protocol::{
-    Cell, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId, ShardMask,
-    Signed, decode, encode,
+    Cell, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId, ShardId,
+    ShardMask, Signed, decode, encode,
 };
 
 use crate::ledger::{Ledger, derive_node_key};
@@ -36,7 +36,7 @@ static CLIENT_PARTS: LazyLock<ClientParts> = LazyLock::new(|| {
         peer_address: format!("peer-address-{id}"),
     };
     let cells = [(0b011, 1..=5), (0b100, 6..=10)].map(|(shards, ids)| Cell {
-        epoch: 1,
+        epoch: Epoch(1),
         shards: ShardMask(shards),
         members: ids.map(NodeId).map(build_member).collect(),
         replacements: Vec::new(),

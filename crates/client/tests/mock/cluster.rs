@@ -12,8 +12,8 @@ use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
 use freshledger_protocol::{
-    Cell, Credential, CredentialId, CredentialRole, Manifest, Member, NodeId, ShardId, ShardMask,
-    Signed, SignedCredential, SignedManifest, Write,
+    Cell, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId, ShardId,
+    ShardMask, Signed, SignedCredential, SignedManifest, Write,
 };
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, FrameReader, FrameWriter, NodeTls, PrivateKey, TextFile,
@@ -95,7 +95,7 @@ impl Cluster {
         let root_key = PrivateKey::generate();
         let (members, listeners) = bind_members().await;
         let cell = Cell {
-            epoch: 1,
+            epoch: Epoch(1),
             shards: (0..shard_count).map(ShardId).collect(),
             members,
             replacements: Vec::new(),

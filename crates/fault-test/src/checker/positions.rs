@@ -24,7 +24,7 @@ pub(super) struct Positions {
 }
 
 /// The members of an epoch, and the log sizes for which three of them are a majority.
-struct Epoch {
+struct EpochSpan {
     members: Vec<NodeId>,
     /// The size after the activation leaf. Until then the previous members may still certify.
     size_min: u64,
@@ -114,7 +114,7 @@ impl Positions {
     }
 }
 
-impl Epoch {
+impl EpochSpan {
     /// Returns the largest size of this epoch that three members have reported.
     fn find_majority_size(&self, observations: &BTreeMap<NodeId, Vec<Observation>>) -> Option<u64> {
         let find_size = |node| Some(observations.get(node)?.last()?.size);
@@ -125,9 +125,12 @@ impl Epoch {
     }
 }
 
-fn list_epochs(initial_members: &[NodeId], membership_leaves: &[(u64, LeafContent)]) -> Vec<Epoch> {
+fn list_epochs(
+    initial_members: &[NodeId],
+    membership_leaves: &[(u64, LeafContent)],
+) -> Vec<EpochSpan> {
     let mut epochs =
-        vec![Epoch { members: initial_members.to_vec(), size_min: 0, size_max: u64::MAX }];
+        vec![EpochSpan { members: initial_members.to_vec(), size_min: 0, size_max: u64::MAX }];
     for (index, content) in membership_leaves {
         let current = epochs.last_mut().expect("the first epoch exists");
         if let LeafContent::Epoch(manifest) = content {
@@ -135,7 +138,7 @@ fn list_epochs(initial_members: &[NodeId], membership_leaves: &[(u64, LeafConten
             let (manifest, _): (Manifest, Signature) =
                 decode(&encode(manifest)).expect("a signed value is the value and its signature");
             let members = manifest.members().map(|member| member.id).collect();
-            epochs.push(Epoch { members, size_min: u64::MAX, size_max: u64::MAX });
+            epochs.push(EpochSpan { members, size_min: u64::MAX, size_max: u64::MAX });
         } else {
             current.size_min = index + 1;
         }

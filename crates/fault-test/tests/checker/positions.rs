@@ -5,7 +5,7 @@ use freshledger_fault_test::checker::Property::{Linearizability, P4, R1, R2, R3,
 use freshledger_fault_test::history::{Call, Failure, ReadValue, Reply};
 use freshledger_fault_test::model::WriteCall;
 use freshledger_protocol::{
-    LeafContent, Manifest, NodeId, ObjectStatus, Outcome, Signed, SigningKey,
+    Epoch, LeafContent, Manifest, NodeId, ObjectStatus, Outcome, Signed, SigningKey,
 };
 
 use crate::script::{DOCUMENT, Script};
@@ -109,7 +109,8 @@ fn restart_with_an_old_disk_is_no_violation_and_lowers_no_position() {
 
 #[test]
 fn majority_consists_of_the_members_of_one_epoch() {
-    let activated = build_replaced().append_content(None, LeafContent::Activation(2, Vec::new()));
+    let activated =
+        build_replaced().append_content(None, LeafContent::Activation(Epoch(2), Vec::new()));
     let revoked = add_unacknowledged_revocation(activated);
     for (nodes, expected) in [([1, 2, 6], &[R1][..]), ([1, 2, 5], &[]), ([1, 5, 6], &[])] {
         add_stale_read(revoked.clone().add_samples(&nodes, DOCUMENT, 4), 3)

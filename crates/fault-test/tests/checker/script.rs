@@ -8,8 +8,8 @@ use freshledger_fault_test::history::{
 use freshledger_fault_test::model::{Change, Kind, ObjectId, WriteCall};
 use freshledger_fault_test::namespace::Namespace;
 use freshledger_protocol::{
-    CredentialId, FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectStatus, Outcome, Role,
-    ShardId, Version, Write, decode, encode,
+    CredentialId, Epoch, FormatVersion, Head, Leaf, LeafContent, NodeId, ObjectStatus, Outcome,
+    Role, ShardId, Version, Write, decode, encode,
 };
 
 pub(crate) const DOCUMENT: ObjectId = ObjectId { tenant: 0, kind: Kind::Document, index: 0 };
@@ -165,7 +165,7 @@ impl Script {
         let mut tree = MemoryBackedTree::<sha2::Sha256, Vec<u8>>::new();
         self.logs[0].leaves.iter().for_each(|leaf| tree.push(leaf.clone()));
         let log_root = (*tree.root().as_bytes()).into();
-        Head { shard: ShardId(0), epoch: 1, size: tree.len(), log_root, state_root: [0; 32] }
+        Head { shard: ShardId(0), epoch: Epoch(1), size: tree.len(), log_root, state_root: [0; 32] }
     }
 
     pub(crate) fn build_report(&self) -> Report {

@@ -1,7 +1,7 @@
 //! The sequence of voter configurations through which a shard passes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Cell, NodeId};
+use freshledger_protocol::{Cell, Epoch, NodeId};
 
 use crate::ShardVersion;
 
@@ -9,7 +9,7 @@ use crate::ShardVersion;
 /// ends it. The derived order is the order in the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct Configuration {
-    pub(super) epoch: u64,
+    pub(super) epoch: Epoch,
     pub(super) is_activated: bool,
 }
 
@@ -24,16 +24,16 @@ impl Configuration {
     }
 
     /// Returns the oldest epoch whose members vote.
-    pub(super) fn oldest_epoch(self) -> u64 {
-        self.epoch.saturating_sub((!self.is_activated).into())
+    pub(super) fn oldest_epoch(self) -> Epoch {
+        Epoch(self.epoch.0.saturating_sub((!self.is_activated).into()))
     }
 
     pub(super) fn compute_successor(self) -> Self {
-        Self { epoch: self.oldest_epoch() + 1, is_activated: !self.is_activated }
+        Self { epoch: self.oldest_epoch().next(), is_activated: !self.is_activated }
     }
 }
 
 /// Returns the ids of the members in `epoch`, or `None` if `cell` is older than that.
-pub(super) fn list_voters(cell: &Cell, epoch: u64) -> Option<Vec<NodeId>> {
+pub(super) fn list_voters(cell: &Cell, epoch: Epoch) -> Option<Vec<NodeId>> {
     Some(cell.list_epoch_members(epoch)?.iter().map(|member| member.id).collect())
 }

@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use freshledger_protocol::Epoch;
 use raft::eraftpb::{Entry, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::RaftPosition;
+use crate::{RaftIndex, RaftPosition};
 
 /// Memory that an entry takes beyond its data: its slot and the allocation headers.
 const ENTRY_OVERHEAD_BYTES: u64 = 112;
@@ -17,13 +18,13 @@ const ENTRY_OVERHEAD_BYTES: u64 = 112;
 pub(super) struct LogEntry {
     pub(super) term: u64,
     /// For an epoch or activation entry, the epoch that it concerns.
-    pub(super) epoch: Option<u64>,
+    pub(super) epoch: Option<Epoch>,
     pub(super) data: Bytes,
 }
 
 impl LogEntry {
     pub(super) fn from_raft(entry: Entry) -> Self {
-        let epoch = entry.context.first_chunk().copied().map(u64::from_le_bytes);
+        let epoch = entry.context.first_chunk().copied().map(u64::from_le_bytes).map(Epoch);
         Self { term: entry.term, epoch, data: entry.data }
     }
 
@@ -32,7 +33,7 @@ impl LogEntry {
         if let Some(epoch) = self.epoch {
             // raft-rs reads only the type. It parses the data of proposals, which are never stepped.
             entry.entry_type = EntryType::EntryConfChangeV2;
-            entry.context = Bytes::copy_from_slice(&epoch.to_le_bytes());
+            entry.context = Bytes::copy_from_slice(&epoch.0.to_le_bytes());
         }
         entry
     }
@@ -62,12 +63,12 @@ impl MemoryLog {
     pub(super) fn last_position(&self) -> RaftPosition {
         RaftPosition {
             term: self.slots.back().map_or(self.base.term, |slot| slot.entry.term),
-            index: self.base.index + self.slots.len() as u64,
+            index: RaftIndex(self.base.index.0 + self.slots.len() as u64),
         }
     }
 
     pub(super) fn contains(&self, position: RaftPosition) -> bool {
-        self.find_term(position.index) == Some(position.term)
+        self.find_term(position.index.0) == Some(position.term)
     }
 
     /// Returns the entry at `index`, which must be in the log.
@@ -78,7 +79,7 @@ impl MemoryLog {
     /// Returns the memory taken by the entries in `after + 1..=through`.
     pub(super) fn count_bytes(&self, after: u64, through: u64) -> u64 {
         let get_offset = |index: u64| {
-            let slot = self.find_slot(index.min(self.base.index + self.slots.len() as u64));
+            let slot = self.find_slot(index.min(self.base.index.0 + self.slots.len() as u64));
             slot.map_or(self.base_offset, |slot| slot.end_offset)
         };
         get_offset(through).saturating_sub(get_offset(after))
@@ -87,7 +88,7 @@ impl MemoryLog {
     /// Makes `position` the last one. A log that does not contain it restarts there.
     pub(super) fn truncate_after(&mut self, position: RaftPosition) {
         if self.contains(position) {
-            self.slots.truncate((position.index - self.base.index) as usize);
+            self.slots.truncate((position.index.0 - self.base.index.0) as usize);
         } else {
             *self = Self { base: position, ..Self::default() };
         }
@@ -102,9 +103,9 @@ impl MemoryLog {
     /// Drops entries up to `index`, but stops once `byte_count` bytes are freed.
     pub(super) fn compact(&mut self, index: u64, byte_count: u64) {
         let offset_max = self.base_offset.saturating_add(byte_count);
-        while self.base.index < index && self.base_offset < offset_max {
+        while self.base.index < RaftIndex(index) && self.base_offset < offset_max {
             let slot = self.slots.pop_front().expect("index is within the log");
-            self.base = RaftPosition { term: slot.entry.term, index: self.base.index + 1 };
+            self.base = RaftPosition { term: slot.entry.term, index: self.base.index.next() };
             self.base_offset = slot.end_offset;
         }
         if self.slots.capacity() > 4 * self.slots.len().max(1024) {
@@ -113,14 +114,14 @@ impl MemoryLog {
     }
 
     pub(super) fn find_term(&self, index: u64) -> Option<u64> {
-        if index == self.base.index {
+        if index == self.base.index.0 {
             return Some(self.base.term);
         }
         self.find_slot(index).map(|slot| slot.entry.term)
     }
 
     fn find_slot(&self, index: u64) -> Option<&Slot> {
-        self.slots.get(usize::try_from(index.checked_sub(self.base.index + 1)?).ok()?)
+        self.slots.get(usize::try_from(index.checked_sub(self.base.index.0 + 1)?).ok()?)
     }
 }
 
@@ -137,7 +138,7 @@ impl Storage for MemoryLog {
         max_size: impl Into<Option<u64>>,
         _context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
-        if low <= self.base.index {
+        if low <= self.base.index.0 {
             return Err(StorageError::Compacted.into());
         }
         let bytes_max = max_size.into().unwrap_or(u64::MAX);
@@ -152,17 +153,17 @@ impl Storage for MemoryLog {
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + 1)
+        Ok(self.base.index.0 + 1)
     }
 
     fn last_index(&self) -> raft::Result<u64> {
-        Ok(self.base.index + self.slots.len() as u64)
+        Ok(self.base.index.0 + self.slots.len() as u64)
     }
 
     fn snapshot(&self, _request_index: u64, _to: u64) -> raft::Result<Snapshot> {
         let mut snapshot = Snapshot::default();
         snapshot.mut_metadata().term = self.base.term;
-        snapshot.mut_metadata().index = self.base.index;
+        snapshot.mut_metadata().index = self.base.index.0;
         Ok(snapshot)
     }
 }

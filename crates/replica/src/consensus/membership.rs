@@ -122,7 +122,7 @@ impl Consensus {
     }
 
     fn adopt_manifest(&mut self, manifest: SignedManifest, version: u64, cell: Cell) {
-        tracing::info!(version, epoch = cell.epoch, "adopted a newer manifest");
+        tracing::info!(version, epoch = cell.epoch.0, "adopted a newer manifest");
         self.manifest_stamp = ManifestStamp::new(version, &cell);
         self.context.is_retired = cell.find_member(self.context.node).is_none();
         (self.context.manifest, self.context.cell) = (manifest, cell);

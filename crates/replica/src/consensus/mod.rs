@@ -193,7 +193,7 @@ impl Consensus {
 
     /// Notes that a checkpoint of `shard` at `position` is durable.
     pub fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
-        self.replicas.get_mut(shard).handle_checkpoint_saved(position.index);
+        self.replicas.get_mut(shard).handle_checkpoint_saved(position.index.0);
         self.is_base_record_due = true;
     }
 
@@ -227,7 +227,10 @@ impl Consensus {
 
     /// Commits up to `position`, which must be committed, if the replica holds that entry.
     pub fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition) {
-        if self.replicas.find(shard).is_some_and(|replica| position.index > replica.commit_index())
+        if self
+            .replicas
+            .find(shard)
+            .is_some_and(|replica| position.index.0 > replica.commit_index())
         {
             self.replicas.get_mut(shard).handle_commit_hint(position);
         }

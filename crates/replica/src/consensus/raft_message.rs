@@ -7,7 +7,7 @@ use raft::CAMPAIGN_TRANSFER;
 use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::log::LogEntry;
-use crate::RaftPosition;
+use crate::{RaftIndex, RaftPosition};
 
 /// Terms and indexes from peers stay below this, so that raft-rs's arithmetic cannot overflow.
 pub(super) const COUNTER_MAX: u64 = 1 << 62;
@@ -73,8 +73,8 @@ impl RaftMessage {
     /// Converts a message that raft-rs emitted.
     pub(super) fn from_raft(mut message: Message, replicated_index: u64) -> Self {
         let Message { index, commit, reject, msg_type, term, .. } = message;
-        let position = RaftPosition { term: message.log_term, index };
-        let committed = RaftPosition { term: message.commit_term, index: commit };
+        let position = RaftPosition { term: message.log_term, index: RaftIndex(index) };
+        let committed = RaftPosition { term: message.commit_term, index: RaftIndex(commit) };
         let context = ReadContext::try_from(&message.context[..]).ok();
         let get_entry_context = |message: &Message| {
             ReadContext::try_from(&message.entries[0].data[..]).expect("a context has 16 bytes")
@@ -85,7 +85,7 @@ impl RaftMessage {
                 RaftBody::Append { previous: position, commit, entries }
             }
             MessageType::MsgAppendResponse if reject => {
-                let hint = RaftPosition { index: message.reject_hint, ..position };
+                let hint = RaftPosition { index: RaftIndex(message.reject_hint), ..position };
                 RaftBody::AppendRejected { index, hint }
             }
             MessageType::MsgAppendResponse => RaftBody::AppendAccepted { index },
@@ -103,7 +103,8 @@ impl RaftMessage {
             }
             MessageType::MsgSnapshot => {
                 let metadata = message.get_snapshot().get_metadata();
-                let position = RaftPosition { term: metadata.term, index: metadata.index };
+                let position =
+                    RaftPosition { term: metadata.term, index: RaftIndex(metadata.index) };
                 RaftBody::Snapshot { position }
             }
             MessageType::MsgTimeoutNow => RaftBody::TimeoutNow,
@@ -125,9 +126,9 @@ impl RaftMessage {
         let to_entries = |context| vec![Entry { data: to_bytes(context), ..Entry::default() }];
         message.msg_type = match self.body {
             RaftBody::Append { previous, commit, entries } => {
-                (message.log_term, message.index) = (previous.term, previous.index);
+                (message.log_term, message.index) = (previous.term, previous.index.0);
                 message.commit = commit;
-                let entries = entries.into_iter().zip(previous.index + 1..);
+                let entries = entries.into_iter().zip(previous.index.0 + 1..);
                 message.entries = entries.map(|(entry, index)| entry.into_raft(index)).collect();
                 MessageType::MsgAppend
             }
@@ -137,7 +138,7 @@ impl RaftMessage {
             }
             RaftBody::AppendRejected { index, hint } => {
                 (message.index, message.reject) = (index, true);
-                (message.log_term, message.reject_hint) = (hint.term, hint.index);
+                (message.log_term, message.reject_hint) = (hint.term, hint.index.0);
                 MessageType::MsgAppendResponse
             }
             RaftBody::Heartbeat { commit, context, .. } => {
@@ -150,8 +151,8 @@ impl RaftMessage {
                 MessageType::MsgHeartbeatResponse
             }
             RaftBody::VoteRequest { is_pre_vote, is_transfer, last, committed } => {
-                (message.log_term, message.index) = (last.term, last.index);
-                (message.commit_term, message.commit) = (committed.term, committed.index);
+                (message.log_term, message.index) = (last.term, last.index.0);
+                (message.commit_term, message.commit) = (committed.term, committed.index.0);
                 if is_transfer {
                     message.context = Bytes::from_static(CAMPAIGN_TRANSFER);
                 }
@@ -159,7 +160,7 @@ impl RaftMessage {
             }
             RaftBody::VoteResponse { is_pre_vote, is_granted, committed } => {
                 message.reject = !is_granted;
-                (message.commit_term, message.commit) = (committed.term, committed.index);
+                (message.commit_term, message.commit) = (committed.term, committed.index.0);
                 raft::vote_resp_msg_type(get_vote_type(is_pre_vote))
             }
             RaftBody::Snapshot { .. } => panic!("the replica handles snapshot messages itself"),
@@ -179,9 +180,9 @@ impl RaftMessage {
     /// Returns whether a correct node can have sent the message.
     pub(super) fn is_valid(&self) -> bool {
         let is_position = |position: &RaftPosition| {
-            (position.term == 0) == (position.index == 0)
+            (position.term == 0) == (position.index == RaftIndex(0))
                 && position.term <= self.term
-                && position.index < COUNTER_MAX
+                && position.index < RaftIndex(COUNTER_MAX)
         };
         let is_body_valid = match &self.body {
             // raft-rs exempts term 0 from its term checks, and uses it for this request only.
@@ -190,7 +191,7 @@ impl RaftMessage {
                 let terms = entries.iter().map(|entry| entry.term).chain([self.term]);
                 is_position(previous) && [previous.term.max(1)].into_iter().chain(terms).is_sorted()
             }
-            RaftBody::AppendRejected { hint, .. } => hint.index < COUNTER_MAX,
+            RaftBody::AppendRejected { hint, .. } => hint.index < RaftIndex(COUNTER_MAX),
             RaftBody::VoteRequest { last: position, .. } | RaftBody::Snapshot { position } => {
                 is_position(position)
             }

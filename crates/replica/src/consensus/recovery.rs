@@ -10,11 +10,11 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{Cell, NodeId, ShardId};
+use freshledger_protocol::{Cell, Epoch, NodeId, ShardId};
 
 use super::configuration::{Configuration, list_voters};
 use super::raft_message::COUNTER_MAX;
-use crate::{BrokenVariant, RaftPosition};
+use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
 pub(super) type RecoveryNonce = [u8; 16];
 
@@ -30,7 +30,7 @@ pub(super) struct ReplicaReport {
     /// The newest applied configuration.
     pub(super) configuration: Configuration,
     /// The newest epoch that is applied or in the log.
-    pub(super) logged_epoch: u64,
+    pub(super) logged_epoch: Epoch,
 }
 
 impl ReplicaReport {
@@ -106,8 +106,10 @@ impl RecoveryRound {
         let reports = self.reports.range((shard, NodeId(0))..=(shard, NodeId(u32::MAX)));
         let reports = reports.map(|(_, report)| report);
         let applied = reports.clone().map(|report| report.configuration).max()?;
-        let logged_epoch = reports.map(|report| report.logged_epoch).fold(applied.epoch, u64::max);
-        (applied.oldest_epoch()..=logged_epoch).map(|epoch| list_voters(cell, epoch)).collect()
+        let logged_epoch =
+            reports.map(|report| report.logged_epoch).fold(applied.epoch, Epoch::max);
+        let epochs = (applied.oldest_epoch().0..=logged_epoch.0).map(Epoch);
+        epochs.map(|epoch| list_voters(cell, epoch)).collect()
     }
 
     fn has_quorum(
@@ -131,7 +133,7 @@ impl RecoveryRound {
         // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
         let has_ledger = self
             .list_reports(shard, voters)
-            .any(|(_, report)| !report.is_damaged || report.last.index > 0);
+            .any(|(_, report)| !report.is_damaged || report.last.index > RaftIndex(0));
         let is_case_d =
             is_vouched && (report_count - damaged_count >= QUORUM || is_complete && has_ledger);
         is_case_b || is_case_c || is_case_d

@@ -15,7 +15,7 @@ use super::incarnation::IncarnationVector;
 use super::log::{LogEntry, MemoryLog};
 use super::raft_message::COUNTER_MAX;
 use super::wal_tracker::EntryLocations;
-use crate::{BrokenVariant, RaftPosition};
+use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
 /// Durable state that belongs to no single shard.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -125,7 +125,7 @@ impl WalReplay {
         }
         let (version, record): (FormatVersion, WalRecord) =
             decode(record).map_err(|error| WalError::Malformed(sequence, error))?;
-        if record.updates.iter().any(|update| update.previous.index >= COUNTER_MAX) {
+        if record.updates.iter().any(|update| update.previous.index >= RaftIndex(COUNTER_MAX)) {
             return Err(WalError::InvalidIndex(sequence));
         }
         self.format_version = self.format_version.max(version);

@@ -90,9 +90,9 @@ pub(super) struct EntryLocations {
 
 impl EntryLocations {
     pub(super) fn record_update(&mut self, sequence: u64, update: &ShardUpdate) {
-        let first_index = update.previous.index + 1;
+        let first_index = update.previous.index.0 + 1;
         while self.spans.pop_back_if(|span| span.first_index >= first_index).is_some() {}
-        self.last_index = update.previous.index + update.entries.len() as u64;
+        self.last_index = update.previous.index.0 + update.entries.len() as u64;
         // Spans widen as they accumulate, so n records take O(sqrt n) memory.
         let width = self.spans.len() as u64;
         let is_covered = |span: &Span| sequence < span.first_sequence.saturating_add(width);

@@ -6,8 +6,8 @@ use freshledger_merkle::state::{Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    EntryPosition, EpochStatement, Head, LeafContent, NodeId, ObjectKey, PublicKey, Signature,
-    SignedManifest, decode, encode,
+    EntryPosition, Epoch, EpochStatement, Head, LeafContent, NodeId, ObjectKey, PublicKey,
+    Signature, SignedManifest, decode, encode,
 };
 
 use super::{Batch, StateMachine};
@@ -45,7 +45,7 @@ impl StateMachine {
         let outgoing: OutgoingMembers =
             members.iter().map(|member| (member.id, member.public_key)).collect();
         batch.editor.insert(get_record_key(), &encode(&outgoing))?;
-        (batch.epoch, batch.is_activated) = (batch.epoch + 1, false);
+        (batch.epoch, batch.is_activated) = (batch.epoch.next(), false);
         Ok(Some(LeafContent::Epoch(signed)))
     }
 
@@ -53,7 +53,7 @@ impl StateMachine {
     pub(super) fn execute_activation(
         &self,
         batch: &mut Batch,
-        epoch: u64,
+        epoch: Epoch,
         signatures: Vec<(NodeId, Signature)>,
     ) -> Result<Option<LeafContent>, PageError> {
         let Some(record) = batch.editor.get(&get_record_key())? else { return Ok(None) };

@@ -19,7 +19,7 @@ use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};
 use freshledger_merkle::state::{Editor, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
-use freshledger_protocol::{Command, FormatVersion, Head, Leaf, PublicKey, ShardId, decode};
+use freshledger_protocol::{Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId, decode};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
 pub use restore::RestoreError;
@@ -55,7 +55,7 @@ pub struct StateMachine {
 /// The changes since the last version. The state tree is hashed once, when the batch ends.
 struct Batch {
     editor: Editor,
-    epoch: u64,
+    epoch: Epoch,
     is_activated: bool,
     /// The version of the next leaf.
     format_version: FormatVersion,

@@ -7,7 +7,9 @@ use freshledger_protocol::Rejection::{
 };
 use freshledger_protocol::Role::{Editor, Viewer};
 use freshledger_protocol::limits::{DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX, WRITE_CHANGES_MAX};
-use freshledger_protocol::{Command, GroupChange, Principal, ShardId, Write, WriteBody, encode};
+use freshledger_protocol::{
+    Command, Epoch, GroupChange, Principal, ShardId, Write, WriteBody, encode,
+};
 use freshledger_replica::EntryData;
 
 use crate::shard::{TestShard, WRITER, build_body, build_id, build_user};
@@ -144,7 +146,7 @@ fn invalid_commands_add_no_leaf() {
     ]
     .map(|body| Command::Write(WRITER, shard.build_write(body)));
     assert_eq!(shard.apply_commands(&commands), []);
-    assert_eq!(shard.apply_commands(&[Command::Activation(2, Vec::new())]), []);
+    assert_eq!(shard.apply_commands(&[Command::Activation(Epoch(2), Vec::new())]), []);
     assert_eq!(shard.apply_data(Vec::new()), []);
     assert_eq!(shard.apply_data(vec![0xff; 40]), []);
     assert_eq!(shard.machine.version().head, head);

@@ -45,7 +45,8 @@ impl TestShard {
 
     /// Applies one entry with `data`, and returns the leaf index of each result.
     pub(crate) fn apply_data(&mut self, data: Vec<u8>) -> Vec<Option<u64>> {
-        let position = RaftPosition { term: 1, index: self.machine.version().position.index + 1 };
+        let position =
+            RaftPosition { term: 1, index: self.machine.version().position.index.next() };
         let entry = CommittedEntry { position, data: data.into() };
         let append_leaf = |leaf: &[u8], hash| {
             assert_eq!(log::hash_leaf(leaf), hash);

@@ -184,7 +184,7 @@ fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
 
 #[cfg(test)]
 mod tests {
-    use freshledger_replica::RaftPosition;
+    use freshledger_replica::{RaftIndex, RaftPosition};
 
     use super::*;
 
@@ -194,7 +194,7 @@ mod tests {
         pool.queue.lock().idle_threads.resize_with(4, Arc::default);
         let deferral = pool.defer_wakeup();
         for shard in (0..3).map(ShardId) {
-            let position = RaftPosition { term: 1, index: 1 };
+            let position = RaftPosition { term: 1, index: RaftIndex(1) };
             let entry = CommittedEntry { position, data: Default::default() };
             pool.enqueue_entries(shard, vec![entry]);
         }

@@ -29,7 +29,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
-use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
+use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
 use freshledger_storage::state::{CacheStatistics, PageCache};
@@ -189,7 +189,7 @@ impl Shards {
 
     /// Copies a version at Raft index `index_min` or later, from the peer `from` if possible. The
     /// caller queues no entry and no other fetch for `shard` until it has received the result.
-    pub(crate) fn fetch_snapshot(&self, shard: ShardId, from: NodeId, index_min: u64) {
+    pub(crate) fn fetch_snapshot(&self, shard: ShardId, from: NodeId, index_min: RaftIndex) {
         let request = SnapshotRequest { shard, preferred_peer: from, index_min };
         let (context, pool, permits) =
             (self.context.clone(), self.pool.clone(), self.snapshot_permits.clone());

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshledger_merkle::log::MemoryLog;
 use freshledger_protocol::ShardId;
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
-use freshledger_replica::{BrokenVariant, CommittedEntry, Node, ShardVersion};
+use freshledger_replica::{BrokenVariant, CommittedEntry, Node, RaftIndex, ShardVersion};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
@@ -64,7 +64,7 @@ impl ShardRuntime {
     }
 
     /// Returns the applied state, if it is readable and has reached the Raft index `index_min`.
-    pub(super) fn pin_checkpoint(&self, index_min: u64) -> Option<Checkpoint> {
+    pub(super) fn pin_checkpoint(&self, index_min: RaftIndex) -> Option<Checkpoint> {
         let version = self.get_version();
         (version.position.index >= index_min && !self.is_state_unreadable)
             .then(|| Checkpoint { version, leaves: self.log.leaves().into() })
@@ -87,7 +87,7 @@ impl ShardRuntime {
         for entry in entries {
             let applied_position = self.state_machine.version().position;
             let previous = self.unapplied.back().map_or(applied_position, |last| last.position);
-            assert_eq!(entry.position.index, previous.index + 1, "entries must be consecutive");
+            assert_eq!(entry.position.index, previous.index.next(), "entries must be consecutive");
             environment.observer.record_commit(machine.node, shard, &entry)?;
             self.unapplied.push_back(entry);
         }
@@ -102,7 +102,7 @@ impl ShardRuntime {
         environment: &mut Environment,
         machine: &mut Machine,
         node: &mut Node,
-        index_max: u64,
+        index_max: RaftIndex,
     ) -> Result<(), Interruption> {
         while let Some(entry) =
             self.unapplied.pop_front_if(|entry| entry.position.index <= index_max)
@@ -122,7 +122,7 @@ impl ShardRuntime {
             }
             node.handle_applied(applied);
             if environment.random.random_bool(environment.config.checkpoint_probability)
-                && let Some(checkpoint) = self.pin_checkpoint(0)
+                && let Some(checkpoint) = self.pin_checkpoint(RaftIndex(0))
             {
                 let delay = environment.random.draw_duration(TRANSFER_DELAY_MAX);
                 machine.schedule_task(environment, delay, Task::FinishCheckpoint(checkpoint));

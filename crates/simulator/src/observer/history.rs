@@ -8,7 +8,7 @@ use freshledger_protocol::{
     Write, WriteBody,
 };
 use freshledger_replica::certification::CommittedHead;
-use freshledger_replica::{CommittedEntry, ShardVersion};
+use freshledger_replica::{CommittedEntry, RaftIndex, ShardVersion};
 
 use super::Timestamp;
 use super::positions::ShardPositions;
@@ -29,7 +29,7 @@ pub(super) struct TrueLeaf {
     /// `None` for the leaves of a membership change.
     pub(super) logged: Option<LoggedWrite>,
     format_version: FormatVersion,
-    raft_index: u64,
+    raft_index: RaftIndex,
     /// When a client first accepted a head that includes the leaf.
     pub(super) accepted_at: Timestamp,
     /// When the writer first learned the outcome.
@@ -38,9 +38,9 @@ pub(super) struct TrueLeaf {
 
 #[derive(Default)]
 pub(super) struct ShardHistory {
-    entries: BTreeMap<u64, CommittedEntry>,
+    entries: BTreeMap<RaftIndex, CommittedEntry>,
     /// The head after each Raft entry.
-    entry_heads: BTreeMap<u64, Head>,
+    entry_heads: BTreeMap<RaftIndex, Head>,
     /// The same heads by size.
     pub(super) heads: BTreeMap<u64, CommittedHead>,
     pub(super) positions: ShardPositions,
@@ -114,7 +114,7 @@ impl ShardHistory {
     pub(super) fn append_leaf(
         &mut self,
         Leaf { format_version, timestamp_ms, content }: Leaf,
-        raft_index: u64,
+        raft_index: RaftIndex,
         window: u64,
     ) -> Result<(), Violation> {
         let logged = match content {

@@ -18,8 +18,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Certificate, EntryPosition, Head, Leaf, LeafContent, NodeId, Nonce, Outcome, Read, Rejection,
-    ShardId, decode,
+    Certificate, EntryPosition, Epoch, Head, Leaf, LeafContent, NodeId, Nonce, Outcome, Read,
+    Rejection, ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
@@ -45,7 +45,7 @@ pub(crate) struct Observer {
     window: u64,
     now: Timestamp,
     shards: Vec<ShardHistory>,
-    epoch_members: BTreeMap<u64, Vec<NodeId>>,
+    epoch_members: BTreeMap<Epoch, Vec<NodeId>>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
     /// When a client sent each nonce.
     nonce_times: BTreeMap<[u8; 32], Timestamp>,

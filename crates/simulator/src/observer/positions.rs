@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{Epoch, NodeId};
 
 use super::Timestamp;
 
@@ -28,13 +28,13 @@ struct NodePositions {
 pub(super) struct ShardPositions {
     nodes: BTreeMap<NodeId, NodePositions>,
     /// The first size at which each epoch is activated.
-    activation_sizes: BTreeMap<u64, u64>,
+    activation_sizes: BTreeMap<Epoch, u64>,
     /// For each leaf, when a majority had applied it. The times are strictly ascending.
     pub(super) majority_times: Vec<Timestamp>,
 }
 
 impl ShardPositions {
-    pub(super) fn record_activated_head(&mut self, epoch: u64, size: u64) {
+    pub(super) fn record_activated_head(&mut self, epoch: Epoch, size: u64) {
         self.activation_sizes.entry(epoch).or_insert(size);
     }
 
@@ -67,7 +67,10 @@ impl ShardPositions {
     }
 
     /// Returns the largest size that three members of the epoch activated at that size have applied.
-    pub(super) fn compute_majority_size(&self, epoch_members: &BTreeMap<u64, Vec<NodeId>>) -> u64 {
+    pub(super) fn compute_majority_size(
+        &self,
+        epoch_members: &BTreeMap<Epoch, Vec<NodeId>>,
+    ) -> u64 {
         let mut size_max = u64::MAX;
         for (epoch, &activation_size) in self.activation_sizes.iter().rev() {
             let members = epoch_members[epoch].iter();

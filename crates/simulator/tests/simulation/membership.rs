@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{DocumentChange, NodeId, ReplicaState, Role};
+use freshledger_protocol::{DocumentChange, Epoch, NodeId, ReplicaState, Role};
 use freshledger_simulator::membership_model::{MembershipModel, MembershipRule};
 use freshledger_simulator::workload::{build_check, build_document_write, build_user};
 use freshledger_simulator::{
@@ -74,7 +74,7 @@ fn replacing_a_live_leader_costs_no_election_timeout_and_redirects_clients() -> 
     world.install_manifest(2)?;
     world.run_for(Duration::from_millis(30))?;
     for replica in (2..=5).flat_map(|node| &world.get_status(node).unwrap().replicas) {
-        assert_eq!((replica.state, replica.epoch), (ReplicaState::Active, 2));
+        assert_eq!((replica.state, replica.epoch), (ReplicaState::Active, Epoch(2)));
     }
     world.inject_fault(Fault::Start(successor))?;
     // The client contacts only the retired node, and must follow its redirect.

@@ -2,6 +2,7 @@
 
 use std::fmt::Debug;
 
+use freshledger_protocol::Epoch;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_verifier::*;
 
@@ -152,7 +153,7 @@ fn larger_head_of_an_older_epoch_is_a_fork() {
     tracker.update_manifest(ledger.manifest.clone());
     let pending = begin_head_request(&tracker);
     let mut answers = ledger.answer_request(pending.request()).answers;
-    answers[0].head.epoch = 2;
+    answers[0].head.epoch = Epoch(2);
     let answer = verify_single(&pending, ledger.certify_answers(pending.request().nonce, answers));
     expect_delivery(tracker.accept_answer(answer.unwrap()).unwrap());
     assert_eq!(expect_fork(tracker.accept_answer(old_epoch_answer)), ForkKind::ConflictingHeads);

@@ -45,7 +45,7 @@ pub(crate) fn build_manifest(shard_count: u8, version: u64, epoch: u64) -> Manif
         let shards =
             (0..shard_count).filter(|shard| shard / 2 == cell_index).map(ShardId).collect();
         let members = (first_id..first_id + 5).map(build_member).collect();
-        Cell { epoch: 1, shards, members, replacements: Vec::new() }
+        Cell { epoch: Epoch(1), shards, members, replacements: Vec::new() }
     });
     let cluster_id = get_root_key().to_cluster_id();
     let mut manifest =

@@ -1,7 +1,7 @@
 //! Only three distinct members of the shard's epoch, each with the shard's bit, make a quorum.
 
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{NodeId, ShardId, ShardMask};
+use freshledger_protocol::{Epoch, NodeId, ShardId, ShardMask};
 use freshledger_verifier::{InvalidProof, SignatureCache, VerifyError};
 
 use crate::ledger::*;
@@ -53,9 +53,10 @@ fn removed_members_certify_neither_the_old_epoch_nor_the_new() {
     assert!(tracker.update_manifest(sign_manifest(build_manifest(1, 4, 4))));
     let pending = begin_head_request(&tracker);
     let mut response = retired.answer_request(pending.request());
-    let expected = VerifyError::EpochMismatch { shard: SHARD, expected: 4, actual: 1 };
+    let expected =
+        VerifyError::EpochMismatch { shard: SHARD, expected: Epoch(4), actual: Epoch(1) };
     assert_eq!(verify_single(&pending, response.clone()).unwrap_err(), expected);
-    response.answers[0].head.epoch = 4;
+    response.answers[0].head.epoch = Epoch(4);
     let response = retired.certify_answers(pending.request().nonce, response.answers);
     assert_eq!(expect_invalid(&pending, response), InvalidProof::NoQuorum(SHARD));
 }

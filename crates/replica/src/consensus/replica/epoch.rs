@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, Command, EpochStatement, NodeId, Signature, encode};
+use freshledger_protocol::{Cell, Command, Epoch, EpochStatement, NodeId, Signature, encode};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType};
 use raft::{Changer, ProgressTracker, StateRole};
 
@@ -54,13 +54,13 @@ impl Replica {
     }
 
     /// Returns the newest epoch that is applied or in the log.
-    pub(super) fn find_logged_epoch(&self) -> u64 {
+    pub(super) fn find_logged_epoch(&self) -> Epoch {
         let log = &self.raft.raft_log;
         let stored =
             (log.applied + 1..log.unstable.offset).map(|index| log.store.get_entry(index).epoch);
         let unstable =
             log.unstable.entries.iter().map(|entry| LogEntry::from_raft(entry.clone()).epoch);
-        stored.chain(unstable).flatten().fold(self.configuration.epoch, u64::max)
+        stored.chain(unstable).flatten().fold(self.configuration.epoch, Epoch::max)
     }
 
     /// Takes the next step toward the configuration of the node's manifest.

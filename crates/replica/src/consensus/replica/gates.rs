@@ -11,7 +11,7 @@ use crate::consensus::context::Context;
 use crate::consensus::raft_message::{RaftBody, RaftMessage, ReadContext};
 use crate::consensus::recovery::{RecoveryTarget, ReplicaReport};
 use crate::consensus::tuning::{ELECTION_TICKS, RETRY_TICKS};
-use crate::{BrokenVariant, RaftPosition};
+use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
 /// Ticks without a leader after which a target is replaced: its holder may have lost it.
 const TARGET_TIMEOUT_TICKS: u64 = 3 * ELECTION_TICKS;
@@ -145,7 +145,7 @@ impl Replica {
         if let Gate::Recovering { target, .. } = self.gate {
             let index = self.raft.raft_log.persisted;
             let term = self.raft.store().find_term(index).expect("the log has its durable entry");
-            if (RaftPosition { term, index }) >= target {
+            if (RaftPosition { term, index: RaftIndex(index) }) >= target {
                 self.pass_gate_1();
                 self.pass_sequence = context.wal.next_sequence();
             }

@@ -52,7 +52,7 @@ impl Replica {
             return;
         }
         // The newly committed entries may change the voters that a candidate is counting.
-        if self.raft.raft_log.maybe_commit(position.index, position.term)
+        if self.raft.raft_log.maybe_commit(position.index.0, position.term)
             && self.raft.state != StateRole::Follower
         {
             self.step_down();

@@ -28,7 +28,7 @@ use super::context::Context;
 use super::log::MemoryLog;
 use super::wal_record::{HardState, ReplayedShard};
 use super::wal_tracker::EntryLocations;
-use crate::{RaftPosition, ShardVersion};
+use crate::{RaftIndex, RaftPosition, ShardVersion};
 
 /// Unacknowledged appends to one follower. With [`APPEND_BYTES_MAX`] it bounds what a follower that
 /// is catching up puts ahead of other shards' heartbeats on the connection.
@@ -96,8 +96,8 @@ impl Replica {
         if last.term > raft.term {
             raft.become_follower(last.term, INVALID_ID);
         }
-        raft.raft_log.committed = commit.clamp(applied.index, last.index);
-        raft.raft_log.applied = applied.index;
+        raft.raft_log.committed = commit.clamp(applied.index.0, last.index.0);
+        raft.raft_log.applied = applied.index.0;
         let mut replica = Self {
             written_hard_state: get_hard_state(&raft),
             raft,
@@ -111,10 +111,10 @@ impl Replica {
             commands: VecDeque::new(),
             commit_history: CommitHistory::default(),
             limiter: AppendLimiter::default(),
-            dispatched_index: applied.index,
+            dispatched_index: applied.index.0,
             announced_index: 0,
             replicated_index: 0,
-            checkpoint_index: applied.index,
+            checkpoint_index: applied.index.0,
             locations,
             hard_state_sequence: 0,
             update_sequence: 0,
@@ -142,7 +142,7 @@ impl Replica {
 
     pub(super) fn last_position(&self) -> RaftPosition {
         let log = &self.raft.raft_log;
-        RaftPosition { term: log.last_term(), index: log.last_index() }
+        RaftPosition { term: log.last_term(), index: RaftIndex(log.last_index()) }
     }
 
     pub(super) fn build_status(&self, is_active: bool) -> ReplicaStatus {
@@ -159,16 +159,16 @@ impl Replica {
     }
 
     pub(super) fn handle_persisted(&mut self, position: RaftPosition) {
-        self.raft.on_persist_entries(position.index, position.term);
+        self.raft.on_persist_entries(position.index.0, position.term);
     }
 
     pub(super) fn handle_applied(&mut self, context: &Context, version: &ShardVersion) {
-        if version.position.index <= self.raft.raft_log.applied {
+        if version.position.index <= RaftIndex(self.raft.raft_log.applied) {
             return;
         }
         // Assigned directly, because `commit_apply` rejects an index above the local durable log.
         // A committed entry is durable on a majority, so a slow local disk need not delay it.
-        self.raft.raft_log.applied = version.position.index;
+        self.raft.raft_log.applied = version.position.index.0;
         self.head = version.head;
         if self.configuration != Configuration::from_version(version) {
             self.configuration = Configuration::from_version(version);

@@ -8,7 +8,7 @@ use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
 use crate::consensus::wal_record::ShardUpdate;
-use crate::{CommittedEntry, Output, RaftPosition};
+use crate::{CommittedEntry, Output, RaftIndex, RaftPosition};
 
 /// Entries that the state machine may have been handed and not yet applied.
 const DISPATCHED_ENTRIES_MAX: u64 = 1024;
@@ -46,7 +46,7 @@ impl Replica {
         }
         let index = log.unstable.offset - 1;
         let term = log.store.find_term(index).expect("unstable entries follow a stored entry");
-        let previous = RaftPosition { term, index };
+        let previous = RaftPosition { term, index: RaftIndex(index) };
         let entries: Vec<_> = log.unstable.entries.drain(..).map(LogEntry::from_raft).collect();
         log.unstable.offset += entries.len() as u64;
         log.unstable.entries_size = 0;
@@ -67,7 +67,10 @@ impl Replica {
         self.announced_index = index;
         for (&id, progress) in self.raft.prs().iter() {
             if id != self.raft.id && progress.next_idx > index {
-                let commit = PeerMessage::Commit(self.shard(), RaftPosition { term, index });
+                let commit = PeerMessage::Commit(
+                    self.shard(),
+                    RaftPosition { term, index: RaftIndex(index) },
+                );
                 context.outbox.send(to_node_id(id), commit);
             }
         }
@@ -105,7 +108,7 @@ impl Replica {
         }
         let entries = (self.dispatched_index + 1..=last_index).map(|index| {
             let LogEntry { term, data, .. } = log.store.get_entry(index).clone();
-            CommittedEntry { position: RaftPosition { term, index }, data }
+            CommittedEntry { position: RaftPosition { term, index: RaftIndex(index) }, data }
         });
         let entries: Vec<_> = entries.collect();
         if !self.is_leader() {

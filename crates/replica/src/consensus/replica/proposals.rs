@@ -1,6 +1,6 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
-use freshledger_protocol::{Command, FormatVersion, encode};
+use freshledger_protocol::{Command, Epoch, FormatVersion, encode};
 
 use super::Replica;
 use crate::EntryData;
@@ -77,7 +77,7 @@ impl Replica {
         &mut self,
         context: &mut Context,
         mut commands: Vec<Vec<u8>>,
-        epoch: Option<u64>,
+        epoch: Option<Epoch>,
     ) {
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
         if context.format_version > FormatVersion::V1 {

@@ -9,7 +9,7 @@ use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
 use crate::consensus::tuning::RETRY_TICKS;
-use crate::{Output, RaftPosition, ShardVersion};
+use crate::{Output, RaftIndex, RaftPosition, ShardVersion};
 
 #[derive(Debug, Default)]
 pub(super) struct SnapshotFetch {
@@ -39,27 +39,27 @@ impl Replica {
 
     pub(crate) fn handle_snapshot_installed(&mut self, context: &Context, version: &ShardVersion) {
         let position = version.position;
-        assert!(position.index >= self.dispatched_index, "the snapshot is below index_min");
+        assert!(position.index.0 >= self.dispatched_index, "the snapshot is below index_min");
         self.fetch = SnapshotFetch::default();
         if position.term > self.raft.term {
             self.raft.become_follower(position.term, INVALID_ID);
         }
         // A log that contains the position keeps its later entries, which it may have acknowledged.
-        if !self.raft.raft_log.match_term(position.index, position.term) {
+        if !self.raft.raft_log.match_term(position.index.0, position.term) {
             self.step_down();
             let log = &mut self.raft.raft_log;
             assert!(
-                position.index > log.committed,
+                position.index > RaftIndex(log.committed),
                 "the snapshot conflicts with a committed entry"
             );
             log.store = Default::default();
             log.store.truncate_after(position);
             log.unstable.entries.clear();
-            (log.unstable.entries_size, log.unstable.offset) = (0, position.index + 1);
-            log.persisted = position.index;
+            (log.unstable.entries_size, log.unstable.offset) = (0, position.index.0 + 1);
+            log.persisted = position.index.0;
         }
-        self.raft.raft_log.commit_to(position.index);
-        self.dispatched_index = position.index;
+        self.raft.raft_log.commit_to(position.index.0);
+        self.dispatched_index = position.index.0;
         self.handle_applied(context, version);
     }
 
@@ -71,8 +71,8 @@ impl Replica {
         self.raft.become_follower(term, from.0.into());
         self.handle_commit_hint(position);
         let index = self.commit_index();
-        if index < position.index {
-            self.fetch.offered_index = Some(position.index);
+        if index < position.index.0 {
+            self.fetch.offered_index = Some(position.index.0);
             return;
         }
         let response = RaftMessage { term, body: RaftBody::AppendAccepted { index } };
@@ -95,11 +95,11 @@ impl Replica {
         // as far as `index_min`.
         let (commit_index, term) = self.raft.raft_log.commit_info();
         for peer in peers {
-            let position = RaftPosition { term, index: commit_index };
+            let position = RaftPosition { term, index: RaftIndex(commit_index) };
             context.outbox.send(peer, PeerMessage::Commit(self.shard(), position));
         }
         self.fetch.is_outstanding = true;
-        let index_min = index.max(self.dispatched_index);
+        let index_min = RaftIndex(index.max(self.dispatched_index));
         Some(Output::FetchSnapshot { shard: self.shard(), from, index_min })
     }
 }

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Cell, Manifest, Member, NodeId, ReplicaState, ShardId, Signed, SignedManifest, SigningKey,
-    decode, encode,
+    Cell, Epoch, Manifest, Member, NodeId, ReplicaState, ShardId, Signed, SignedManifest,
+    SigningKey, decode, encode,
 };
 
 use super::host::{Disk, Host};
-use crate::Time;
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::{Consensus, Startup, Tuning, format_record};
+use crate::{RaftIndex, Time};
 
 pub(super) const NODES: [u32; 5] = [1, 2, 3, 4, 5];
 pub(super) const SHARD: ShardId = ShardId(0);
@@ -60,7 +60,7 @@ pub(super) fn build_member(node: u32) -> Member {
 pub(super) fn build_manifest(shard_count: u8) -> Manifest {
     let shards = (0..shard_count).map(ShardId).collect();
     let cell = Cell {
-        epoch: 1,
+        epoch: Epoch(1),
         shards,
         members: NODES.map(build_member).into(),
         replacements: Vec::new(),
@@ -289,7 +289,7 @@ impl Cluster {
         }
         for (shard, from, index_min) in std::mem::take(&mut self.host_mut(node).fetches) {
             let machine = self.host(from.0).machines[shard.index()].clone();
-            if machine.position.index < index_min {
+            if machine.position.index < RaftIndex(index_min) {
                 self.driver_mut(node).handle_snapshot_failed(shard);
                 continue;
             }

@@ -3,7 +3,6 @@
 use freshledger_protocol::{ClusterId, NodeId, ShardId, ShardMask, Signature, encode};
 
 use super::cluster::{Cluster, SHARD, derive_key};
-use crate::RaftPosition;
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::log::LogEntry;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
@@ -11,6 +10,7 @@ use crate::consensus::recovery::ReplicaReport;
 use crate::consensus::{
     Consensus, FrameError, StartupError, Tuning, WalError, WalReplay, format_record,
 };
+use crate::{RaftIndex, RaftPosition};
 
 fn encode_frame(cluster: &Cluster, shard: ShardId, term: u64, body: RaftBody) -> Vec<u8> {
     encode_message(cluster, PeerMessage::Raft(shard, RaftMessage { term, body }))
@@ -37,10 +37,10 @@ fn malformed_frames_are_rejected() {
     let invalid_messages = [
         (0, RaftBody::TimeoutNow),
         (u64::MAX, RaftBody::TimeoutNow),
-        (1, build_append(RaftPosition { term: 0, index: 9 }, 1)),
-        (1, build_append(RaftPosition { term: 1, index: u64::MAX }, 1)),
-        (1, build_append(RaftPosition { term: 1, index: 1 }, 0)),
-        (1, build_append(RaftPosition { term: 1, index: 1 }, 2)),
+        (1, build_append(RaftPosition { term: 0, index: RaftIndex(9) }, 1)),
+        (1, build_append(RaftPosition { term: 1, index: RaftIndex(u64::MAX) }, 1)),
+        (1, build_append(RaftPosition { term: 1, index: RaftIndex(1) }, 0)),
+        (1, build_append(RaftPosition { term: 1, index: RaftIndex(1) }, 2)),
     ];
     for (term, body) in invalid_messages {
         let frame = encode_frame(&cluster, SHARD, term, body);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use freshledger_merkle::state::StateTree;
-use freshledger_protocol::{Command, FormatVersion, Head, NodeId, ShardId, decode};
+use freshledger_protocol::{Command, Epoch, FormatVersion, Head, NodeId, ShardId, decode};
 
 use crate::consensus::{Consensus, WalReplay};
 use crate::{CommittedEntry, EntryData, Mark, Output, RaftPosition, ShardVersion};
@@ -19,7 +19,7 @@ pub(super) struct Machine {
 impl Machine {
     pub(super) fn to_version(&self, shard: ShardId) -> Arc<ShardVersion> {
         let size = self.commands.len() as u64;
-        let head = Head { shard, epoch: 1, size, log_root: [0; 32], state_root: [0; 32] };
+        let head = Head { shard, epoch: Epoch(1), size, log_root: [0; 32], state_root: [0; 32] };
         Arc::new(ShardVersion {
             position: self.position,
             head,
@@ -29,7 +29,7 @@ impl Machine {
     }
 
     fn apply_entry(&mut self, entry: &CommittedEntry) {
-        assert_eq!(entry.position.index, self.position.index + 1, "entries are consecutive");
+        assert_eq!(entry.position.index, self.position.index.next(), "entries are consecutive");
         self.position = entry.position;
         if entry.data.is_empty() {
             return;
@@ -151,7 +151,7 @@ impl Host {
                         self.unapplied.extend(entries.into_iter().map(|entry| (shard, entry)));
                     }
                     Output::FetchSnapshot { shard, from, index_min } => {
-                        self.fetches.push((shard, from, index_min));
+                        self.fetches.push((shard, from, index_min.0));
                     }
                     Output::StoreManifest(_) => {}
                     _ => panic!("unexpected output {output:?}"),

@@ -1,7 +1,7 @@
 //! Validation of manifests and membership commands. The simulator tests whole replacements.
 
 use freshledger_protocol::{
-    Command, EpochStatement, Manifest, ManifestError, Member, NodeId, ReplicaState, Signed,
+    Command, Epoch, EpochStatement, Manifest, ManifestError, Member, NodeId, ReplicaState, Signed,
     SignedManifest, encode,
 };
 
@@ -23,7 +23,7 @@ fn sign_manifest(retired_nodes: &[u32]) -> SignedManifest {
 }
 
 /// Each of `signers` is a claimed node id and the node whose key signs.
-fn build_activation(epoch: u64, signers: &[(u32, u32)]) -> Command {
+fn build_activation(epoch: Epoch, signers: &[(u32, u32)]) -> Command {
     let statement =
         EpochStatement { cluster_id: build_manifest(1).cluster_id, shard: SHARD, epoch };
     let sign = |&(node, key): &(u32, u32)| (NodeId(node), derive_key(key).sign(&statement));
@@ -32,12 +32,12 @@ fn build_activation(epoch: u64, signers: &[(u32, u32)]) -> Command {
 
 /// Returns the size, the epoch and whether it is activated, as a checkpoint would restore them.
 fn apply_command(machine: &mut StateMachine, command: &Command) -> (u64, u64, bool) {
-    let position = RaftPosition { term: 1, index: machine.version().position.index + 1 };
+    let position = RaftPosition { term: 1, index: machine.version().position.index.next() };
     let data = encode(&EntryData { timestamp_ms: 0, commands: vec![encode(command)] }).into();
     let version = machine.apply(&CommittedEntry { position, data }, |_, _| {}).unwrap().version;
     let loaded = ShardVersion::load(position, version.head, version.state.clone()).unwrap();
     assert_eq!(loaded.is_activated, version.is_activated);
-    (version.head.size, version.head.epoch, version.is_activated)
+    (version.head.size, version.head.epoch.0, version.is_activated)
 }
 
 #[test]
@@ -48,7 +48,10 @@ fn a_manifest_defines_the_members_of_every_epoch() {
         Some(members.iter().map(|member| member.id.0).collect::<Vec<_>>())
     };
     let expected = [None, Some(2), Some(6), Some(7), None];
-    assert_eq!([0, 1, 2, 3, 4].map(list_ids), expected.map(|id| id.map(|id| vec![1, id, 3, 4, 5])));
+    assert_eq!(
+        [0, 1, 2, 3, 4].map(Epoch).map(list_ids),
+        expected.map(|id| id.map(|id| vec![1, id, 3, 4, 5]))
+    );
 }
 
 #[test]
@@ -64,7 +67,7 @@ fn a_manifest_that_skips_an_epoch_or_reuses_a_retired_id_or_key_is_invalid() {
     }
     assert_eq!(manifest.replace_member(NodeId(2), build_member(7)).unwrap_err().field, "node");
     let (mut skipped, mut unlinked) = (manifest.clone(), manifest);
-    skipped.cells[0].epoch += 1;
+    skipped.cells[0].epoch = skipped.cells[0].epoch.next();
     unlinked.cells[0].replacements[0].successor = NodeId(9);
     for invalid in [skipped, unlinked] {
         assert_eq!(invalid.validate().unwrap_err().field, "replacements");
@@ -82,23 +85,24 @@ fn epochs_advance_one_at_a_time_and_only_by_valid_commands() {
     });
     let (start_epoch, quorum) = (Command::Epoch(sign_manifest(&[1, 2])), [(2, 2), (3, 3), (4, 4)]);
     let forged = Command::Epoch(Signed::new(replace_nodes(&[1]), &derive_key(1)));
-    for command in [forged, Command::Epoch(sign_manifest(&[])), build_activation(1, &quorum)] {
+    for command in [forged, Command::Epoch(sign_manifest(&[])), build_activation(Epoch(1), &quorum)]
+    {
         assert_eq!(apply_command(machine, &command), (0, 1, true), "{command:?}");
     }
     assert_eq!(apply_command(machine, &start_epoch), (1, 2, false));
     for command in [
         start_epoch.clone(),
-        build_activation(3, &quorum),
-        build_activation(2, &[(2, 2), (3, 3)]),
-        build_activation(2, &[(2, 2), (3, 3), (3, 3)]),
-        build_activation(2, &[(2, 2), (3, 3), (4, 3)]),
-        build_activation(2, &[(2, 2), (3, 3), (6, 6)]),
+        build_activation(Epoch(3), &quorum),
+        build_activation(Epoch(2), &[(2, 2), (3, 3)]),
+        build_activation(Epoch(2), &[(2, 2), (3, 3), (3, 3)]),
+        build_activation(Epoch(2), &[(2, 2), (3, 3), (4, 3)]),
+        build_activation(Epoch(2), &[(2, 2), (3, 3), (6, 6)]),
     ] {
         assert_eq!(apply_command(machine, &command), (1, 2, false), "{command:?}");
     }
-    assert_eq!(apply_command(machine, &build_activation(2, &quorum)), (2, 2, true));
+    assert_eq!(apply_command(machine, &build_activation(Epoch(2), &quorum)), (2, 2, true));
     assert_eq!(apply_command(machine, &start_epoch), (3, 3, false));
-    assert_eq!(apply_command(machine, &build_activation(3, &quorum)), (4, 3, true));
+    assert_eq!(apply_command(machine, &build_activation(Epoch(3), &quorum)), (4, 3, true));
     assert_eq!(apply_command(machine, &start_epoch), (4, 3, true));
 }
 

@@ -5,10 +5,10 @@ use std::time::Duration;
 use freshledger_protocol::{ShardId, decode};
 
 use super::cluster::{Cluster, NODES, SHARD};
-use crate::RaftPosition;
 use crate::consensus::Tuning;
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::raft_message::RaftBody;
+use crate::{RaftIndex, RaftPosition};
 
 #[test]
 fn a_command_commits_only_once_three_nodes_have_synced_it() {
@@ -50,7 +50,7 @@ fn a_commit_hint_commits_only_the_exact_entry() {
     cluster.commit_command(1, "grant");
     let position = cluster.host(1).machines[0].position;
     let wrong_term = RaftPosition { term: position.term + 1, ..position };
-    for hint in [wrong_term, RaftPosition { term: 0, index: position.index + 1 }] {
+    for hint in [wrong_term, RaftPosition { term: 0, index: position.index.next() }] {
         cluster.driver_mut(5).handle_commit_hint(SHARD, hint);
         cluster.run_for_ms(5);
         assert!(!cluster.has_applied(5, "grant"));
@@ -116,7 +116,7 @@ fn a_stalled_wal_or_state_machine_takes_bounded_memory_and_catches_up() {
     cluster.host_mut(1).is_apply_stalled = true;
     cluster.host_mut(5).is_sync_stalled = true;
     (0..200).for_each(|number| cluster.commit_command(3, &number.to_string()));
-    assert!(cluster.driver(1).replicas.get(SHARD).last_position().index < 40);
+    assert!(cluster.driver(1).replicas.get(SHARD).last_position().index < RaftIndex(40));
     assert!(cluster.host(5).unsynced.len() < 40);
     cluster.host_mut(1).is_apply_stalled = false;
     cluster.host_mut(5).is_sync_stalled = false;

@@ -3,6 +3,7 @@
 use freshledger_protocol::{FormatVersion, NodeId};
 
 use super::cluster::{Cluster, NODES};
+use crate::RaftIndex;
 use crate::consensus::{FrameError, Tuning};
 
 /// Returns an active cell of version 1 in which only `old_nodes` run the old program.
@@ -81,7 +82,7 @@ fn an_empty_disk_gets_entries_of_version_2_only_under_the_new_program() {
     cluster.restart_wiped(5);
     cluster.commit_command(1, "second");
     cluster.run_for_ms(2_000);
-    assert_eq!(cluster.host(5).machines[0].position.index, 0);
+    assert_eq!(cluster.host(5).machines[0].position.index, RaftIndex(0));
     cluster.old_nodes.clear();
     assert_all_commit_with(&mut cluster, "third", FormatVersion::V2);
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::{LeafReader, MemoryLog};
 use freshledger_protocol::*;
-use freshledger_replica::{CommittedEntry, EntryData, RaftPosition, ShardVersion};
+use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition, ShardVersion};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -114,11 +114,11 @@ impl Disk {
     /// Opens the node, and applies and checkpoints the entries up to `index`.
     pub(super) fn start_node(&self, index: u64) -> TestNode {
         let mut node = self.open_node().unwrap();
-        if index > node.version.position.index {
+        if index > node.version.position.index.0 {
             node.apply_until(index);
             node.shards.request_checkpoints();
             assert!(
-                matches!(node.receive_event(), ShardEvent::CheckpointSaved(SHARD, position) if position.index == index)
+                matches!(node.receive_event(), ShardEvent::CheckpointSaved(SHARD, position) if position.index == RaftIndex(index))
             );
         }
         node
@@ -161,8 +161,8 @@ impl TestNode {
 
     pub(super) fn apply_until(&mut self, index: u64) {
         self.shards
-            .apply(SHARD, (self.version.position.index + 1..=index).map(make_entry).collect());
-        while self.version.position.index < index {
+            .apply(SHARD, (self.version.position.index.0 + 1..=index).map(make_entry).collect());
+        while self.version.position.index < RaftIndex(index) {
             let ShardEvent::Applied(mut entries) = self.receive_event() else {
                 panic!("expected Applied")
             };
@@ -172,7 +172,7 @@ impl TestNode {
     }
 
     /// Returns whether a snapshot was installed.
-    pub(super) fn fetch_snapshot(&mut self, index_min: u64) -> bool {
+    pub(super) fn fetch_snapshot(&mut self, index_min: RaftIndex) -> bool {
         self.shards.fetch_snapshot(SHARD, NodeId(0), index_min);
         match self.receive_event() {
             ShardEvent::SnapshotInstalled(version) => self.version = version,
@@ -213,7 +213,10 @@ pub(super) fn make_entry(index: u64) -> CommittedEntry {
         timestamp_ms: index,
         commands: (base_size..base_size + WRITES_PER_ENTRY).map(make_command).collect(),
     };
-    CommittedEntry { position: RaftPosition { term: 1, index }, data: encode(&data).into() }
+    CommittedEntry {
+        position: RaftPosition { term: 1, index: RaftIndex(index) },
+        data: encode(&data).into(),
+    }
 }
 
 #[track_caller]

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshledger_protocol::{ClusterId, ShardId};
-use freshledger_replica::{CommittedEntry, RaftPosition};
+use freshledger_replica::{CommittedEntry, RaftIndex, RaftPosition};
 
 use super::harness::*;
 use crate::shards::{ShardError, ShardEvent};
@@ -29,7 +29,7 @@ fn each_shard_reports_its_entries_in_order() {
     let node = disk.start_node(0);
     for index in 1..=2000 {
         for shard in (0..8).map(ShardId) {
-            let position = RaftPosition { term: 1, index };
+            let position = RaftPosition { term: 1, index: RaftIndex(index) };
             node.shards.apply(shard, vec![CommittedEntry { position, data: Default::default() }]);
         }
     }
@@ -39,7 +39,7 @@ fn each_shard_reports_its_entries_in_order() {
         for entry in entries {
             let applied_index = &mut applied_indexes[entry.version.head.shard.index()];
             *applied_index += 1;
-            assert_eq!(entry.version.position.index, *applied_index);
+            assert_eq!(entry.version.position.index, RaftIndex(*applied_index));
         }
     }
 }
@@ -118,13 +118,13 @@ fn apply_thread_bounds_the_replay_while_the_checkpoint_thread_is_blocked() {
     let data = bytes::Bytes::from(vec![0; 1 << 20]);
     let build_entry =
         |index| CommittedEntry { position: RaftPosition { term: 1, index }, data: data.clone() };
-    node.shards.apply(ShardId(1), (1..=600).map(build_entry).collect());
+    node.shards.apply(ShardId(1), (1..=600).map(RaftIndex).map(build_entry).collect());
     let saved_indexes =
         std::iter::repeat_with(|| node.receive_event()).filter_map(|event| match event {
             ShardEvent::CheckpointSaved(_, position) => Some(position.index),
             _ => None,
         });
-    assert_eq!(Vec::from_iter(saved_indexes.take(2)), [257, 514]);
+    assert_eq!(Vec::from_iter(saved_indexes.take(2)), [257, 514].map(RaftIndex));
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn rebuild_does_not_copy_an_installed_shard_again_after_a_restart() {
         source.apply_until(index);
         let mut node = disk.start_node(0);
         node.add_peer(&source, Link::Intact);
-        assert!(node.fetch_snapshot(index));
+        assert!(node.fetch_snapshot(RaftIndex(index)));
         assert_eq!(node.version.head, source.version.head);
         node.shards.get_counters().transfer_received_bytes.load(Relaxed)
     });

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshledger_replica::CommittedEntry;
+use freshledger_replica::{CommittedEntry, RaftIndex};
 
 use super::harness::*;
 use crate::shards::ShardEvent;
@@ -22,7 +22,7 @@ fn rebuild_resumes_after_disconnections_then_backfills_and_refills_the_archive()
     disk.settings.local_leaves_mib = 0;
     let mut node = disk.start_node(3);
     node.add_peer(&source, Link::CloseAfter { byte_count: 2 << 20 });
-    assert!(node.fetch_snapshot(LARGE_INDEX));
+    assert!(node.fetch_snapshot(RaftIndex(LARGE_INDEX)));
     assert_eq!(
         (node.version.position, node.version.head),
         (source.version.position, source.version.head)
@@ -44,7 +44,7 @@ fn small_gap_is_replayed_instead_of_copied() {
     let disks = [Disk::new(), Disk::new()];
     let (source, mut node) = (disks[0].start_node(100), disks[1].start_node(99));
     node.add_peer(&source, Link::Intact);
-    assert!(node.fetch_snapshot(100));
+    assert!(node.fetch_snapshot(RaftIndex(100)));
     assert_eq!(
         (node.version.position, node.version.head),
         (source.version.position, source.version.head)
@@ -61,13 +61,16 @@ fn altered_response_fails_the_snapshot_and_changes_nothing() {
         let disk = Disk::new();
         let mut node = disk.start_node(start_index);
         node.add_peer(&source, Link::Intact);
-        assert!(node.fetch_snapshot(30));
+        assert!(node.fetch_snapshot(RaftIndex(30)));
         let total_bytes = get_received_bytes(&node) as usize;
         for offset in (1..10).map(|tenth| total_bytes * tenth / 10) {
             let disk = Disk::new();
             let mut node = disk.start_node(start_index);
             node.add_peer(&source, Link::FlipBit { offset });
-            assert!(!node.fetch_snapshot(30), "offset {offset} from index {start_index}");
+            assert!(
+                !node.fetch_snapshot(RaftIndex(30)),
+                "offset {offset} from index {start_index}"
+            );
             node.apply_until(30);
             assert!(node.version.head == source.version.head && node.is_log_complete());
         }
@@ -88,10 +91,10 @@ fn lagging_and_forked_sources_are_skipped() {
     let mut node = disks[2].start_node(1);
     node.add_peer(&lagging, Link::Intact);
     node.add_peer(&forked, Link::Intact);
-    assert!(!node.fetch_snapshot(10));
+    assert!(!node.fetch_snapshot(RaftIndex(10)));
     let current = disks[3].start_node(10);
     node.add_peer(&current, Link::Intact);
-    assert!(node.fetch_snapshot(10));
+    assert!(node.fetch_snapshot(RaftIndex(10)));
     assert_eq!(node.version.head, current.version.head);
 }
 
@@ -104,13 +107,13 @@ fn corrupt_state_page_is_replaced_by_a_snapshot() {
         drop(disk.start_node(30));
         disk.corrupt_file("state/pages");
         let mut node = disk.start_node(0);
-        assert_eq!(node.version.position.index, 30);
+        assert_eq!(node.version.position.index, RaftIndex(30));
         if is_found_by_apply {
             node.shards.apply(SHARD, vec![make_entry(31)]);
             assert!(matches!(node.receive_event(), ShardEvent::SnapshotRequired(SHARD)));
         }
         node.add_peer(&source, Link::Intact);
-        assert!(node.fetch_snapshot(31));
+        assert!(node.fetch_snapshot(RaftIndex(31)));
         assert_eq!(node.version.head, source.version.head);
         node.apply_until(32);
         assert!(node.is_log_complete());
@@ -127,7 +130,7 @@ fn corrupt_leaf_in_the_window_discards_the_state_but_keeps_the_log() {
     let mut node = disks[1].start_node(0);
     assert_eq!((node.version.head.size, node.shards.get_log(SHARD).size()), (0, 66_000));
     node.add_peer(&source, Link::Intact);
-    assert!(node.fetch_snapshot(660) && node.is_log_complete());
+    assert!(node.fetch_snapshot(RaftIndex(660)) && node.is_log_complete());
 }
 
 #[test]

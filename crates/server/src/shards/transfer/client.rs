@@ -11,6 +11,7 @@ use freshledger_merkle::Hash;
 use freshledger_merkle::log::{hash_leaf, verify_consistency, verify_leaves};
 use freshledger_merkle::state::{Query, Record, verify_proof};
 use freshledger_protocol::{Head, NodeId, decode};
+use freshledger_replica::RaftIndex;
 use freshledger_storage::log::{SEGMENT_LEAF_COUNT, SealedSegment};
 use freshledger_transport::{FrameReader, FrameWriter};
 use tokio::io::{ReadHalf, WriteHalf};
@@ -74,7 +75,7 @@ impl<'a> PeerClient<'a> {
     /// Pins the peer's newest version, and verifies that its log extends that of `known`.
     pub(super) fn pin_version(
         &mut self,
-        index_min: u64,
+        index_min: RaftIndex,
         known: &Head,
     ) -> Result<PinnedHead, TransferError> {
         let pinned: PinnedHead =
@@ -98,7 +99,7 @@ impl<'a> PeerClient<'a> {
     /// verified only against the root that the peer reports.
     pub(in crate::shards) fn fetch_records<T>(
         &mut self,
-        pinned: Option<(u64, Hash)>,
+        pinned: Option<(RaftIndex, Hash)>,
         query: Query,
         visit: impl FnOnce(&[Record]) -> T,
     ) -> Result<T, TransferError> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::state::Key;
 use freshledger_protocol::{Head, ShardId};
-use freshledger_replica::RaftPosition;
+use freshledger_replica::{RaftIndex, RaftPosition};
 
 pub(super) const REQUEST_BYTES_MAX: usize = 1 << 10;
 /// Exceeds a chunk of records with the longest values.
@@ -25,9 +25,9 @@ pub(super) struct TransferRequest {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) enum Operation {
     /// Keeps the newest applied version available. Yields a [`PinnedHead`].
-    PinVersion { index_min: u64, known_size: u64 },
+    PinVersion { index_min: RaftIndex, known_size: u64 },
     /// Reads the version pinned at `pinned_index`, or else the newest. Yields a [`RecordChunk`].
-    ReadRecords { pinned_index: Option<u64>, first: Key, last: Key, limit: u32 },
+    ReadRecords { pinned_index: Option<RaftIndex>, first: Key, last: Key, limit: u32 },
     /// Reads a prefix of the leaves `start..end`, proven at size `size`. Yields a [`LeafChunk`].
     ReadLeaves { start: u64, end: u64, size: u64 },
     /// Reads a prefix of the sealed segments `start..end`. Yields a `Vec<SealedSegment>`.

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use freshledger_merkle::state::{KEY_MAX, KEY_MIN, PageError, Query, StateTree, increment_key};
 use freshledger_protocol::{Head, NodeId, ShardId};
-use freshledger_replica::ShardVersion;
 use freshledger_replica::state_machine::StateMachine;
+use freshledger_replica::{RaftIndex, ShardVersion};
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 
 use super::TransferError;
@@ -26,7 +26,7 @@ const DIRTY_BYTES_MAX: u64 = 8 << 20;
 pub(in crate::shards) struct SnapshotRequest {
     pub(in crate::shards) shard: ShardId,
     pub(in crate::shards) preferred_peer: NodeId,
-    pub(in crate::shards) index_min: u64,
+    pub(in crate::shards) index_min: RaftIndex,
 }
 
 /// Installs a peer's version and reports the result. No entry of the shard may be applied meanwhile.

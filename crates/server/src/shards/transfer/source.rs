@@ -9,7 +9,7 @@ use borsh::BorshSerialize;
 use freshledger_merkle::log::{LeafReader, prove_consistency, prove_leaves};
 use freshledger_merkle::state::{PageAccess, Query};
 use freshledger_protocol::{ShardId, encode};
-use freshledger_replica::ShardVersion;
+use freshledger_replica::{RaftIndex, ShardVersion};
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_transport::{FrameReader, FrameWriter};
 use parking_lot::Mutex;
@@ -33,7 +33,7 @@ struct Pin {
 
 /// The versions that peers are copying, by shard and Raft index.
 #[derive(Default)]
-pub(in crate::shards) struct PinnedVersions(Mutex<HashMap<(ShardId, u64), Pin>>);
+pub(in crate::shards) struct PinnedVersions(Mutex<HashMap<(ShardId, RaftIndex), Pin>>);
 
 impl PinnedVersions {
     pub(in crate::shards) fn remove_expired(&self) {
@@ -47,7 +47,7 @@ impl PinnedVersions {
         );
     }
 
-    fn get(&self, shard: ShardId, index: u64) -> Option<Arc<ShardVersion>> {
+    fn get(&self, shard: ShardId, index: RaftIndex) -> Option<Arc<ShardVersion>> {
         let mut pins = self.0.lock();
         let pin = pins.get_mut(&(shard, index))?;
         pin.last_used = Instant::now();
