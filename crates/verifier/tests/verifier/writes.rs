@@ -11,7 +11,6 @@ use crate::ledger::*;
 
 const GRANT: &str = "grant d user:u viewer";
 const REVOKE: &str = "revoke d user:u";
-const GENERATED_ID: RequestId = RequestId([0xff; 16]);
 const WINDOW: usize = 200;
 const LATENCY: Duration = Duration::from_millis(10);
 const STALE_BASE: WriteDecision = WriteDecision::Rejected(Rejection::StaleBase);
@@ -43,7 +42,7 @@ impl WriteTest {
             self.start + LATENCY,
             self.start + Duration::from_millis(timeout_ms),
             || is_caller_waiting,
-            || GENERATED_ID,
+            || derive_id(base_size),
         )?;
         Ok(self.pending.build_write())
     }
@@ -79,6 +78,10 @@ impl WriteTest {
     }
 }
 
+fn derive_id(base_size: u64) -> RequestId {
+    RequestId([!base_size as u8; 16])
+}
+
 fn build_fixed_write() -> Write {
     Write {
         request_id: RequestId([1; 16]),
@@ -97,11 +100,11 @@ fn only_a_reissue_has_an_expiry_and_it_precedes_the_deadline_by_the_clock_error(
     for (timeout_ms, expected) in [(60_000, Some((120, 380))), (300, Some((40, 300))), (259, None)]
     {
         let mut test = WriteTest::new(parse_body(GRANT), REVOKE);
-        assert_eq!(test.begin_attempt(0).request_id, GENERATED_ID);
+        assert_eq!(test.begin_attempt(0).request_id, derive_id(0));
         assert_eq!(test.send_write(), WriteDecision::Reissue);
         let reissue = test.try_begin_attempt(1, timeout_ms, true).unwrap();
         let (expiry_ms, expired_at_ms) = expected.unzip();
-        let expected_id = expiry_ms.map_or(GENERATED_ID, |ms| GENERATED_ID.with_expiry(ms));
+        let expected_id = expiry_ms.map_or(derive_id(1), |ms| derive_id(1).with_expiry(ms));
         assert_eq!((reissue.request_id, reissue.base_size), (expected_id, 1));
         assert_eq!(
             test.pending.expired_at(),
