@@ -3,6 +3,7 @@
 //! The expected values were computed in Python, without this crate. Stored logs, saved proofs and
 //! other verifiers depend on them: a change needs a new format version.
 
+use freshledger_protocol::schedule::{Class, Schedule};
 use freshledger_protocol::wire::*;
 use freshledger_protocol::*;
 
@@ -206,7 +207,7 @@ fn hello_and_credential_match_their_vector() {
     let credential = Signed::new(credential, &build_key());
     assert_hex(
         encode(&Hello { wire_version: WIRE_VERSION, credential }),
-        "01000700000001f16ad768b450e4962582581aa8b6de1adee55ff62e8f564ee5dab4fba8d853fcb090aa2443\
+        "02000700000001f16ad768b450e4962582581aa8b6de1adee55ff62e8f564ee5dab4fba8d853fcb090aa2443\
          217d1e6a7d71b71af88c4ab529302b4168158a1598eeff9fae1c00",
     );
 }
@@ -279,6 +280,59 @@ fn certified_response_matches_its_vector() {
          09090909090909090909010000000a0200000001020000000000000000010000000200000000000000010000\
          000b010000000c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c0c",
     );
+}
+
+#[test]
+fn frames_of_wire_version_2_match_their_vectors() {
+    let schedule = Some(Schedule { class: Class::Restore, timeout_ms: 5_000 });
+    for (frame, expected) in [
+        (
+            RequestFrame { id: 1, request: Request::GetManifest, schedule },
+            "0100000000000000020288130000",
+        ),
+        (RequestFrame::new(1, Request::WatchMember(NodeId(8))), "01000000000000000508000000"),
+    ] {
+        assert_hex(encode(&frame), expected);
+        assert_eq!(decode::<RequestFrame>(&encode(&frame)).unwrap(), frame);
+    }
+    for (response, credit, expected) in [
+        (Response::Pending, Some(0), "01000000000000000500000000"),
+        (
+            Response::Refused(ShardMask(2), Refusal::NoQuorum),
+            Some(70_000),
+            "01000000000000000102000000000000000370110100",
+        ),
+        (Response::MemberState { is_down: true }, None, "01000000000000000601"),
+    ] {
+        let frame = ResponseFrame { id: 1, response, credit };
+        assert_hex(encode(&frame), expected);
+        assert_eq!(decode::<ResponseFrame>(&encode(&frame)).unwrap(), frame);
+    }
+    assert_hex(
+        encode(&[Class::Narrowing, Class::Write, Class::Restore, Class::Read, Class::Bulk]),
+        "0001020304",
+    );
+}
+
+#[test]
+fn trailer_is_absent_or_complete() {
+    let shards = vec![ShardRequest::new(ShardId(1), 4)];
+    let request =
+        CertifiedRequest { nonce: Nonce([2; 32]), manifest_version: 3, is_bulk: false, shards };
+    let prefix = encode(&RequestFrame::new(1, Request::Certified(request.clone())));
+    let schedule = Schedule { class: Class::Read, timeout_ms: 7 };
+    assert_eq!(
+        encode_certified_frame(1, &request, schedule),
+        [&prefix[..], &[3, 7, 0, 0, 0]].concat()
+    );
+    assert!(decode::<RequestFrame>(&[&prefix[..], &[5, 7, 0, 0, 0]].concat()).is_err());
+    for length in 0..12 {
+        let request = [prefix.clone(), vec![0; length]].concat();
+        assert_eq!(decode::<RequestFrame>(&request).is_ok(), matches!(length, 0 | 5));
+        let response =
+            [encode(&ResponseFrame::new(1, Response::Pending)), vec![0; length]].concat();
+        assert_eq!(decode::<ResponseFrame>(&response).is_ok(), matches!(length, 0 | 4));
+    }
 }
 
 #[test]

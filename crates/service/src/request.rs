@@ -109,7 +109,9 @@ impl Work {
             |request: &ShardRequest| !request.reads.is_empty() || request.leaf_read.is_some();
         let is_narrowing = || self.list_writes().all(|write| write.body.is_only_narrowing());
         match (self, stated) {
-            (Self::Query(Query::Manifest | Query::Status | Query::InstallManifest(_)), _) => {
+            (Self::Query(Query::Manifest | Query::Status | Query::InstallManifest(_)), _)
+                if role >= CredentialRole::Writer =>
+            {
                 Class::Narrowing
             }
             (Self::Certified { is_bulk: true, .. }, _) => Class::Bulk,

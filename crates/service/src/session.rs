@@ -285,12 +285,14 @@ impl<Address: Clone> Session<Address> {
         backend: &impl Backend,
         notification: Notification,
     ) {
+        // A client that does not read would stall the window once for each of its requests.
+        let is_reading = self.unflushed_since.is_none_or(|since| now < since + STALL_TIMEOUT);
         match notification {
             Notification::MemberChanged => self.report_member(),
-            Notification::Decided(Decision { handle, window: Some(window) }) => {
+            Notification::Decided(Decision { handle, window: Some(window) }) if is_reading => {
                 self.start_request(now, handle, window)
             }
-            Notification::Decided(Decision { handle, window: None }) => {
+            Notification::Decided(Decision { handle, .. }) => {
                 self.handle_refused(
                     now,
                     backend,

@@ -21,5 +21,6 @@ mod storage;
 mod stored_formats;
 mod support;
 mod targets;
+mod wire_memory;
 mod wire_refusals;
 mod wire_responses;

@@ -1,12 +1,13 @@
-//! Talks to one node without the client's validation, batching and retries.
+//! Talks to one node without the client's validation, batching and retries. Its hello is of version 1.
 
 use std::io::{self, Read as _, Write as _};
 
 use freshledger_client::ClientConfig;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
+use freshledger_protocol::schedule::Schedule;
 use freshledger_protocol::wire::{
     CertifiedRequest, Hello, Refusal, Request, RequestFrame, Response, ResponseFrame, ShardAnswer,
-    ShardRequest, WIRE_VERSION,
+    ShardRequest, WIRE_VERSION_MIN,
 };
 use freshledger_protocol::{
     DocumentChange, Identifier, NodeId, Nonce, ObjectKey, RequestId, Role, ShardId,
@@ -51,9 +52,13 @@ impl RawConnection {
 
     /// Returns the request's id.
     pub(crate) async fn send_request(&mut self, request: Request) -> u64 {
+        self.send_frame(request, None).await
+    }
+
+    pub(crate) async fn send_frame(&mut self, request: Request, schedule: Option<Schedule>) -> u64 {
         self.last_id += 1;
         let mut bytes = Vec::new();
-        append_frame(&mut bytes, &RequestFrame { id: self.last_id, request, schedule: None });
+        append_frame(&mut bytes, &RequestFrame { id: self.last_id, request, schedule });
         self.send_bytes(&bytes).await;
         self.last_id
     }
@@ -61,6 +66,16 @@ impl RawConnection {
     /// Returns `None` if the node has closed the connection.
     pub(crate) async fn read_response(&mut self) -> Option<ResponseFrame> {
         tokio::time::timeout(TIMEOUT, self.reader.read_message()).await.unwrap().unwrap()
+    }
+
+    /// Returns the next response that is not [`Response::Pending`].
+    pub(crate) async fn skip_notices(&mut self) -> Response {
+        loop {
+            match self.read_response().await.unwrap().response {
+                Response::Pending => {}
+                response => return response,
+            }
+        }
     }
 
     /// Runs a request that has one response, again after a timeout on a slow machine.
@@ -96,7 +111,7 @@ pub(crate) fn load_credential(cluster: &TestCluster, name: &str) -> SignedCreden
 
 pub(crate) fn encode_hello(credential: SignedCredential) -> Vec<u8> {
     let mut bytes = Vec::new();
-    append_frame(&mut bytes, &Hello { wire_version: WIRE_VERSION, credential });
+    append_frame(&mut bytes, &Hello { wire_version: WIRE_VERSION_MIN, credential });
     bytes
 }
 

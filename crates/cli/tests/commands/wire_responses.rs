@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshledger_cluster::InitOptions;
 use freshledger_merkle::log::verify_prefix;
+use freshledger_protocol::schedule::{Class, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
     EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask, encode,
@@ -40,11 +41,7 @@ async fn write_large_acl(connection: &mut RawConnection, shard: ShardId) -> Shar
 
 #[tokio::test]
 async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
-    // A slow node admits 1,024 units of cost for each client thread from one connection, and the
-    // reads below cost about 17,000 in total.
-    let cluster = start_cluster(
-        "[clients]\nthread_count = 32\n[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1",
-    );
+    let cluster = start_cluster("[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1");
     let mut connection = RawConnection::open(&cluster, NODE, "writer").await;
     let mut cold_read = write_large_acl(&mut connection, SHARD).await;
     cold_read.leaf_read = Some(LeafRead::Range { start: 0, count: 5 });
@@ -170,118 +167,74 @@ async fn client_that_never_reads_is_disconnected_and_blocks_no_other() {
     wait_until(|| fetch_metric(&cluster, "live_requests") == Some(0));
 }
 
-/// Sends a request, and returns whether the node admitted it.
-async fn probe_admission(connection: &mut RawConnection, shards: Vec<ShardRequest>) -> bool {
-    connection.send_request(build_request(shards)).await;
-    // A refusal precedes the response to the next request.
-    let manifest_id = connection.send_request(Request::GetManifest).await;
-    let mut is_admitted = true;
-    loop {
-        let frame = connection.read_response().await.unwrap();
-        if frame.id == manifest_id {
-            assert!(matches!(frame.response, Response::Manifest(_)));
-            return is_admitted;
-        }
-        is_admitted &= !matches!(frame.response, Response::Refused(_, Refusal::Overloaded { .. }));
+/// Queues so many requests of `class` that those behind a stalled window expire.
+async fn fill_queue(cluster: &TestCluster, class: Class) -> RawConnection {
+    let read = Read::Header { object: ObjectKey::for_document(&find_document(SHARD)) };
+    let request =
+        build_request(vec![ShardRequest { reads: vec![read; 64], ..ShardRequest::new(SHARD, 0) }]);
+    let mut connection = RawConnection::open(cluster, NODE, "reader").await;
+    for _ in 0..300 {
+        connection.send_frame(request.clone(), Some(Schedule { class, timeout_ms: 5_000 })).await;
     }
-}
-
-/// Sends reads on new connections until one gets no share, and returns the others.
-async fn exhaust_read_budget(cluster: &TestCluster) -> Vec<RawConnection> {
-    let build_reads = |shard| {
-        let read = Read::Header { object: ObjectKey::for_document(&find_document(shard)) };
-        ShardRequest { reads: vec![read; 512], ..ShardRequest::new(shard, 0) }
-    };
-    let (reads, mut connections): (Vec<_>, _) = (list_shards().map(build_reads).collect(), vec![]);
-    loop {
-        let mut connection = RawConnection::open(cluster, NODE, "reader").await;
-        let mut admitted_count = 0;
-        while probe_admission(&mut connection, reads.clone()).await {
-            admitted_count += 1;
-            assert!(admitted_count.max(connections.len()) < 200, "no read is refused");
-        }
-        if admitted_count == 0 {
-            return connections;
-        }
-        connections.push(connection);
-    }
+    let frame = connection.read_response().await.unwrap();
+    assert!(frame.response == Response::Pending && frame.credit.is_some(), "{frame:?}");
+    connection
 }
 
 #[tokio::test]
-async fn exhausted_read_budget_admits_writes_and_is_released_by_disconnects() {
-    let cluster = start_cluster("[clients]\nthread_count = 1");
-    // Without a majority, admitted requests hold their permits.
+async fn reads_past_the_window_expire_delay_no_write_and_are_released_by_disconnects() {
+    // Earlier releases have this name for `window_reads`.
+    let cluster = start_cluster("[clients]\nrestore_window_reads = 1");
+    assert_eq!(fetch_metric(&cluster, "window_bytes"), Some(1_024));
+    cluster.run_command("credential issue app --role reader --dir .").expect_code(0);
+    let mut revoked = RawConnection::open(&cluster, NODE, "app").await;
+    revoked.fetch_answer(ShardRequest::new(SHARD, 0)).await;
+    cluster.run_successfully("credential revoke app --dir .");
+    let is_unauthorized =
+        |response| matches!(response, Response::Refused(_, Refusal::Unauthorized(_)));
+    let head_request = build_request(vec![ShardRequest::new(SHARD, 0)]);
+    assert!(is_unauthorized(revoked.run_request(head_request.clone()).await));
+
+    // Without a majority, each admitted request stalls the window.
     let peers = [2, 3, 4].map(NodeId);
     peers.iter().for_each(|peer| cluster.pause_node(*peer).unwrap());
+    let mut readers =
+        [fill_queue(&cluster, Class::Read).await, fill_queue(&cluster, Class::Restore).await];
+    assert!(is_unauthorized(revoked.run_request(head_request.clone()).await));
     let mut writer = RawConnection::open(&cluster, NODE, "writer").await;
+    for request in [head_request, build_request(vec![build_grants(SHARD, 1)])] {
+        writer
+            .send_frame(request, Some(Schedule { class: Class::Narrowing, timeout_ms: 5_000 }))
+            .await;
+    }
     for _ in 0..2 {
-        let readers = exhaust_read_budget(&cluster).await;
-        assert!(readers.len() >= 2, "{} connections hold the whole budget", readers.len());
-        assert!(probe_admission(&mut writer, vec![ShardRequest::new(SHARD, 0)]).await);
-        assert!(probe_admission(&mut writer, vec![build_grants(SHARD, 1)]).await);
-        drop(readers);
-        wait_until(|| fetch_metric(&cluster, "client_connections") == Some(1));
+        // Only the core gives this refusal, so the request was admitted.
+        assert_eq!(writer.skip_notices().await, Response::Refused(SHARD.into(), Refusal::NoQuorum));
+    }
+    let live_count = fetch_metric(&cluster, "live_requests").unwrap();
+    assert!(live_count < 40, "{live_count} requests have reached the core");
+    while !matches!(
+        readers[0].skip_notices().await,
+        Response::Refused(_, Refusal::Overloaded { .. })
+    ) {}
+
+    drop((readers, fill_queue(&cluster, Class::Bulk).await));
+    for name in ["waiting_requests", "unanswered_request_bytes", "live_requests"] {
+        wait_until(|| fetch_metric(&cluster, name) == Some(0));
     }
     peers.iter().for_each(|peer| cluster.resume_node(*peer).unwrap());
     assert_eq!(cluster.check_access("plan user:alice --node 1"), "denied");
 }
 
 #[tokio::test]
-async fn restores_past_the_window_are_refused_and_delay_no_other_request() {
-    let cluster = start_cluster("[clients]\nrestore_window_reads = 1");
-    let read = Read::Header { object: ObjectKey::for_document(&find_document(SHARD)) };
-    let restore = ShardRequest { reads: vec![read; 64], ..ShardRequest::new(SHARD, 0) };
-    let mut connections = Vec::new();
-    for _ in 0..40 {
-        connections.push(RawConnection::open(&cluster, NODE, "writer").await);
-    }
-    cluster.run_command("credential issue app --role reader --dir .").expect_code(0);
-    let mut revoked = RawConnection::open(&cluster, NODE, "app").await;
-    revoked.fetch_answer(ShardRequest::new(SHARD, 0)).await;
-    cluster.run_successfully("credential revoke app --dir .");
-    let is_unauthorized = |it| matches!(it, Response::Refused(_, Refusal::Unauthorized(_)));
-    let head_request = build_request(vec![ShardRequest::new(SHARD, 0)]);
-    assert!(is_unauthorized(revoked.run_request(head_request).await));
-
-    // Without a majority, each restore holds the window until its timeout.
-    let peers = [2, 3, 4].map(NodeId);
-    peers.iter().for_each(|peer| cluster.pause_node(*peer).unwrap());
-    let refusal = Response::Refused(SHARD.into(), Refusal::NoQuorum);
-    // The second pass repeats refused restores, which must wait again.
-    for first_index in [0, 10] {
-        for connection in &mut connections[first_index..] {
-            assert!(probe_admission(connection, vec![restore.clone()]).await);
-        }
-        let live_count = fetch_metric(&cluster, "live_requests").unwrap();
-        assert!(live_count < 20, "{live_count} restores have reached the core");
-        revoked.send_request(build_request(vec![restore.clone()])).await;
-        assert!(is_unauthorized(revoked.read_response().await.unwrap().response));
-        for connection in &mut connections[10..] {
-            assert_eq!(connection.read_response().await.unwrap().response, refusal);
-        }
-    }
-
-    peers.iter().for_each(|peer| cluster.resume_node(*peer).unwrap());
-    connections.last_mut().unwrap().fetch_answer(restore).await;
-    drop((connections, revoked));
-    wait_until(|| fetch_metric(&cluster, "client_connections") == Some(0));
-}
-
-#[tokio::test]
-async fn answered_restore_grows_a_full_window() {
-    let cluster = start_cluster("[clients]\nrestore_window_reads = 2");
-    let read = Read::Header { object: ObjectKey::for_document(&find_document(SHARD)) };
-    let restore = ShardRequest { reads: vec![read; 64], ..ShardRequest::new(SHARD, 0) };
-    // An answer that a slow machine delays counts as congestion.
-    for restore_count in 0.. {
-        assert!(restore_count < 100, "restore_window_reads stayed below 2");
-        let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
-        connection.fetch_answer(restore.clone()).await;
-        tokio::time::sleep(Duration::from_millis(100)).await;
-        if fetch_metric(&cluster, "restore_window_reads") == Some(2) {
-            break;
-        }
-    }
+async fn watch_reports_a_paused_member_and_its_return() {
+    let cluster = TestCluster::start();
+    let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
+    connection.send_request(Request::WatchMember(NodeId(2))).await;
+    cluster.pause_node(NodeId(2)).unwrap();
+    assert_eq!(connection.skip_notices().await, Response::MemberState { is_down: true });
+    cluster.resume_node(NodeId(2)).unwrap();
+    assert_eq!(connection.skip_notices().await, Response::MemberState { is_down: false });
 }
 
 #[tokio::test]

@@ -1,0 +1,7 @@
+//! Sessions and their service in virtual time. Each test plays the clients, the core and the disk.
+
+mod admission;
+mod answers;
+mod harness;
+mod random;
+mod watch;
