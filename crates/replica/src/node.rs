@@ -154,6 +154,11 @@ impl Node {
         self.consensus.flush(outputs);
     }
 
+    /// Returns the present round trip to the fastest peer.
+    pub fn get_peer_round_trip(&self) -> Duration {
+        self.consensus.get_peer_round_trip()
+    }
+
     /// Lists the members of the cell that have stopped answering this node.
     pub fn list_silent_peers(&self) -> impl Iterator<Item = NodeId> {
         self.consensus.list_silent_peers()

@@ -90,6 +90,7 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
+            self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());
             // A peer's frames may be among the events that are still queued.
             if !is_batch_full {
                 self.report_silent_peers();
@@ -217,7 +218,11 @@ impl CoreLoop {
             Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();
-                self.complete_shards(certified.handle, shards, Completion::Certified(certified));
+                self.complete_shards(
+                    certified.handle,
+                    shards,
+                    Completion::Certified(certified, Instant::now().into()),
+                );
             }
             Output::Refused { handle, shards, refusal } => {
                 self.complete_shards(handle, shards, Completion::Refused(handle, shards, refusal));

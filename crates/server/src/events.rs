@@ -12,7 +12,8 @@ use crate::shards::ShardEvent;
 
 /// A result that the core, the service or a background task hands to a connection.
 pub(crate) enum Completion {
-    Certified(CertifiedShards),
+    /// With the time at which the core produced it.
+    Certified(CertifiedShards, std::time::Instant),
     Refused(RequestHandle, ShardMask, Refusal),
     Notified(Notification),
     /// One shard's answer, which needed the disk.

@@ -11,7 +11,7 @@ use freshledger_replica::RequestHandle;
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Reservation};
-use crate::tuning::{CLASS_WEIGHTS, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX};
+use crate::tuning::{CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX};
 use crate::window::{SegmentCounts, Window};
 
 /// The end of a request's wait. Dropping it returns the request's part of the window.
@@ -129,19 +129,20 @@ impl<Address> Admission<Address> {
 
     /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
     pub(crate) fn compute_credit(&self, class: Class) -> usize {
-        CREDIT_WINDOW_COUNT * self.get_window_size() / self.connections.get_usage(class).max(1)
+        let connection_count = self.connections.get_usage(class).max(1);
+        CREDIT_MAX.min(CREDIT_WINDOW_COUNT * self.get_window_size() / connection_count)
     }
 
     pub(crate) fn record_latency(&self, latency: Duration) {
         self.window.lock().record_latency(latency);
     }
 
-    pub(crate) fn handle_tick(&self, segments: SegmentCounts) {
+    pub(crate) fn handle_tick(&self, segments: SegmentCounts, round_trip: Duration) {
         let is_full = self.waiting_count.load(Ordering::SeqCst) > 0;
         let was_full = std::mem::replace(&mut self.state.lock().was_full, is_full);
         let mut window = self.window.lock();
         let has_loss = window.detect_loss(segments);
-        window.adapt_size(was_full, has_loss);
+        window.adapt_size(was_full, has_loss, round_trip);
         self.window_size.store(window.size(), Ordering::Relaxed);
     }
 

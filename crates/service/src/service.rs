@@ -1,7 +1,7 @@
 //! The state that all sessions of a node share.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::{NodeId, ShardMask};
 use parking_lot::Mutex;
@@ -44,6 +44,7 @@ pub struct Service<Address> {
     has_member_change: AtomicBool,
     /// For each shard, the largest size that this node has seen certified.
     pub(crate) certified_sizes: Vec<AtomicU64>,
+    peer_round_trip_micros: AtomicU64,
     last_id: AtomicU64,
 }
 
@@ -56,19 +57,27 @@ impl<Address: Clone> Service<Address> {
             members: Mutex::new(MemberWatch::new()),
             has_member_change: AtomicBool::new(false),
             certified_sizes: (0..config.shard_count).map(|_| AtomicU64::new(0)).collect(),
+            peer_round_trip_micros: AtomicU64::new(0),
             last_id: AtomicU64::new(0),
         }
     }
 
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
-        self.admission.handle_tick(segments);
+        let round_trip = Duration::from_micros(self.peer_round_trip_micros.load(Ordering::Relaxed));
+        self.admission.handle_tick(segments, round_trip);
         self.update_members(|members| members.handle_tick(now));
     }
 
     /// Takes a changed result of [`Node::list_silent_peers`](freshledger_replica::Node::list_silent_peers).
     pub fn handle_silent_peers(&self, now: Instant, silent_peers: &[NodeId]) {
         self.update_members(|members| members.handle_silent_peers(silent_peers, now));
+    }
+
+    /// Takes the result of [`Node::get_peer_round_trip`](freshledger_replica::Node::get_peer_round_trip).
+    /// Each tick uses the newest.
+    pub fn handle_peer_round_trip(&self, round_trip: Duration) {
+        self.peer_round_trip_micros.store(round_trip.as_micros() as u64, Ordering::Relaxed);
     }
 
     /// Returns an input for the session at an address.

@@ -16,8 +16,8 @@ use crate::budget::Reservation;
 use crate::request::{Query, UncertifiedShard, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::tuning::{
-    MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL, STALL_TIMEOUT, WAIT_TIMEOUT,
-    WINDOW_MAX_DEFAULT, WRITE_TIMEOUT,
+    CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL, STALL_TIMEOUT,
+    WAIT_TIMEOUT, WRITE_TIMEOUT,
 };
 
 const OVERLOADED: Refusal =
@@ -53,7 +53,7 @@ pub enum Action {
 enum Stage {
     Waiting,
     Admitted { at: Instant, window: Reservation },
-    Stalled { admitted_at: Instant },
+    Stalled,
 }
 
 struct LiveRequest {
@@ -65,6 +65,8 @@ struct LiveRequest {
     unanswered_shards: ShardMask,
     cost: usize,
     received_at: Instant,
+    /// When the core last certified any of its shards.
+    certified_at: Instant,
     /// `None` for a client of wire version 1, which understands neither credits nor notices.
     deadline: Option<Instant>,
     _memory: Reservation,
@@ -187,8 +189,7 @@ impl<Address: Clone> Session<Address> {
     ) -> Result<(), Refusal> {
         let admission = &self.service.admission;
         let class = work.classify(schedule.map(|schedule| schedule.class), self.credential.role);
-        // Only a client that ignores its credit has so much waiting.
-        if self.classes[class].waiting_cost > WINDOW_MAX_DEFAULT
+        if self.classes[class].waiting_cost > 2 * CREDIT_MAX + self.classes[class].stalled_cost
             || !admission.request_bytes.has_capacity(class, MEMORY_BYTES_MAX)
         {
             return Err(OVERLOADED);
@@ -205,7 +206,7 @@ impl<Address: Clone> Session<Address> {
         let timeout = schedule.map(|schedule| Duration::from_millis(schedule.timeout_ms.into()));
         // An answer that would arrive after the timeout only wastes the capacity.
         let wait_timeout = timeout.map_or(WAIT_TIMEOUT, |timeout| {
-            WAIT_TIMEOUT.min(timeout - (timeout / 2).min(2 * QUEUE_DELAY_MAX))
+            WAIT_TIMEOUT.min(timeout - (timeout / 2).min(4 * QUEUE_DELAY_MAX))
         });
         let request = LiveRequest {
             id,
@@ -215,6 +216,7 @@ impl<Address: Clone> Session<Address> {
             stage: Stage::Waiting,
             cost,
             received_at: now,
+            certified_at: now,
             deadline: timeout.map(|timeout| now + timeout),
             _memory: admission.request_bytes.reserve(class, REQUEST_COST + 2 * frame_bytes),
         };
@@ -223,13 +225,7 @@ impl<Address: Clone> Session<Address> {
             .admit_request(handle, (class, cost), now + wait_timeout, || self.address.clone())
         {
             Some(window) => self.start_request(now, handle, window),
-            // The client must not send at its old credit until this request is answered.
-            None if state
-                .sent_credit
-                .is_none_or(|sent| self.compute_credit(now, class) < sent / 2) =>
-            {
-                self.queue_notice(now, handle)
-            }
+            None if self.needs_early_notice(now, class) => self.queue_notice(now, handle),
             None => {}
         }
         Ok(())
@@ -304,12 +300,13 @@ impl<Address: Clone> Session<Address> {
         }
     }
 
-    /// Takes the core's certificate for some shards of a request.
+    /// Takes the certificate for some shards of a request, which the core produced at `certified_at`.
     pub fn handle_certified(
         &mut self,
         now: Instant,
         backend: &impl Backend,
         certified: CertifiedShards,
+        certified_at: Instant,
     ) {
         let CertifiedShards { handle, round, nonce_index, versions, write_leaf_indexes } =
             certified;
@@ -319,6 +316,7 @@ impl<Address: Clone> Session<Address> {
         if request.deadline.is_some_and(|deadline| now >= deadline) {
             return self.handle_refused(now, backend, handle, certified_shards, OVERLOADED);
         }
+        request.certified_at = certified_at;
         let Work::Certified { shards, .. } = &mut request.work else { return };
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
         let (mut jobs, mut overtaken) = (Vec::with_capacity(versions.len()), Vec::new());
@@ -354,7 +352,7 @@ impl<Address: Clone> Session<Address> {
         let request = LiveRequest {
             unanswered_shards: work.list_uncertified_shards(),
             work,
-            stage: Stage::Stalled { admitted_at: original.received_at },
+            stage: Stage::Stalled,
             cost: 0,
             _memory: self.service.admission.request_bytes.reserve(original.class, REQUEST_COST),
             ..*original
@@ -406,14 +404,10 @@ impl<Address: Clone> Session<Address> {
         shards: ShardMask,
         response: Response,
     ) -> ResponseFrame {
-        let LiveRequest { id, class, received_at, deadline, ref stage, .. } =
+        let LiveRequest { id, class, received_at, certified_at, deadline, .. } =
             self.requests[&handle];
-        if let (
-            Stage::Admitted { at, .. } | Stage::Stalled { admitted_at: at },
-            Response::Certified(_),
-        ) = (stage, &response)
-        {
-            self.service.admission.record_latency(now - *at);
+        if matches!(response, Response::Certified(_)) {
+            self.service.admission.record_latency(now - certified_at);
         }
         if self.release_shards(handle, shards) {
             backend.record_latency(class, now - received_at);
@@ -431,7 +425,7 @@ impl<Address: Clone> Session<Address> {
         match &mut request.stage {
             Stage::Waiting => state.waiting_cost -= request.cost - remaining_cost,
             Stage::Admitted { window, .. } => window.shrink_to(remaining_cost),
-            Stage::Stalled { .. } => state.stalled_cost -= request.cost - remaining_cost,
+            Stage::Stalled => state.stalled_cost -= request.cost - remaining_cost,
         }
         (request.unanswered_shards, request.cost) = (remaining_shards, remaining_cost);
         if remaining_shards.is_empty() {
@@ -445,10 +439,19 @@ impl<Address: Clone> Session<Address> {
     fn compute_credit(&self, now: Instant, class: Class) -> u32 {
         // A connection delivers in order, so bulk work beside other calls gets one request at a time.
         let must_yield = class == Class::Bulk
-            && self.interactive_at.is_some_and(|at| now < at + QUEUE_DELAY_MAX);
+            && self.interactive_at.is_some_and(|at| now < at + 2 * QUEUE_DELAY_MAX);
         let share = if must_yield { 1 } else { self.service.admission.compute_credit(class) };
         // Requests for a stalled shard must not use up the credit that the other shards need.
         (share + self.classes[class].stalled_cost).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Returns whether the client must hear of a waiting request at once: it has heard nothing yet, or
+    /// would go on sending at a credit that is far too high.
+    fn needs_early_notice(&self, now: Instant, class: Class) -> bool {
+        let (state, credit) = (&self.classes[class], self.compute_credit(now, class));
+        state
+            .sent_credit
+            .is_none_or(|sent| credit < sent / 2 && state.waiting_cost >= credit as usize)
     }
 
     fn grant_credit(&mut self, now: Instant, class: Class) -> u32 {
@@ -522,7 +525,7 @@ impl<Address: Clone> Session<Address> {
         for (&handle, request) in &mut self.requests {
             match request.stage {
                 Stage::Admitted { at, .. } if now >= at + STALL_TIMEOUT => {
-                    request.stage = Stage::Stalled { admitted_at: at };
+                    request.stage = Stage::Stalled;
                     self.classes[request.class].stalled_cost += request.cost;
                 }
                 _ if is_silent => {}

@@ -17,19 +17,22 @@ pub(crate) const WINDOW_INITIAL: usize = 4 << 20;
 pub const WINDOW_MAX_DEFAULT: usize = 32 << 20;
 /// The window grows by its size divided by this, and shrinks by twice as much.
 pub(crate) const WINDOW_STEP_DIVISOR: usize = 8;
-/// The delay that admitted requests may add to each other: a third of the election timeout.
-pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_millis(100);
+/// The delay that admitted requests may add to each other and to the peers' traffic.
+pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A link with a short queue loses packets before [`QUEUE_DELAY_MAX`]. A loss below this delay has
 /// another cause.
-pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20);
+pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
 /// A link counts as losing packets if more than one segment in this many is a retransmission.
 pub(crate) const LOSS_SEGMENT_COUNT: u64 = 100;
 /// The estimate of the latency without a queue rises by at most this in one tick.
 pub(crate) const BASE_LATENCY_STEP: Duration = Duration::from_millis(1);
 /// The interval of [`Service::handle_tick`](crate::Service::handle_tick).
 pub const SERVICE_TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// The credits of a class add up to this many windows, so that its queue does not run empty.
-pub(crate) const CREDIT_WINDOW_COUNT: usize = 2;
+/// The credits of a class add up to this many windows, about a second of work. A short
+/// overload then waits in order in the node, and only a lasting one in the clients.
+pub(crate) const CREDIT_WINDOW_COUNT: usize = 8;
+/// A connection with twice this waiting ignores its credit, and is refused.
+pub(crate) const CREDIT_MAX: usize = WINDOW_MAX_DEFAULT / 2;
 
 /// A request waits at most this long, whatever its timeout.
 pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -48,6 +51,6 @@ pub(crate) const MEMBER_RECOVERY_DELAY: Duration = Duration::from_secs(1);
 const _: () = {
     assert!(WINDOW_MIN <= WINDOW_INITIAL && WINDOW_INITIAL <= WINDOW_MAX_DEFAULT);
     // The window shrinks well before congestion could be taken for a stall.
-    assert!(3 * QUEUE_DELAY_MAX.as_millis() < STALL_TIMEOUT.as_millis());
+    assert!(6 * QUEUE_DELAY_MAX.as_millis() < STALL_TIMEOUT.as_millis());
     assert!(!SESSION_TICK_INTERVAL.is_zero());
 };

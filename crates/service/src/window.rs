@@ -1,9 +1,9 @@
 //! The node's one controller: it sizes the window, the cost that may be in progress at once.
 //!
-//! Its signal is the latency from a request's admission to its response. That includes the wait for
-//! a CPU and for the disk, and a round, whose messages share the node's link with the responses. So
-//! it rises with a queue at any of the three, and the window moves that queue into the node's own,
-//! where classes have their shares and peer traffic does not wait.
+//! Its signal is the round trip to the fastest peer, which rises with a queue on the node's own link,
+//! plus the wait of certified requests for a CPU or the disk. The window moves those queues into the
+//! node's own, where classes have their shares and peer traffic does not wait. A whole round's latency
+//! would also rise with one slow peer, for which a smaller window does nothing.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ pub(crate) struct Window {
     size_max: usize,
     /// The latency without a queue.
     base_latency: Duration,
-    /// The samples since the last tick.
+    /// The waits for proofs since the last tick.
     latencies: Vec<Duration>,
 }
 
@@ -61,7 +61,7 @@ impl Window {
     }
 
     /// Adapts the size to the last tick, in which requests waited if `was_full`.
-    pub(crate) fn adapt_size(&mut self, was_full: bool, has_loss: bool) {
+    pub(crate) fn adapt_size(&mut self, was_full: bool, has_loss: bool, round_trip: Duration) {
         // The median ignores one slow shard and a few large proofs.
         self.latencies.sort_unstable();
         let latency = self.latencies.get(self.latencies.len() / 2).copied();
@@ -69,7 +69,7 @@ impl Window {
         if was_full && latency.is_none() {
             return;
         }
-        let latency = latency.unwrap_or(self.base_latency);
+        let latency = latency.unwrap_or_default() + round_trip;
         if !was_full || self.size <= WINDOW_MIN {
             self.base_latency += BASE_LATENCY_STEP;
         }
@@ -96,8 +96,8 @@ mod tests {
     fn run_overload(window: &mut Window, measure: fn(u64) -> (u64, bool)) -> (usize, usize) {
         let run_tick = |_| {
             let (latency_ms, has_loss) = measure(window.size as u64 >> 10);
-            window.record_latency(Duration::from_millis(latency_ms));
-            window.adapt_size(true, has_loss);
+            window.record_latency(Duration::ZERO);
+            window.adapt_size(true, has_loss, Duration::from_millis(latency_ms));
             window.size >> 10
         };
         let sizes: Vec<_> = (0..300).map(run_tick).collect();
@@ -105,10 +105,10 @@ mod tests {
     }
 
     #[test]
-    fn long_queue_is_limited_to_100_ms() {
+    fn long_queue_is_limited_to_50_ms() {
         let (min, max) =
             run_overload(&mut Window::new(WINDOW_MAX_DEFAULT), |kib| (kib / 25, false));
-        assert!(min > 1_800 && max < 2_900, "{min} to {max} KiB");
+        assert!(min > 900 && max < 1_450, "{min} to {max} KiB");
     }
 
     #[test]
@@ -131,7 +131,7 @@ mod tests {
         for measure in [|_| (1, false), |kib| (kib, false)] {
             let mut window = Window::new(WINDOW_MAX_DEFAULT);
             run_overload(&mut window, measure);
-            (0..30).for_each(|_| window.adapt_size(false, false));
+            (0..30).for_each(|_| window.adapt_size(false, false, Duration::ZERO));
             assert_eq!(window.size, WINDOW_INITIAL);
         }
     }
@@ -140,8 +140,8 @@ mod tests {
     fn few_slow_requests_and_a_stall_do_not_shrink_it() {
         let mut window = Window::new(WINDOW_INITIAL);
         [1, 1, 5_000].into_iter().for_each(|ms| window.record_latency(Duration::from_millis(ms)));
-        window.adapt_size(true, false);
-        window.adapt_size(true, true);
+        window.adapt_size(true, false, Duration::ZERO);
+        window.adapt_size(true, true, Duration::from_secs(1));
         assert_eq!(window.size, WINDOW_INITIAL);
     }
 }

@@ -17,7 +17,7 @@ use super::queue::JobQueue;
 use super::requests::{SentRequest, SentRequests};
 use super::tuning::{
     BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX,
-    SILENCE_BACKOFF,
+    SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
@@ -103,9 +103,11 @@ impl CellClient {
             }
         }
         let usage = self.requests.usage[class];
+        // An overloaded node gets more done with fewer, larger requests.
+        let batch_delay = BATCH_DELAY.max(usage.latency.saturating_sub(SUSPICION_DELAY) / 2);
         if routes.is_empty()
             || usage.last_sent_at.is_some_and(|at| {
-                usage.request_count >= 2 && !context.has_reached(at + BATCH_DELAY)
+                usage.request_count >= 2 && !context.has_reached(at + batch_delay)
             })
         {
             return;

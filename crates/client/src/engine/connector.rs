@@ -91,7 +91,13 @@ impl Connector {
             return;
         }
         if self.candidates.iter().all(|(_, stage)| *stage != Stage::Untried) {
-            self.has_exhausted_candidates = true;
+            // A slow handshake is no reason to search for other members.
+            self.has_exhausted_candidates =
+                self.candidates.iter().any(|(_, stage)| *stage == Stage::Failed)
+                    || self
+                        .candidates
+                        .iter()
+                        .all(|(_, stage)| matches!(stage, Stage::Connecting { .. }));
             let failed = self.candidates.iter_mut().filter(|(_, stage)| *stage == Stage::Failed);
             failed.for_each(|(_, stage)| *stage = Stage::Untried);
         }

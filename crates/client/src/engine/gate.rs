@@ -21,10 +21,13 @@ struct WaitingCall {
 }
 
 impl WaitingCall {
-    fn has_credit(&self, context: &mut Context, cells: &[CellClient]) -> bool {
-        cells.iter().enumerate().all(|(index, cell)| {
-            (context.state.cells[index].shards & self.shards).is_empty()
-                || cell.has_credit(context, self.jobs[0].class)
+    /// Returns the shards of the cells that the call needs and that have no credit.
+    fn find_blocking_shards(&self, context: &mut Context, cells: &[CellClient]) -> ShardMask {
+        cells.iter().enumerate().fold(ShardMask::EMPTY, |blocking_shards, (index, cell)| {
+            let shards = context.state.cells[index].shards;
+            let may_start =
+                (shards & self.shards).is_empty() || cell.has_credit(context, self.jobs[0].class);
+            if may_start { blocking_shards } else { blocking_shards | shards }
         })
     }
 }
@@ -34,6 +37,9 @@ impl WaitingCall {
 pub(super) struct CallGate {
     calls: VecDeque<WaitingCall>,
     job_count: usize,
+    /// The cells that have blocked a call since the last one started. New calls leave their credit to
+    /// the waiting ones, or a call that needs several cells would never find them free together.
+    contended_shards: ShardMask,
 }
 
 impl CallGate {
@@ -47,7 +53,10 @@ impl CallGate {
         let late_at = context.now + (jobs[0].deadline - context.now) / 2;
         let call =
             WaitingCall { shards: jobs.iter().map(|job| job.shard).collect(), jobs, late_at };
-        if !is_first || call.has_credit(context, cells) {
+        if !is_first
+            || ((call.shards & self.contended_shards) | call.find_blocking_shards(context, cells))
+                .is_empty()
+        {
             return start_jobs(context, cells, call.jobs);
         }
         self.job_count += call.jobs.len();
@@ -74,12 +83,16 @@ impl CallGate {
                 continue;
             }
             let index = if context.now >= oldest.late_at { self.calls.len() - 1 } else { 0 };
-            if !self.calls[index].has_credit(context, cells) {
-                break;
+            let blocking_shards = self.calls[index].find_blocking_shards(context, cells);
+            if !blocking_shards.is_empty() {
+                self.contended_shards = self.contended_shards | blocking_shards;
+                return self.calls.len() < call_count;
             }
+            self.contended_shards = ShardMask::EMPTY;
             start_jobs(context, cells, self.remove_call(index));
         }
-        self.calls.len() < call_count
+        self.contended_shards = ShardMask::EMPTY;
+        call_count > 0
     }
 
     fn remove_call(&mut self, index: usize) -> Vec<Job> {

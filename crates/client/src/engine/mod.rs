@@ -227,6 +227,9 @@ fn handle_response(
             if id == ResponseFrame::CONNECTION_ID || watched_member.is_some() =>
         {
             cell.close_connection(context, node, Error::from_connection_refusal(node, refusal));
+            if watched_member.is_some() {
+                cell.pool.record_refused_spare(context.now);
+            }
         }
         (&Response::MemberState { is_down }, Some(member)) => {
             cell.pool.record_member_state(context, member, is_down);
@@ -250,6 +253,7 @@ fn handle_response(
         }
         Response::Certified(response) if let Some(pending) = request.pending.take() => {
             context.statistics.certificate_count += 1;
+            cell.requests.usage[class].latency = context.now - request.sent_at;
             return Some(UnverifiedResponse {
                 state: Arc::clone(&context.state),
                 request,

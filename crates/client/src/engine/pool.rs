@@ -185,6 +185,11 @@ impl Pool {
             context.now + MAINTENANCE_DELAY_MAX.mul_f64(context.rng.random_range(0.2..1.0));
     }
 
+    /// The cell is short of connections, so the client does without a spare for a long time.
+    pub(super) fn record_refused_spare(&mut self, now: Instant) {
+        self.maintain_at = now + CONNECTION_LIFETIME;
+    }
+
     /// Returns the member that request `id` to `node` watches.
     pub(super) fn find_watched_member(&mut self, node: NodeId, id: u64) -> Option<NodeId> {
         self.find_connection(node)?

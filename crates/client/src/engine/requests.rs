@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{RequestFrame, Response, encode_certified_frame};
@@ -40,6 +40,8 @@ pub(super) struct Usage {
     pub(super) request_count: usize,
     pub(super) cost: usize,
     pub(super) last_sent_at: Option<Instant>,
+    /// That of the last certified response.
+    pub(super) latency: Duration,
 }
 
 #[derive(Default)]

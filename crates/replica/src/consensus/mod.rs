@@ -94,6 +94,7 @@ impl Consensus {
         self.replicas.compact_logs(self.context.tuning.retained_bytes_max);
         if tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.broadcast(&PeerMessage::Ping { tick });
+            self.context.detector.start_round_trip(tick, now.monotonic);
             self.announce_support();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
@@ -154,6 +155,7 @@ impl Consensus {
                 }
                 PeerMessage::Pong { tick, eligible_shards } => {
                     context.detector.record_pong(from, tick, eligible_shards, context.tick);
+                    context.detector.finish_round_trip(tick, context.now.monotonic);
                 }
                 PeerMessage::RecoveryRequest(nonce) => self.answer_recovery_request(from, nonce),
                 PeerMessage::RecoveryAnswer(nonce, reports) => {
@@ -305,6 +307,11 @@ impl Consensus {
     /// Returns the leader of `shard`, as far as this node knows.
     pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.replicas.find(shard)?.leader()
+    }
+
+    /// Returns the present round trip to the fastest peer.
+    pub fn get_peer_round_trip(&self) -> Duration {
+        self.context.detector.get_round_trip(self.context.now.monotonic)
     }
 
     /// Lists the members of the cell that have stopped answering this node.

@@ -1,6 +1,7 @@
 //! Where leaders belong: a fixed order of succession for each shard, and the health of peers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::{Cell, NodeId, ShardId, ShardMask};
@@ -56,6 +57,9 @@ pub(super) struct FailureDetector {
     peers: BTreeMap<NodeId, PeerHealth>,
     /// When each peer's last frame arrived.
     frame_ticks: BTreeMap<NodeId, u64>,
+    /// The tick and the time of the ping that is being timed, until any peer answers it.
+    timed_ping: Option<(u64, Duration)>,
+    round_trip: Duration,
 }
 
 impl FailureDetector {
@@ -76,6 +80,21 @@ impl FailureDetector {
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
         health.eligible_shards = shards;
+    }
+
+    pub(super) fn start_round_trip(&mut self, ping_tick: u64, now: Duration) {
+        self.timed_ping.get_or_insert((ping_tick, now));
+    }
+
+    pub(super) fn finish_round_trip(&mut self, ping_tick: u64, now: Duration) {
+        if let Some((_, sent_at)) = self.timed_ping.take_if(|(tick, _)| *tick <= ping_tick) {
+            self.round_trip = now - sent_at;
+        }
+    }
+
+    /// Returns the last round trip, or the age of an unanswered ping if that is longer.
+    pub(super) fn get_round_trip(&self, now: Duration) -> Duration {
+        self.timed_ping.map_or(self.round_trip, |(_, sent_at)| self.round_trip.max(now - sent_at))
     }
 
     pub(super) fn record_frame(&mut self, peer: NodeId, tick: u64) {

@@ -130,7 +130,9 @@ impl SessionDriver<'_> {
     fn handle_completion(&mut self, now: Instant, completion: Completion) {
         let (session, backend) = (&mut self.session, &*self.backend);
         match completion {
-            Completion::Certified(certified) => session.handle_certified(now, backend, certified),
+            Completion::Certified(certified, at) => {
+                session.handle_certified(now, backend, certified, at)
+            }
             Completion::Refused(handle, shards, refusal) => {
                 session.handle_refused(now, backend, handle, shards, refusal)
             }

@@ -79,11 +79,11 @@ fn waiting_request_gets_its_credit_at_once_and_connections_share_it_equally() {
     (0..4).for_each(|index| harness.send_reads(index, 256));
     let get_credit =
         |harness: &Harness, index: usize| harness.connections[index].frames.last().unwrap().credit;
-    assert_eq!(get_credit(&harness, 3), Some(2 * WINDOW_BYTES as u32 / 4));
+    assert_eq!(get_credit(&harness, 3), Some(8 * WINDOW_BYTES as u32 / 4));
     for (index, busy_count) in [3, 2, 1, 1].into_iter().enumerate() {
         assert_eq!(harness.count_actions().iter().sum::<usize>(), 1);
         harness.complete_action(index, 0, Some(1));
-        assert_eq!(get_credit(&harness, index), Some(2 * WINDOW_BYTES as u32 / busy_count));
+        assert_eq!(get_credit(&harness, index), Some(8 * WINDOW_BYTES as u32 / busy_count));
     }
 }
 
@@ -92,7 +92,7 @@ fn bulk_work_gets_one_request_at_a_time_only_beside_other_requests() {
     let mut harness = Harness::new(1);
     harness.send_reads(0, 1);
     harness.complete_action(0, 0, Some(1));
-    for expected in [1, 2 * WINDOW_BYTES as u32] {
+    for expected in [1, 8 * WINDOW_BYTES as u32] {
         harness.send_request(0, build_request([build_reads(0, 1)]), build_schedule(Class::Bulk));
         harness.complete_action(0, 0, Some(1));
         assert_eq!(harness.connections[0].frames.pop().unwrap().credit, Some(expected));

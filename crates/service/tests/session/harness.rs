@@ -190,7 +190,12 @@ impl Harness {
         let (session, now) = (session.as_mut().unwrap(), self.now);
         match (actions.remove(action_index).expect("no such action"), size) {
             (Action::Certify(handle, request), Some(size)) => {
-                session.handle_certified(now, backend, certify_request(handle, &request, size));
+                session.handle_certified(
+                    now,
+                    backend,
+                    certify_request(handle, &request, size),
+                    now,
+                );
             }
             (Action::Certify(handle, request), None) => {
                 session.handle_refused(now, backend, handle, request.shards, Refusal::NoQuorum);

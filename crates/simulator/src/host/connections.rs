@@ -132,7 +132,7 @@ impl Connections {
         let shards = certified.versions.iter().map(|version| version.head.shard).collect();
         let id = self.requests.complete_shards(certified.handle, shards);
         let connection = self.wake_connection(id).expect("closing cancels the requests");
-        connection.session.handle_certified(backend.now, backend, certified);
+        connection.session.handle_certified(backend.now, backend, certified, backend.now);
         Ok(())
     }
 
