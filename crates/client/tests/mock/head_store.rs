@@ -46,6 +46,17 @@ async fn concurrent_processes_lose_no_head() {
 }
 
 #[tokio::test]
+async fn cursor_is_linked_on_every_shard() {
+    let cluster = Cluster::start(4).await;
+    let client = cluster.create_client();
+    (0..40).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
+    let cursor = client.fetch_heads().await.unwrap();
+    (40..80).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
+    let heads = client.fetch_heads_since(&cursor).await.unwrap();
+    assert_eq!(heads.heads().iter().map(|head| head.size).sum::<u64>(), 80);
+}
+
+#[tokio::test]
 async fn merge_keeps_the_larger_head_and_detects_a_fork() {
     for is_forked in [false, true] {
         let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
