@@ -15,6 +15,7 @@ from independent_verifier.messages import CertifiedResponse, LeafRead, ShardRequ
 from independent_verifier.primitives import VerificationError
 from independent_verifier.records import Grant, Position, Role, User
 from independent_verifier.response import verify_response
+from local_cluster import pause_nodes
 from mutations import mutate_response
 
 TRANSIENT_REFUSALS = (messages.Overloaded, messages.NotActive, messages.Lagging, messages.NoQuorum)
@@ -39,16 +40,19 @@ class DocumentClient:
         self.head = None
         self.fetch_answer()
 
-    def fetch_answer(self, **fields):
+    def fetch_answer(self, schedule=None, **fields):
         self.trusted_heads = {self.shard: self.head} if self.head else {}
         self.request = ShardRequest(self.shard, self.head.size if self.head else 0, **fields)
         deadline = time.monotonic() + 60
         while True:
             self.nonce = os.urandom(32)
             self.connection.send_request(
-                messages.CertifiedRequest(self.nonce, self.manifest.version, False, [self.request])
+                messages.CertifiedRequest(self.nonce, self.manifest.version, False, [self.request]),
+                schedule,
             )
             self.response = self.connection.receive_response()
+            while schedule and self.response == messages.Pending():
+                self.response = self.connection.receive_response()
             if isinstance(self.response, CertifiedResponse):
                 break
             assert isinstance(self.response, messages.Refused), self.response
@@ -211,3 +215,33 @@ def test_node_certificate_must_match_the_root_key_and_node(cluster, client):
         Connection(client.member, client.member.public_key, client.credential)
     with pytest.raises(VerificationError, match="the certificate is for"):
         Connection(dataclasses.replace(client.member, id=99), cluster.root_key, client.credential)
+
+
+def test_only_a_request_with_a_schedule_gets_a_credit(client):
+    for request_class in messages.RequestClass:
+        client.fetch_answer(messages.Schedule(request_class, 60_000))
+        assert client.connection.last_credit > 0
+    client.fetch_answer()
+    assert client.connection.last_credit is None
+
+
+@pytest.mark.parametrize("version", [0, 1, 2, 3])
+def test_node_accepts_wire_versions_1_and_2(cluster, client, version):
+    connection = Connection(client.member, cluster.root_key, client.credential, version)
+    with contextlib.closing(connection):
+        connection.send_request(messages.StatusRequest())
+        response = connection.receive_response()
+    if version in (1, 2):
+        assert isinstance(response, messages.NodeStatus), response
+        assert (response.node, connection.last_credit) == (client.member.id, None)
+    else:
+        reason = f"wire_version is {version}; expected 1 to 2"
+        assert response == messages.Refused(0, messages.Invalid(reason))
+
+
+def test_watch_reports_a_paused_member(cluster, client):
+    member = get_cell(client.manifest, client.shard).members[1]
+    client.connection.send_request(messages.WatchRequest(member.id))
+    with pause_nodes([node for node in cluster.list_nodes() if node["id"] == member.id]):
+        assert client.connection.receive_response() == messages.MemberState(is_down=True)
+    assert client.connection.receive_response() == messages.MemberState(is_down=False)

@@ -16,7 +16,7 @@ fn parse_hashes(bytes: Vec<u8>) -> Result<Vec<Hash>> {
 }
 
 pub fn convert_request(
-    wire::RequestFrame { id, request, schedule: None }: wire::RequestFrame,
+    wire::RequestFrame { id, request, .. }: wire::RequestFrame,
 ) -> CertifiedRequest {
     let wire::Request::Certified(request) = request else { unreachable!("no workload sends it") };
     let convert_read = |read: &protocol::Read| Read {

@@ -42,8 +42,11 @@ class Reader:
         require(tag < variant_count, f"unknown tag {tag}, expected less than {variant_count}")
         return tag
 
+    def is_at_end(self) -> bool:
+        return self._offset == len(self._data)
+
     def require_end(self) -> None:
-        require(self._offset == len(self._data), f"trailing bytes at offset {self._offset}")
+        require(self.is_at_end(), f"trailing bytes at offset {self._offset}")
 
 
 def decode_value(schema: type[T], data: bytes) -> T:
@@ -52,6 +55,15 @@ def decode_value(schema: type[T], data: bytes) -> T:
     value = _read_value(schema, reader)
     reader.require_end()
     return cast(T, value)
+
+
+def decode_with_trailer(schema: type[T], trailer_schema: Any, data: bytes) -> tuple[T, Any]:
+    """Decode all of `data` as one `schema`, and one `trailer_schema` if any bytes remain."""
+    reader = Reader(data)
+    value = _read_value(schema, reader)
+    trailer = None if reader.is_at_end() else _read_value(trailer_schema, reader)
+    reader.require_end()
+    return value, trailer
 
 
 @functools.cache

@@ -7,13 +7,13 @@ from pathlib import Path
 
 from cryptography import x509
 
-from .borsh import U16, decode_value, encode_value
+from .borsh import U16, U32, decode_with_trailer, encode_value
 from .json_file import parse_hex
-from .messages import Request, RequestFrame, Response, ResponseFrame
+from .messages import Request, RequestFrame, Response, ResponseFrame, Schedule
 from .primitives import require, verify_signature
 from .records import Member
 
-WIRE_VERSION = 1
+WIRE_VERSION = 2
 FRAME_BYTES_MAX = 64 << 20
 TIMEOUT_SECONDS = 60
 
@@ -38,7 +38,9 @@ def _verify_node_certificate(der: bytes, root_key: bytes, node: int) -> None:
 class Connection:
     """Sends one request at a time, and returns unverified responses."""
 
-    def __init__(self, member: Member, root_key: bytes, credential: bytes) -> None:
+    def __init__(
+        self, member: Member, root_key: bytes, credential: bytes, wire_version: int = WIRE_VERSION
+    ) -> None:
         # The ssl module cannot take a bare public key as a trust anchor. The handshake still proves
         # possession of the certificate's key, and the certificate is verified before `credential`
         # is sent.
@@ -52,9 +54,10 @@ class Connection:
         )
         self._stream = self._socket.makefile("rb")
         self._request_id = 0
+        self.last_credit: int | None = None
         try:
             _verify_node_certificate(self._socket.getpeercert(True) or b"", root_key, member.id)
-            self._send_frame(encode_value(WIRE_VERSION, U16) + credential)
+            self._send_frame(encode_value(wire_version, U16) + credential)
         except BaseException:
             self.close()
             raise
@@ -63,14 +66,15 @@ class Connection:
         self._stream.close()
         self._socket.close()
 
-    def send_request(self, request: Request) -> None:
+    def send_request(self, request: Request, schedule: Schedule | None = None) -> None:
         self._request_id += 1
-        self._send_frame(encode_value(RequestFrame(self._request_id, request)))
+        trailer = encode_value(schedule) if schedule else b""
+        self._send_frame(encode_value(RequestFrame(self._request_id, request)) + trailer)
 
     def receive_response(self) -> Response:
         length = int.from_bytes(self._stream.read(4), "little")
         require(length <= FRAME_BYTES_MAX, f"frame has {length} bytes, limit {FRAME_BYTES_MAX}")
-        frame = decode_value(ResponseFrame, self._stream.read(length))
+        frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, self._stream.read(length))
         require(frame.id in (0, self._request_id), f"unexpected response id {frame.id}")
         return frame.response
 

@@ -1,6 +1,7 @@
-"""The client messages of docs/formats.md, except the operator's requests."""
+"""The client messages of docs/formats.md."""
 
 from dataclasses import dataclass, field
+from enum import IntEnum
 
 from .borsh import U8, U32, U64
 from .records import Hash, Object, Position, Signature, SignedManifest, Write
@@ -79,7 +80,38 @@ class ManifestRequest:
     pass
 
 
-Request = CertifiedRequest | ConsistencyRequest | ManifestRequest
+@dataclass
+class StatusRequest:
+    pass
+
+
+@dataclass
+class WatchRequest:
+    node: U32
+
+
+Request = (
+    CertifiedRequest
+    | ConsistencyRequest
+    | ManifestRequest
+    | StatusRequest
+    | SignedManifest
+    | WatchRequest
+)
+
+
+class RequestClass(IntEnum):
+    NARROWING = 0
+    WRITE = 1
+    RESTORE = 2
+    READ = 3
+    BULK = 4
+
+
+@dataclass
+class Schedule:
+    request_class: RequestClass
+    timeout_ms: U32
 
 
 @dataclass
@@ -193,7 +225,46 @@ class ConsistencyResponse:
     proof: list[Hash]
 
 
-Response = CertifiedResponse | Refused | ConsistencyResponse | SignedManifest
+@dataclass
+class ReplicaStatus:
+    shard: U8
+    state: U8
+    leader: U32 | None
+    term: U64
+    epoch: U64
+    size: U64
+    unapplied_entry_count: U64
+
+
+@dataclass
+class NodeStatus:
+    node: U32
+    incarnation: U64
+    manifest_version: U64
+    waiting_for: list[U32]
+    missing_segment_count: U64
+    replicas: list[ReplicaStatus]
+
+
+@dataclass
+class Pending:
+    pass
+
+
+@dataclass
+class MemberState:
+    is_down: bool
+
+
+Response = (
+    CertifiedResponse
+    | Refused
+    | ConsistencyResponse
+    | SignedManifest
+    | NodeStatus
+    | Pending
+    | MemberState
+)
 
 
 @dataclass

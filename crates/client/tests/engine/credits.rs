@@ -130,6 +130,16 @@ fn write_that_expires_without_credit_is_never_sent_and_has_a_definite_error() {
 }
 
 #[test]
+fn full_queue_fails_its_oldest_call() {
+    const QUEUED_JOBS_MAX: usize = 262_144;
+    let mut harness = Harness::new(0);
+    exhaust_credit(&mut harness, 0);
+    let results = Vec::from_iter((0..=QUEUED_JOBS_MAX).map(|_| harness.start_head_call(0)));
+    assert_eq!(results[0].take(), Some(Err(Unavailable::NotSent(ShardId(0)).into())));
+    assert!(results.iter().all(|result| result.borrow().is_none()));
+}
+
+#[test]
 fn canceled_backlog_is_not_sent_and_delays_no_waiting_call() {
     let mut harness = Harness::new(0);
     let request = exhaust_credit(&mut harness, 0);
