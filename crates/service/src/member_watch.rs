@@ -50,12 +50,17 @@ impl<Address: Clone> MemberWatch<Address> {
     pub(crate) fn handle_silent_peers(&mut self, silent_peers: &[NodeId], now: Instant) {
         // Without a quorum this node could serve no client that came to it.
         self.has_quorum = silent_peers.len() <= CELL_SIZE - QUORUM;
+        if !self.has_quorum {
+            // Its earlier reports would keep clients away from the members that have one.
+            let reported = std::mem::take(&mut self.down_members);
+            return reported.into_keys().for_each(|member| self.mark_outdated(member));
+        }
         for (member, answering_since) in &mut self.down_members {
             *answering_since =
                 answering_since.or(Some(now)).filter(|_| !silent_peers.contains(member));
         }
         for &peer in silent_peers {
-            if self.has_quorum && self.down_members.insert(peer, None).is_none() {
+            if self.down_members.insert(peer, None).is_none() {
                 self.mark_outdated(peer);
             }
         }

@@ -72,6 +72,7 @@ impl World {
                 hosts[node].machine.clock.jump_forward(environment.now, jump, unix_ms);
             }
             Fault::SetClockRate(node, rate) => {
+                environment.observer.deadlines.has_fast_clock |= rate > 1;
                 hosts[node].machine.clock.set_rate(environment.now, rate);
             }
             Fault::HoldRequests(client, shards) => {

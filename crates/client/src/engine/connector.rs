@@ -34,9 +34,14 @@ pub(super) struct Connector {
 }
 
 impl Connector {
-    pub(super) fn new(members: Vec<Member>, now: Instant) -> Self {
+    /// Creates a connector that tries `postponed_node` only after all other `members`.
+    pub(super) fn new(members: Vec<Member>, postponed_node: Option<NodeId>, now: Instant) -> Self {
+        let build_candidate = |member: Member| {
+            let is_postponed = Some(member.id) == postponed_node;
+            (member, if is_postponed { Stage::Failed } else { Stage::Untried })
+        };
         Self {
-            candidates: members.into_iter().map(|member| (member, Stage::Untried)).collect(),
+            candidates: members.into_iter().map(build_candidate).collect(),
             started_at: now,
             race_at: now,
             race_count: 0,

@@ -223,6 +223,10 @@ fn handle_response(
     let ResponseFrame { id, response, credit } = frame;
     let watched_member = cell.pool.find_watched_member(node, id);
     match (&response, watched_member) {
+        // A client that may not have a spare keeps the connection whose node answers.
+        (Response::Refused(..), Some(member)) if cell.pool.is_suspected(member, context.now) => {
+            cell.close_connection(context, member, Unavailable::SilentNode(member).into());
+        }
         (Response::Refused(_, refusal), _)
             if id == ResponseFrame::CONNECTION_ID || watched_member.is_some() =>
         {

@@ -49,6 +49,13 @@ impl Connection {
         self.silence = has_unanswered_request.then_some((now, is_notice));
     }
 
+    /// Returns from when the node's silence suggests that it has failed.
+    fn find_suspicion_time(&self) -> Option<Instant> {
+        let (since, has_notice) = self.silence?;
+        let promised_delay = if has_notice { SILENCE_MAX } else { Duration::ZERO };
+        Some(since + promised_delay + self.suspicion_delay)
+    }
+
     /// The higher, the sooner the connection is replaced.
     fn rank_defects(&self, now: Instant) -> (bool, bool, bool) {
         (self.is_down, self.refused_at.is_some(), now >= self.expires_at)
@@ -68,6 +75,8 @@ pub(super) struct Pool {
     maintain_at: Instant,
     /// Connections that were closed for their silence since the last answer.
     silent_connection_count: u32,
+    /// The node of the last of them.
+    silent_node: Option<NodeId>,
 }
 
 impl Pool {
@@ -80,6 +89,7 @@ impl Pool {
             recent_connection_count: 0,
             maintain_at: now,
             silent_connection_count: 0,
+            silent_node: None,
         }
     }
 
@@ -226,7 +236,7 @@ impl Pool {
     }
 
     pub(super) fn record_answer(&mut self, node: NodeId, shard: ShardId) {
-        self.silent_connection_count = 0;
+        (self.silent_connection_count, self.silent_node) = (0, None);
         if let Some(connection) = self.find_connection(node) {
             connection.refused_shards.remove(shard);
             connection.refused_at.take_if(|_| connection.refused_shards.is_empty());
@@ -288,7 +298,9 @@ impl Pool {
             .and_then(|node| self.find_member(node))
             .map(|member| &member.zone);
         candidates.sort_by_key(|member| Some(&member.zone) == kept_zone);
-        self.connector = Some((Connector::new(candidates, context.now), context.now));
+        let postponed_node = self.silent_node.filter(|_| candidates.len() > 1);
+        self.connector =
+            Some((Connector::new(candidates, postponed_node, context.now), context.now));
     }
 
     fn stop_connector(&mut self, context: &mut Context) {
@@ -297,23 +309,24 @@ impl Pool {
         }
     }
 
+    pub(super) fn is_suspected(&mut self, node: NodeId, now: Instant) -> bool {
+        let time =
+            self.find_connection(node).and_then(|connection| connection.find_suspicion_time());
+        time.is_some_and(|time| now >= time)
+    }
+
     /// Returns a node that has been silent for so long that its connection must be closed.
     pub(super) fn find_silent_node(&mut self, context: &mut Context) -> Option<NodeId> {
         for index in 0..self.connections.len() {
-            let Connection {
-                node,
-                silence: Some((since, has_notice)),
-                suspicion_delay,
-                silence_timeout,
-                ..
-            } = self.connections[index]
+            let Connection { node, silence: Some((since, _)), silence_timeout, .. } =
+                self.connections[index]
             else {
                 continue;
             };
             let has_alternative =
                 self.connections.iter().any(|other| other.node != node && !other.is_down);
-            let promised_delay = if has_notice { SILENCE_MAX } else { Duration::ZERO };
-            if !has_alternative && context.has_reached(since + promised_delay + suspicion_delay) {
+            let suspicion_time = self.connections[index].find_suspicion_time();
+            if !has_alternative && suspicion_time.is_some_and(|time| context.has_reached(time)) {
                 self.request_connection(context);
             }
             let doubling_count =
@@ -323,6 +336,7 @@ impl Pool {
                 .min(SILENCE_BACKOFF.maximum);
             if context.has_reached(since + timeout) {
                 self.silent_connection_count += 1;
+                self.silent_node = Some(node);
                 return Some(node);
             }
         }

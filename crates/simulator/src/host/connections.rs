@@ -148,7 +148,8 @@ impl Connections {
         connection.session.handle_refused(backend.now, backend, handle, shards, refusal);
     }
 
-    pub(super) fn report_silent_peers(&mut self, backend: &NodeBackend) {
+    pub(super) fn report_peers(&mut self, backend: &NodeBackend) {
+        self.service.handle_peer_round_trip(backend.node.get_peer_round_trip());
         if !backend.node.list_silent_peers().eq(self.silent_peers.iter().copied()) {
             self.silent_peers = backend.node.list_silent_peers().collect();
             self.service.handle_silent_peers(backend.now, &self.silent_peers);

@@ -138,12 +138,17 @@ impl Observer {
                 let is_stale = *outcome == Outcome::Rejected(Rejection::StaleBase);
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
                 logged_count += 1;
+                if !matches!(outcome, Outcome::Rejected(_)) {
+                    let object =
+                        history.find_object(&write.body.compute_object_key(), history.size());
+                    self.deadlines.check_write(
+                        write,
+                        &object.compute_effect(&write.body),
+                        &leaf,
+                    )?;
+                }
             }
-            let format_version = leaf.format_version;
             history.append_leaf(leaf, version.position.index, self.window)?;
-            if let Some(logged) = history.leaves.last().and_then(|leaf| leaf.logged.as_ref()) {
-                self.deadlines.check_write(logged, format_version)?;
-            }
         }
         let expired_count =
             applied.results.iter().filter(|result| result.leaf_index.is_none()).count();

@@ -164,3 +164,23 @@ fn an_unexpired_grant_follows_the_revocation_of_another_principal() -> ScriptRes
     assert_eq!(world.wait_for_result(grant)?, CallResult::Written(vec![Outcome::Changed]));
     Ok(())
 }
+
+#[test]
+fn a_reissued_grant_does_not_follow_a_revocation_after_its_call() -> ScriptResult {
+    let get_count = |world: &World, counter| world.collect_statistics().get_count(counter);
+    let mut world = start_with_grant(Config::default())?;
+    connect_client(&mut world, WRITER, &[5])?;
+    complete_change(&mut world, &[1], build_revocation())?;
+    // The revocation rejects the first attempt. The client's reissue stays in the paused node 5.
+    let answer_count = get_count(&world, Counter::Answer);
+    let grant = build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor));
+    let grant = world.start_call(WRITER, &[5], grant, Duration::from_secs(1));
+    world.wait_until("the rejection", |world| get_count(world, Counter::Answer) > answer_count)?;
+    world.inject_fault(Fault::Pause(5))?;
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
+    world.run_for(Duration::from_millis(1))?;
+    world.complete_call(WRITER, &[1], build_revocation())?;
+    assert_denied_after_healing(&mut world)?;
+    assert_eq!(get_count(&world, Counter::StaleBaseWrite), 2);
+    Ok(())
+}
