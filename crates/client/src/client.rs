@@ -36,6 +36,7 @@ pub struct Client {
     deadline: Option<Instant>,
     class: Class,
     caller_check: Option<Arc<CallerCheck>>,
+    has_first_attempt_expiry: bool,
 }
 
 impl Client {
@@ -103,6 +104,7 @@ impl Client {
             deadline: None,
             class: Class::Read,
             caller_check: None,
+            has_first_attempt_expiry: false,
         }
     }
 
@@ -131,6 +133,15 @@ impl Client {
         is_caller_waiting: impl Fn() -> bool + Send + Sync + 'static,
     ) -> Self {
         Self { caller_check: Some(Arc::new(is_caller_waiting)), ..self.clone() }
+    }
+
+    /// Returns a clone whose grants take one request even on an object that others keep narrowing.
+    ///
+    /// It is for a caller that awaits each write, and that regards a canceled or killed one as in
+    /// progress until its deadline. Such a write may follow a narrowing of another key of its
+    /// object that begins before that deadline. By default, only the reissue of a contended write may.
+    pub fn with_first_attempt_expiry(&self) -> Self {
+        Self { has_first_attempt_expiry: true, ..self.clone() }
     }
 
     /// Returns a clone whose calls are background work, which yields to interactive calls.
@@ -181,6 +192,10 @@ impl Client {
         let store_failure =
             self.head_store.as_ref().and_then(|(head_store, _)| head_store.get_failure());
         forks.map(Error::Fork).chain(store_failure).collect()
+    }
+
+    pub(crate) fn has_first_attempt_expiry(&self) -> bool {
+        self.has_first_attempt_expiry
     }
 
     pub(crate) fn get_caller_check(&self) -> Option<&CallerCheck> {

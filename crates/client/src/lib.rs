@@ -13,6 +13,7 @@ mod error;
 mod head_store;
 mod job;
 mod runtime;
+mod shard_growth;
 mod state;
 mod statistics;
 mod tokio_runtime;

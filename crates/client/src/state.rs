@@ -2,14 +2,14 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
 
 use freshledger_protocol::{
     CredentialRole, NodeId, ShardId, ShardMask, SignedCredential, SignedManifest,
 };
-use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TrustedManifest};
+use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
 use parking_lot::Mutex;
 
+use crate::shard_growth::ShardGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 
 /// The inputs of a client that uses no files.
@@ -51,8 +51,10 @@ pub(crate) struct CellState {
 /// What the client has verified.
 pub(crate) struct Trust {
     pub(crate) tracker: HeadTracker,
-    /// For each shard, when this process sent the nonce of the newest head.
-    pub(crate) certified_at: Vec<Option<Instant>>,
+    /// By shard index.
+    pub(crate) growth: Vec<ShardGrowth>,
+    /// From the last receipt, on any shard.
+    pub(crate) time_sample: Option<TimeSample>,
 }
 
 impl ClientState {
@@ -68,7 +70,8 @@ impl ClientState {
         };
         let trust = Trust {
             tracker: HeadTracker::from_saved(&parts.heads),
-            certified_at: vec![None; manifest.shard_count.into()],
+            growth: vec![ShardGrowth::default(); manifest.shard_count.into()],
+            time_sample: None,
         };
         Self {
             shard_count: manifest.shard_count,

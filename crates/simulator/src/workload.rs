@@ -54,7 +54,7 @@ pub(crate) fn build_write_to_all_shards(shard_count: u8) -> Call {
 }
 
 pub(crate) fn generate_call(random: &mut Random) -> Call {
-    let build_call = random.choose_from(&[Call::Write, Call::Write, Call::ExpiringWrite]);
+    let build_call = random.choose_from(&[Call::Write, Call::AwaitedWrite, Call::ExpiringWrite]);
     match random.random_range(0..10) {
         0..=4 => build_call(vec![generate_write(random)]),
         5 => build_call((0..3).map(|_| generate_write(random)).collect()),

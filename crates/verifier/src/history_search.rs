@@ -9,7 +9,10 @@ use freshledger_protocol::{LeafRead, Read, ShardId, Write};
 
 use crate::{InvalidProof, ProvenLeaf, ProvenRead, TrustedManifest, WriteReceipt};
 
-const PAGE_LEAF_COUNT: u32 = 64;
+const FIRST_PAGE_LEAF_COUNT: u32 = 64;
+/// Pages grow by this factor, because one object may have all leaves of a window.
+const PAGE_GROWTH_FACTOR: u32 = 4;
+const PAGE_LEAF_COUNT_MAX: u32 = 4_096;
 
 /// The proven result of one attempt of a write.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,13 +57,20 @@ pub struct HistorySearch {
     window: u64,
     /// After the header was read: the size of its head, and the index of the next leaf to read.
     position: Option<(u64, u64)>,
+    page_leaf_count: u32,
 }
 
 impl HistorySearch {
     /// Starts a search for `write` in the history of its object.
     pub fn new(manifest: &TrustedManifest, write: Write) -> Self {
         let shard = write.body.compute_shard(manifest.shard_count);
-        Self { write, shard, window: manifest.window, position: None }
+        Self {
+            write,
+            shard,
+            window: manifest.window,
+            position: None,
+            page_leaf_count: FIRST_PAGE_LEAF_COUNT,
+        }
     }
 
     /// Returns the request of the next step.
@@ -69,7 +79,7 @@ impl HistorySearch {
         match self.position {
             None => request.reads.push(self.build_header_read()),
             Some((_, start)) => {
-                request.leaf_read = Some(LeafRead::History { start, count: PAGE_LEAF_COUNT });
+                request.leaf_read = Some(LeafRead::History { start, count: self.page_leaf_count });
             }
         }
         request
@@ -96,6 +106,7 @@ impl HistorySearch {
             }
             next_index = decoded.previous_leaf_index();
         }
+        self.page_leaf_count = PAGE_LEAF_COUNT_MAX.min(self.page_leaf_count * PAGE_GROWTH_FACTOR);
         Ok(self.advance_position(size, next_index))
     }
 

@@ -53,7 +53,7 @@ pub use leaves::{ProvenLeaf, WriteReceipt};
 pub use listing::{ListedEntry, Listing, ListingScan};
 pub use manifest::TrustedManifest;
 pub use membership_check::MembershipCheck;
-pub use pending_write::{CallEnded, PendingWrite, WriteDecision};
+pub use pending_write::{AttemptBase, CallEnded, PendingWrite, TimeSample, WriteDecision};
 pub use quorum::SignatureCache;
 pub use reads::ProvenRead;
 pub use request::PendingRequest;

@@ -6,8 +6,9 @@
 //! - Its leaf records a stale base, which every duplicate gets too.
 //! - A certified head is beyond its window, and the object's history since its base lacks it.
 //!
-//! A first attempt has no expiry, so any narrowing of its object since its base rejects it, whatever
-//! the clocks read. Only a reissue may follow such a narrowing, and only for a short time.
+//! Without an expiry, any narrowing of the object since the base rejects an attempt, whatever the
+//! clocks read. An attempt gets one after the rejection of a recent base, or from
+//! [`AttemptBase::time_sample`]. It may then follow such a narrowing, but only for a short time.
 
 use std::collections::HashSet;
 use std::ops::Range;
@@ -21,10 +22,36 @@ use freshledger_protocol::{
 
 use crate::{WriteProof, WriteReceipt, WriteRequest};
 
-/// A reissue lives this long plus twice the time since the previous attempt started. It does not
-/// live until the deadline, because its caller may be canceled or killed before that.
+/// An attempt with an expiry lives this long plus about two round trips. It does not live until the
+/// deadline, because its caller may be canceled or killed before that.
 const LIFETIME_MIN: Duration = Duration::from_millis(100);
 const LIFETIME_MAX: Duration = Duration::from_millis(WRITE_LIFETIME_MS_MAX);
+
+/// A reading of the ledger's clock.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TimeSample {
+    timestamp_ms: u64,
+    attempt: Range<Instant>,
+}
+
+impl TimeSample {
+    /// Takes the `timestamp_ms` of a leaf whose write was sent and proven within `attempt`.
+    pub fn new(timestamp_ms: u64, attempt: Range<Instant>) -> Self {
+        Self { timestamp_ms, attempt }
+    }
+}
+
+/// What the client knows of the ledger when attempts begin.
+#[derive(Debug, Clone)]
+pub struct AttemptBase {
+    /// A certified size of the writes' shard.
+    pub size: u64,
+    /// Whether `size` is so recent that its rejection shows contention, and so permits an expiry.
+    pub is_recent: bool,
+    /// Gives even a first attempt an expiry, which stays valid if the call is canceled. It may be
+    /// from any shard, and of any age.
+    pub time_sample: Option<TimeSample>,
+}
 
 /// What follows an attempt.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,14 +90,23 @@ pub struct PendingWrite {
     /// The `request_id` and `base_size` of the attempt that has no proof yet.
     identity: Option<(RequestId, u64)>,
     expired_at: Option<Instant>,
-    /// The timestamp of the leaf that rejected the previous attempt, and that attempt's interval.
-    rejection: Option<(u64, Range<Instant>)>,
+    /// [`AttemptBase::is_recent`] of the newest attempt, or `true` if the caller chose the base.
+    is_base_recent: bool,
+    /// The leaf that rejected the previous attempt, if `is_base_recent` held for that.
+    rejection: Option<TimeSample>,
 }
 
 impl PendingWrite {
     /// Starts the write that has `index` in its caller's batch.
     pub fn new(index: usize, request: WriteRequest) -> Self {
-        Self { index, request, identity: None, expired_at: None, rejection: None }
+        Self {
+            index,
+            request,
+            identity: None,
+            expired_at: None,
+            is_base_recent: false,
+            rejection: None,
+        }
     }
 
     /// Returns the write's index in its caller's batch.
@@ -109,16 +145,16 @@ impl PendingWrite {
         independent.count()
     }
 
-    /// Gives each of `writes` its next identity: the caller's, or else a generated id and `base_size`.
+    /// Gives each of `writes` its next identity: the caller's, or else a generated id and `base.size`.
     ///
-    /// `base_size` must be certified before `now` is read. The process can pause at any time, and a
+    /// `base.size` must be certified before `now` is read. The process can pause at any time, and a
     /// base from after the call's end could include a revocation that the write must not undo.
     ///
     /// # Panics
     /// If the previous attempt of a write has no proof, so that both could be applied.
     pub fn begin_attempts(
         writes: &mut [Self],
-        base_size: u64,
+        base: &AttemptBase,
         now: Instant,
         deadline: Instant,
         is_caller_waiting: impl FnOnce() -> bool,
@@ -133,23 +169,37 @@ impl PendingWrite {
         for write in writes {
             assert!(write.identity.is_none(), "a reissue needs a proof for the previous attempt");
             let (request_id, base_size) =
-                write.request.identity.unwrap_or((generate_id(), base_size));
-            let expiry = write.take_expiry(now, deadline);
+                write.request.identity.unwrap_or((generate_id(), base.size));
+            let expiry = write.take_expiry(base, now, deadline);
             let request_id =
                 expiry.map_or(request_id, |(expiry_ms, _)| request_id.with_expiry(expiry_ms));
             write.identity = Some((request_id, base_size));
+            write.is_base_recent = base.is_recent || !write.needs_base();
             write.expired_at = expiry.map(|(_, expired_at)| expired_at);
         }
         Ok(())
     }
 
-    /// Returns the expiry that the previous rejection permits, and when it has passed on every node.
-    fn take_expiry(&mut self, now: Instant, deadline: Instant) -> Option<(u64, Instant)> {
-        let (timestamp_ms, attempt) = self.rejection.take()?;
-        let lifetime = (LIFETIME_MIN + 2 * (now - attempt.start)).min(LIFETIME_MAX);
-        let expired_at = deadline.min(attempt.end + lifetime + CLOCK_ERROR_MAX);
-        let timeout = expired_at.saturating_duration_since(attempt.end);
-        Some((compute_expiry(timestamp_ms, timeout)?, expired_at))
+    /// Returns the next attempt's expiry, and when it has passed on every node.
+    fn take_expiry(
+        &mut self,
+        base: &AttemptBase,
+        now: Instant,
+        deadline: Instant,
+    ) -> Option<(u64, Instant)> {
+        if let Some(TimeSample { timestamp_ms, attempt }) = self.rejection.take() {
+            let lifetime = LIFETIME_MIN + 2 * (now - attempt.start);
+            return limit_expiry(timestamp_ms, lifetime, attempt.end, deadline);
+        }
+        if !self.needs_base() || self.body().is_only_narrowing() {
+            return None;
+        }
+        let TimeSample { timestamp_ms, attempt } = base.time_sample.clone()?;
+        let age = now.checked_duration_since(attempt.end)?;
+        let lifetime = age + LIFETIME_MIN + 2 * (attempt.end - attempt.start);
+        // The limit counts from `now`, so it holds even if the clock jumped and the true age is 0.
+        limit_expiry(timestamp_ms, lifetime, now, deadline)
+            .filter(|(expiry_ms, _)| Duration::from_millis(expiry_ms - timestamp_ms) > age)
     }
 
     /// Returns the write of the attempt in progress.
@@ -169,7 +219,8 @@ impl PendingWrite {
             WriteProof::Absent(_) => return WriteDecision::Rejected(Rejection::StaleBase),
             WriteProof::Logged { receipt, size } => match receipt.outcome {
                 Outcome::Rejected(Rejection::StaleBase) if self.request.advance_identity() => {
-                    self.rejection = Some((receipt.timestamp_ms, attempt));
+                    self.rejection =
+                        self.is_base_recent.then(|| TimeSample::new(receipt.timestamp_ms, attempt));
                 }
                 Outcome::Rejected(rejection) => return WriteDecision::Rejected(rejection),
                 _ => return WriteDecision::Applied { receipt, size },
@@ -178,6 +229,19 @@ impl PendingWrite {
         self.identity = None;
         WriteDecision::Reissue
     }
+}
+
+/// Returns an expiry at most `lifetime` after `timestamp_ms`, and when it has passed on every node,
+/// which is not after `deadline`. The leaf with `timestamp_ms` must exist at `stamped_by`.
+fn limit_expiry(
+    timestamp_ms: u64,
+    lifetime: Duration,
+    stamped_by: Instant,
+    deadline: Instant,
+) -> Option<(u64, Instant)> {
+    let expired_at = deadline.min(stamped_by + lifetime.min(LIFETIME_MAX) + CLOCK_ERROR_MAX);
+    let timeout = expired_at.saturating_duration_since(stamped_by);
+    Some((compute_expiry(timestamp_ms, timeout)?, expired_at))
 }
 
 /// Lists the object's id with the principal of each change, or with `None` for a change of status.

@@ -44,7 +44,9 @@ impl LedgerSystem {
     fn build_session(&self, heads: SavedHeads) -> LedgerSession {
         let client = Client::from_parts(ClientParts { heads, ..self.parts.clone() }, self.options);
         LedgerSession {
-            client: client.expect("`prepare` has used the same options"),
+            client: client
+                .expect("`prepare` has used the same options")
+                .with_first_attempt_expiry(),
             dataset: self.dataset,
         }
     }

@@ -8,7 +8,8 @@ use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
-    HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
+    AttemptBase, HistorySearch, PendingWrite, TimeSample, WriteDecision, WriteProof, WriteReceipt,
+    WriteRequest,
 };
 use futures_util::future::join_all;
 use rand::rngs::StdRng;
@@ -18,11 +19,9 @@ use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
 use crate::backoff::Backoff;
 use crate::call::CallContext;
 use crate::client::CallerCheck;
+use crate::shard_growth::RECENT_BASE_AGE;
 use crate::{Client, Error};
 
-/// A base is refreshed unless it was certified this recently. On a shard that takes 10,000 writes/s
-/// it has then used 8% of the default window, and the rest outlasts a failover.
-const BASE_AGE_MAX: Duration = Duration::from_secs(1);
 /// A first rejection usually means only that the cached base was old, so it causes no backoff.
 const IMMEDIATE_REISSUE_COUNT: u32 = 1;
 /// Bounds the backoff before jitter. `journal/write-contention.md` has the measurements.
@@ -37,11 +36,16 @@ type IndexedResult = (usize, Result<Receipt, Error>);
 pub(super) struct WritePipeline<'a> {
     context: CallContext<'a>,
     caller_check: Option<&'a CallerCheck>,
+    has_first_attempt_expiry: bool,
 }
 
 impl<'a> WritePipeline<'a> {
     pub(super) fn new(client: &'a Client) -> Self {
-        Self { context: client.begin_call(), caller_check: client.get_caller_check() }
+        Self {
+            context: client.begin_call(),
+            caller_check: client.get_caller_check(),
+            has_first_attempt_expiry: client.has_first_attempt_expiry(),
+        }
     }
 
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
@@ -91,19 +95,21 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<IndexedResult> {
         let count_max = (self.context.state.window / 2).clamp(1, SHARD_WRITES_MAX as u64) as usize;
         let mut results = Vec::with_capacity(queue.len());
-        // Consecutive chunks of which every write must be reissued.
+        // Consecutive chunks with a recent base of which every write must be reissued.
         let mut rejection_count = 0;
         let mut expired_at = None;
+        let mut base_age_max = self.compute_first_base_age_max(shard, queue.len());
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (started_at, result_count) = (self.context.runtime.get_time(), results.len());
-            // A head from before the backoff would be rejected for any write during it.
-            let has_backed_off = rejection_count > IMMEDIATE_REISSUE_COUNT;
-            let base_age_max = if has_backed_off { Duration::ZERO } else { BASE_AGE_MAX };
-            let proofs =
-                self.with_class_of(&chunk).send_chunk(shard, &mut chunk, base_age_max).await;
-            let proofs = proofs.unwrap_or_else(|error| vec![Err(error); chunk.len()]);
+            let sent = self.with_class_of(&chunk).send_chunk(shard, &mut chunk, base_age_max).await;
+            let (proofs, is_base_recent) =
+                sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
             let attempt = started_at..self.context.runtime.get_time();
+            if let Some(Ok(WriteProof::Logged { receipt, .. })) = proofs.last() {
+                let sample = TimeSample::new(receipt.timestamp_ms, attempt.clone());
+                self.context.state.trust.lock().time_sample = Some(sample);
+            }
             for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
                 if matches!(proof, Err(Error::OutcomeUnknown(_))) {
                     expired_at = expired_at.max(pending.expired_at());
@@ -121,9 +127,14 @@ impl<'a> WritePipeline<'a> {
                     Err(error) => results.push((index, Err(error))),
                 }
             }
-            rejection_count = if results.len() == result_count { rejection_count + 1 } else { 0 };
-            self.context.has_started = rejection_count > 0;
+            let is_rejected = results.len() == result_count;
+            rejection_count =
+                if is_rejected { rejection_count + u32::from(is_base_recent) } else { 0 };
+            self.context.has_started = is_rejected;
+            base_age_max = RECENT_BASE_AGE;
             if rejection_count > IMMEDIATE_REISSUE_COUNT {
+                // A head from before the backoff would be rejected for any write during it.
+                base_age_max = Duration::ZERO;
                 self.context
                     .runtime
                     .sleep_until(self.compute_reissue_time(started_at, rejection_count))
@@ -135,6 +146,15 @@ impl<'a> WritePipeline<'a> {
             self.context.runtime.sleep_until(expired_at).await;
         }
         results
+    }
+
+    /// A batch needs a recent base: outside the window, each of its writes would search a history.
+    fn compute_first_base_age_max(self, shard: ShardId, write_count: usize) -> Duration {
+        let state = self.context.state;
+        match write_count {
+            1 => state.trust.lock().growth[shard.index()].compute_base_age_max(state.window),
+            _ => RECENT_BASE_AGE,
+        }
     }
 
     /// The delay starts at the latency of the attempt since `started_at`, because conflicts grow with
@@ -159,21 +179,26 @@ impl<'a> WritePipeline<'a> {
         Self { context: self.context.with_class(class), ..self }
     }
 
-    /// Performs one attempt of each write of `chunk`, and returns their proofs.
+    /// Performs one attempt of each write of `chunk`. Returns their proofs, and whether the base
+    /// was recent.
     async fn send_chunk(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],
         base_age_max: Duration,
-    ) -> Result<Vec<Result<WriteProof, Error>>, Error> {
-        let (base_size, is_fetched) = match chunk.iter().any(PendingWrite::needs_base) {
+    ) -> Result<(Vec<Result<WriteProof, Error>>, bool), Error> {
+        let (size, cached_age) = match chunk.iter().any(PendingWrite::needs_base) {
             true => self.get_base_size(shard, base_age_max).await?,
-            false => (0, false),
+            false => (0, Some(Duration::ZERO)),
         };
+        let is_fetched = cached_age.is_none();
+        let is_recent = cached_age.is_none_or(|age| age < RECENT_BASE_AGE);
+        let get_time_sample = || self.context.state.trust.lock().time_sample.clone();
+        let time_sample = self.has_first_attempt_expiry.then(get_time_sample).flatten();
         let mut generator = self.create_generator();
         PendingWrite::begin_attempts(
             chunk,
-            base_size,
+            &AttemptBase { size, is_recent, time_sample },
             self.context.runtime.get_time(),
             self.context.deadline,
             || self.caller_check.is_none_or(|is_caller_waiting| is_caller_waiting()),
@@ -191,7 +216,7 @@ impl<'a> WritePipeline<'a> {
             .map(|receipt| receipt.map(|receipt| Ok(WriteProof::Logged { receipt, size })));
         let proofs: Vec<_> = proofs.collect();
         if proofs.iter().all(Option::is_some) {
-            return Ok(proofs.into_iter().flatten().collect());
+            return Ok((proofs.into_iter().flatten().collect(), is_recent));
         }
         let mut searches = Vec::new();
         for (proof, pending) in proofs.into_iter().zip(&*chunk) {
@@ -203,24 +228,29 @@ impl<'a> WritePipeline<'a> {
                 found.map_err(|cause| Error::OutcomeUnknown(Box::new(cause)))
             });
         }
-        Ok(join_all(searches).await)
+        Ok((join_all(searches).await, is_recent))
     }
 
-    /// Returns a recent size of `shard`, and whether it took a request.
-    async fn get_base_size(self, shard: ShardId, age_max: Duration) -> Result<(u64, bool), Error> {
+    /// Returns a size of `shard`, and its age if it was cached. That is below `age_max`.
+    async fn get_base_size(
+        self,
+        shard: ShardId,
+        age_max: Duration,
+    ) -> Result<(u64, Option<Duration>), Error> {
         {
             let trust = self.context.state.trust.lock();
             if let Some(evidence) = trust.tracker.find_fork(shard) {
                 return Err(Error::Fork(evidence));
             }
+            let now = self.context.runtime.get_time();
             if let Some(head) = trust.tracker.get_head(shard)
-                && trust.certified_at[shard.index()]
-                    .is_some_and(|at| self.context.runtime.get_time() - at < age_max)
+                && let Some(age) = trust.growth[shard.index()].compute_head_age(now)
+                && age < age_max
             {
-                return Ok((head.size, false));
+                return Ok((head.size, Some(age)));
             }
         }
-        Ok((self.context.certify_request(ShardRequest::new(shard, 0)).await?.head.size, true))
+        Ok((self.context.certify_request(ShardRequest::new(shard, 0)).await?.head.size, None))
     }
 
     async fn search_history(self, write: Write) -> Result<WriteProof, Error> {

@@ -175,10 +175,7 @@ impl Deliveries {
 fn deliver_answer(context: &mut Context, recipient: Recipient, answer: CertifiedAnswer) {
     let Recipient { sent_at, jobs, mut recorded, .. } = recipient;
     let head = answer.head().clone();
-    {
-        let certified_at = &mut context.state.trust.lock().certified_at[head.shard.index()];
-        *certified_at = Some(sent_at).max(*certified_at);
-    }
+    context.state.trust.lock().growth[head.shard.index()].record_head(sent_at, head.size);
     let mut results = answer.into_results();
     for job in jobs.into_iter().rev() {
         context.wakers.extend(match job.work {

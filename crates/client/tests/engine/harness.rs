@@ -4,7 +4,7 @@
 //! Every flush also checks the rules of [`Action`], and that no cell has more than two connections.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_client::engine::{Action, Engine, Runtime};
@@ -27,7 +27,7 @@ pub(crate) fn get_zone(node: NodeId) -> &'static str {
     ["a", "a", "b", "b", "c"][(node.0 as usize - 1) % 5]
 }
 
-static CLIENT_PARTS: LazyLock<ClientParts> = LazyLock::new(|| {
+fn build_client_parts(window: u64) -> ClientParts {
     let build_member = |id| Member {
         id,
         public_key: derive_node_key(id).public_key(),
@@ -43,8 +43,7 @@ static CLIENT_PARTS: LazyLock<ClientParts> = LazyLock::new(|| {
     });
     let root_key = derive_node_key(NodeId(0));
     let cluster_id = root_key.public_key().to_cluster_id();
-    let manifest =
-        Manifest { cluster_id, version: 1, shard_count: 3, window: 1_000, cells: cells.into() };
+    let manifest = Manifest { cluster_id, version: 1, shard_count: 3, window, cells: cells.into() };
     let manifest = TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key));
     let credential = Credential { id: CredentialId(1), role: CredentialRole::Writer };
     ClientParts {
@@ -52,7 +51,7 @@ static CLIENT_PARTS: LazyLock<ClientParts> = LazyLock::new(|| {
         heads: SavedHeads::new(manifest.unwrap(), []),
         seeds: Vec::new(),
     }
-});
+}
 
 /// How a node treats new connections.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -126,11 +125,15 @@ pub(crate) struct Harness {
 
 impl Harness {
     pub(crate) fn new(seed: u64) -> Self {
+        Self::with_window(seed, 1_000)
+    }
+
+    pub(crate) fn with_window(seed: u64, window: u64) -> Self {
         let runtime = Arc::new(VirtualRuntime::new(seed));
         let options =
             ClientOptions { timeout: Duration::from_millis(TIMEOUT_MS), coordinator: None };
         let (client, engine) =
-            Client::with_runtime(CLIENT_PARTS.clone(), options, runtime.clone()).unwrap();
+            Client::with_runtime(build_client_parts(window), options, runtime.clone()).unwrap();
         Self {
             ledger: Ledger::new(client.manifest()),
             client,

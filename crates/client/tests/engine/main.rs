@@ -8,3 +8,4 @@ mod heads;
 #[path = "../mock/ledger.rs"]
 mod ledger;
 mod runtime;
+mod writes;

@@ -14,10 +14,14 @@ use crate::workload::RecordingClient;
 const OTHER_SLOT: u8 = USER_SLOT + 1;
 
 /// A grant to `anyone` times out in the socket of a paused coordinator. The owner lists the ACL and
-/// revokes its only entry. Then the coordinator resumes.
+/// revokes its only entry. Then the coordinator resumes. This runs without and with an expiry.
 pub(super) fn pause_coordinator_with_grant(harness: &mut Harness) -> Result<()> {
-    let (document, nodes, client) =
-        wait_until("a grant has an unknown outcome", || send_grant_to_paused_node(harness))?;
+    [false, true].into_iter().try_for_each(|has_expiry| delay_first_attempt(harness, has_expiry))
+}
+
+fn delay_first_attempt(harness: &mut Harness, has_expiry: bool) -> Result<()> {
+    let send_grant = || send_grant_to_paused_node(harness, has_expiry);
+    let (document, nodes, client) = wait_until("a grant has an unknown outcome", send_grant)?;
     harness.execute_until_answered(&harness.create_client(Some(nodes[0])), Call::List(document))?;
     harness.write_change(Some(nodes[0]), document, REVOCATION)?;
     harness.resume_nodes(&nodes[4..])?;
@@ -30,10 +34,17 @@ pub(super) fn pause_coordinator_with_grant(harness: &mut Harness) -> Result<()> 
 /// Returns `None`, with the node resumed, if the call failed before it sent the grant.
 fn send_grant_to_paused_node(
     harness: &mut Harness,
+    has_expiry: bool,
 ) -> Result<Option<(ObjectId, Vec<NodeId>, RecordingClient)>> {
     let document = harness.create_granted_document()?;
     let nodes = harness.list_members_from_leader(document)?;
-    let client = harness.create_client(Some(nodes[4]));
+    let mut client = harness.create_client(Some(nodes[4]));
+    if has_expiry {
+        client = client.with_first_attempt_expiry();
+        // The receipt of this write is the time sample of the grant.
+        let call = Call::Write(WriteCall::new(document, Change::Revoke(OTHER_SLOT)));
+        harness.execute_until_answered(&client, call)?;
+    }
     harness.fetch_size(&client, document)?;
     harness.pause_nodes(&nodes[4..])?;
     let call = Call::Write(WriteCall::new(document, PUBLIC_GRANT));

@@ -59,6 +59,11 @@ impl RecordingClient {
         Self { inner: self.inner.with_timeout(timeout), timeout, ..self.clone() }
     }
 
+    /// See [`Client::with_first_attempt_expiry`].
+    pub(crate) fn with_first_attempt_expiry(&self) -> Self {
+        Self { inner: self.inner.with_first_attempt_expiry(), ..self.clone() }
+    }
+
     pub(crate) async fn execute_call(&self, call: Call) -> Reply {
         self.execute_operation(self.recorder.allocate_operation_id(), call).await
     }

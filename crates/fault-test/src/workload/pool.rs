@@ -55,7 +55,8 @@ impl ClientPool {
     fn create_client(&self, heads: &SavedHeads, coordinator: Option<NodeId>) -> RecordingClient {
         let parts = ClientParts { heads: heads.clone(), ..self.parts.clone() };
         let options = ClientOptions { coordinator, ..ClientOptions::default() };
-        RecordingClient::new(&self.recorder, parts, options)
+        let client = RecordingClient::new(&self.recorder, parts, options);
+        if client.id.is_multiple_of(2) { client.with_first_attempt_expiry() } else { client }
     }
 
     fn create_pooled_client(&self, heads: &SavedHeads, node: Option<NodeId>) -> Arc<PooledClient> {

@@ -26,9 +26,22 @@ pub enum Call {
     Read(Vec<Read>),
     /// Independent writes. The client chooses their ids and bases, and reissues them.
     Write(Vec<WriteBody>),
+    /// Like [`Self::Write`], with [`Client::with_first_attempt_expiry`].
+    AwaitedWrite(Vec<WriteBody>),
     /// Independent writes that are never reissued. Their base is the client's newest head, however
     /// old, and they expire at the call's deadline.
     ExpiringWrite(Vec<WriteBody>),
+}
+
+impl Call {
+    pub(super) fn list_bodies(&self) -> &[WriteBody] {
+        match self {
+            Self::Write(bodies) | Self::AwaitedWrite(bodies) | Self::ExpiringWrite(bodies) => {
+                bodies
+            }
+            _ => &[],
+        }
+    }
 }
 
 /// How a call ended.
@@ -81,6 +94,10 @@ impl LiveCall {
                     let results = client.read_many(&reads).await;
                     CallOutput::Reads(reads, results)
                 }
+                Call::AwaitedWrite(bodies) => {
+                    let client = client.with_first_attempt_expiry();
+                    CallOutput::Writes(bodies, client.write_many(writes).await)
+                }
                 Call::Write(bodies) | Call::ExpiringWrite(bodies) => {
                     CallOutput::Writes(bodies, client.write_many(writes).await)
                 }
@@ -89,15 +106,12 @@ impl LiveCall {
     }
 
     fn issue_writes(&self, environment: &mut Environment, client: &Client) -> Vec<WriteRequest> {
-        let (Call::Write(bodies) | Call::ExpiringWrite(bodies)) = &self.call else {
-            return Vec::new();
-        };
         let Environment { observer, random, config, .. } = environment;
         let Range { start, end } = self.interval;
         let expiry_ms = compute_expiry(start.as_millis() as u64, end - start).unwrap_or(0);
         let issue_write = |body: WriteBody| {
             observer.record_write_call(self.process_id, &body);
-            if matches!(self.call, Call::Write(_)) {
+            if !matches!(self.call, Call::ExpiringWrite(_)) {
                 return body.into();
             }
             let (heads, shard) = (client.trusted_heads(), body.compute_shard(config.shard_count));
@@ -107,7 +121,7 @@ impl LiveCall {
             observer.record_write(self.process_id, &write, start..end, false);
             write.into()
         };
-        bodies.iter().cloned().map(issue_write).collect()
+        self.call.list_bodies().iter().cloned().map(issue_write).collect()
     }
 
     /// Checks every part of `output` against the true history.

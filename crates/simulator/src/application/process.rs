@@ -253,9 +253,8 @@ impl ClientProcess {
         observer.record_nonce(request.nonce)?;
         for write in request.shards.iter().flat_map(|request| &request.writes) {
             // A frame does not tell concurrent calls with equal bodies apart, so the widest interval counts.
-            let calls = self.calls.values().filter(|live| {
-                matches!(&live.call, Call::Write(bodies) | Call::ExpiringWrite(bodies) if bodies.contains(&write.body))
-            });
+            let calls =
+                self.calls.values().filter(|live| live.call.list_bodies().contains(&write.body));
             let interval = (calls.map(|call| call.interval.clone()))
                 .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
                 .ok_or_else(|| {

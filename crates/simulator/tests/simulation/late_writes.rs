@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::CLOCK_ERROR_MAX;
 use freshledger_protocol::{DocumentChange, FormatVersion, Outcome, Principal, ReplicaState, Role};
-use freshledger_simulator::{Call, CallResult, Config, Counter, CrashKind, Fault, World};
+use freshledger_simulator::workload::build_document_write;
+use freshledger_simulator::{Call, CallId, CallResult, Config, Counter, CrashKind, Fault, World};
 
 use crate::script::*;
 
@@ -122,6 +123,36 @@ fn an_expired_grant_is_rejected_by_a_leader_whose_clock_is_slow_by_the_bound() -
     let slow_ms = now_ms + 1 - CLOCK_ERROR_MAX.as_millis() as u64;
     world.inject_fault(Fault::JumpClock(1, Duration::ZERO, slow_ms))?;
     revoke_after_public_grant_expires(&mut world)?;
+    assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
+}
+
+/// Starts a grant to `anyone` in the paused node 5. Its client has a receipt from 400 ms ago.
+fn start_awaited_grant(world: &mut World) -> ScriptResult<CallId> {
+    world.complete_call(WRITER, &[5], build_unrelated_write())?;
+    world.run_for(Duration::from_millis(400))?;
+    pause_connected_node(world)?;
+    let body = build_document_write(0, DocumentChange::Grant(Principal::Anyone, Role::Editor));
+    Ok(world.start_call(WRITER, &[5], Call::AwaitedWrite(vec![body]), Duration::from_secs(1)))
+}
+
+#[test]
+fn a_first_attempt_with_an_expiry_follows_a_revocation_during_its_call() -> ScriptResult {
+    let mut world = start_with_grant(Config::default())?;
+    let grant = start_awaited_grant(&mut world)?;
+    world.complete_call(READER, &[1], build_revocation())?;
+    world.inject_fault(Fault::Resume(5))?;
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Written(vec![Outcome::Changed]));
+    assert_eq!(world.collect_statistics().get_count(Counter::StaleBaseWrite), 0);
+    Ok(())
+}
+
+#[test]
+fn a_first_attempt_with_an_expiry_does_not_follow_a_revocation_after_its_call() -> ScriptResult {
+    let mut world = start_with_grant(Config::default())?;
+    let grant = start_awaited_grant(&mut world)?;
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
+    world.run_for(Duration::from_millis(1))?;
+    complete_change(&mut world, &[1], build_revocation())?;
     assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
 }
 

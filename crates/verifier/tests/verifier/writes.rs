@@ -20,6 +20,7 @@ struct WriteTest {
     ledger: TestLedger,
     pending: PendingWrite,
     start: Instant,
+    base: AttemptBase,
 }
 
 impl WriteTest {
@@ -27,7 +28,15 @@ impl WriteTest {
         let manifest = Manifest { window: WINDOW as u64, ..build_manifest(1, 1, 1) };
         let mut ledger = TestLedger::from_manifest(sign_manifest(manifest));
         ledger.apply_script(script);
-        Self { ledger, pending: PendingWrite::new(0, request.into()), start: Instant::now() }
+        let base = AttemptBase { size: 0, is_recent: true, time_sample: None };
+        Self { ledger, base, pending: PendingWrite::new(0, request.into()), start: Instant::now() }
+    }
+
+    /// Offers a sample of timestamp 0, whose age is `age_ms` when an attempt begins.
+    fn with_time_sample(mut self, age_ms: u64) -> Self {
+        self.base.time_sample = Some(TimeSample::new(0, self.start..self.start + LATENCY));
+        self.start += Duration::from_millis(age_ms);
+        self
     }
 
     fn try_begin_attempt(
@@ -38,7 +47,7 @@ impl WriteTest {
     ) -> Result<Write, CallEnded> {
         PendingWrite::begin_attempts(
             slice::from_mut(&mut self.pending),
-            base_size,
+            &AttemptBase { size: base_size, ..self.base.clone() },
             self.start + LATENCY,
             self.start + Duration::from_millis(timeout_ms),
             || is_caller_waiting,
@@ -115,6 +124,46 @@ fn only_a_reissue_has_an_expiry_and_it_precedes_the_deadline_by_the_clock_error(
 }
 
 #[test]
+fn expiry_from_a_time_sample_precedes_the_deadline_even_if_the_true_age_is_zero() {
+    // The attempt begins at 10 ms.
+    for (age_ms, timeout_ms, expected) in [
+        (0, 60_000, Some((120, 380))),
+        (2_000, 60_000, Some((2_120, 2_380))),
+        (2_000, 2_300, Some((2_040, 2_300))),
+        (2_000, 2_260, None),
+        (8_100, 60_000, Some((8_192, 8_452))),
+        (8_192, 60_000, None),
+    ] {
+        let mut test = WriteTest::new(parse_body(GRANT), "").with_time_sample(age_ms);
+        let write = test.try_begin_attempt(0, timeout_ms, true).unwrap();
+        let (expiry_ms, expired_at_ms) = expected.unzip();
+        let expected_id = expiry_ms.map_or(derive_id(0), |ms| derive_id(0).with_expiry(ms));
+        assert_eq!(write.request_id, expected_id, "age_ms {age_ms}, timeout_ms {timeout_ms}");
+        let expired_at = expired_at_ms.map(|ms| test.start + Duration::from_millis(ms));
+        assert_eq!(test.pending.expired_at(), expired_at);
+    }
+}
+
+#[test]
+fn time_sample_gives_no_expiry_to_a_revocation_or_a_fixed_identity() {
+    for request in [WriteRequest::from(parse_body(REVOKE)), build_fixed_write().into()] {
+        let mut test = WriteTest::new(request, "").with_time_sample(0);
+        test.begin_attempt(0);
+        assert_eq!(test.pending.expired_at(), None);
+    }
+}
+
+#[test]
+fn rejection_of_an_old_base_permits_no_expiry() {
+    let mut test = WriteTest::new(parse_body(GRANT), REVOKE);
+    test.base.is_recent = false;
+    test.begin_attempt(0);
+    assert_eq!(test.send_write(), WriteDecision::Reissue);
+    test.base.is_recent = true;
+    assert_eq!(test.begin_attempt(1).request_id, derive_id(1));
+}
+
+#[test]
 fn no_attempt_begins_after_the_call_has_ended() {
     let mut test = WriteTest::new(parse_body(GRANT), "");
     assert_eq!(test.try_begin_attempt(0, 60_000, false), Err(CallEnded::CallerLeft));
@@ -164,8 +213,8 @@ fn search_proves_absence_only_beyond_the_window() {
 
 #[test]
 fn search_finds_a_write_at_its_base_behind_several_pages() {
-    // With 192 later leaves, the write is the first leaf of the fourth page.
-    for later_count in [191, 192] {
+    // With 320 later leaves, the write is the first leaf of the third page.
+    for later_count in [319, 320] {
         let mut test = WriteTest::new(parse_body(GRANT), &build_grants(3));
         let write = test.begin_attempt(3);
         assert_eq!(test.ledger.apply_write(&write), Some(3));
