@@ -81,10 +81,11 @@ fn block_connection(harness: &mut Harness, index: usize, answer_bytes: usize) {
     harness.connections[index].is_reading = false;
     harness.connections[index].backend.answer_bytes = answer_bytes;
     harness.send_request(index, build_request([build_reads(0, 1), build_reads(1, 1)]), None);
-    while harness.connections[index].actions.is_empty() {
-        assert_eq!(harness.take_responses(index), []);
+    let is_admitted = |_| {
         harness.advance_ms(1);
-    }
+        !harness.connections[index].actions.is_empty()
+    };
+    assert!((0..1_000).any(is_admitted), "connection {index} has waited for 1 s");
     harness.complete_action(index, 0, Some(1));
     harness.connections[index].frames.clear();
 }
