@@ -56,6 +56,7 @@ All runs shared a machine with a load average of 50 to 85 on 32 cores, so only c
 Rejected first attempts add leaves. `freshledger-bench writes --rate 10000` added 87,620 leaves for 80,000 writes, where release 0.1.0 added
 80,000. With 200,000 records instead of 2 million it added 92,131. An expiry on first attempts would save most of them. It was not built, because
 every grant would then depend on the clocks, and could follow a narrowing that begins just after its caller was killed.
+A caller can [now choose it](one-request-writes.md).
 
 The fault test's workload at 20,000 writes/s for 12 s, in which every write is a narrowing and half of the calls go to 24 objects:
 
