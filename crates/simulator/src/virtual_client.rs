@@ -10,7 +10,7 @@ use std::time::Instant;
 use freshledger_client::engine::{Engine, Runtime, Step};
 use freshledger_client::{Client, ClientOptions, ClientParts, Error};
 use futures_util::StreamExt;
-use futures_util::future::{BoxFuture, LocalBoxFuture};
+use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -92,7 +92,7 @@ pub struct VirtualClient<T> {
     /// Its engine.
     pub engine: Engine,
     state: Arc<Mutex<RuntimeState>>,
-    tasks: FuturesUnordered<LocalBoxFuture<'static, T>>,
+    tasks: FuturesUnordered<BoxFuture<'static, T>>,
     wake_flag: Arc<WakeFlag>,
     outputs: VecDeque<T>,
 }
@@ -128,7 +128,7 @@ impl<T> VirtualClient<T> {
     }
 
     /// Adds `task`, which starts in the next flush.
-    pub fn spawn_task(&mut self, task: impl Future<Output = T> + 'static) {
+    pub fn spawn_task(&mut self, task: impl Future<Output = T> + Send + 'static) {
         self.tasks.push(Box::pin(task));
         self.wake_flag.wake_by_ref();
     }

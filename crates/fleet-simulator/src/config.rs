@@ -1,0 +1,103 @@
+//! The sizes of the deployment, of its machines and of the load.
+
+use std::time::Duration;
+
+use clap::{Parser, value_parser};
+use freshledger_protocol::limits::{CELL_SIZE, SHARD_COUNT_MAX};
+use humantime::parse_duration;
+
+const SHARDS_PER_CELL: u32 = 22;
+
+/// The parameters of a run. The defaults are one cell of the reference deployment, with all clients
+/// and a third of their load. Counts and rates are totals before the division by `scale`.
+#[derive(Debug, Clone, Copy, PartialEq, Parser)]
+pub struct Config {
+    /// Determines the whole run
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Divides the clients, their rates and the capacity of each machine
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=128))]
+    pub scale: u32,
+    /// Threads of the simulator, which do not affect the result
+    #[arg(long = "threads", default_value_t = 1, value_parser = value_parser!(u32).range(1..=256))]
+    pub thread_count: u32,
+
+    /// Cells of five nodes
+    #[arg(long = "cells", default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
+    pub cell_count: u32,
+    /// Machines that run the clients
+    #[arg(long = "load-hosts", default_value_t = 16, value_parser = value_parser!(u32).range(1..=4_096))]
+    pub load_host_count: u32,
+    /// Records whose proof sizes the network carries
+    #[arg(long = "records", default_value_t = 17_000_000, value_parser = value_parser!(u64).range(1_000..))]
+    pub record_count: u64,
+
+    /// Long-lived clients
+    #[arg(long = "clients", default_value_t = 12_000, value_parser = value_parser!(u32).range(1..))]
+    pub client_count: u32,
+    /// Their checks in each second
+    #[arg(long, default_value_t = 83_333)]
+    pub check_rate: u32,
+    /// Their writes in each second
+    #[arg(long, default_value_t = 10_000)]
+    pub write_rate: u32,
+    /// The timeout of their calls. An overload lasts twice as long
+    #[arg(long, default_value = "5s", value_parser = parse_duration)]
+    pub timeout: Duration,
+    /// The time of the first disturbance
+    #[arg(long, default_value = "7s", value_parser = parse_duration)]
+    pub warmup: Duration,
+
+    /// New clients in each second of a gradual herd
+    #[arg(long, default_value_t = 400)]
+    pub herd_rate: u32,
+    /// The duration of a gradual herd
+    #[arg(long, default_value = "4s", value_parser = parse_duration)]
+    pub herd_duration: Duration,
+    /// Clients of an instant herd
+    #[arg(long = "instant-herd-clients", default_value_t = 12_000)]
+    pub instant_herd_size: u32,
+    /// Checks of a restore
+    #[arg(long = "working-set", default_value_t = 85)]
+    pub working_set_size: usize,
+
+    /// Cores of a machine that serve or run clients
+    #[arg(long = "cores", default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
+    pub core_count: u32,
+    /// Empty packets that a machine moves in one second, in both directions together
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    pub packet_rate: u32,
+    /// MB/s of a machine in both directions together, apart from the time for each packet
+    #[arg(long = "bandwidth", default_value_t = 400, value_parser = value_parser!(u32).range(1..))]
+    pub bandwidth_mb: u32,
+    /// A link drops a packet that would wait longer
+    #[arg(long, default_value = "150ms", value_parser = parse_duration)]
+    pub link_delay_max: Duration,
+    /// Bytes of the largest packet
+    #[arg(long, default_value_t = 60_000, value_parser = value_parser!(u32).range(576..))]
+    pub mtu: u32,
+    /// Times in each second that a machine stalls, for 0.5 to 60 ms
+    #[arg(long, default_value_t = 60)]
+    pub stall_rate: u32,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self::parse_from([env!("CARGO_PKG_NAME")])
+    }
+}
+
+impl Config {
+    pub(crate) fn count_nodes(&self) -> u32 {
+        self.cell_count * CELL_SIZE as u32
+    }
+
+    pub(crate) fn count_shards(&self) -> u8 {
+        (self.cell_count * SHARDS_PER_CELL).min(SHARD_COUNT_MAX.into()) as u8
+    }
+
+    /// Returns the scaled part of `total_count` that belongs to the load host at `host_index`.
+    pub(crate) fn divide_count(&self, total_count: u32, host_index: u32) -> u32 {
+        (total_count.div_ceil(self.scale) + host_index) / self.load_host_count
+    }
+}

@@ -1,0 +1,33 @@
+//! The measured unit costs of the reference machines. `docs/fleet-simulator.md` has their sources.
+
+use std::time::Duration;
+
+/// The least time from one machine's link to another's. Machines run independently for this long.
+pub(crate) const PROPAGATION_DELAY_MIN: Duration = Duration::from_micros(1_000);
+pub(crate) const PROPAGATION_DELAY_MAX: Duration = Duration::from_micros(1_400);
+
+/// The durations of a machine's stalls have a truncated Pareto distribution.
+pub(crate) const STALL_DURATION_MIN: Duration = Duration::from_micros(500);
+pub(crate) const STALL_DURATION_MAX: Duration = Duration::from_millis(60);
+pub(crate) const STALL_SHAPE: f64 = 1.5;
+/// The stalls in each second of running that take half of all time.
+pub(crate) const STEAL_STALL_RATE: u32 = 700;
+
+/// Waking a thread on an idle virtual CPU.
+pub(crate) const THREAD_WAKEUP: Duration = Duration::from_micros(50);
+pub(crate) const WAL_SYNC: Duration = Duration::from_micros(1_500);
+
+/// Reading or writing one frame, with its system call and its encryption.
+pub(crate) const FRAME: Duration = Duration::from_micros(13);
+/// One side of a TLS handshake.
+pub(crate) const TLS_HANDSHAKE: Duration = Duration::from_micros(220);
+pub(crate) const SIGNING: Duration = Duration::from_micros(9);
+pub(crate) const SIGNATURE_VERIFICATION: Duration = Duration::from_micros(38);
+/// Proving one head, read or write.
+pub(crate) const PROOF: Duration = Duration::from_nanos(2_100);
+/// Verifying 1,024 bytes of proofs.
+pub(crate) const PROOF_VERIFICATION_PER_KIB: Duration = Duration::from_micros(5);
+/// The core thread's work for one request.
+pub(crate) const CORE_REQUEST: Duration = Duration::from_micros(4);
+/// Applying one write on one replica.
+pub(crate) const APPLY: Duration = Duration::from_micros(14);

@@ -1,0 +1,22 @@
+//! A deterministic simulation of load: the production clients, sessions and nodes on machines with
+//! limited CPU time, packet rates and bandwidth. See `docs/fleet-simulator.md`.
+
+mod config;
+mod costs;
+mod dataset;
+mod deployment;
+mod load;
+mod machine;
+mod node;
+mod recording;
+mod scenario;
+mod simulation;
+mod summary;
+mod timeline;
+
+pub use config::Config;
+pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording};
+pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, Scenario};
+pub use simulation::run_simulation;
+pub use summary::{Summary, Violation};
+pub use timeline::format_timeline;

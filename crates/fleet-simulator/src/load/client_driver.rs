@@ -1,0 +1,134 @@
+//! Connects one production client to a machine's sockets.
+
+use std::time::Duration;
+
+use freshledger_client::engine::Action;
+use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
+use freshledger_protocol::NodeId;
+use freshledger_simulator::virtual_client::VirtualClient;
+use rand::RngExt;
+
+use super::workload::CallOutcome;
+use crate::deployment::{Deployment, get_machine_index};
+use crate::machine::{ConnectionId, Machine, Message, SocketEvent, Wakeup, to_instant};
+use crate::{Counter, costs};
+
+pub(super) struct ClientDriver {
+    index: u32,
+    pub(super) executor: VirtualClient<CallOutcome>,
+    connections: Vec<(NodeId, ConnectionId)>,
+    pub(super) socket_events: Vec<(ConnectionId, SocketEvent)>,
+    pub(super) wakeup: Wakeup,
+    /// The cost of the present run.
+    cpu_time: Duration,
+}
+
+impl ClientDriver {
+    pub(super) fn new<Timer>(
+        machine: &mut Machine<Timer>,
+        deployment: &Deployment,
+        index: u32,
+    ) -> Self {
+        let heads = SavedHeads::new(deployment.manifest.clone(), []);
+        let parts =
+            ClientParts { credential: deployment.credential.clone(), heads, seeds: Vec::new() };
+        let options = ClientOptions { timeout: machine.config.timeout, ..ClientOptions::default() };
+        let executor =
+            VirtualClient::new(parts, options, to_instant(machine.now), machine.rng.random())
+                .expect("the options name no coordinator");
+        Self {
+            index,
+            executor,
+            connections: Vec::new(),
+            socket_events: Vec::new(),
+            wakeup: Wakeup::default(),
+            cpu_time: Duration::ZERO,
+        }
+    }
+
+    /// Runs until the calls and the engine all wait. Returns the CPU time.
+    pub(super) fn run_until_idle<Timer>(&mut self, machine: &mut Machine<Timer>) -> Duration {
+        let before = self.executor.client.statistics();
+        self.executor.handle_time(to_instant(machine.now));
+        for (connection, event) in std::mem::take(&mut self.socket_events) {
+            self.handle_socket_event(machine, connection, event);
+        }
+        self.executor.flush();
+        while let Some(action) = self.executor.engine.poll_action() {
+            self.execute_action(machine, action);
+        }
+        self.connections.iter().for_each(|(_, connection)| machine.flush_socket(*connection));
+
+        let after = self.executor.client.statistics();
+        machine.add_count(Counter::Retries, after.retry_count - before.retry_count);
+        machine.add_count(Counter::Hedges, after.hedge_count - before.hedge_count);
+        self.cpu_time +=
+            costs::SIGNATURE_VERIFICATION * (after.signature_count - before.signature_count) as u32;
+        std::mem::take(&mut self.cpu_time)
+    }
+
+    fn handle_socket_event<Timer>(
+        &mut self,
+        machine: &mut Machine<Timer>,
+        connection: ConnectionId,
+        event: SocketEvent,
+    ) {
+        let Some(index) = self.connections.iter().position(|(_, other)| *other == connection)
+        else {
+            return;
+        };
+        let node = self.connections[index].0;
+        match event {
+            SocketEvent::Received(Message::SynAck) => self.executor.engine.handle_connected(node),
+            SocketEvent::Received(Message::ServerHello) => {
+                self.cpu_time += costs::TLS_HANDSHAKE;
+                machine.queue_message(connection, Message::Finished);
+                self.executor.engine.handle_handshake(node);
+            }
+            SocketEvent::Received(Message::Frame { payload, padding_bytes }) => {
+                let kib_count = (payload.len() + padding_bytes) as u32 / 1_024;
+                self.cpu_time += costs::FRAME + costs::PROOF_VERIFICATION_PER_KIB * kib_count;
+                if let Some(response) = self.executor.engine.handle_frame(node, &payload) {
+                    self.executor.engine.handle_verified(response.verify());
+                }
+            }
+            SocketEvent::Closed => {
+                self.connections.remove(index);
+                self.executor.engine.handle_failure(node, "the connection was reset");
+            }
+            SocketEvent::Received(_) | SocketEvent::Writable => {}
+        }
+    }
+
+    fn execute_action<Timer>(&mut self, machine: &mut Machine<Timer>, action: Action) {
+        match action {
+            Action::Connect(node, _) => {
+                let connection = machine.open_connection(get_machine_index(node), Some(self.index));
+                self.connections.push((node, connection));
+            }
+            Action::Handshake(node) => self.queue_message(machine, node, Message::ClientHello),
+            Action::Send(node, payload) => {
+                machine.add_count(Counter::Requests, 1);
+                self.queue_message(machine, node, Message::from_payload(payload));
+            }
+            Action::Close(node) => {
+                let closed = self.connections.extract_if(.., |(other, _)| *other == node);
+                closed.for_each(|(_, connection)| machine.close_connection(connection));
+            }
+            // A run has one manifest.
+            Action::DiscoverManifest => {}
+        }
+    }
+
+    fn queue_message<Timer>(
+        &mut self,
+        machine: &mut Machine<Timer>,
+        node: NodeId,
+        message: Message,
+    ) {
+        if let Some((_, connection)) = self.connections.iter().find(|(other, _)| *other == node) {
+            self.cpu_time += costs::FRAME;
+            machine.queue_message(*connection, message);
+        }
+    }
+}

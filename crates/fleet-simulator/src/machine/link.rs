@@ -1,0 +1,35 @@
+//! A machine's network interface: one FIFO queue for both directions, which drops at its tail.
+
+use std::time::Duration;
+
+use super::packet::Packet;
+use crate::Config;
+
+#[derive(Default)]
+pub(super) struct Link {
+    busy_until: Duration,
+}
+
+impl Link {
+    /// Returns when `packet` has passed the link, or `None` if the queue is full.
+    pub(super) fn queue_packet(
+        &mut self,
+        config: &Config,
+        now: Duration,
+        packet: &Packet,
+    ) -> Option<Duration> {
+        if self.busy_until > now + config.link_delay_max {
+            return None;
+        }
+        let duration_ns = 1_000_000_000 / u64::from(config.packet_rate)
+            + 1_000 * packet.count_bytes() as u64 / u64::from(config.bandwidth_mb);
+        // Timers, not the load, set the rate of rounds and heartbeats, so their cost is not scaled.
+        let scale = if packet.connection.client_index.is_some() { config.scale } else { 1 };
+        self.busy_until = self.busy_until.max(now) + Duration::from_nanos(duration_ns) * scale;
+        Some(self.busy_until)
+    }
+
+    pub(super) fn add_stall(&mut self, now: Duration, duration: Duration) {
+        self.busy_until = self.busy_until.max(now) + duration;
+    }
+}

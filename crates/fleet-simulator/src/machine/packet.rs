@@ -1,0 +1,109 @@
+//! What travels between machines.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+/// The IP and TCP headers, with timestamps.
+pub(super) const HEADER_BYTES: usize = 52;
+/// A frame's length prefix and its TLS record.
+const FRAME_OVERHEAD_BYTES: usize = 26;
+
+/// Identifies a connection on both of its machines.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ConnectionId {
+    /// The index of the machine that opened it, and a number that is unique there.
+    pub(crate) initiator: u32,
+    pub(super) serial_number: u32,
+    /// The index of its client on that machine, or `None` between nodes.
+    pub(crate) client_index: Option<u32>,
+}
+
+/// A unit of a connection's stream. Handshakes have their sizes and round trips, but no contents.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Message {
+    Syn,
+    SynAck,
+    ClientHello,
+    ServerHello,
+    /// The client's last TLS message, and its `Hello`.
+    Finished,
+    Frame {
+        payload: Bytes,
+        padding_bytes: usize,
+    },
+}
+
+impl Message {
+    pub(crate) fn from_payload(payload: Vec<u8>) -> Self {
+        Self::Frame { payload: payload.into(), padding_bytes: 0 }
+    }
+
+    pub(crate) fn count_bytes(&self) -> usize {
+        match self {
+            Self::Syn | Self::SynAck => 8,
+            Self::ClientHello | Self::Finished => 200,
+            Self::ServerHello => 800,
+            Self::Frame { payload, padding_bytes } => {
+                FRAME_OVERHEAD_BYTES + payload.len() + padding_bytes
+            }
+        }
+    }
+}
+
+pub(super) struct Segment {
+    /// Counts segments, not bytes.
+    pub(super) sequence: u64,
+    pub(super) byte_count: usize,
+    /// The messages whose last byte it holds.
+    pub(super) messages: Vec<Message>,
+}
+
+/// Identifies one transmission of a segment.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Timestamp {
+    pub(super) transmission_number: u64,
+    pub(super) sent_at: Duration,
+}
+
+pub(super) struct Acknowledgement {
+    pub(super) next_sequence: u64,
+    /// The later segments that have arrived, in ascending order.
+    pub(super) selected_sequences: Vec<u64>,
+    /// The newest transmission that has arrived.
+    pub(super) echo: Timestamp,
+}
+
+impl Acknowledgement {
+    pub(super) fn covers_segment(&self, Segment { sequence, .. }: &Segment) -> bool {
+        *sequence < self.next_sequence || self.selected_sequences.binary_search(sequence).is_ok()
+    }
+}
+
+pub(super) struct PacketBody {
+    pub(super) data: Option<(Timestamp, Arc<Segment>)>,
+    pub(super) acknowledgement: Acknowledgement,
+}
+
+pub(crate) struct Packet {
+    pub(super) source: u32,
+    pub(crate) destination: u32,
+    pub(super) connection: ConnectionId,
+    /// `None` for a reset.
+    pub(super) body: Option<PacketBody>,
+}
+
+impl Packet {
+    fn find_segment(&self) -> Option<&Segment> {
+        Some(&self.body.as_ref()?.data.as_ref()?.1)
+    }
+
+    pub(super) fn count_bytes(&self) -> usize {
+        HEADER_BYTES + self.find_segment().map_or(0, |segment| segment.byte_count)
+    }
+
+    pub(super) fn is_syn(&self) -> bool {
+        self.find_segment().is_some_and(|segment| segment.messages.first() == Some(&Message::Syn))
+    }
+}

@@ -1,0 +1,52 @@
+//! Tasks that wait for a machine's cores, which are modeled as one core of their total speed.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use super::Machine;
+use crate::costs::THREAD_WAKEUP;
+
+/// On each `timer`, the owner calls [`Self::start_task`], runs the task and calls [`Self::finish_task`].
+pub(crate) struct RunQueue<Task, Timer> {
+    tasks: VecDeque<Task>,
+    queued_tasks: BTreeSet<Task>,
+    timer: Timer,
+    /// Whether a task runs, or the timer is scheduled.
+    is_active: bool,
+    busy_until: Duration,
+}
+
+impl<Task: Copy + Ord, Timer: Copy> RunQueue<Task, Timer> {
+    pub(crate) fn new(timer: Timer) -> Self {
+        Self {
+            tasks: VecDeque::new(),
+            queued_tasks: BTreeSet::new(),
+            timer,
+            is_active: false,
+            busy_until: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn wake_task(&mut self, machine: &mut Machine<Timer>, task: Task) {
+        if self.queued_tasks.insert(task) {
+            self.tasks.push_back(task);
+        }
+        if !std::mem::replace(&mut self.is_active, true) {
+            machine.schedule_timer(self.busy_until.max(machine.now + THREAD_WAKEUP), self.timer);
+        }
+    }
+
+    pub(crate) fn start_task(&mut self) -> Task {
+        let task = self.tasks.pop_front().expect("the timer is scheduled only for a task");
+        self.queued_tasks.remove(&task);
+        task
+    }
+
+    pub(crate) fn finish_task(&mut self, machine: &mut Machine<Timer>, cpu_time: Duration) {
+        self.busy_until = machine.now + machine.scale_cpu_time(cpu_time);
+        self.is_active = !self.tasks.is_empty();
+        if self.is_active {
+            machine.schedule_timer(self.busy_until, self.timer);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Builds a session's proofs with the production prover, and counts their cost.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use freshledger_merkle::log::prove_prefix;
+use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::CredentialRole;
+use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_replica::prover::prove_shard;
+use freshledger_service::{Answer, AnswerJob, Backend, Query};
+
+use super::storage::Storage;
+use crate::costs;
+
+/// The node as one run of one session sees it.
+pub(super) struct MeteredBackend<'a> {
+    storage: &'a Storage,
+    path_padding_bytes: usize,
+    pub(super) cpu_time: Cell<Duration>,
+    /// The padding of the proofs that are not yet in a frame.
+    pub(super) padding_bytes: Cell<usize>,
+}
+
+impl<'a> MeteredBackend<'a> {
+    pub(super) fn new(storage: &'a Storage, path_padding_bytes: usize) -> Self {
+        Self { storage, path_padding_bytes, cpu_time: Cell::default(), padding_bytes: Cell::new(0) }
+    }
+
+    pub(super) fn add_cpu_time(&self, cpu_time: Duration) {
+        self.cpu_time.update(|total| total + cpu_time);
+    }
+
+    pub(super) fn answer_query(&self, query: Query) -> Response {
+        let Query::ConsistencyProof { shard, from, to } = query else {
+            unreachable!("an engine does not send {query:?}")
+        };
+        self.add_cpu_time(costs::THREAD_WAKEUP + costs::PROOF);
+        let proof = prove_prefix(&self.storage.shards[&shard].log, from, to);
+        Response::ConsistencyProof(proof.expect("the session has validated both sizes"))
+    }
+}
+
+impl Backend for MeteredBackend<'_> {
+    /// A run has one manifest.
+    fn check_manifest_version(&self, _version: u64) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    /// A run has one credential, which permits all of its calls.
+    fn authorize(&self, _role: CredentialRole) -> Result<(), Refusal> {
+        Ok(())
+    }
+
+    fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
+        let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
+        let (state_path_count, log_path_count) = (request.reads.len(), 1 + request.writes.len());
+        self.add_cpu_time(costs::PROOF * (state_path_count + log_path_count) as u32);
+        // A path at the end of a log has a hash on every second level.
+        let padding_bytes = self.path_padding_bytes * (2 * state_path_count + log_path_count) / 2;
+        self.padding_bytes.update(|total| total + padding_bytes);
+        let log = &self.storage.shards[&request.shard].log;
+        let answer = prove_shard(
+            request,
+            version,
+            write_leaf_indexes,
+            *linked_size,
+            log,
+            PageAccess::CachedOnly,
+        );
+        Some(Ok(answer.expect("the state and the log are in memory")))
+    }
+}

@@ -1,0 +1,149 @@
+//! One client's connection: the handshake, and the driver of its production [`Session`].
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use freshledger_protocol::wire::Response;
+use freshledger_protocol::{decode, encode};
+use freshledger_service::{Action, Service, Session};
+
+use super::backend::MeteredBackend;
+use super::core_thread::CoreThread;
+use super::events::{Completion, CoreInput, NodeMachine, Timer};
+use crate::deployment::CREDENTIAL;
+use crate::machine::{ConnectionId, Message, Wakeup, to_instant, to_virtual_time};
+use crate::{Counter, costs};
+
+pub(super) struct Connection {
+    id: ConnectionId,
+    session: Session<ConnectionId>,
+    pub(super) messages: VecDeque<Message>,
+    pub(super) completions: Vec<Completion>,
+    pub(super) wakeup: Wakeup,
+    pub(super) must_close: bool,
+}
+
+impl Connection {
+    pub(super) fn new(
+        machine: &NodeMachine,
+        service: Arc<Service<ConnectionId>>,
+        id: ConnectionId,
+    ) -> Self {
+        Self {
+            id,
+            session: Session::new(to_instant(machine.now), service, id, CREDENTIAL),
+            messages: VecDeque::new(),
+            completions: Vec::new(),
+            wakeup: Wakeup::default(),
+            must_close: false,
+        }
+    }
+
+    /// Passes the queued inputs to the session, and carries out its outputs.
+    pub(super) fn run_session(
+        &mut self,
+        machine: &mut NodeMachine,
+        core: &mut CoreThread,
+        backend: &MeteredBackend,
+    ) {
+        self.handle_completions(machine, backend);
+        if !machine.is_blocked(self.id) {
+            self.session.handle_flushed();
+            self.read_messages(machine, backend);
+        }
+        self.session.handle_timeout(to_instant(machine.now));
+        self.write_responses(machine, backend);
+        while let Some(action) = self.session.poll_action() {
+            match action {
+                Action::Certify(handle, request) => {
+                    core.queue_input(machine, CoreInput::Request(handle, request, self.id));
+                }
+                Action::Query(handle, query) => {
+                    self.completions
+                        .push(Completion::Answered(handle, backend.answer_query(query)));
+                }
+                Action::ReadDisk(..) => unreachable!("prove_cached answers every job"),
+                Action::Close => self.must_close = true,
+            }
+        }
+        if let Some(deadline) = self.session.next_deadline() {
+            machine.schedule_wakeup(
+                &mut self.wakeup,
+                to_virtual_time(deadline),
+                Timer::WakeSession(self.id),
+            );
+        }
+    }
+
+    fn handle_completions(&mut self, machine: &NodeMachine, backend: &MeteredBackend) {
+        let (now, session) = (to_instant(machine.now), &mut self.session);
+        for completion in self.completions.drain(..) {
+            match completion {
+                Completion::Certified(certified, at) => {
+                    session.handle_certified(now, backend, certified, at)
+                }
+                Completion::Refused(handle, shards, refusal) => {
+                    session.handle_refused(now, backend, handle, shards, refusal)
+                }
+                Completion::Notified(notification) => {
+                    session.handle_notification(now, backend, notification)
+                }
+                Completion::Answered(handle, response) => {
+                    session.handle_query_response(now, backend, handle, response)
+                }
+            }
+        }
+    }
+
+    fn read_messages(&mut self, machine: &mut NodeMachine, backend: &MeteredBackend) {
+        for message in self.messages.drain(..) {
+            match message {
+                Message::ClientHello => {
+                    backend.add_cpu_time(costs::TLS_HANDSHAKE);
+                    machine.add_count(Counter::Handshakes, 1);
+                    machine.queue_message(self.id, Message::ServerHello);
+                }
+                Message::Frame { payload, .. } => {
+                    backend.add_cpu_time(costs::FRAME);
+                    let frame = decode(&payload).expect("a client's frame is well formed");
+                    self.session.handle_request(
+                        to_instant(machine.now),
+                        backend,
+                        frame,
+                        payload.len(),
+                    );
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn write_responses(&mut self, machine: &mut NodeMachine, backend: &MeteredBackend) {
+        while !machine.is_blocked(self.id) {
+            let Some(frame) = self.session.poll_response(to_instant(machine.now), backend) else {
+                self.session.handle_flushed();
+                break;
+            };
+            match frame.response {
+                Response::Refused(..) => machine.add_count(Counter::Refusals, 1),
+                Response::Pending => machine.add_count(Counter::Notices, 1),
+                Response::MemberState { is_down: true } => {
+                    machine.add_count(Counter::DownReports, 1)
+                }
+                _ => {}
+            }
+            backend.add_cpu_time(costs::FRAME);
+            let padding_bytes = backend.padding_bytes.take();
+            let message = Message::Frame { payload: encode(&frame).into(), padding_bytes };
+            machine.add_count(Counter::ResponseBytes, message.count_bytes() as u64);
+            machine.queue_message(self.id, message);
+        }
+        machine.flush_socket(self.id);
+    }
+
+    pub(super) fn cancel_requests(self, machine: &mut NodeMachine, core: &mut CoreThread) {
+        self.session
+            .list_handles()
+            .for_each(|handle| core.queue_input(machine, CoreInput::Cancel(handle)));
+    }
+}

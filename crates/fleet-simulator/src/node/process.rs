@@ -1,0 +1,166 @@
+//! One run of a node's process: it routes inputs between the core thread, the storage and the sessions.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshledger_protocol::NodeId;
+use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig, WINDOW_MAX_DEFAULT};
+
+use super::backend::MeteredBackend;
+use super::connection::Connection;
+use super::core_thread::CoreThread;
+use super::events::{Completion, CoreInput, NodeMachine, Timer};
+use super::storage::Storage;
+use crate::Gauge;
+use crate::deployment::Deployment;
+use crate::machine::{ConnectionId, Message, RunQueue, SocketEvent, to_instant};
+
+pub(super) struct Process {
+    core: CoreThread,
+    service: Arc<Service<ConnectionId>>,
+    connections: BTreeMap<ConnectionId, Box<Connection>>,
+    run_queue: RunQueue<ConnectionId, Timer>,
+    path_padding_bytes: usize,
+}
+
+impl Process {
+    pub(super) fn start(
+        machine: &mut NodeMachine,
+        deployment: &Deployment,
+        id: NodeId,
+        storage: &Storage,
+    ) -> Self {
+        let service = Service::new(ServiceConfig {
+            shard_count: deployment.manifest.shard_count,
+            hosted_shards: storage.shards.keys().copied().collect(),
+            window_bytes_max: WINDOW_MAX_DEFAULT / machine.config.scale as usize,
+            spare_count_max: usize::MAX,
+        });
+        machine.schedule_timer(machine.now + SERVICE_TICK_INTERVAL, Timer::TickService);
+        Self {
+            core: CoreThread::start(machine, deployment, id, storage),
+            service: Arc::new(service),
+            connections: BTreeMap::new(),
+            run_queue: RunQueue::new(Timer::RunSession),
+            path_padding_bytes: deployment.dataset.path_padding_bytes,
+        }
+    }
+
+    pub(super) fn handle_timer(
+        &mut self,
+        machine: &mut NodeMachine,
+        storage: &mut Storage,
+        timer: Timer,
+    ) {
+        match timer {
+            Timer::UpdateFaults => {}
+            Timer::RunCore => self.run_core(machine, storage),
+            Timer::RunSession => self.run_session(machine, storage),
+            Timer::WakeSession(id) => {
+                let connection = self.connections.get_mut(&id);
+                if connection.is_some_and(|connection| connection.wakeup.take_due(machine.now)) {
+                    self.run_queue.wake_task(machine, id);
+                }
+            }
+            Timer::TickService => self.tick_service(machine),
+            Timer::FinishSync => {
+                storage.finish_sync(machine);
+                self.core.queue_input(machine, CoreInput::WalSynced(storage.get_synced_sequence()));
+            }
+            Timer::ApplyEntries => {
+                for entry in storage.apply_entries(machine) {
+                    self.core.queue_input(machine, CoreInput::Applied(entry));
+                }
+            }
+        }
+        self.deliver_notifications(machine);
+    }
+
+    pub(super) fn handle_socket_event(
+        &mut self,
+        machine: &mut NodeMachine,
+        id: ConnectionId,
+        event: SocketEvent,
+    ) {
+        match event {
+            _ if id.client_index.is_none() => self.core.handle_socket_event(machine, id, event),
+            SocketEvent::Received(Message::Syn) => {}
+            SocketEvent::Received(message) => {
+                let accept_connection =
+                    || Box::new(Connection::new(machine, Arc::clone(&self.service), id));
+                self.connections
+                    .entry(id)
+                    .or_insert_with(accept_connection)
+                    .messages
+                    .push_back(message);
+                self.run_queue.wake_task(machine, id);
+            }
+            SocketEvent::Writable => self.run_queue.wake_task(machine, id),
+            SocketEvent::Closed => self.close_connection(machine, id),
+        }
+    }
+
+    fn run_core(&mut self, machine: &mut NodeMachine, storage: &mut Storage) {
+        self.core.run_batch(machine, storage);
+        for (id, completion) in std::mem::take(&mut self.core.completions) {
+            self.queue_completion(machine, id, completion);
+        }
+        self.service.handle_peer_round_trip(self.core.node.get_peer_round_trip());
+        if let Some(silent_peers) = self.core.poll_silent_peers() {
+            self.service.handle_silent_peers(to_instant(machine.now), silent_peers);
+        }
+    }
+
+    fn run_session(&mut self, machine: &mut NodeMachine, storage: &Storage) {
+        let id = self.run_queue.start_task();
+        let backend = MeteredBackend::new(storage, self.path_padding_bytes);
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.run_session(machine, &mut self.core, &backend);
+            if connection.must_close {
+                self.close_connection(machine, id);
+            } else if !connection.completions.is_empty() {
+                self.run_queue.wake_task(machine, id);
+            }
+        }
+        self.run_queue.finish_task(machine, backend.cpu_time.get());
+    }
+
+    fn tick_service(&mut self, machine: &mut NodeMachine) {
+        self.service.handle_tick(to_instant(machine.now), machine.segment_counts);
+        machine.schedule_timer(machine.now + SERVICE_TICK_INTERVAL, Timer::TickService);
+        if !machine.filter.drops_all {
+            let load = self.service.get_load();
+            machine.raise_gauge(Gauge::Connections, self.connections.len());
+            machine.raise_gauge(Gauge::WindowBytes, load.window_bytes);
+            machine.raise_gauge(Gauge::WaitingRequests, load.waiting_count);
+            machine.raise_gauge(Gauge::MemoryBytes, load.request_bytes + load.response_bytes);
+        }
+    }
+
+    fn deliver_notifications(&mut self, machine: &mut NodeMachine) {
+        while let Some((id, notification)) = self.service.poll_notification(to_instant(machine.now))
+        {
+            self.queue_completion(machine, id, Completion::Notified(notification));
+        }
+    }
+
+    fn queue_completion(
+        &mut self,
+        machine: &mut NodeMachine,
+        id: ConnectionId,
+        completion: Completion,
+    ) {
+        if let Some(connection) = self.connections.get_mut(&id) {
+            connection.completions.push(completion);
+            self.run_queue.wake_task(machine, id);
+        }
+    }
+
+    fn close_connection(&mut self, machine: &mut NodeMachine, id: ConnectionId) {
+        machine.close_connection(id);
+        if let Some(connection) = self.connections.remove(&id) {
+            connection.cancel_requests(machine, &mut self.core);
+        }
+        self.deliver_notifications(machine);
+    }
+}

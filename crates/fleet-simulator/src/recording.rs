@@ -1,0 +1,201 @@
+//! The calls, counters and gauges of a run, by time.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::Serialize;
+
+/// The resolution of counters and gauges.
+pub(crate) const INTERVAL: Duration = Duration::from_millis(100);
+
+/// The type of a call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CallKind {
+    /// One or more checks of the fleet's steady load.
+    Check,
+    /// One or more checks of an overload.
+    OverloadCheck,
+    /// A new grant.
+    Grant,
+    /// The revocation of an acknowledged grant.
+    Revocation,
+    /// The restore of a herd's client.
+    Restore,
+}
+
+impl CallKind {
+    pub(crate) const CHECKS: &[Self] = &[Self::Check, Self::OverloadCheck];
+    pub(crate) const WRITES: &[Self] = &[Self::Grant, Self::Revocation];
+    pub(crate) const STEADY: &[Self] = &[Self::Check, Self::Grant, Self::Revocation];
+}
+
+/// A sum over all machines.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Counter {
+    /// Frames that clients sent.
+    Requests,
+    /// Times that a client queued a request again.
+    Retries,
+    /// Those of the retries whose node was silent.
+    Hedges,
+    /// TLS handshakes that nodes answered.
+    Handshakes,
+    /// Refusals that nodes sent.
+    Refusals,
+    /// `Pending` notices that nodes sent.
+    Notices,
+    /// Reports to a client that its node is down.
+    DownReports,
+    /// Bytes of responses, with their padding.
+    ResponseBytes,
+    /// Packets that any machine sent.
+    Packets,
+    /// Packets that a full queue dropped.
+    Drops,
+    /// Segments that were sent again.
+    Retransmissions,
+    /// Certification rounds.
+    Rounds,
+    /// Elections that a node won, including leadership transfers.
+    Elections,
+}
+
+/// A maximum over all nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Gauge {
+    /// Microseconds that a packet waited for the link.
+    LinkDelay,
+    /// Open connections of clients.
+    Connections,
+    /// The size of the admission window.
+    WindowBytes,
+    /// Requests that wait for the window.
+    WaitingRequests,
+    /// Memory of unanswered requests and unsent responses.
+    MemoryBytes,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct CallRecord {
+    pub(crate) kind: CallKind,
+    /// Its checks, or 1 for a write.
+    pub(crate) item_count: u32,
+    pub(crate) started_at: Duration,
+    /// `None` if it failed.
+    pub(crate) completed_at: Option<Duration>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+struct IntervalRecord {
+    counters: [u64; Counter::Elections as usize + 1],
+    gauges: [u64; Gauge::MemoryBytes as usize + 1],
+}
+
+/// The calls that started in one period. A failed call has infinite latency.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct CallSummary {
+    /// All calls.
+    pub call_count: usize,
+    /// Those that failed.
+    pub failed_count: usize,
+    /// The median latency.
+    pub p50_ms: f64,
+    /// The 99th percentile.
+    pub p99_ms: f64,
+    /// The highest latency.
+    pub max_ms: f64,
+}
+
+/// The measurements of one machine, or of a whole run.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Recording {
+    /// When the last fault, or the last call of a herd or an overload, ended.
+    pub disturbance_end: Duration,
+    pub(crate) calls: Vec<CallRecord>,
+    intervals: Vec<IntervalRecord>,
+}
+
+fn compute_interval_index(time: Duration) -> usize {
+    (time.as_millis() / INTERVAL.as_millis()).try_into().unwrap_or(usize::MAX)
+}
+
+impl Recording {
+    pub(crate) fn new(disturbance_end: Duration) -> Self {
+        Self { disturbance_end, ..Self::default() }
+    }
+
+    fn get_interval(&mut self, index: usize) -> &mut IntervalRecord {
+        if index >= self.intervals.len() {
+            self.intervals.resize(index + 1, IntervalRecord::default());
+        }
+        &mut self.intervals[index]
+    }
+
+    pub(crate) fn add_count(&mut self, now: Duration, counter: Counter, count: u64) {
+        self.get_interval(compute_interval_index(now)).counters[counter as usize] += count;
+    }
+
+    pub(crate) fn raise_gauge(&mut self, now: Duration, gauge: Gauge, value: u64) {
+        let maximum = &mut self.get_interval(compute_interval_index(now)).gauges[gauge as usize];
+        *maximum = value.max(*maximum);
+    }
+
+    pub(crate) fn merge(&mut self, other: Self) {
+        self.calls.extend(other.calls);
+        for (index, other) in other.intervals.into_iter().enumerate() {
+            let IntervalRecord { counters, gauges } = self.get_interval(index);
+            counters.iter_mut().zip(other.counters).for_each(|(sum, count)| *sum += count);
+            gauges.iter_mut().zip(other.gauges).for_each(|(max, value)| *max = value.max(*max));
+        }
+    }
+
+    /// Returns the length of the run.
+    pub fn get_duration(&self) -> Duration {
+        INTERVAL * self.intervals.len() as u32
+    }
+
+    fn list_intervals(&self, period: &Range<Duration>) -> impl Iterator<Item = &IntervalRecord> {
+        let [start, end] = [period.start, period.end].map(compute_interval_index);
+        self.intervals.iter().take(end).skip(start)
+    }
+
+    /// Returns the increase of `counter` in `period`.
+    pub fn sum_counter(&self, counter: Counter, period: &Range<Duration>) -> u64 {
+        self.list_intervals(period).map(|interval| interval.counters[counter as usize]).sum()
+    }
+
+    /// Returns the highest value of `gauge` in `period`.
+    pub fn find_maximum(&self, gauge: Gauge, period: &Range<Duration>) -> u64 {
+        self.list_intervals(period)
+            .map(|interval| interval.gauges[gauge as usize])
+            .fold(0, u64::max)
+    }
+
+    /// Returns the checks or writes per second of the calls of `kinds` that completed in `period`.
+    pub fn compute_goodput(&self, kinds: &[CallKind], period: &Range<Duration>) -> f64 {
+        let completed = self.calls.iter().filter(|call| {
+            kinds.contains(&call.kind) && call.completed_at.is_some_and(|at| period.contains(&at))
+        });
+        let item_count: u64 = completed.map(|call| u64::from(call.item_count)).sum();
+        item_count as f64 / (period.end - period.start).as_secs_f64()
+    }
+
+    /// Summarizes the calls of `kinds` that started in `period`.
+    pub fn summarize_calls(&self, kinds: &[CallKind], period: &Range<Duration>) -> CallSummary {
+        let is_selected =
+            |call: &&CallRecord| kinds.contains(&call.kind) && period.contains(&call.started_at);
+        let compute_latency_ms = |call: &CallRecord| {
+            let latency = call.completed_at.map(|at| at - call.started_at);
+            latency.map_or(f64::INFINITY, |latency| latency.as_micros() as f64 / 1e3)
+        };
+        let mut latencies: Vec<_> =
+            self.calls.iter().filter(is_selected).map(compute_latency_ms).collect();
+        latencies.sort_unstable_by(f64::total_cmp);
+        let [p50_ms, p99_ms, max_ms] = [50, 99, 100].map(|percent| {
+            let rank = (percent * latencies.len()).div_ceil(100);
+            rank.checked_sub(1).map_or(0.0, |index| latencies[index])
+        });
+        let failed_count = latencies.iter().filter(|latency| latency.is_infinite()).count();
+        CallSummary { call_count: latencies.len(), failed_count, p50_ms, p99_ms, max_ms }
+    }
+}

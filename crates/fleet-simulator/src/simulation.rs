@@ -1,0 +1,83 @@
+//! Advances all machines in lockstep.
+//!
+//! A step is as long as the least propagation delay, so no packet arrives within the step that sent
+//! it. The machines of a step are therefore independent, and the threads do not affect the result.
+
+use std::time::Duration;
+
+use freshledger_protocol::NodeId;
+use rayon::ThreadPoolBuilder;
+use rayon::prelude::*;
+
+use crate::costs::PROPAGATION_DELAY_MIN;
+use crate::deployment::Deployment;
+use crate::load::LoadHost;
+use crate::node::NodeHost;
+use crate::{Plan, Recording};
+
+/// The fleet runs for this long after the last fault, and after the last call of a herd or an overload.
+pub(crate) const COOLDOWN: Duration = Duration::from_secs(7);
+
+struct Simulation<'a> {
+    now: Duration,
+    nodes: Vec<NodeHost<'a>>,
+    load_hosts: Vec<LoadHost<'a>>,
+}
+
+impl Simulation<'_> {
+    fn run_until(&mut self, is_done: impl Fn(&Self) -> bool) {
+        while !is_done(self) {
+            self.run_step();
+        }
+    }
+
+    fn run_step(&mut self) {
+        self.now += PROPAGATION_DELAY_MIN;
+        let Self { now, nodes, load_hosts } = self;
+        rayon::join(
+            || nodes.par_iter_mut().for_each(|node| node.run_until(*now)),
+            || load_hosts.par_iter_mut().for_each(|host| host.run_until(*now)),
+        );
+        let outboxes = (nodes.iter_mut().map(|node| &mut node.machine.outbox))
+            .chain(load_hosts.iter_mut().map(|host| &mut host.machine.outbox));
+        let packets: Vec<_> = outboxes.flat_map(|outbox| outbox.drain(..)).collect();
+        for (arrival_time, packet) in packets {
+            let index = packet.destination as usize;
+            match index.checked_sub(nodes.len()) {
+                None => nodes[index].machine.schedule_arrival(arrival_time, packet),
+                Some(index) => load_hosts[index].machine.schedule_arrival(arrival_time, packet),
+            }
+        }
+    }
+}
+
+/// Runs `plan` until every call has ended.
+///
+/// # Panics
+/// If a client returns a wrong answer, or its verifier rejects a response.
+pub fn run_simulation(plan: &Plan) -> Recording {
+    let (config, deployment) = (plan.config, &Deployment::new(plan.clone()));
+    let nodes = (1..=config.count_nodes()).map(|id| NodeHost::new(deployment, NodeId(id)));
+    let load_hosts = (0..config.load_host_count).map(|index| LoadHost::new(deployment, index));
+    let pool = ThreadPoolBuilder::new().num_threads(config.thread_count as usize).build();
+    pool.expect("the operating system starts the threads").install(|| {
+        let mut simulation = Simulation {
+            now: Duration::ZERO,
+            nodes: nodes.collect(),
+            load_hosts: load_hosts.collect(),
+        };
+        let scheduled_end = plan.find_scheduled_end();
+        simulation.run_until(|Simulation { now, load_hosts, .. }| {
+            *now > scheduled_end && !load_hosts.iter().any(LoadHost::has_disturbance_call)
+        });
+        let disturbance_end = simulation.now;
+        simulation.run_until(|simulation| simulation.now >= disturbance_end + COOLDOWN);
+        simulation.load_hosts.iter_mut().for_each(LoadHost::stop_arrivals);
+        simulation.run_until(|simulation| !simulation.load_hosts.iter().any(LoadHost::has_call));
+
+        let mut recording = Recording::new(disturbance_end);
+        simulation.nodes.into_iter().for_each(|node| recording.merge(node.machine.recording));
+        simulation.load_hosts.into_iter().for_each(|host| recording.merge(host.machine.recording));
+        recording
+    })
+}
