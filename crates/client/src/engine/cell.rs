@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass};
+use freshledger_protocol::schedule::{Class, PerClass, SILENCE_MAX};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_verifier::VerifyError;
@@ -16,8 +16,8 @@ use super::pool::Pool;
 use super::queue::JobQueue;
 use super::requests::{SentRequest, SentRequests};
 use super::tuning::{
-    BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX,
-    SILENCE_BACKOFF, SUSPICION_DELAY,
+    BATCH_COST_MAX, BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF,
+    SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
@@ -103,8 +103,14 @@ impl CellClient {
             }
         }
         let usage = self.requests.usage[class];
-        // An overloaded node gets more done with fewer, larger requests.
-        let batch_delay = BATCH_DELAY.max(usage.latency.saturating_sub(SUSPICION_DELAY) / 2);
+        let batch_delay =
+            if usage.count_since_credit >= 2 && self.queues[class].cost() < BATCH_COST_MAX {
+                // A whole fleet may hold credit from before an overload, and its packets alone can fill a link.
+                SILENCE_MAX
+            } else {
+                // An overloaded node gets more done with fewer, larger requests.
+                BATCH_DELAY.max(usage.latency.saturating_sub(SUSPICION_DELAY) / 2)
+            };
         if routes.is_empty()
             || usage.last_sent_at.is_some_and(|at| {
                 usage.request_count >= 2 && !context.has_reached(at + batch_delay)

@@ -245,6 +245,7 @@ fn handle_response(
     }
     let class = cell.requests.find_class(node, id)?;
     cell.credits[class] = credit.map_or(cell.credits[class], |credit| credit.max(1) as usize);
+    cell.requests.usage[class].count_since_credit = 0;
     cell.waiting_since = Some(context.now);
     if matches!(response, Response::Pending) {
         return None;

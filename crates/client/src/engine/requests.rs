@@ -42,6 +42,8 @@ pub(super) struct Usage {
     pub(super) last_sent_at: Option<Instant>,
     /// That of the last certified response.
     pub(super) latency: Duration,
+    /// The requests since a node last stated the credit.
+    pub(super) count_since_credit: usize,
 }
 
 #[derive(Default)]
@@ -101,6 +103,7 @@ impl SentRequests {
         context.actions.push_back(Action::Send(node, payload));
         let usage = &mut self.usage[class];
         usage.request_count += 1;
+        usage.count_since_credit += 1;
         usage.cost += REQUEST_COST + sum_costs(&jobs);
         usage.last_sent_at = Some(context.now);
         self.requests

@@ -192,3 +192,16 @@ fn unreachable_cell_with_a_backlog_fails_only_its_own_reads() {
     harness.advance_ms(TIMEOUT_MS);
     assert_eq!((first.take(), second.take()), (Some(1), Some(1)));
 }
+
+#[test]
+fn third_small_request_waits_until_the_node_states_the_credit_again() {
+    let (mut harness, ..) = Harness::with_spare(0);
+    for _ in 0..10 {
+        start_reads(&mut harness, &[0], 1);
+        harness.advance_ms(10);
+    }
+    assert_eq!(harness.requests.len(), 2);
+    let request = harness.requests.pop_front().unwrap();
+    harness.send_response(&request, Response::Pending, Some(u32::MAX));
+    assert_eq!((harness.requests.len(), count_reads(&harness.requests)), (2, 9));
+}
