@@ -3,6 +3,7 @@
 //! All of a shard's requests go to one node at a time. Heads on one connection arrive in order and
 //! linked, whereas answers that cross between connections cost a further round trip.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::SILENCE_MAX;
@@ -77,6 +78,8 @@ pub(super) struct Pool {
     silent_connection_count: u32,
     /// The node of the last of them.
     silent_node: Option<NodeId>,
+    /// From the first to the last refusal since the last answer.
+    refusal_period: Option<Range<Instant>>,
 }
 
 impl Pool {
@@ -90,6 +93,7 @@ impl Pool {
             maintain_at: now,
             silent_connection_count: 0,
             silent_node: None,
+            refusal_period: None,
         }
     }
 
@@ -162,6 +166,8 @@ impl Pool {
             + doubling_count.map_or(Duration::ZERO, |count| {
                 CONNECT_BACKOFF.compute_delay(count, &mut context.rng)
             });
+        self.connect_at =
+            self.connect_at.max(self.find_retry_time(MAINTENANCE_DELAY_MAX).unwrap_or(now));
         self.recent_connection_count += 1;
         self.postpone_maintenance(context);
         context.statistics.connection_count += 1;
@@ -233,10 +239,18 @@ impl Pool {
         if connection.refused_at.replace(context.now).is_none() {
             self.postpone_maintenance(context);
         }
+        self.refusal_period.get_or_insert(context.now..context.now).end = context.now;
+    }
+
+    /// Returns when to try a cell again that only refuses. The delay doubles up to `delay_max`, or the
+    /// fleet's attempts would fill the links that the cell needs to regain its quorum.
+    fn find_retry_time(&self, delay_max: Duration) -> Option<Instant> {
+        let Range { start, end } = self.refusal_period.clone()?;
+        Some(end + delay_max.min(end - start))
     }
 
     pub(super) fn record_answer(&mut self, node: NodeId, shard: ShardId) {
-        (self.silent_connection_count, self.silent_node) = (0, None);
+        (self.silent_connection_count, self.silent_node, self.refusal_period) = (0, None, None);
         if let Some(connection) = self.find_connection(node) {
             connection.refused_shards.remove(shard);
             connection.refused_at.take_if(|_| connection.refused_shards.is_empty());
@@ -258,6 +272,12 @@ impl Pool {
         let best = ranked.min_by_key(|(rank, _)| *rank);
         if let Some(((false, None), node)) = best {
             return Some(node);
+        }
+        if self
+            .find_retry_time(SILENCE_BACKOFF.initial)
+            .is_some_and(|time| !context.has_reached(time))
+        {
+            return None;
         }
         self.request_connection(context);
         let may_connect_soon = self
