@@ -56,6 +56,8 @@ pub enum Counter {
     Retransmissions,
     /// Certification rounds.
     Rounds,
+    /// Leadership transfers that a node started.
+    Transfers,
     /// Elections that a node won, including leadership transfers.
     Elections,
 }

@@ -77,7 +77,15 @@ fn count_unexplained_elections(plan: &Plan, recording: &Recording) -> u64 {
         !causes.any(|time| time < interval.end && interval.start < time + ELECTION_PERIOD)
     };
     let intervals = split_period(recording.get_duration(), INTERVAL).filter(is_unexplained);
-    intervals.map(|interval| recording.sum_counter(Counter::Elections, &interval)).sum()
+    // A node that has returned gets its leaderships back only once its peers find it stable.
+    let first_return =
+        plan.list_faults().map(|(_, period)| period.end).min().unwrap_or(Duration::MAX);
+    let transfers = intervals.clone().filter(|interval| interval.start >= first_return);
+    let transfer_count =
+        transfers.map(|interval| recording.sum_counter(Counter::Transfers, &interval)).sum();
+    let election_count: u64 =
+        intervals.map(|interval| recording.sum_counter(Counter::Elections, &interval)).sum();
+    election_count.saturating_sub(transfer_count)
 }
 
 impl Summary {

@@ -11,7 +11,7 @@ const COLUMN_WIDTH_MIN: usize = 6;
 pub(crate) fn split_period(
     end: Duration,
     length: Duration,
-) -> impl Iterator<Item = Range<Duration>> {
+) -> impl Iterator<Item = Range<Duration>> + Clone {
     let periods = (0..).map(move |index| length * index..length * (index + 1));
     periods.take_while(move |period| period.start < end)
 }

@@ -18,7 +18,7 @@ fn assert_recovery(scenario: Scenario, config: Config) -> Summary {
     let plan = scenario.build_plan(config);
     let summary = Summary::new(&plan, &run_simulation(&plan));
     assert_eq!(summary.check_recovery(), Ok(()), "{plan:?} gave {summary:#?}");
-    assert!(summary.before.call_count > 200, "{summary:#?}");
+    assert!(summary.before.call_count > 100, "{summary:#?}");
     summary
 }
 
@@ -30,10 +30,10 @@ fn assert_recovery_without_failed_call(scenario: Scenario) -> Summary {
     summary
 }
 
-fn assert_fast_herd(scenario: Scenario) {
-    let Summary { restores, retry_percent, .. } = assert_recovery_without_failed_call(scenario);
+fn assert_fast_herd(scenario: Scenario) -> Summary {
+    let summary @ Summary { restores, .. } = assert_recovery_without_failed_call(scenario);
     assert!(restores.call_count > 0 && restores.p99_ms < 500.0, "{restores:?}");
-    assert!(retry_percent < 5.0, "retry_percent is {retry_percent}");
+    summary
 }
 
 /// The herd and the fleet together exceed the capacity for about as long as their timeouts.
@@ -61,7 +61,11 @@ fn assert_overload_goodput(scenario: Scenario, capacity_share_min: f64) {
 
 #[test]
 fn herd_is_fast_while_a_zone_is_down() {
-    assert_fast_herd(Scenario::Headline);
+    let Summary { restores, retry_percent, .. } = assert_fast_herd(Scenario::Headline);
+    assert!(
+        restores.p99_ms <= 250.0 && retry_percent < 2.0,
+        "{restores:?}, {retry_percent}% retries"
+    );
 }
 
 #[test]

@@ -56,6 +56,7 @@ pub(crate) struct Admission<Address> {
     /// Copies that a request reads without a lock.
     window_size: AtomicUsize,
     waiting_count: AtomicUsize,
+    pub(crate) window_divisor: usize,
 }
 
 impl<Address> Admission<Address> {
@@ -70,11 +71,12 @@ impl<Address> Admission<Address> {
             window: Mutex::new(window),
             state: Mutex::new(State { queues: PerClass::default(), was_full: false }),
             waiting_count: AtomicUsize::new(0),
+            window_divisor: 1,
         }
     }
 
     pub(crate) fn get_window_size(&self) -> usize {
-        self.window_size.load(Ordering::Relaxed)
+        self.window_size.load(Ordering::Relaxed) / self.window_divisor
     }
 
     pub(crate) fn is_memory_exhausted(&self) -> bool {

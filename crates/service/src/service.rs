@@ -62,6 +62,13 @@ impl<Address: Clone> Service<Address> {
         }
     }
 
+    /// Divides every size of the window by `divisor`, for a simulated machine that is as much slower.
+    #[must_use]
+    pub fn with_window_divisor(mut self, divisor: usize) -> Self {
+        self.admission.window_divisor = divisor;
+        self
+    }
+
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
         let round_trip = Duration::from_micros(self.peer_round_trip_micros.load(Ordering::Relaxed));

@@ -135,6 +135,10 @@ impl CoreThread {
             Counter::Elections,
             after.consensus.election_count - before.consensus.election_count,
         );
+        machine.add_count(
+            Counter::Transfers,
+            after.consensus.transfer_count - before.consensus.transfer_count,
+        );
         let next_time =
             if self.inputs.is_empty() { self.node.next_deadline() } else { machine.now };
         self.schedule_batch(machine, next_time.max(machine.now + costs::THREAD_WAKEUP));

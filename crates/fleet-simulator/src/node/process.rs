@@ -33,13 +33,13 @@ impl Process {
         let service = Service::new(ServiceConfig {
             shard_count: deployment.manifest.shard_count,
             hosted_shards: storage.shards.keys().copied().collect(),
-            window_bytes_max: WINDOW_MAX_DEFAULT / machine.config.scale as usize,
+            window_bytes_max: WINDOW_MAX_DEFAULT,
             spare_count_max: usize::MAX,
         });
         machine.schedule_timer(machine.now + SERVICE_TICK_INTERVAL, Timer::TickService);
         Self {
             core: CoreThread::start(machine, deployment, id, storage),
-            service: Arc::new(service),
+            service: Arc::new(service.with_window_divisor(machine.config.scale as usize)),
             connections: BTreeMap::new(),
             run_queue: RunQueue::new(Timer::RunSession),
             path_padding_bytes: deployment.dataset.path_padding_bytes,
