@@ -4,18 +4,19 @@
 //! spare connection is to a node that exchanges frames with that one all the time.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 
-use crate::tuning::MEMBER_RECOVERY_DELAY;
+use crate::tuning::{MEMBER_RECOVERY_DELAY, QUEUE_DELAY_MAX};
 
 pub(crate) struct MemberWatch<Address> {
     /// The session of each watched member and connection id.
     watchers: BTreeMap<(NodeId, u64), Address>,
     /// The members that were reported as down, and since when each answers again.
     down_members: BTreeMap<NodeId, Option<Instant>>,
+    silent_peers: Vec<NodeId>,
     pub(crate) has_quorum: bool,
     /// The sessions whose member has changed its state.
     pub(crate) outdated_watchers: VecDeque<Address>,
@@ -26,6 +27,7 @@ impl<Address: Clone> MemberWatch<Address> {
         Self {
             watchers: BTreeMap::new(),
             down_members: BTreeMap::new(),
+            silent_peers: Vec::new(),
             has_quorum: true,
             outdated_watchers: VecDeque::new(),
         }
@@ -50,6 +52,7 @@ impl<Address: Clone> MemberWatch<Address> {
     pub(crate) fn handle_silent_peers(&mut self, silent_peers: &[NodeId], now: Instant) {
         // Without a quorum this node could serve no client that came to it.
         self.has_quorum = silent_peers.len() <= CELL_SIZE - QUORUM;
+        self.silent_peers = silent_peers.to_vec();
         if !self.has_quorum {
             // Its earlier reports would keep clients away from the members that have one.
             let reported = std::mem::take(&mut self.down_members);
@@ -59,7 +62,15 @@ impl<Address: Clone> MemberWatch<Address> {
             *answering_since =
                 answering_since.or(Some(now)).filter(|_| !silent_peers.contains(member));
         }
-        for &peer in silent_peers {
+    }
+
+    /// Reports the silent peers, unless even the fastest peer's `round_trip` is long. The cause is then
+    /// congestion, which the clients' retries and handshakes would increase.
+    pub(crate) fn report_silent_peers(&mut self, round_trip: Duration) {
+        if !self.has_quorum || round_trip > 2 * QUEUE_DELAY_MAX {
+            return;
+        }
+        for peer in self.silent_peers.clone() {
             if self.down_members.insert(peer, None).is_none() {
                 self.mark_outdated(peer);
             }

@@ -71,14 +71,23 @@ impl<Address: Clone> Service<Address> {
 
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
-        let round_trip = Duration::from_micros(self.peer_round_trip_micros.load(Ordering::Relaxed));
-        self.admission.handle_tick(segments, round_trip);
-        self.update_members(|members| members.handle_tick(now));
+        self.admission.handle_tick(segments, self.get_peer_round_trip());
+        self.update_members(|members| {
+            members.handle_tick(now);
+            members.report_silent_peers(self.get_peer_round_trip());
+        });
+    }
+
+    fn get_peer_round_trip(&self) -> Duration {
+        Duration::from_micros(self.peer_round_trip_micros.load(Ordering::Relaxed))
     }
 
     /// Takes a changed result of [`Node::list_silent_peers`](freshledger_replica::Node::list_silent_peers).
     pub fn handle_silent_peers(&self, now: Instant, silent_peers: &[NodeId]) {
-        self.update_members(|members| members.handle_silent_peers(silent_peers, now));
+        self.update_members(|members| {
+            members.handle_silent_peers(silent_peers, now);
+            members.report_silent_peers(self.get_peer_round_trip());
+        });
     }
 
     /// Takes the result of [`Node::get_peer_round_trip`](freshledger_replica::Node::get_peer_round_trip).

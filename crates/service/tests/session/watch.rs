@@ -1,5 +1,7 @@
 //! Reports of a silent member to the spare connections that watch it.
 
+use std::time::Duration;
+
 use freshledger_protocol::wire::{Request, Response};
 use freshledger_protocol::{NodeId, ShardMask};
 
@@ -63,4 +65,17 @@ fn watch_past_spare_count_max_is_refused_until_another_closes() {
         harness.take_responses(2),
         [(1, Response::Refused(ShardMask::EMPTY, OVERLOADED)), (2, DOWN)]
     );
+}
+
+#[test]
+fn node_with_a_congested_link_reports_a_member_only_once_the_congestion_ends() {
+    let mut harness = Harness::new(1);
+    watch_member(&mut harness, 0, 2);
+    harness.service.handle_peer_round_trip(Duration::from_millis(150));
+    harness.set_silent_peers(&[2]);
+    harness.advance_ms(200);
+    assert_eq!(harness.take_responses(0), []);
+    harness.service.handle_peer_round_trip(Duration::from_millis(50));
+    harness.advance_ms(100);
+    assert_eq!(harness.take_responses(0), [(1, DOWN)]);
 }
