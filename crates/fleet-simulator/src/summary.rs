@@ -72,20 +72,21 @@ pub struct Summary {
 }
 
 fn count_unexplained_elections(plan: &Plan, recording: &Recording) -> u64 {
-    let is_unexplained = |interval: &Range<Duration>| {
+    let (mut open_transfer_count, mut unexplained_count) = (0, 0);
+    for interval in split_period(recording.get_duration(), INTERVAL) {
+        // A node that has returned gets its leaderships back only once its peers find it stable.
+        if plan.list_faults().any(|(_, period)| period.end < interval.end) {
+            open_transfer_count += recording.sum_counter(Counter::Transfers, &interval);
+        }
+        let election_count = recording.sum_counter(Counter::Elections, &interval);
+        let transferred_count = election_count.min(open_transfer_count);
+        open_transfer_count -= transferred_count;
         let mut causes = plan.list_fault_changes().chain([Duration::ZERO]);
-        !causes.any(|time| time < interval.end && interval.start < time + ELECTION_PERIOD)
-    };
-    let intervals = split_period(recording.get_duration(), INTERVAL).filter(is_unexplained);
-    // A node that has returned gets its leaderships back only once its peers find it stable.
-    let first_return =
-        plan.list_faults().map(|(_, period)| period.end).min().unwrap_or(Duration::MAX);
-    let transfers = intervals.clone().filter(|interval| interval.start >= first_return);
-    let transfer_count =
-        transfers.map(|interval| recording.sum_counter(Counter::Transfers, &interval)).sum();
-    let election_count: u64 =
-        intervals.map(|interval| recording.sum_counter(Counter::Elections, &interval)).sum();
-    election_count.saturating_sub(transfer_count)
+        if !causes.any(|time| time < interval.end && interval.start < time + ELECTION_PERIOD) {
+            unexplained_count += election_count - transferred_count;
+        }
+    }
+    unexplained_count
 }
 
 impl Summary {

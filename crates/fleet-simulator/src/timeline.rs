@@ -11,7 +11,7 @@ const COLUMN_WIDTH_MIN: usize = 6;
 pub(crate) fn split_period(
     end: Duration,
     length: Duration,
-) -> impl Iterator<Item = Range<Duration>> + Clone {
+) -> impl Iterator<Item = Range<Duration>> {
     let periods = (0..).map(move |index| length * index..length * (index + 1));
     periods.take_while(move |period| period.start < end)
 }
@@ -45,6 +45,7 @@ fn list_columns(recording: &Recording, period: &Range<Duration>) -> Vec<(&'stati
         ("window_kB", find_maximum(Gauge::WindowBytes) / 1e3),
         ("waiting", find_maximum(Gauge::WaitingRequests)),
         ("rounds", sum_counter(Counter::Rounds)),
+        ("transfers", sum_counter(Counter::Transfers)),
         ("elections", sum_counter(Counter::Elections)),
     ]
 }
