@@ -1,6 +1,5 @@
 //! The result of a run, and the conditions of a recovery.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
