@@ -43,6 +43,9 @@ WRITES = """
     delete-account user:deleted
     grant trashed user:ann owner
     trash trashed
+    grant untrashed user:ann owner
+    trash untrashed
+    untrash untrashed
     grant deleted user:ann owner
     delete deleted
     delete never-written
@@ -66,6 +69,8 @@ CASES = {
     "shared user:deleted": Decision("denied"),
     "shared group:staff": Decision("allowed", "commenter"),
     "trashed user:ann": Decision("trashed"),
+    "untrashed user:ann": Decision("allowed", "owner"),
+    "untrashed anyone": Decision("denied"),
     "deleted user:ann": Decision("deleted"),
     "never-written user:ann": Decision("deleted"),
     "unknown user:ann": Decision("denied"),
@@ -227,6 +232,14 @@ def test_both_format_versions_verify_and_only_version_1_has_a_limitation(format_
     assert (output["role"], output["format_version"]) == ("editor", format_version)
     assert ("limitation" in output) == (format_version == 1)
     assert ("not that it was still active" in run_verify(name).stdout) == (format_version == 1)
+
+
+@pytest.mark.parametrize("name", ["check-v2-grant-index.json", "check-v2-untrash.json"])
+def test_a_grant_starts_at_its_own_index_or_at_a_later_untrash(name):
+    proof = load_fixture(name)
+    assert proof.verify() == Decision("allowed", "viewer")
+    with pytest.raises(VerificationError, match="reaches no decision"):
+        proof.verify(steps=proof.content["steps"][:-1])
 
 
 def test_both_verifiers_reject_a_version_1_allow_that_proves_its_revocation():

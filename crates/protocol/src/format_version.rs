@@ -9,7 +9,7 @@ pub struct FormatVersion(pub u8);
 impl FormatVersion {
     /// Rejects a late widening write only after a write to the same key.
     pub const V1: Self = Self(1);
-    /// Also rejects it after any narrowing of its object.
+    /// Also rejects it after any narrowing of its object. Grants and untrashes record their index.
     pub const V2: Self = Self(2);
     /// The newest version that this program supports. It supports all earlier ones too.
     pub const NEWEST: Self = Self::V2;

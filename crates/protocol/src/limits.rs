@@ -31,6 +31,9 @@ pub const LINK_TOKEN_BYTES_MIN: usize = 16;
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Group grants on one document. Every check of the document proves all of them.
 pub const DOCUMENT_GROUPS_MAX: usize = 256;
+/// Grants to `anyone` and to groups on one document. A document that has this many has no untrash
+/// record, which would make its result reach [`ACCESS_RECORD_LIMIT`].
+pub const INDIRECT_GRANTS_MAX: usize = DOCUMENT_GROUPS_MAX + 1;
 /// The limit of the range query of a [`Read::Access`](crate::Read::Access). It is one more than the
 /// header, `anyone` and the groups, so a valid result is below it and proves the whole range.
 pub const ACCESS_RECORD_LIMIT: u32 = DOCUMENT_GROUPS_MAX as u32 + 3;

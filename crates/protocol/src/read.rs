@@ -12,15 +12,22 @@ use crate::{ObjectKey, Principal};
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub struct EntryPosition {
-    /// 0 for the header, 1 for `anyone` and groups, 2 for users, services and links.
+    /// 0 for the object's own records, 1 for `anyone` and groups, 2 for users, services and links.
     pub section: u8,
-    /// The principal's digest; zero for the header.
+    /// The principal's digest. In section 0, a tag byte and zeros.
     pub digest: Hash,
 }
 
 impl EntryPosition {
     /// The position of the header.
     pub const HEADER: Self = Self { section: 0, digest: [0; 32] };
+    /// The position of a document's [untrash record](crate::Entry::for_untrash). Only a
+    /// [`Read::Access`] covers it.
+    pub const UNTRASH: Self = {
+        let mut position = Self::HEADER;
+        position.digest[0] = 1;
+        position
+    };
     /// The lowest position of an entry.
     pub const FIRST: Self = Self { section: 1, digest: [0; 32] };
     /// The highest position of a grant to `anyone` or to a group.
@@ -50,8 +57,8 @@ pub enum Read {
         /// The entry to read.
         position: EntryPosition,
     },
-    /// A document's part of a check. Two queries: the header with all grants to `anyone` and to
-    /// groups, and one principal's grant.
+    /// A document's part of a check. Two queries: the header with any untrash record and all grants
+    /// to `anyone` and to groups, and one principal's grant.
     Access {
         /// The document to read.
         object: ObjectKey,

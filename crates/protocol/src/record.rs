@@ -129,6 +129,15 @@ pub struct Entry {
     pub principal: Principal,
     /// The granted role; `None` for a group's member.
     pub role: Option<Role>,
-    /// Index of the leaf since which a group's member has been one; `None` for a grant.
+    /// Index of the leaf since which the principal has been a member, or has had exactly `role`.
+    /// `None` for a grant that a leaf of format version 1 wrote.
     pub added_index: Option<u64>,
+}
+
+impl Entry {
+    /// Returns the value at [`EntryPosition::UNTRASH`] of a document that no leaf after
+    /// `leaf_index` untrashed. Clients of release 0.1.0 ignore it, as a grant without a role.
+    pub fn for_untrash(leaf_index: u64) -> Self {
+        Self { principal: Principal::Anyone, role: None, added_index: Some(leaf_index) }
+    }
 }

@@ -84,6 +84,12 @@ fn state_values_match_their_vectors() {
     assert_hex(encode(&header), "010900000000000000010800000000000000");
     let grant = Entry { principal: build_user(), role: Some(Role::Editor), added_index: None };
     assert_hex(encode(&grant), "0105000000616c696365010200");
+    assert_hex(
+        encode(&Entry { added_index: Some(6), ..grant }),
+        "0105000000616c6963650102010600000000000000",
+    );
+    assert_hex(encode(&Entry::for_untrash(6)), "0000010600000000000000");
+    assert_hex(encode(&EntryPosition::UNTRASH), &format!("0001{}", "00".repeat(31)));
     let member = Entry { principal: build_user(), role: None, added_index: Some(6) };
     assert_hex(encode(&member), "0105000000616c69636500010600000000000000");
     assert_hex(encode(&Role::ALL), "00010203");

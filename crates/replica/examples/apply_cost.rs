@@ -9,8 +9,8 @@ use bytes::Bytes;
 use freshledger_merkle::log::MemoryLog;
 use freshledger_protocol::limits::WINDOW_DEFAULT;
 use freshledger_protocol::{
-    Command, CredentialId, DocumentChange, Identifier, Principal, PublicKey, RequestId, Role,
-    ShardId, Write, WriteBody, encode,
+    Command, CredentialId, DocumentChange, FormatVersion, Identifier, Principal, PublicKey,
+    RequestId, Role, ShardId, Write, WriteBody, encode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CommittedEntry, EntryData, RaftPosition};
@@ -71,7 +71,8 @@ fn measure_node(config: &StateMachineConfig, mut commands: &[Vec<u8>]) {
 }
 
 fn build_entry(commands: &[Vec<u8>]) -> CommittedEntry {
-    let data = encode(&EntryData { timestamp_ms: 0, commands: commands.to_vec() }).into();
+    let commands = [&[encode(&Command::Upgrade(FormatVersion::NEWEST))], commands].concat();
+    let data = encode(&EntryData { timestamp_ms: 0, commands }).into();
     CommittedEntry { position: RaftPosition::default(), data }
 }
 

@@ -1,18 +1,32 @@
 //! The newest records that a check has proven, and the access that they give.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use freshledger_protocol::{Entry, ObjectKey, ObjectStatus, Principal, Read, Role};
 
-use crate::interval::are_simultaneous;
+use crate::interval::{Interval, list_reads_to_repeat};
 use crate::{Decision, ProvenRead};
 
 /// A grant that applies to the principal.
 #[derive(Clone, Copy)]
 pub(crate) struct Grant<'a> {
     pub(crate) role: Role,
+    document: &'a ProvenRead,
+    interval: Interval<'a>,
     /// The principal's membership, if the grant is to a group.
     pub(crate) membership: Option<&'a ProvenRead>,
+}
+
+impl<'a> Grant<'a> {
+    fn new(
+        document: &'a ProvenRead,
+        entry: &Entry,
+        membership: Option<&'a ProvenRead>,
+    ) -> Option<Self> {
+        let interval = Interval::for_grant(document, entry);
+        Some(Self { role: entry.role?, document, interval, membership })
+    }
 }
 
 /// The newest read of each record. It borrows them, so a check of one step copies nothing.
@@ -70,7 +84,7 @@ impl<'a> AccessRecords<'a> {
             None => (Decision::Denied, Some(self.document)),
             Some((role, true)) => (Decision::Allowed(role), Some(self.document)),
             Some((role, false)) => {
-                let proves_role = |read: &&_| self.find_highest_role(read) == Some((role, true));
+                let proves_role = |read: &&'a _| self.find_highest_role(read) == Some((role, true));
                 (Decision::Allowed(role), self.replaced_document.filter(proves_role))
             }
         }
@@ -78,29 +92,48 @@ impl<'a> AccessRecords<'a> {
 
     /// Returns the principal's highest role in `document`, and whether the records of some grant of
     /// that role held at one instant.
-    fn find_highest_role(&self, document: &ProvenRead) -> Option<(Role, bool)> {
+    fn find_highest_role(&self, document: &'a ProvenRead) -> Option<(Role, bool)> {
         self.list_grants(document)
-            .map(|grant| (grant.role, are_simultaneous(self.list_records(document, grant))))
+            .map(|grant| (grant.role, self.list_early_reads(grant).next().is_none()))
             .max()
     }
 
-    /// Lists the records on which an allow by `grant` of `document` rests.
-    pub(crate) fn list_records(
+    /// Lists the reads that must be repeated before `grant` can allow.
+    ///
+    /// The grant, the account and any membership must have held at one instant. A membership must
+    /// also have held during the document's version, which the result reports.
+    pub(crate) fn list_early_reads(
         &self,
-        document: &'a ProvenRead,
         grant: Grant<'a>,
-    ) -> impl Iterator<Item = &'a ProvenRead> + Clone + use<'a> {
-        [document].into_iter().chain(self.account).chain(grant.membership)
+    ) -> impl Iterator<Item = &'a Read> + use<'a> {
+        let [account, membership] =
+            [self.account, grant.membership].map(|record| record.map(Interval::for_record));
+        let version = Interval::for_record(grant.document);
+        list_reads_to_repeat([grant.interval].into_iter().chain(account).chain(membership))
+            .chain(list_reads_to_repeat([version].into_iter().chain(membership)))
     }
 
-    /// Lists the base role of `document`, and its higher grants to groups with a proven membership.
-    pub(crate) fn list_grants(&self, document: &ProvenRead) -> impl Iterator<Item = Grant<'a>> {
-        let base_grant = self.find_base_role(document).map(|role| Grant { role, membership: None });
-        let group_grants = self.list_raising_groups(document).filter_map(|(group, role)| {
-            let record = *self.memberships.get(&group)?;
-            (!record.entries().is_empty()).then_some(Grant { role, membership: Some(record) })
+    /// Lists the reads that an allow through a raising group must repeat, however old the membership.
+    pub(crate) fn list_early_reads_for_groups(&self) -> impl Iterator<Item = &'a Read> {
+        self.list_raising_groups(self.document)
+            .filter_map(|(_, entry)| Grant::new(self.document, entry, None))
+            .flat_map(|grant| self.list_early_reads(grant))
+    }
+
+    /// Lists the base grant of `document`, and its higher grants to groups with a proven membership.
+    pub(crate) fn list_grants(&self, document: &'a ProvenRead) -> impl Iterator<Item = Grant<'a>> {
+        let group_grants = self.list_raising_groups(document).filter_map(|(group, entry)| {
+            let record =
+                self.memberships.get(&group).filter(|record| !record.entries().is_empty())?;
+            Grant::new(document, entry, Some(record))
         });
-        base_grant.into_iter().chain(group_grants)
+        self.find_base_grant(document).into_iter().chain(group_grants)
+    }
+
+    /// Returns whether the reads of the document and the account followed an answer from the shard
+    /// of `group`. Only a membership that is newer than that answer makes a check repeat them.
+    pub(crate) fn has_recent_head(&self, group: &ObjectKey) -> bool {
+        [self.document].into_iter().chain(self.account).all(|read| read.follows_answer_for(group))
     }
 
     /// Lists the raising groups of the newest document for which no membership was read.
@@ -112,23 +145,26 @@ impl<'a> AccessRecords<'a> {
     /// Lists the group grants of `document` that exceed the base role. Only accounts join groups.
     pub(crate) fn list_raising_groups(
         &self,
-        document: &ProvenRead,
-    ) -> impl Iterator<Item = (ObjectKey, Role)> {
-        let base_role = self.find_base_role(document);
+        document: &'a ProvenRead,
+    ) -> impl Iterator<Item = (ObjectKey, &'a Entry)> {
+        let base_role = self.find_base_grant(document).map(|grant| grant.role);
         let entries = if self.principal.is_account() { document.entries() } else { &[] };
         entries.iter().filter_map(move |entry| match &entry.principal {
             Principal::Group(group) if entry.role > base_role => {
-                Some((ObjectKey::for_group(group), entry.role?))
+                Some((ObjectKey::for_group(group), entry))
             }
             _ => None,
         })
     }
 
-    /// Returns the higher of the grants to the principal itself and to `anyone`.
-    fn find_base_role(&self, document: &ProvenRead) -> Option<Role> {
+    /// Returns the higher of the grants to the principal itself and to `anyone`, or else the older.
+    fn find_base_grant(&self, document: &'a ProvenRead) -> Option<Grant<'a>> {
         let is_applicable = |entry: &&Entry| {
             entry.principal == Principal::Anyone || entry.principal == *self.principal
         };
-        document.entries().iter().filter(is_applicable).filter_map(|entry| entry.role).max()
+        let entries = document.entries().iter().filter(is_applicable);
+        entries
+            .filter_map(|entry| Grant::new(document, entry, None))
+            .max_by_key(|grant| (grant.role, Reverse(grant.interval.start_index)))
     }
 }

@@ -11,6 +11,8 @@ pub enum BrokenVariant {
     /// A check uses only its first read of the account, and allows without proof that the account
     /// was active while the grant held.
     UnvalidatedAccount,
+    /// A grant's interval starts at its `added_index`, even if the document was untrashed later.
+    IgnoredUntrash,
 }
 
 #[cfg(feature = "broken-variants")]
@@ -20,12 +22,13 @@ thread_local! {
 
 impl BrokenVariant {
     /// Every variant.
-    pub const ALL: &[Self] = &[Self::UnvalidatedAccount];
+    pub const ALL: &[Self] = &[Self::UnvalidatedAccount, Self::IgnoredUntrash];
 
     /// Returns the variant's identifier.
     pub fn name(self) -> &'static str {
         match self {
             Self::UnvalidatedAccount => "UnvalidatedAccount",
+            Self::IgnoredUntrash => "IgnoredUntrash",
         }
     }
 

@@ -4,13 +4,18 @@
 //!
 //! 1. It has read the principal's membership of every group that could raise the role.
 //! 2. The decision is that of the newest read of each record.
-//! 3. For an allow, a state of the document that gives this role, the active account and any
-//!    membership that the role needs held at one instant, as [`crate::interval`] proves. That state
-//!    is the newest, or the one that it replaced in this step.
+//! 3. For an allow, a grant of this role, the document's active status, the active account and any
+//!    membership that the role needs held at one instant, as [`crate::interval`] proves. The
+//!    membership also held during the reported version of the document. That version is the newest,
+//!    or the one that it replaced in this step.
 //!
 //! A further step reads the account, the unread groups, and the records whose intervals are too
-//! short for rule 3. The second step of a group check also repeats the document's read in advance,
-//! because a restoring client learns the groups' heads only during the first.
+//! short for rule 3. The second step of a group check differs:
+//!
+//! - A client that had answers from the groups' shards before the first step expects any membership
+//!   to be older than those. It reads the account again only for a grant that may be too new.
+//! - Any other client, such as a restoring one, learns the groups' heads during the first step at
+//!   the earliest. It repeats the reads of the document and the account in advance.
 //!
 //! Rule 2 cannot starve on a document that is written all the time. A new state of the document
 //! causes reads of the other records only, and the state stays the newest proven one meanwhile.
@@ -24,7 +29,6 @@ use freshledger_protocol::{
 };
 
 use crate::access_records::AccessRecords;
-use crate::interval::list_reads_to_repeat;
 use crate::{BrokenVariant, ProvenRead};
 
 /// Whether a principal may access a document.
@@ -76,7 +80,8 @@ pub struct CheckResult {
     pub shard: ShardId,
     /// The size of that shard's head.
     pub size: u64,
-    /// The document's version at that head. An allow held at some instant of this version.
+    /// The document's version at that head. For an allow, this version is active and has the grant,
+    /// and any membership held during it. The account was active during the call, perhaps before it.
     pub version: Version,
     /// The nonce of the check's first read of the document.
     pub nonce: Nonce,
@@ -142,12 +147,16 @@ impl Check {
             return Some(CheckResult::new(decision, document, nonce));
         }
         self.reads.clear();
-        if self.earlier_records.is_empty() && !unread_groups.is_empty() {
-            self.reads.push(*records.document.read());
-        } else {
+        let account = records.account.map(ProvenRead::read);
+        if !self.earlier_records.is_empty() || unread_groups.is_empty() {
             append_repeated_reads(&records, &mut self.reads);
+            append_distinct(account, &mut self.reads);
+        } else if unread_groups.iter().all(|group| records.has_recent_head(group)) {
+            append_repeated_reads(&records, &mut self.reads);
+            append_distinct(records.list_early_reads_for_groups(), &mut self.reads);
+        } else {
+            self.reads.extend([records.document.read()].into_iter().chain(account));
         }
-        append_distinct(records.account.map(ProvenRead::read), &mut self.reads);
         let position = self.position;
         self.reads.extend(unread_groups.into_iter().map(|object| Read::Entry { object, position }));
         self.earlier_records = records.clone_reads();
@@ -160,7 +169,7 @@ fn append_repeated_reads(records: &AccessRecords<'_>, reads: &mut Vec<Read>) {
     let document = records.document;
     let highest_role = records.list_grants(document).map(|grant| grant.role).max();
     for grant in records.list_grants(document).filter(|grant| Some(grant.role) == highest_role) {
-        append_distinct(list_reads_to_repeat(records.list_records(document, grant)), reads);
+        append_distinct(records.list_early_reads(grant), reads);
     }
 }
 

@@ -6,8 +6,15 @@
 //! order, even under one nonce and one certificate.
 //!
 //! A proven record held without interruption in the interval from its start leaf to its read's
-//! instant. The start leaf is a member's `added_index`, and otherwise the object's version. An
-//! object without a version has never changed.
+//! instant. The start leaf is
+//!
+//! - for a membership, its `added_index`;
+//! - for a grant on an active document, the later of its `added_index` and the last untrash;
+//! - otherwise the object's version. An object without a version has never changed.
+//!
+//! A leaf of format version 1 records neither a grant's index nor an untrash. Its grants start at
+//! the version. Its untrashes precede every grant with an index, because the format version never
+//! decreases along a log.
 //!
 //! A record's interval starts before another read's instant if its start leaf is
 //!
@@ -20,35 +27,51 @@
 //! Otherwise, repeat each read whose instant may precede a start. The client has by then accepted a
 //! head above every start leaf, so the set passes unless a repeated read returns a new start leaf.
 
-use freshledger_protocol::Read;
+use freshledger_protocol::{Entry, Read};
 
-use crate::ProvenRead;
+use crate::{BrokenVariant, ProvenRead};
 
-/// Returns whether all `records` are proven to have held at one instant.
-pub(crate) fn are_simultaneous<'a>(records: impl Iterator<Item = &'a ProvenRead> + Clone) -> bool {
-    list_reads_to_repeat(records).next().is_none()
+/// The time from a start leaf to the instant of a read.
+#[derive(Clone, Copy)]
+pub(crate) struct Interval<'a> {
+    /// `None` if the interval starts before the first leaf.
+    pub(crate) start_index: Option<u64>,
+    record: &'a ProvenRead,
 }
 
-/// Lists the reads of those `records` whose interval may end before another's starts.
-pub(crate) fn list_reads_to_repeat<'a>(
-    records: impl Iterator<Item = &'a ProvenRead> + Clone,
-) -> impl Iterator<Item = &'a Read> {
-    let others = records.clone();
-    records
-        .filter(move |record| !others.clone().all(|other| starts_before(other, record)))
-        .map(ProvenRead::read)
-}
-
-/// Returns whether the interval of `record` is proven to start before the instant of `read`.
-fn starts_before(record: &ProvenRead, read: &ProvenRead) -> bool {
-    let shard = record.shard();
-    let size = if shard == read.shard() { read.size() } else { read.get_known_size(shard) };
-    find_start_index(record).is_none_or(|start_index| start_index < size)
-}
-
-fn find_start_index(record: &ProvenRead) -> Option<u64> {
-    match (record.read(), record.entries()) {
-        (Read::Entry { .. }, [entry]) => entry.added_index.or(record.version()),
-        _ => record.version(),
+impl<'a> Interval<'a> {
+    /// Returns the interval of the membership that `record` proves, or else of its object's version.
+    pub(crate) fn for_record(record: &'a ProvenRead) -> Self {
+        let start_index = match (record.read(), record.entries()) {
+            (Read::Entry { .. }, [entry]) => entry.added_index.or(record.version()),
+            _ => record.version(),
+        };
+        Self { start_index, record }
     }
+
+    /// Returns an interval in which the now active `document` was active and had `grant`.
+    pub(crate) fn for_grant(document: &'a ProvenRead, grant: &Entry) -> Self {
+        let untrash_index =
+            document.untrash_index().filter(|_| !BrokenVariant::IgnoredUntrash.is_enabled());
+        let start_index = grant.added_index.or(document.version()).max(untrash_index);
+        Self { start_index, record: document }
+    }
+
+    /// Returns whether this interval is proven to start before the instant of `read`.
+    fn starts_before(&self, read: &ProvenRead) -> bool {
+        let shard = self.record.shard();
+        let size = if shard == read.shard() { read.size() } else { read.get_known_size(shard) };
+        self.start_index.is_none_or(|start_index| start_index < size)
+    }
+}
+
+/// Lists the reads of those `intervals` that may end before another one starts. If there is none,
+/// all `intervals` contain one instant.
+pub(crate) fn list_reads_to_repeat<'a>(
+    intervals: impl Iterator<Item = Interval<'a>> + Clone,
+) -> impl Iterator<Item = &'a Read> {
+    let others = intervals.clone();
+    intervals
+        .filter(move |interval| !others.clone().all(|other| other.starts_before(interval.record)))
+        .map(|interval| interval.record.read())
 }

@@ -3,7 +3,7 @@
 use freshledger_protocol::{EntryPosition, Identifier, ObjectKey, ObjectStatus, Principal, Read};
 
 use crate::ProvenRead;
-use crate::interval::list_reads_to_repeat;
+use crate::interval::{Interval, list_reads_to_repeat};
 
 /// One membership check in progress. Perform its steps like those of a [`Check`](crate::Check).
 ///
@@ -48,7 +48,8 @@ impl MembershipCheck {
         }
         results.extend(self.records.drain(..).filter(|old| !self.reads.contains(old.read())));
         self.records = results;
-        self.reads = list_reads_to_repeat(self.records.iter()).copied().collect();
+        let intervals = self.records.iter().map(Interval::for_record);
+        self.reads = list_reads_to_repeat(intervals).copied().collect();
         self.reads.is_empty().then_some(true)
     }
 }

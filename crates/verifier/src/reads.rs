@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use freshledger_proof::state::{self, Record};
-use freshledger_protocol::limits::ACCESS_RECORD_LIMIT;
+use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, INDIRECT_GRANTS_MAX};
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, Nonce, ObjectStatus, Read, ShardId, Version, decode,
+    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectStatus, Read, ShardId, Version, decode,
 };
 
 use crate::request_start::RequestStart;
@@ -15,11 +15,18 @@ use crate::{CertifiedHead, InvalidProof};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ProvenRead {
     read: Read,
-    header: Option<Header>,
-    entries: Vec<Entry>,
+    records: ObjectRecords,
     shard: ShardId,
     size: u64,
     start: Arc<RequestStart>,
+}
+
+/// The records of one object that a read covers.
+#[derive(Debug, Clone, PartialEq, Eq)]
+struct ObjectRecords {
+    header: Option<Header>,
+    untrash_index: Option<u64>,
+    entries: Vec<Entry>,
 }
 
 impl ProvenRead {
@@ -30,34 +37,40 @@ impl ProvenRead {
 
     /// Returns the object's header, or `None` if the object was never written.
     pub fn header(&self) -> Option<&Header> {
-        self.header.as_ref()
+        self.records.header.as_ref()
     }
 
     /// Returns the object's status.
     pub fn status(&self) -> ObjectStatus {
-        self.header.map(|header| header.status).unwrap_or_default()
+        self.records.header.map(|header| header.status).unwrap_or_default()
     }
 
     /// Returns the object's version.
     pub fn version(&self) -> Version {
-        self.header?.version
+        self.records.header?.version
+    }
+
+    /// For a [`Read::Access`], returns an index that no untrash of format version 2 or later exceeds.
+    pub(crate) fn untrash_index(&self) -> Option<u64> {
+        self.records.untrash_index
     }
 
     /// Returns every entry that the read covers, in order of position. For [`Read::Access`] these
     /// are the grants to `anyone`, to groups and to the principal.
     pub fn entries(&self) -> &[Entry] {
-        &self.entries
+        &self.records.entries
     }
 
     /// Returns [`Self::entries`] without copying them.
     pub fn into_entries(self) -> Vec<Entry> {
-        self.entries
+        self.records.entries
     }
 
     /// Returns the `start` of the next page of a [`Read::List`], or `None` after the last page.
     pub fn find_next_start(&self) -> Option<EntryPosition> {
         let Read::List { object, limit, .. } = self.read else { return None };
-        let last_entry = self.entries.last().filter(|_| self.entries.len() == limit as usize)?;
+        let last_entry =
+            self.entries().last().filter(|_| self.entries().len() == limit as usize)?;
         let last_key = object.to_entry_key(&EntryPosition::for_principal(&last_entry.principal));
         let next_key = state::increment_key(&last_key)?;
         let position = &next_key[next_key.len() - size_of::<EntryPosition>()..];
@@ -82,6 +95,12 @@ impl ProvenRead {
     /// Returns a size of `shard` that was certified before this read's nonce was sent.
     pub(crate) fn get_known_size(&self, shard: ShardId) -> u64 {
         self.start.known_sizes[shard.index()]
+    }
+
+    /// Returns whether the client had an answer from the shard of `object` before it sent this
+    /// read's nonce. No safety rule depends on it.
+    pub(crate) fn follows_answer_for(&self, object: &ObjectKey) -> bool {
+        self.start.answered_shards.contains(object.compute_shard(self.start.shard_count))
     }
 }
 
@@ -109,9 +128,9 @@ pub(crate) fn verify_reads(
             return Err(InvalidProof::IncompleteAccess(shard));
         }
         let second = if matches!(read, Read::Header { .. }) { &[] } else { take_result() };
-        let (header, entries) = decode_records(&read, first, second)?;
+        let records = decode_records(&read, first, second)?;
         let start = Arc::clone(start);
-        proven_reads.push(ProvenRead { read, header, entries, shard, size, start });
+        proven_reads.push(ProvenRead { read, records, shard, size, start });
     }
     Ok(proven_reads)
 }
@@ -121,11 +140,22 @@ fn decode_records(
     read: &Read,
     first: &[Record],
     second: &[Record],
-) -> Result<(Option<Header>, Vec<Entry>), InvalidProof> {
+) -> Result<ObjectRecords, InvalidProof> {
     // The queries overlap when `anyone` or a group asks for access.
     let is_new = |record: &&Record| first.last().is_none_or(|last| last.key < record.key);
     let mut records = first.iter().chain(second.iter().filter(is_new)).peekable();
-    let header = records.next_if(|record| record.key == read.object().to_header_key());
-    let header = header.map(|record| decode(record.value)).transpose()?;
-    Ok((header, records.map(|record| decode(record.value)).collect::<Result<_, _>>()?))
+    let mut take_value = |position| {
+        let key = read.object().to_entry_key(position);
+        records.next_if(|record| record.key == key).map(|record| record.value)
+    };
+    let header: Option<Header> = take_value(&EntryPosition::HEADER).map(decode).transpose()?;
+    let untrash: Option<Entry> = take_value(&EntryPosition::UNTRASH).map(decode).transpose()?;
+    let untrash_index = match untrash {
+        Some(record) => record.added_index,
+        // A document with that many indirect grants omits its untrash record.
+        None if first.len() > INDIRECT_GRANTS_MAX => header.and_then(|header| header.version),
+        None => None,
+    };
+    let entries = records.map(|record| decode(record.value)).collect::<Result<_, _>>()?;
+    Ok(ObjectRecords { header, untrash_index, entries })
 }

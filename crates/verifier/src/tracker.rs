@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshledger_proof::Hash;
 use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
-use freshledger_protocol::{Head, InputError, Nonce, ShardId};
+use freshledger_protocol::{Head, InputError, Nonce, ShardId, ShardMask};
 
 use crate::answer::Link;
 use crate::fork::check_conflict;
@@ -61,6 +61,8 @@ pub struct HeadTracker {
     heads: Vec<Option<TrustedHead>>,
     /// The sizes of `heads`, kept flat because every request copies them.
     sizes: KnownSizes,
+    /// The shards for which this tracker has delivered an answer.
+    answered_shards: ShardMask,
     /// At most one for each shard.
     forks: Vec<Arc<ForkEvidence>>,
 }
@@ -71,6 +73,7 @@ impl HeadTracker {
         Self {
             heads: vec![None; manifest.shard_count.into()],
             sizes: [0; _],
+            answered_shards: ShardMask::EMPTY,
             forks: Vec::new(),
             manifest,
         }
@@ -148,7 +151,12 @@ impl HeadTracker {
             known_heads: known_heads.collect(),
             request: CertifiedRequest { nonce, manifest_version, is_bulk, shards },
             manifest: self.manifest.clone(),
-            start: Arc::new(RequestStart { nonce, known_sizes: self.sizes }),
+            start: Arc::new(RequestStart {
+                nonce,
+                known_sizes: self.sizes,
+                answered_shards: self.answered_shards,
+                shard_count: self.manifest.shard_count,
+            }),
         }
     }
 
@@ -202,6 +210,7 @@ impl HeadTracker {
         if Some(head.epoch) < self.manifest.get_epoch(head.shard) {
             return Ok(Acceptance::Superseded(None));
         }
+        self.answered_shards.insert(head.shard);
         self.set_head(head);
         Ok(Acceptance::Delivered(answer.unlinked))
     }

@@ -5,6 +5,7 @@ from .primitives import VerificationError, hash_parts
 from .records import Anyone, Group, Link, Object, Position, Principal, Service, User
 
 HEADER_POSITION = Position(0, bytes(32))
+UNTRASH_POSITION = Position(0, b"\1" + bytes(31))
 
 
 def parse_principal(text: str) -> Principal:

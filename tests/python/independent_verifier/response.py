@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from . import log_tree
 from .borsh import decode_value
 from .certificate import verify_heads
-from .keys import HEADER_POSITION, encode_key
+from .keys import HEADER_POSITION, UNTRASH_POSITION, encode_key
 from .messages import (
     AccessRead,
     CertifiedResponse,
@@ -25,6 +25,7 @@ from .records import Entry, Header, Leaf, Manifest, Position, Status, WriteConte
 from .state_tree import Query, verify_queries
 
 ACCESS_RECORD_LIMIT = 259
+INDIRECT_GRANTS_MAX = 257
 
 
 @dataclass
@@ -33,6 +34,7 @@ class ObjectState:
 
     header: Header | None
     entries: list[Entry]
+    untrash_index: int | None = None
 
     @property
     def status(self) -> Status:
@@ -122,10 +124,14 @@ def _verify_reads(reads: list[Read], answer: ShardAnswer) -> list[ObjectState]:
         require(len(results[queries[0]]) < ACCESS_RECORD_LIMIT, "group grants are incomplete")
         records = dict(record for query in queries for record in results[query])
         header = records.pop(encode_key(read.object, HEADER_POSITION), None)
+        untrash = records.pop(encode_key(read.object, UNTRASH_POSITION), None)
         entries = [decode_value(Entry, records[key]) for key in sorted(records)]
-        states.append(
-            ObjectState(None if header is None else decode_value(Header, header), entries)
-        )
+        state = ObjectState(None if header is None else decode_value(Header, header), entries)
+        if untrash is not None:
+            state.untrash_index = decode_value(Entry, untrash).added_index
+        elif len(results[queries[0]]) > INDIRECT_GRANTS_MAX:
+            state.untrash_index = state.version
+        states.append(state)
     return states
 
 

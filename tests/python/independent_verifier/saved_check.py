@@ -2,7 +2,7 @@
 
 import json
 from abc import ABC, abstractmethod
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from . import keys
 from .borsh import decode_value, encode_value
@@ -10,7 +10,7 @@ from .certificate import verify_manifest
 from .json_file import get_fields, parse_file, parse_hex
 from .messages import AccessRead, CertifiedResponse, EntryRead, Head, HeaderRead, Read, ShardRequest
 from .primitives import VerificationError, hash_parts, require
-from .records import Anyone, Group, Manifest, Principal, Role, Service, Status, User
+from .records import Anyone, Entry, Group, Manifest, Principal, Role, Service, Status, User
 from .response import ObjectState, verify_response
 
 
@@ -32,11 +32,19 @@ class _Record:
     size: int
     # For each shard, the size of its newest head in the steps before this read.
     earlier_sizes: dict[int, int]
+    # If set, the record stands for this grant on the active document, and not for its version.
+    grant: Entry | None = None
+
+    def get_start_index(self) -> int | None:
+        if isinstance(self.read, EntryRead):
+            return self.state.entries[0].added_index
+        if self.grant is None or self.grant.added_index is None:
+            return self.state.version
+        return max(self.grant.added_index, self.state.untrash_index or 0)
 
     def starts_below(self, sizes: dict[int, int]) -> bool:
         """Return whether this record's start index is below its shard's element of `sizes`."""
-        is_membership = isinstance(self.read, EntryRead)
-        start_index = self.state.entries[0].added_index if is_membership else self.state.version
+        start_index = self.get_start_index()
         return start_index is None or start_index < sizes.get(self.shard, 0)
 
     def starts_before(self, other: "_Record") -> bool:
@@ -201,23 +209,38 @@ class _CheckV2(_Check):
         reads = self._account_reads + unread_groups
         if unread_groups and self._step_count == 1:
             reads.append(self._document_read)
-        for records in self._list_record_sets(current):
-            reads += _list_reads_to_repeat(records)
+        for early_reads in self._list_early_reads(current):
+            reads += early_reads
         self._next_reads = list(dict.fromkeys(reads))
         return None
 
     def _proves_role(self, document: _Record, role: Role) -> bool:
         return self._find_highest_role(document)[0] == role and any(
-            not _list_reads_to_repeat(records) for records in self._list_record_sets(document)
+            not early_reads for early_reads in self._list_early_reads(document)
         )
 
-    def _list_record_sets(self, document: _Record) -> list[list[_Record]]:
-        """List each set of records that gives the principal its role in `document`."""
+    def _list_early_reads(self, document: _Record) -> list[list[Read]]:
+        """List the reads of the early records, for each deciding grant of `document`."""
         role, memberships = self._find_highest_role(document)
         if role is None:
             return []
-        records = [document, *self._list_accounts()]
-        return [[*records, membership] for membership in memberships] or [records]
+        accounts = self._list_accounts()
+        entries = [entry for entry in document.state.entries if entry.role == role]
+        if not memberships:
+            holders = (self._principal, Anyone())
+            grants = [replace(document, grant=e) for e in entries if e.principal in holders]
+            oldest = min(grants, key=lambda grant: grant.get_start_index() or 0)
+            return [_list_reads_to_repeat([oldest, *accounts])]
+        group_grants = {
+            keys.get_group_object(entry.principal.id): replace(document, grant=entry)
+            for entry in entries
+            if isinstance(entry.principal, Group)
+        }
+        return [
+            _list_reads_to_repeat([group_grants[membership.read.object], *accounts, membership])
+            + _list_reads_to_repeat([document, membership])
+            for membership in memberships
+        ]
 
 
 class _CheckV1(_Check):

@@ -1,14 +1,22 @@
 //! Calls that combine several reads, while another client writes between those reads.
 
-use freshledger_client::{Client, Decision};
+use freshledger_client::{Client, ClientOptions, ClientParts, Decision};
 use freshledger_protocol::wire::Request;
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, ObjectKey, Principal, Role, ShardMask, WriteBody,
+    CredentialRole, DocumentChange, GroupChange, Identifier, NodeId, ObjectKey, Principal, Role,
+    ShardMask, WriteBody,
 };
 
-use crate::cluster::{Cluster, build_grant, build_id, build_user};
+use crate::cluster::{Cluster, OPTIONS, build_grant, build_id, build_user};
 
 const SHARD_COUNT: u8 = 64;
+
+/// How a client got its current heads.
+#[derive(PartialEq)]
+enum HeadSource {
+    Fetched,
+    Saved,
+}
 
 /// The calls that return a decision.
 #[derive(Debug, Clone, Copy)]
@@ -58,6 +66,7 @@ fn build_membership() -> WriteBody {
 /// answers each shard separately, and applies `writes` once, just after it first answers for the
 /// shard of `first_object`. It holds back all other answers until then.
 async fn run_race<T>(
+    head_source: HeadSource,
     initial: &[WriteBody],
     first_object: ObjectKey,
     writes: &[WriteBody],
@@ -65,8 +74,13 @@ async fn run_race<T>(
 ) -> T {
     let cluster = Cluster::start(SHARD_COUNT).await;
     initial.iter().for_each(|body| cluster.ledger.lock().write(body.clone()));
-    let client = cluster.create_pinned_client();
-    client.fetch_heads().await.unwrap();
+    let mut client = cluster.create_pinned_client();
+    let heads = client.fetch_heads().await.unwrap();
+    if head_source == HeadSource::Saved {
+        let parts = ClientParts { heads, ..cluster.build_parts(CredentialRole::Reader) };
+        let options = ClientOptions { coordinator: Some(NodeId(1)), ..OPTIONS };
+        client = Client::from_parts(parts, options).unwrap();
+    }
     let (first_shard, mut writes) = (first_object.compute_shard(SHARD_COUNT), writes.to_vec());
     let (mut is_released, mut exchanges) = (false, Vec::new());
     cluster.set_handler(move |exchange| {
@@ -104,7 +118,8 @@ async fn account_deleted_before_its_access_began_is_denied() {
         ] {
             let writes = [deletion.clone(), widening_write];
             let run_check = async |client: &Client| call.run_check(client).await;
-            let decision = run_race(&initial, first_object, &writes, run_check).await;
+            let decision =
+                run_race(HeadSource::Fetched, &initial, first_object, &writes, run_check).await;
             assert_eq!(decision, Decision::Denied, "{call:?} during {writes:?}");
         }
     }
@@ -117,7 +132,8 @@ async fn revocation_proven_by_the_second_step_denies() {
     for call in CheckCall::ALL {
         let document = ObjectKey::for_document(&build_id(0));
         let run_check = async |client: &Client| call.run_check(client).await;
-        let decision = run_race(&initial, document, &writes, run_check).await;
+        // With fetched heads, the second step would not read the document.
+        let decision = run_race(HeadSource::Saved, &initial, document, &writes, run_check).await;
         assert_eq!(decision, Decision::Denied, "{call:?}");
     }
 }
@@ -127,7 +143,10 @@ async fn account_deleted_before_it_joined_is_not_a_member() {
     let (group, user) = (build_group_id(), build_user(0));
     let writes = [WriteBody::DeleteAccount(user.clone()), build_membership()];
     let is_member = async |client: &Client| client.is_member(&group, &user).await;
-    assert_eq!(run_race(&[], ObjectKey::for_account(&user), &writes, is_member).await, Ok(false));
+    assert_eq!(
+        run_race(HeadSource::Fetched, &[], ObjectKey::for_account(&user), &writes, is_member).await,
+        Ok(false)
+    );
 }
 
 #[tokio::test]
@@ -135,7 +154,8 @@ async fn listing_reads_the_accounts_after_the_entries() {
     let (group, writes) = (build_group_id(), [WriteBody::DeleteAccount(build_user(0))]);
     let list_members = async |client: &Client| client.list_members(&group).await.unwrap();
     let object = ObjectKey::for_group(&group);
-    let listing = run_race(&[build_membership()], object, &writes, list_members).await;
+    let listing =
+        run_race(HeadSource::Fetched, &[build_membership()], object, &writes, list_members).await;
     assert!(listing.entries[0].is_deleted);
 }
 

@@ -37,6 +37,8 @@ struct ObjectLog {
     narrowed_size: u64,
     /// The index of the newest leaf that lowered a role.
     lowering_index: Option<u64>,
+    /// The index of the first leaf of format version 2, unless all of this object's leaves precede it.
+    upgrade_index: Option<u64>,
 }
 
 fn get_key_index(change: Change) -> usize {
@@ -53,7 +55,7 @@ impl ObjectLog {
         let is_narrowed = self.is_narrowed_since_base(leaf) && !leaf.is_unexpired();
         let (version, state) = self.changes.last().copied().unzip();
         let state = state.unwrap_or_default();
-        self.last_leaf_index = Some(index);
+        (self.last_leaf_index, self.upgrade_index) = (Some(index), leaf.upgrade_index);
         if call.object.kind == Kind::Document && state.status == ObjectStatus::Deleted {
             return Outcome::Rejected(Rejection::DocumentDeleted);
         }
@@ -93,6 +95,20 @@ impl ObjectLog {
         }
     }
 
+    /// Returns the index of the leaf since which every state of the object satisfies `predicate`.
+    fn find_start_index(&self, predicate: impl Fn(&ObjectState) -> bool) -> Option<u64> {
+        let changes = self.changes.iter().rev().take_while(|(_, state)| predicate(state));
+        changes.last().map(|(index, _)| *index)
+    }
+
+    /// Returns the index of the newest leaf that untrashed the object.
+    fn find_untrash_index(&self) -> Option<u64> {
+        self.changes.array_windows().rev().find_map(|[(_, old), (index, new)]| {
+            let statuses = (old.status, new.status);
+            (statuses == (ObjectStatus::Trashed, ObjectStatus::Active)).then_some(*index)
+        })
+    }
+
     fn encode_records(&self, namespace: Namespace, object: ObjectId) -> Vec<StateRecord> {
         let key = namespace.compute_key(object);
         let (version, state) = self.changes.last().copied().unzip();
@@ -102,14 +118,19 @@ impl ObjectLog {
         if let Some(index) = self.lowering_index.filter(|_| state.status != ObjectStatus::Deleted) {
             records.push((encode(&(key, [0xff_u8; 33])), encode(&index)));
         }
+        let is_upgraded = |index: &u64| self.upgrade_index.is_some_and(|first| first <= *index);
+        if let Some(index) = self.find_untrash_index().filter(is_upgraded)
+            && state.status != ObjectStatus::Deleted
+        {
+            records.push((encode(&(key, [0_u8, 1], [0_u8; 31])), encode(&([0_u8, 0, 1], index))));
+        }
         for slot in (0..SLOT_COUNT).filter(|slot| state.get_role(*slot).is_some()) {
             let principal = namespace.build_principal(object, slot);
+            let start_index = self.find_start_index(|it| it.get_role(slot) == state.get_role(slot));
             let (role, added_index) = if object.kind == Kind::Group {
-                let changes = self.changes.iter().rev();
-                let oldest = changes.take_while(|(_, state)| state.get_role(slot).is_some()).last();
-                (None, oldest.map(|(index, _)| *index))
+                (None, start_index)
             } else {
-                (state.get_role(slot), None)
+                (state.get_role(slot), start_index.filter(is_upgraded))
             };
             let position = EntryPosition::for_principal(&principal);
             records.push((encode(&(key, position)), encode(&(principal, role, added_index))));

@@ -5,7 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::state::{Editor, Key, PageError};
-use freshledger_protocol::limits::{DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX};
+use freshledger_protocol::limits::{
+    DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX, INDIRECT_GRANTS_MAX,
+};
 use freshledger_protocol::{
     DocumentChange, Entry, EntryPosition, FormatVersion, GroupChange, ObjectKey, ObjectStatus,
     Principal, Role, WriteBody, decode,
@@ -128,12 +130,14 @@ impl<'a> Plan<'a> {
 
     /// Lists the positions through which access widens: a higher role, a new member, or an untrash.
     pub(super) fn list_widened_positions(&self) -> impl Iterator<Item = &EntryPosition> {
-        let is_untrashed =
-            (self.old_status, self.new_status) == (ObjectStatus::Trashed, ObjectStatus::Active);
         let widened = self.changes.iter().filter(|(entry, old_access)| entry.access > *old_access);
         widened
             .map(|(entry, _)| &entry.position)
-            .chain(is_untrashed.then_some(&EntryPosition::HEADER))
+            .chain(self.is_untrash().then_some(&EntryPosition::HEADER))
+    }
+
+    fn is_untrash(&self) -> bool {
+        (self.old_status, self.new_status) == (ObjectStatus::Trashed, ObjectStatus::Active)
     }
 
     /// Returns whether a grant replaces a higher role.
@@ -161,22 +165,65 @@ impl<'a> Plan<'a> {
         Ok(group_count + added_count - removed_count > DOCUMENT_GROUPS_MAX)
     }
 
+    /// Returns whether the object has [`INDIRECT_GRANTS_MAX`] indirect grants in `editor`, and
+    /// whether it has that many after the changes.
+    fn compare_with_indirect_limit(&self, editor: &Editor) -> Result<(bool, bool), PageError> {
+        let [first_key, last_key] = [EntryPosition::FIRST, EntryPosition::LAST_INDIRECT]
+            .map(|position| self.object.to_entry_key(&position));
+        let old_count = editor.scan(&first_key, &last_key, INDIRECT_GRANTS_MAX)?.len();
+        let changes = self.list_indirect_changes();
+        let added_count =
+            changes.clone().filter(|(_, old_access)| *old_access == Access::Absent).count();
+        let removed_count = changes.filter(|(entry, _)| entry.access == Access::Absent).count();
+        let new_count = old_count + added_count - removed_count;
+        Ok((old_count == INDIRECT_GRANTS_MAX, new_count == INDIRECT_GRANTS_MAX))
+    }
+
+    /// Lists the changes to the grants of `anyone` and of groups.
+    fn list_indirect_changes(
+        &self,
+    ) -> impl Iterator<Item = &(&'a EntryAssignment<'a>, Access)> + Clone {
+        self.changes.iter().filter(|(entry, _)| entry.position <= EntryPosition::LAST_INDIRECT)
+    }
+
+    /// Updates the untrash record in `editor`, which does not hold the changed entries yet.
+    ///
+    /// A document at the limit of indirect grants has no such record, and clients use its version.
+    /// The write that takes it below the limit therefore counts as an untrash.
+    fn update_untrash_record(&self, editor: &mut Editor, leaf_index: u64) -> Result<(), PageError> {
+        if !self.is_untrash() && self.list_indirect_changes().next().is_none() {
+            return Ok(());
+        }
+        let key = self.object.to_entry_key(&EntryPosition::UNTRASH);
+        let (was_at_limit, is_at_limit) = self.compare_with_indirect_limit(editor)?;
+        if is_at_limit {
+            editor.remove(&key)?;
+        } else if was_at_limit || self.is_untrash() {
+            write_record(editor, key, &Entry::for_untrash(leaf_index))?;
+        }
+        Ok(())
+    }
+
     /// Stores the changed entries of the write at `leaf_index`. The caller stores the header.
     pub(super) fn store_entries(
         &self,
         editor: &mut Editor,
         leaf_index: u64,
+        version: FormatVersion,
     ) -> Result<(), PageError> {
+        let has_start_indexes = version >= FormatVersion::V2;
         let build_key = |position| self.object.to_entry_key(position);
         if self.new_status == ObjectStatus::Deleted {
             editor.remove_range(
-                &build_key(&EntryPosition::FIRST),
+                &build_key(&EntryPosition::UNTRASH),
                 &build_key(&EntryPosition::LAST),
             )?;
+        } else if has_start_indexes {
+            self.update_untrash_record(editor, leaf_index)?;
         }
         for (EntryAssignment { position, principal, access }, _) in &self.changes {
             if let Access::Present(role) = *access {
-                let added_index = role.is_none().then_some(leaf_index);
+                let added_index = (has_start_indexes || role.is_none()).then_some(leaf_index);
                 let entry = Entry { principal: Principal::clone(principal), role, added_index };
                 write_record(editor, build_key(position), &entry)?;
             } else {

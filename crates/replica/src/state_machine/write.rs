@@ -51,7 +51,7 @@ impl StateMachine {
             Some(rejection) => Outcome::Rejected(rejection),
             None if plan.is_empty() => Outcome::Unchanged,
             None => {
-                plan.store_entries(&mut batch.editor, size)?;
+                plan.store_entries(&mut batch.editor, size, batch.format_version)?;
                 batch.store_lowering(&plan, size)?;
                 (header.status, header.version) = (plan.new_status, Some(size));
                 Outcome::Changed

@@ -21,6 +21,7 @@ struct Object {
     last_leaf_index: Option<u64>,
     version: Version,
     lowering_index: Option<u64>,
+    untrash_index: Option<u64>,
     entries: BTreeMap<Principal, Entry>,
 }
 
@@ -29,7 +30,12 @@ type WrittenKey = Option<Principal>;
 
 impl Object {
     /// Returns the object after the write at `leaf_index`, and the keys that `body` names.
-    fn apply_body(&self, body: &WriteBody, leaf_index: u64) -> (Self, Vec<WrittenKey>) {
+    fn apply_body(
+        &self,
+        body: &WriteBody,
+        leaf_index: u64,
+        is_upgraded: bool,
+    ) -> (Self, Vec<WrittenKey>) {
         let changes = match body {
             WriteBody::Document { changes, .. } => changes.clone(),
             WriteBody::Group { changes, .. } => {
@@ -50,16 +56,12 @@ impl Object {
             });
             match change {
                 DocumentChange::Grant(principal, role) => {
-                    let entry = if matches!(body, WriteBody::Group { .. }) {
-                        let old_entry = self.entries.get(&principal).cloned();
-                        old_entry.unwrap_or(Entry {
-                            principal,
-                            role: None,
-                            added_index: Some(leaf_index),
-                        })
-                    } else {
-                        Entry { principal, role: Some(role), added_index: None }
+                    let role = matches!(body, WriteBody::Document { .. }).then_some(role);
+                    let added_index = match self.entries.get(&principal) {
+                        Some(old_entry) if old_entry.role == role => old_entry.added_index,
+                        _ => (is_upgraded || role.is_none()).then_some(leaf_index),
                     };
+                    let entry = Entry { principal, role, added_index };
                     next.entries.insert(entry.principal.clone(), entry);
                 }
                 DocumentChange::Revoke(principal) => drop(next.entries.remove(&principal)),
@@ -69,6 +71,9 @@ impl Object {
                     (next.status, next.entries) = (ObjectStatus::Deleted, BTreeMap::new())
                 }
             }
+        }
+        if is_upgraded && next.is_wider_than(self, &None) {
+            next.untrash_index = Some(leaf_index);
         }
         (next, keys)
     }
@@ -111,7 +116,7 @@ impl Model {
         let object_key = write.body.compute_object_key();
         let get_object = |key| self.objects.get(&key).cloned().unwrap_or_default();
         let mut object = get_object(object_key);
-        let (next, keys) = object.apply_body(&write.body, size);
+        let (next, keys) = object.apply_body(&write.body, size, self.is_upgraded);
         self.old_leaf_count += u64::from(!self.is_upgraded);
         let narrowing_index = match write.base_size < self.old_leaf_count {
             true => object.last_leaf_index,
@@ -165,7 +170,12 @@ impl Model {
     fn list_records(&self) -> BTreeMap<Key, Vec<u8>> {
         let mut records = BTreeMap::new();
         for (key, object) in self.objects.clone() {
-            let Object { status, last_leaf_index, version, lowering_index, entries } = object;
+            let Object { status, last_leaf_index, version, lowering_index, untrash_index, entries } =
+                object;
+            if let Some(index) = untrash_index.filter(|_| status != ObjectStatus::Deleted) {
+                let value = encode(&Entry::for_untrash(index));
+                records.insert(key.to_entry_key(&EntryPosition::UNTRASH), value);
+            }
             if let Some(index) = lowering_index.filter(|_| status != ObjectStatus::Deleted) {
                 let position = EntryPosition { section: 0xff, digest: [0xff; 32] };
                 records.insert(key.to_entry_key(&position), encode(&index));

@@ -4,7 +4,7 @@
 
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::{Property, Variant, run_seed};
-use freshledger_verifier::BrokenVariant::UnvalidatedAccount;
+use freshledger_verifier::BrokenVariant::{IgnoredUntrash, UnvalidatedAccount};
 
 use crate::account_races::*;
 use crate::commit_positions::*;
@@ -84,6 +84,12 @@ fn an_unvalidated_account_allows_a_user_who_never_had_access() {
     ] {
         assert_violation(UnvalidatedAccount, Property::AtomicAllow, script);
     }
+}
+
+#[test]
+fn an_ignored_untrash_allows_a_user_who_had_no_access_during_the_check() {
+    let script = a_check_does_not_combine_an_account_with_an_untrash_after_its_deletion;
+    assert_violation(IgnoredUntrash, Property::AtomicAllow, script);
 }
 
 #[test]

@@ -57,7 +57,8 @@ fn verify_check(text: &str) -> Result<Box<SavedCheck>, FileError> {
 }
 
 fn record_history(script: &str) -> SavedHistory {
-    let mut ledger = TestLedger::new(1, script);
+    let mut ledger = TestLedger::new(1, "");
+    ledger.apply_version_1_script(script);
     let recorder = HistoryRecorder::new(ledger.manifest.clone(), build_id("d"));
     run_recorder(&mut ledger, recorder)
 }
@@ -237,6 +238,30 @@ fn saved_check_of_format_version_2_still_verifies() {
 }
 
 #[test]
+fn saved_check_has_a_third_step_after_an_untrash_but_not_after_another_write() {
+    for (scripts, expected) in [
+        (&["", "revoke d user:u"][..], include_str!("../fixtures/check-v2-grant-index.json")),
+        (
+            &["", "revoke d user:u; trash d; untrash d", ""],
+            include_str!("../fixtures/check-v2-untrash.json"),
+        ),
+    ] {
+        let mut ledger = TestLedger::with_separate_shards(
+            "grant d anyone viewer; grant d user:u editor; grant d group:g owner",
+        );
+        let mut recorder = create_recorder(&ledger, "user:u");
+        let mut saved = None;
+        for (script, byte) in scripts.iter().zip(1..) {
+            assert_eq!(saved, None);
+            ledger.apply_script(script);
+            let responses = answer_step(&mut ledger, &recorder, recorder.derive_nonce([byte; 32]));
+            saved = recorder.handle_responses([byte; 32], responses).unwrap();
+        }
+        assert_eq!(saved, Some(*verify_check(expected).unwrap()));
+    }
+}
+
+#[test]
 fn version_1_allow_whose_last_step_proves_the_revocation_is_rejected() {
     let text = include_str!("../fixtures/check-v1-contradicted.json");
     assert_eq!(verify_check(text), Err(InvalidProof::ContradictedDecision.into()));
@@ -274,7 +299,10 @@ fn version_1_file_that_needs_no_account_step_is_fully_validated() {
 fn files_of_format_version_1_still_verify() {
     let text = include_str!("../fixtures/check-v1.json");
     let saved = verify_check(text).unwrap();
-    assert_eq!(saved.result, record_check(GROUP_SCRIPT, "user:u").result);
+    let mut ledger = TestLedger::new(4, "");
+    ledger.apply_version_1_script(GROUP_SCRIPT);
+    let recorder = create_recorder(&ledger, "user:u");
+    assert_eq!(saved.result, run_recorder(&mut ledger, recorder).result);
     assert_eq!((saved.format_version, saved.is_account_unvalidated), (1, true));
     assert_eq!(saved.to_json(), text);
     let text = include_str!("../fixtures/history-v1.json");

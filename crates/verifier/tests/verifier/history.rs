@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{Nonce, ObjectKey, Principal, Read, Role, ShardId, Version};
-use freshledger_verifier::{Decision, HeadTracker, ProvenRead, SignatureCache};
+use freshledger_verifier::{CertifiedAnswer, Decision, HeadTracker, ProvenRead, SignatureCache};
 
 use crate::ledger::*;
 
@@ -125,19 +125,27 @@ pub(crate) struct History {
     ledgers: Vec<TestLedger>,
     head_responses: HashMap<(ShardId, u64), CertifiedResponse>,
     signatures: SignatureCache,
-    proven_reads: HashMap<(ObjectKey, usize, HeadTimes), ProvenRead>,
+    proven_reads: HashMap<(ObjectKey, usize, HeadTimes, bool), ProvenRead>,
 }
 
 impl History {
-    /// Applies `initial` before time 0, and then one of `changes` for each later time.
-    pub(crate) fn new(ids: Ids, initial: &[Change], changes: &[Change]) -> Self {
+    /// Applies `initial` before time 0, and then one of `changes` for each later time. The first
+    /// `old_write_count` of all these writes have format version 1.
+    pub(crate) fn new(
+        ids: Ids,
+        initial: &[Change],
+        changes: &[Change],
+        old_write_count: usize,
+    ) -> Self {
         let manifest = sign_manifest(build_manifest(SHARD_COUNT as u8, 1, 1));
         let mut state = State::default();
         let (mut states, mut ledgers, mut scripts) = (Vec::new(), Vec::new(), Vec::new());
         for batch in [initial].into_iter().chain(changes.chunks(1)) {
             scripts.extend(batch.iter().map(|change| state.apply_change(*change, &ids)));
             let mut ledger = TestLedger::from_manifest(manifest.clone());
-            ledger.apply_script(&scripts.join(";"));
+            let (old_scripts, new_scripts) = scripts.split_at(old_write_count.min(scripts.len()));
+            ledger.apply_version_1_script(&old_scripts.join(";"));
+            ledger.apply_script(&new_scripts.join(";"));
             ledgers.push(ledger);
             states.push(state.clone());
         }
@@ -147,39 +155,56 @@ impl History {
 
     pub(crate) fn read_document_version(&mut self, time: usize) -> Version {
         let read = build_access(&self.ids.document, &self.ids.user.to_string());
-        self.run_read(read, time, HeadTimes::default()).version()
+        self.run_read(read, time, HeadTimes::default(), false).version()
     }
 
-    /// Returns the result of `read` at `time`, for a client that sent it with `head_times`.
+    /// Returns the result of `read` at `time`, for a client that sent it with `head_times`. If
+    /// `is_running`, it got those heads in answers, and otherwise at its start.
     pub(crate) fn run_read(
         &mut self,
         read: Read,
         time: usize,
         head_times: HeadTimes,
+        is_running: bool,
     ) -> ProvenRead {
-        let key = (*read.object(), time, head_times);
+        let key = (*read.object(), time, head_times, is_running);
         if !self.proven_reads.contains_key(&key) {
-            let proven_read = self.prove_read(read, time, head_times);
-            self.proven_reads.insert(key, proven_read);
+            let mut tracker = self.create_tracker(head_times, is_running);
+            let request = build_read_request(compute_shard(read.object()), read);
+            let answer = self.run_request(&mut tracker, request, time);
+            self.proven_reads.insert(key, answer.into_results().reads.remove(0));
         }
         self.proven_reads[&key].clone()
     }
 
-    fn prove_read(&mut self, read: Read, time: usize, head_times: HeadTimes) -> ProvenRead {
-        let manifest = self.ledgers[0].manifest.clone();
-        let heads = manifest.shards().iter().zip(head_times).filter_map(|(shard, time)| {
-            Some(self.ledgers[time?].prove_request(&ShardRequest::new(shard, 0), 0).head)
-        });
-        let mut tracker = HeadTracker::new(manifest);
-        heads.for_each(|head| tracker.pin_head(head).unwrap());
-        let (shard, ledger) = (compute_shard(read.object()), &mut self.ledgers[time]);
-        let pending = tracker.begin_request(NONCE, false, vec![build_read_request(shard, read)]);
+    fn create_tracker(&mut self, head_times: HeadTimes, is_running: bool) -> HeadTracker {
+        let mut tracker = self.ledgers[0].create_tracker();
+        for (shard, time) in tracker.manifest().shards().iter().zip(head_times) {
+            let Some(time) = time else { continue };
+            let request = ShardRequest::new(shard, 0);
+            if is_running {
+                self.run_request(&mut tracker, request, time);
+            } else {
+                tracker.pin_head(self.ledgers[time].prove_request(&request, 0).head).unwrap();
+            }
+        }
+        tracker
+    }
+
+    fn run_request(
+        &mut self,
+        tracker: &mut HeadTracker,
+        request: ShardRequest,
+        time: usize,
+    ) -> CertifiedAnswer {
+        let (shard, ledger) = (request.shard, &mut self.ledgers[time]);
+        let pending = tracker.begin_request(NONCE, false, vec![request]);
         let request = &pending.request().shards[0];
         let answers = vec![ledger.prove_request(request, request.known_size)];
         let certified = self.head_responses.entry((shard, answers[0].head.size));
         let certified = certified.or_insert_with(|| ledger.certify_answers(NONCE, answers.clone()));
         let response = CertifiedResponse { answers, ..certified.clone() };
         let answer = pending.verify_response(response, &self.signatures).unwrap().remove(0);
-        expect_delivery(tracker.accept_answer(answer).unwrap()).into_results().reads.remove(0)
+        expect_delivery(tracker.accept_answer(answer).unwrap())
     }
 }

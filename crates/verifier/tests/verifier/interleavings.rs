@@ -19,7 +19,9 @@ use crate::ledger::build_id;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum HeadSource {
     None,
-    /// All heads as of the start of the check.
+    /// All heads as of the start of the check, from a head store.
+    Saved,
+    /// The same heads, from the client's earlier calls.
     BeforeCheck,
     /// All heads after each step, as in a restore.
     AfterStep,
@@ -27,8 +29,13 @@ enum HeadSource {
     BeforeRead,
 }
 
-const HEAD_SOURCES: [HeadSource; 4] =
-    [HeadSource::None, HeadSource::BeforeCheck, HeadSource::AfterStep, HeadSource::BeforeRead];
+const HEAD_SOURCES: [HeadSource; 5] = [
+    HeadSource::None,
+    HeadSource::Saved,
+    HeadSource::BeforeCheck,
+    HeadSource::AfterStep,
+    HeadSource::BeforeRead,
+];
 
 /// The steps of one interleaving so far.
 #[derive(Debug, Clone)]
@@ -43,7 +50,8 @@ struct Schedule {
 
 impl Schedule {
     fn new(head_source: HeadSource) -> Self {
-        let head_times = [(head_source == HeadSource::BeforeCheck).then_some(0); _];
+        let has_heads = matches!(head_source, HeadSource::Saved | HeadSource::BeforeCheck);
+        let head_times = [has_heads.then_some(0); _];
         Self { head_source, head_times, read_times: BTreeMap::new(), end_time: 0, step_count: 0 }
     }
 
@@ -57,7 +65,8 @@ impl Schedule {
             for (read, time) in reads.iter().zip(times) {
                 let is_current = self.head_source == HeadSource::BeforeRead;
                 let head_times = if is_current { [Some(time); _] } else { self.head_times };
-                let result = history.run_read(*read, time, head_times);
+                let is_running = is_current || self.head_source == HeadSource::BeforeCheck;
+                let result = history.run_read(*read, time, head_times, is_running);
                 let head_time = &mut next.head_times[result.shard().index()];
                 *head_time = Some(time).max(*head_time);
                 next.read_times.insert(*read.object(), time);
@@ -87,6 +96,17 @@ fn list_sequences<T: Copy>(values: &[T], length: usize) -> Vec<Vec<T>> {
     })
 }
 
+fn list_subsequences(changes: &[Change]) -> Vec<Vec<Change>> {
+    let apply_mask = |mask: Vec<bool>| {
+        changes
+            .iter()
+            .zip(mask)
+            .filter_map(|(change, is_kept)| is_kept.then_some(*change))
+            .collect()
+    };
+    list_sequences(&[false, true], changes.len()).into_iter().map(apply_mask).collect()
+}
+
 fn explore_check(history: &mut History, check: &Check, schedule: &Schedule) {
     for (schedule, results) in schedule.list_steps(history, check.reads()) {
         let mut check = check.clone();
@@ -96,6 +116,7 @@ fn explore_check(history: &mut History, check: &Check, schedule: &Schedule) {
         };
         for (property, is_satisfied) in [
             ("one instant", has_common_instant(history, &schedule, &result)),
+            ("version", is_granted_at_version(history, &schedule, &result)),
             ("newest state", is_newest_decision(history, &schedule, &result)),
             ("step limit", schedule.step_count <= compute_step_limit(history)),
         ] {
@@ -104,12 +125,19 @@ fn explore_check(history: &mut History, check: &Check, schedule: &Schedule) {
     }
 }
 
-/// Returns whether an allowed role applied at some time of the check, at the reported version.
-fn has_common_instant(history: &mut History, schedule: &Schedule, result: &CheckResult) -> bool {
+/// Returns whether an allowed role applied at some time of the check.
+fn has_common_instant(history: &History, schedule: &Schedule, result: &CheckResult) -> bool {
+    let Some(role) = result.decision.role() else { return true };
+    history.states[..=schedule.end_time].iter().any(|state| state.list_roles().contains(&role))
+}
+
+/// Returns whether the reported version gave an allowed role to an active account, at some time of
+/// the check.
+fn is_granted_at_version(history: &mut History, schedule: &Schedule, result: &CheckResult) -> bool {
     let Some(role) = result.decision.role() else { return true };
     (0..=schedule.end_time).any(|time| {
-        history.read_document_version(time) == result.version
-            && history.states[time].list_roles().contains(&role)
+        let state = State { is_account_deleted: false, ..history.states[time].clone() };
+        history.read_document_version(time) == result.version && state.list_roles().contains(&role)
     })
 }
 
@@ -130,14 +158,19 @@ fn is_newest_decision(history: &History, schedule: &Schedule, result: &CheckResu
 }
 
 /// Returns 2 without group grants. Otherwise 4, and 2 for each change to a membership of the user,
-/// or to the grant of a group that the user is in.
+/// to the grant of a group that the user is in, or to whether that grant exceeds the base role.
 fn compute_step_limit(history: &History) -> usize {
     let mut grantees = history.states.iter().flat_map(|state| state.grants.keys());
     if !grantees.any(|grantee| matches!(grantee, Group(_))) {
         return 2;
     }
     let list_group_roles = |state: &State| {
-        [0, 1].map(|index| state.is_member[index].then(|| state.grants.get(&Group(index)).copied()))
+        let get_role = |grantee| state.grants.get(&grantee).copied();
+        let base_role = get_role(User).max(get_role(Anyone));
+        [0, 1].map(|index| {
+            let role = get_role(Group(index));
+            state.is_member[index].then_some((role, role > base_role))
+        })
     };
     let pairs = history.states.windows(2);
     4 + 2 * pairs.filter(|pair| list_group_roles(&pair[0]) != list_group_roles(&pair[1])).count()
@@ -174,14 +207,59 @@ fn every_interleaving_of_three_writes_agrees_with_the_history() {
     // Every partition of the document, the account and the group into shards.
     for shards in [[0, 1, 2, 3], [0, 0, 2, 3], [0, 1, 0, 3], [0, 1, 1, 3], [0, 0, 0, 3]] {
         let ids = Ids::for_shards(shards);
-        for mask in list_sequences(&[false, true], 3) {
-            let initial = changes.into_iter().zip(mask).filter(|(_, is_applied)| *is_applied);
-            let initial = Vec::from_iter(initial.map(|(change, _)| change));
+        for initial in list_subsequences(&changes[..3]) {
             for writes in list_sequences(&changes, 3) {
-                explore_history(History::new(ids.clone(), &initial, &writes));
+                explore_history(History::new(ids.clone(), &initial, &writes, 0));
             }
         }
     }
+}
+
+#[test]
+fn every_interleaving_of_untrashes_role_changes_and_the_upgrade_agrees_with_the_history() {
+    let ids = Ids::for_shards([0, 1, 2, 3]);
+    // `revocation` is the write to another shard that ends the user's access through `grantee`.
+    for (grantee, revocation) in
+        [(User, DeleteAccount), (Group(0), DeleteAccount), (Group(0), Membership(0))]
+    {
+        let changes = [Grant(grantee, Viewer), Trash, Grant(grantee, Editor), revocation];
+        for initial in list_subsequences(&changes[..2]) {
+            let initial = [&[Membership(0)], &initial[..]].concat();
+            for writes in list_sequences(&changes, 3) {
+                for old_write_count in 1..=initial.len() + writes.len() {
+                    explore_history(History::new(ids.clone(), &initial, &writes, old_write_count));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn every_interleaving_of_a_revocation_that_passes_the_role_to_a_group_agrees_with_the_history() {
+    let initial =
+        [Grant(Group(0), Viewer), Membership(0), Grant(User, Editor), Grant(Group(1), Owner)];
+    let writes = [Grant(User, Editor), Grant(Group(1), Viewer)];
+    for old_write_count in [initial.len() + writes.len(), 0] {
+        explore_history(History::new(
+            Ids::for_shards([0, 1, 2, 3]),
+            &initial,
+            &writes,
+            old_write_count,
+        ));
+    }
+}
+
+#[cfg(feature = "broken-variants")]
+#[test]
+fn broken_variants_allow_without_a_common_instant_after_an_untrash() {
+    use freshledger_verifier::BrokenVariant;
+    BrokenVariant::set_enabled(Some(BrokenVariant::IgnoredUntrash));
+    let (initial, writes) = ([Grant(User, Viewer), Trash], [DeleteAccount, Trash]);
+    let result = std::panic::catch_unwind(|| {
+        explore_history(History::new(Ids::for_shards([0, 1, 2, 3]), &initial, &writes, 0));
+    });
+    BrokenVariant::set_enabled(None);
+    assert!(result.unwrap_err().downcast::<String>().unwrap().starts_with("one instant"));
 }
 
 fn generate_change() -> impl Strategy<Value = Change> {
@@ -197,12 +275,13 @@ proptest! {
     #[test]
     fn every_interleaving_of_random_writes_to_two_groups_agrees_with_the_history(
         shards in proptest::array::uniform4(0..4_u8),
-        initial in vec(generate_change(), 0..6),
+        initial in vec(prop_oneof![10 => generate_change(), 1 => Just(Trash)], 0..6),
+        old_write_count in prop_oneof![Just(0), 0..=10_usize],
         writes in vec(
             prop_oneof![10 => generate_change(), 1 => Just(Trash), 1 => Just(DeleteAccount)],
             5,
         ),
     ) {
-        explore_history(History::new(Ids::for_shards(shards), &initial, &writes));
+        explore_history(History::new(Ids::for_shards(shards), &initial, &writes, old_write_count));
     }
 }

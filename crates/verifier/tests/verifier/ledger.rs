@@ -102,6 +102,8 @@ pub(crate) fn build_access(document: &str, principal: &str) -> Read {
 pub(crate) struct TestLedger {
     pub(crate) manifest: TrustedManifest,
     pub(crate) shards: Vec<(StateMachine, MemoryLog)>,
+    /// The format version of the next leaves.
+    format_version: FormatVersion,
 }
 
 impl TestLedger {
@@ -119,7 +121,7 @@ impl TestLedger {
             let config = StateMachineConfig { root_key, shard, shard_count, window };
             (StateMachine::new(config), MemoryLog::default())
         });
-        Self { shards: shards.collect(), manifest }
+        Self { shards: shards.collect(), manifest, format_version: FormatVersion::NEWEST }
     }
 
     /// Creates a ledger in which document `d`, group `g` and account `user:u` are on three shards.
@@ -147,6 +149,13 @@ impl TestLedger {
         }
     }
 
+    /// Applies `script` under format version 1. It must precede all other writes.
+    pub(crate) fn apply_version_1_script(&mut self, script: &str) {
+        self.format_version = FormatVersion::V1;
+        self.apply_script(script);
+        self.format_version = FormatVersion::NEWEST;
+    }
+
     pub(crate) fn build_write(&self, body: WriteBody) -> Write {
         let base_size = self.shards[body.compute_shard(self.manifest.shard_count).index()].1.size();
         let request_id =
@@ -157,7 +166,9 @@ impl TestLedger {
     pub(crate) fn apply_write(&mut self, write: &Write) -> Option<u64> {
         let (machine, log) =
             &mut self.shards[write.body.compute_shard(self.manifest.shard_count).index()];
-        let commands = vec![encode(&Command::Write(CredentialId(1), write.clone()))];
+        let commands =
+            [Command::Upgrade(self.format_version), Command::Write(CredentialId(1), write.clone())];
+        let commands = commands.iter().map(encode).collect();
         let data = encode(&EntryData { timestamp_ms: 0, commands }).into();
         let entry = CommittedEntry { position: RaftPosition::default(), data };
         machine.apply(&entry, |leaf, _| log.append(leaf.to_vec().into())).unwrap().results[0]
