@@ -7,8 +7,8 @@ mod harness;
 
 use freshledger_fuzz::{Edit, apply_edits};
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Request, RequestFrame, ResponseFrame};
-use freshledger_protocol::{DocumentChange, NodeId, ShardId, ShardMask, decode, encode};
+use freshledger_protocol::wire::{FollowUpRequest, Request, RequestFrame, ResponseFrame};
+use freshledger_protocol::{DocumentChange, NodeId, Nonce, ShardId, ShardMask, decode, encode};
 use harness::{Harness, build_reads, build_request, build_schedule, build_writes};
 
 fn build_frame(kind: usize) -> RequestFrame {
@@ -18,9 +18,13 @@ fn build_frame(kind: usize) -> RequestFrame {
         Request::GetConsistencyProof { shard: ShardId(0), from: 1, to: 2 },
         Request::GetStatus,
         Request::WatchMember(NodeId(2)),
+        Request::FollowUp(FollowUpRequest {
+            nonce: Nonce([1; 32]),
+            reads: [0, 1].map(|shard| (ShardId(shard), build_reads(shard, 1).reads)).into(),
+        }),
     ];
     let schedule = Class::ALL.get(kind % 6).copied().and_then(build_schedule);
-    RequestFrame { id: 1, request: requests[kind % 5].clone(), schedule }
+    RequestFrame { id: 1, request: requests[kind / 6 % requests.len()].clone(), schedule }
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, Vec<Edit>, u8, Option<u8>)>| {

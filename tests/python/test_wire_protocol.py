@@ -9,12 +9,12 @@ import pytest
 
 from independent_verifier import keys, log_tree, messages, records
 from independent_verifier.borsh import decode_value, encode_value
-from independent_verifier.certificate import get_cell, verify_manifest
+from independent_verifier.certificate import get_cell, verify_greeting, verify_manifest
 from independent_verifier.connection import Connection, read_hex_file
 from independent_verifier.messages import CertifiedResponse, LeafRead, ShardRequest
 from independent_verifier.primitives import VerificationError
 from independent_verifier.records import Grant, Position, Role, User
-from independent_verifier.response import verify_response
+from independent_verifier.response import verify_reads, verify_response
 from local_cluster import pause_nodes
 from mutations import mutate_response
 
@@ -51,7 +51,7 @@ class DocumentClient:
                 schedule,
             )
             self.response = self.connection.receive_response()
-            while schedule and self.response == messages.Pending():
+            while schedule and isinstance(self.response, messages.Pending | messages.GroupHints):
                 self.response = self.connection.receive_response()
             if isinstance(self.response, CertifiedResponse):
                 break
@@ -234,6 +234,7 @@ def test_node_accepts_wire_versions_1_and_2(cluster, client, version):
     if version in (1, 2):
         assert isinstance(response, messages.NodeStatus), response
         assert (response.node, connection.last_credit) == (client.member.id, None)
+        assert (connection.greeting is None) == (version == 1)
     else:
         reason = f"wire_version is {version}; expected 1 to 2"
         assert response == messages.Refused(0, messages.Invalid(reason))
@@ -245,3 +246,53 @@ def test_watch_reports_a_paused_member(cluster, client):
     with pause_nodes([node for node in cluster.list_nodes() if node["id"] == member.id]):
         assert client.connection.receive_response() == messages.MemberState(is_down=True)
     assert client.connection.receive_response() == messages.MemberState(is_down=False)
+
+
+def test_greeting_comes_to_cover_a_write_under_another_members_signature(cluster, client):
+    client.write_changes(GRANTS[:1])
+    sizes: dict[int, int] = {}
+    deadline = time.monotonic() + 60
+    while sizes.get(client.shard) != client.head.size:
+        assert time.monotonic() < deadline, sizes
+        connection = Connection(client.member, cluster.root_key, client.credential)
+        connection.close()
+        greeting = connection.greeting
+        assert greeting is not None
+        sizes = verify_greeting(client.manifest, client.member.id, greeting)
+    assert greeting is not None
+    assert greeting.statement is not None
+    with pytest.raises(VerificationError, match="not another member"):
+        verify_greeting(client.manifest, greeting.statement.signer, greeting)
+    greeting.statement.sizes[0] += 1
+    with pytest.raises(VerificationError, match="invalid signature"):
+        verify_greeting(client.manifest, client.member.id, greeting)
+
+
+def test_restore_gets_hints_and_a_follow_up_under_its_certificate(client):
+    client.write_changes([Grant(keys.parse_principal("group:g"), Role.VIEWER), GRANTS[2]])
+    positions = [keys.get_position(user) for user in (User("ann"), GRANTS[2].principal)]
+    reads: list[messages.Read] = [messages.AccessRead(client.object, item) for item in positions]
+    connection, shards = client.connection, [ShardRequest(client.shard, client.head.size, reads)]
+    schedule = messages.Schedule(messages.RequestClass.RESTORE, 60_000)
+    responses = (
+        item for item in iter(connection.receive_response, None) if item != messages.Pending()
+    )
+    follow_up, deadline = None, time.monotonic() + 60
+    # The node retains the certified state only briefly, so a stall needs another attempt.
+    while not isinstance(follow_up, messages.StateProofs):
+        assert time.monotonic() < deadline, follow_up
+        request = messages.CertifiedRequest(os.urandom(32), client.manifest.version, False, shards)
+        connection.send_request(request, schedule)
+        assert next(responses).reads == [
+            messages.EntryRead(keys.get_group_object("g"), positions[0])
+        ]
+        if isinstance(response := next(responses), CertifiedResponse):
+            heads = {client.shard: client.head}
+            client.head = verify_response(client.manifest, request.nonce, shards, response, heads)[
+                0
+            ].head
+            shard_reads = [messages.ShardReads(client.shard, reads[1:])]
+            connection.send_request(messages.FollowUpRequest(request.nonce, shard_reads), schedule)
+            follow_up = next(responses)
+    (state,) = verify_reads(reads[1:], client.head, follow_up.proofs[0].proof)
+    assert [entry.role for entry in state.entries] == [Role.VIEWER, Role.EDITOR]

@@ -37,7 +37,9 @@ impl Display for Traffic {
         write!(
             formatter,
             "{request_count} requests, {retry_count} retries, {hedge_count} hedges, \
-             {connection_count} connections, {:.1} MB received",
+             {connection_count} connections, {} follow-ups, {} signature checks, {:.1} MB received",
+            self.follow_up_count,
+            self.signature_count,
             self.response_bytes as f64 / 1e6
         )
     }

@@ -30,6 +30,13 @@ pub(crate) struct Traffic {
     pub(crate) hedge_count: u64,
     #[serde(default)]
     pub(crate) connection_count: u64,
+    /// Requests for group reads under an earlier nonce, which `request_count` excludes.
+    #[serde(default)]
+    pub(crate) follow_up_count: u64,
+    /// Signatures of certificates and of greetings that the clients verified. In a report,
+    /// `signature_count` is the number that the nodes made.
+    #[serde(default, rename = "client_signature_count")]
+    pub(crate) signature_count: u64,
 }
 
 impl Traffic {
@@ -40,6 +47,8 @@ impl Traffic {
             retry_count: combine(self.retry_count, other.retry_count),
             hedge_count: combine(self.hedge_count, other.hedge_count),
             connection_count: combine(self.connection_count, other.connection_count),
+            follow_up_count: combine(self.follow_up_count, other.follow_up_count),
+            signature_count: combine(self.signature_count, other.signature_count),
         }
     }
 }

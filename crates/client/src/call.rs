@@ -99,6 +99,26 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
         self.pending_count += 1;
     }
 
+    /// Removes the jobs that have not started. The caller must submit them.
+    pub(crate) fn take_step(&mut self) -> Step {
+        let is_first = !std::mem::replace(&mut self.context.has_started, true);
+        Step { jobs: std::mem::take(&mut self.unsubmitted), is_first }
+    }
+
+    pub(crate) fn submit_jobs(&mut self) {
+        if !self.unsubmitted.is_empty() {
+            self.context.runtime.submit_step(self.take_step());
+        }
+    }
+
+    /// Returns the result of any job, or `None` if none is left or none has finished by `deadline`.
+    pub(crate) async fn receive_result_until(
+        &mut self,
+        deadline: Instant,
+    ) -> Option<(Tag, Result<T, Error>)> {
+        if self.wait_for_result(deadline).await { self.receive_result().await } else { None }
+    }
+
     /// Returns whether [`Self::receive_result`] has a result that needs no waiting.
     fn has_result(&self) -> bool {
         !self.received.is_empty()
@@ -107,10 +127,7 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
     /// Waits until a job has a result. Returns `false` if none is left, or at `deadline`.
     pub(crate) async fn wait_for_result(&mut self, deadline: Instant) -> bool {
         let runtime = self.context.runtime;
-        if !self.unsubmitted.is_empty() {
-            let is_first = !std::mem::replace(&mut self.context.has_started, true);
-            runtime.submit_step(Step { jobs: std::mem::take(&mut self.unsubmitted), is_first });
-        }
+        self.submit_jobs();
         if !self.has_result() && self.pending_count > 0 {
             let mut timer = None;
             poll_fn(|context| {

@@ -161,8 +161,10 @@ impl Client {
 
     /// Returns the client's counters.
     pub fn statistics(&self) -> Statistics {
-        let ClientState { cells, statistics, .. } = &*self.state;
-        let signature_count = cells.iter().map(|cell| cell.signatures.verified_count()).sum();
+        let ClientState { cells, statistics, trust, .. } = &*self.state;
+        let signature_count =
+            cells.iter().map(|cell| cell.signatures.verified_count()).sum::<u64>()
+                + trust.lock().tracker.count_greeting_signatures();
         Statistics { signature_count, ..*statistics.lock() }
     }
 

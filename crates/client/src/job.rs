@@ -5,13 +5,14 @@ use std::task::Waker;
 use std::time::Instant;
 
 use freshledger_proof::Hash;
-use freshledger_protocol::ShardId;
 use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
+use freshledger_protocol::{Nonce, Read, ShardId};
 use freshledger_verifier::{
-    CertifiedHead, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, WriteReceipt,
+    CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, WriteReceipt,
 };
 use parking_lot::Mutex;
+use tokio::sync::mpsc::UnboundedSender;
 
 use crate::Error;
 
@@ -19,6 +20,9 @@ use crate::Error;
 pub(crate) enum Work {
     /// A fresh head, with any reads and writes. It is within the limits of one shard's request.
     Certify(ShardRequest, Reply<ShardResults>),
+    /// The unverified state proof of further reads at the head that is certified for this nonce.
+    /// Only the node that got the nonce can answer, so the job is never retried.
+    FollowUp(Nonce, ShardRequest, Reply<Vec<u8>>),
     /// A request whose nonce the caller chose, and whose response it keeps for a saved proof.
     Record(Arc<PendingRequest>, Reply<CertifiedResponse>),
     /// The consistency proof between two heads.
@@ -37,10 +41,22 @@ impl Work {
 /// The result of a [`Work::Certify`].
 pub(crate) struct ShardResults {
     pub(crate) head: CertifiedHead,
+    /// Only for a job of [`Class::Restore`].
+    pub(crate) state: Option<CertifiedState>,
     pub(crate) reads: Vec<ProvenRead>,
     pub(crate) writes: Vec<Option<WriteReceipt>>,
     pub(crate) leaves: Vec<ProvenLeaf>,
 }
+
+/// A node's unverified prediction of the group reads that the request with `nonce` leads to.
+pub(crate) struct GroupHints {
+    pub(crate) nonce: Nonce,
+    pub(crate) reads: Vec<Read>,
+}
+
+/// Takes the hints of a job's request, with the job's shard if the job asks only for a head. The
+/// channel closes once every job has its hints or has ended.
+pub(crate) type HintSender = UnboundedSender<(Option<ShardId>, Arc<GroupHints>)>;
 
 pub(crate) struct Job {
     pub(crate) shard: ShardId,
@@ -49,21 +65,23 @@ pub(crate) struct Job {
     pub(crate) cost: usize,
     pub(crate) failure_count: u32,
     pub(crate) work: Work,
+    pub(crate) hint_sender: Option<HintSender>,
 }
 
 impl Job {
     pub(crate) fn new(shard: ShardId, class: Class, deadline: Instant, work: Work) -> Self {
         let cost = match &work {
-            Work::Certify(request, _) => request.estimate_cost(),
+            Work::Certify(request, _) | Work::FollowUp(_, request, _) => request.estimate_cost(),
             Work::Record(pending, _) => pending.request().shards[0].estimate_cost(),
             Work::ProveConsistency(..) | Work::FetchLogRoot(..) => HEAD_COST,
         };
-        Self { shard, class, deadline, cost, failure_count: 0, work }
+        Self { shard, class, deadline, cost, failure_count: 0, work, hint_sender: None }
     }
 
     pub(crate) fn caller(&self) -> &dyn Caller {
         match &self.work {
             Work::Certify(_, reply) => reply,
+            Work::FollowUp(.., reply) => reply,
             Work::Record(_, reply) => reply,
             Work::ProveConsistency(_, reply) => reply,
             Work::FetchLogRoot(.., reply) => reply,

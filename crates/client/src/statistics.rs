@@ -9,11 +9,13 @@ use serde::Serialize;
 pub struct Statistics {
     /// Certified requests sent, each with its own nonce.
     pub request_count: u64,
+    /// Follow-up requests sent, each for a restore's group reads under an earlier nonce.
+    pub follow_up_count: u64,
     /// Bytes of response payloads, without TLS overhead.
     pub response_bytes: u64,
     /// Certificates received.
     pub certificate_count: u64,
-    /// Signatures of certificates verified.
+    /// Signatures of certificates and of greetings verified.
     pub signature_count: u64,
     /// Times that a request, or a part of one, was queued again after a failure.
     pub retry_count: u64,
@@ -26,6 +28,7 @@ pub struct Statistics {
 impl AddAssign for Statistics {
     fn add_assign(&mut self, other: Self) {
         self.request_count += other.request_count;
+        self.follow_up_count += other.follow_up_count;
         self.response_bytes += other.response_bytes;
         self.certificate_count += other.certificate_count;
         self.signature_count += other.signature_count;

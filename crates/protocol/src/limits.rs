@@ -40,6 +40,8 @@ pub const ACCESS_RECORD_LIMIT: u32 = DOCUMENT_GROUPS_MAX as u32 + 3;
 
 /// Reads of one shard in one request.
 pub const SHARD_READS_MAX: usize = 512;
+/// Reads in one [`Response::GroupHints`](crate::wire::Response::GroupHints).
+pub const GROUP_HINTS_MAX: usize = 512;
 /// Writes to one shard in one request.
 pub const SHARD_WRITES_MAX: usize = 1_024;
 /// Sum of the `limit` of all listings of one shard in one request.

@@ -78,6 +78,19 @@ pub enum Request {
     /// Asks for a [`Response::MemberState`] whenever this member of the node's cell stops or resumes
     /// answering. It replaces the connection's previous request of this kind.
     WatchMember(NodeId),
+    /// Further reads under the certificate of an earlier request. Each shard is answered exactly
+    /// once, by a [`Response::StateProofs`] or a [`Response::Refused`].
+    FollowUp(FollowUpRequest),
+}
+
+/// Reads at the heads that the node certifies for a request of the restore class on this connection.
+/// It may be sent once that request has its [`Response::GroupHints`], and causes no round.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FollowUpRequest {
+    /// The nonce of that request.
+    pub nonce: Nonce,
+    /// The reads of each shard, in strictly ascending order of shard.
+    pub reads: Vec<(ShardId, Vec<Read>)>,
 }
 
 /// Reads and writes on shards of one cell, under one nonce.
@@ -207,6 +220,11 @@ pub enum Response {
         /// Whether the member is silent, while this node has a quorum without it.
         is_down: bool,
     },
+    /// Precedes the answers to an admitted [`Request::Certified`] of the restore class. It lists the
+    /// membership reads that its checks would need in the node's applied state, and proves nothing.
+    GroupHints(Vec<Read>),
+    /// Answers some shards of a [`Request::FollowUp`], each with the state proof of its reads.
+    StateProofs(Vec<(ShardId, Vec<u8>)>),
 }
 
 /// Answers for one or more shards under one certificate.
@@ -275,4 +293,7 @@ pub enum Refusal {
     /// The request breaks a rule or a limit.
     #[error("request refused: {0:?}")]
     Invalid(String),
+    /// The node does not hold the certified state that a follow-up names.
+    #[error("the node holds no certified state for the nonce")]
+    NotRetained,
 }

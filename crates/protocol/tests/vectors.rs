@@ -321,6 +321,33 @@ fn frames_of_wire_version_2_match_their_vectors() {
 }
 
 #[test]
+fn messages_of_a_restore_match_their_vectors() {
+    let (cluster_id, sizes) = (ClusterId([1; 32]), vec![7]);
+    let statement =
+        SizeStatement { cluster_id, epoch: Epoch(2), shards: ShardMask(4), sizes: &sizes };
+    let expected = "02000000000000000400000000000000010000000700000000000000";
+    let domain = hex::encode(b"freshledger/v2/quorum-sizes\0");
+    assert_hex(statement.to_message(), &format!("{domain}{}{expected}", "01".repeat(32)));
+    let statement = Some(SignedSizes { signer: NodeId(3), sizes, signature: Signature([5; 64]) });
+    let expected = "0100000008000000000000000103000000010000000700000000000000";
+    assert_hex(
+        encode(&Greeting { sizes: vec![8], statement }),
+        &format!("{expected}{}", "05".repeat(64)),
+    );
+    let request = FollowUpRequest { nonce: Nonce([2; 32]), reads: vec![(ShardId(9), Vec::new())] };
+    assert_hex(
+        encode(&Request::FollowUp(request)),
+        &format!("06{}010000000900000000", "02".repeat(32)),
+    );
+    assert_hex(encode(&Response::GroupHints(Vec::new())), "0700000000");
+    assert_hex(
+        encode(&Response::StateProofs(vec![(ShardId(9), vec![10])])),
+        "080100000009010000000a",
+    );
+    assert_hex(encode(&Refusal::NotRetained), "08");
+}
+
+#[test]
 fn trailer_is_absent_or_complete() {
     let shards = vec![ShardRequest::new(ShardId(1), 4)];
     let request =

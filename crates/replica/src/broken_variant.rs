@@ -67,6 +67,8 @@ define_variants! {
     IgnoreHigherOwnIncarnation,
     /// A disk that is provably old does not count as damaged.
     IgnoreRollbackEvidence,
+    /// A node states its own commit positions as quorum sizes.
+    OwnSizesAsQuorumSizes,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Cell, FormatVersion, NodeId, NodeStatus, ShardId, SignedManifest};
+use freshledger_protocol::{
+    Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedManifest,
+};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationMetrics, CertificationTuning, Identity,
@@ -162,6 +164,11 @@ impl Node {
     /// Lists the members of the cell that have stopped answering this node.
     pub fn list_silent_peers(&self) -> impl Iterator<Item = NodeId> {
         self.consensus.list_silent_peers()
+    }
+
+    /// Builds the frame that the runtime sends with a client's TLS handshake.
+    pub fn build_greeting(&self) -> Greeting {
+        self.consensus.build_greeting()
     }
 
     /// Returns the node's report to operators.

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::ShardMask;
+use freshledger_protocol::{Greeting, ShardMask};
 use freshledger_service::Service;
 use freshledger_transport::NodeTls;
+use parking_lot::Mutex;
 
 use crate::events::{Completion, CompletionSender, CoreHandle};
 use crate::manifest_store::ManifestStore;
@@ -17,6 +18,8 @@ pub(crate) struct NodeContext {
     pub(crate) hosted_shards: ShardMask,
     pub(crate) manifests: Arc<ManifestStore>,
     pub(crate) tls: NodeTls,
+    /// As of the core's last flush.
+    pub(crate) greeting: Mutex<Greeting>,
     pub(crate) core: CoreHandle,
     pub(crate) shards: Shards,
     pub(crate) service: Arc<Service<CompletionSender>>,

@@ -90,6 +90,7 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
+            *self.context.greeting.lock() = self.node.build_greeting();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());
             // A peer's frames may be among the events that are still queued.
             if !is_batch_full {

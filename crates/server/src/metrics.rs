@@ -26,6 +26,7 @@ fn get_reason(refusal: &Refusal) -> &'static str {
         Refusal::ManifestOutdated(_) => "manifest_outdated",
         Refusal::Unauthorized(_) => "unauthorized",
         Refusal::Invalid(_) => "invalid",
+        Refusal::NotRetained => "not_retained",
     }
 }
 

@@ -180,6 +180,7 @@ fn open_context(
         hosted_shards,
         manifests: Arc::clone(&dialer.manifests),
         tls: dialer.tls.clone(),
+        greeting: Default::default(),
         core: core.clone(),
         shards,
         metrics,

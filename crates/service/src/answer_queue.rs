@@ -46,8 +46,8 @@ pub type Answer = Result<ShardAnswer, Refusal>;
 struct Batch {
     id: BatchId,
     handle: RequestHandle,
-    round: Arc<CertifiedRound>,
-    nonce_index: u32,
+    /// With the index of the nonce. `None` for a follow-up, which gets only state proofs.
+    round: Option<(Arc<CertifiedRound>, u32)>,
     unsent_shards: ShardMask,
     unstarted: VecDeque<AnswerJob>,
     answers: Vec<ShardAnswer>,
@@ -84,6 +84,14 @@ impl Batch {
         job_count
     }
 
+    fn build_response(&self, answers: Vec<ShardAnswer>) -> Response {
+        let Some((round, nonce_index)) = &self.round else {
+            let proofs = answers.into_iter().map(|answer| (answer.head.shard, answer.state_proof));
+            return Response::StateProofs(proofs.collect());
+        };
+        Response::Certified(build_response(round, *nonce_index, answers))
+    }
+
     fn take_response(&mut self, is_urgent: bool) -> Option<(ShardMask, Response)> {
         let is_complete = self.answers.len() == self.unsent_shards.len();
         let (shards, response) = if let Some((shard, refusal)) = self.refusals.pop() {
@@ -94,7 +102,7 @@ impl Batch {
             let answers = std::mem::take(&mut self.answers);
             self.answer_bytes = 0;
             let shards = answers.iter().map(|answer| answer.head.shard).collect();
-            (shards, Response::Certified(build_response(&self.round, self.nonce_index, answers)))
+            (shards, self.build_response(answers))
         } else {
             return None;
         };
@@ -137,12 +145,13 @@ impl AnswerQueue {
             .then(|| request.known_size.clamp(std::mem::replace(newest_size, size), size))
     }
 
-    /// Adds `jobs`, each of which has just passed [`Self::advance_head`].
+    /// Adds `jobs`, each of which has just passed [`Self::advance_head`]. A follow-up has no `round`,
+    /// and skips that: it sends no head.
     pub(crate) fn push_batch(
         &mut self,
         now: Instant,
         handle: RequestHandle,
-        (round, nonce_index): (Arc<CertifiedRound>, u32),
+        round: Option<(Arc<CertifiedRound>, u32)>,
         jobs: Vec<AnswerJob>,
     ) {
         self.last_id += 1;
@@ -150,7 +159,6 @@ impl AnswerQueue {
             id: BatchId(self.last_id),
             handle,
             round,
-            nonce_index,
             unsent_shards: jobs.iter().map(|job| job.request.shard).collect(),
             answers: Vec::with_capacity(jobs.len()),
             unstarted: jobs.into(),

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use freshledger_protocol::schedule::{Class, REQUEST_COST};
-use freshledger_protocol::wire::{CertifiedRequest, Refusal, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
     Command, Credential, CredentialRole, Nonce, ShardId, ShardMask, SignedManifest, Write, encode,
 };
@@ -45,6 +45,11 @@ pub(crate) enum Work {
         is_bulk: bool,
         shards: Vec<UncertifiedShard>,
     },
+    /// `shards` holds those that still wait for the certificate of the request with `nonce`.
+    FollowUp {
+        nonce: Nonce,
+        shards: Vec<UncertifiedShard>,
+    },
     Query(Query),
 }
 
@@ -53,18 +58,25 @@ impl Work {
         request: CertifiedRequest,
         shard_count: u8,
     ) -> Result<Self, Refusal> {
-        request.validate(shard_count).map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let CertifiedRequest { nonce, is_bulk, shards, .. } = request;
-        let build_shard = |request| UncertifiedShard { request, write_leaf_indexes: Vec::new() };
-        Ok(Self::Certified {
-            nonce,
-            is_bulk,
-            shards: shards.into_iter().map(build_shard).collect(),
-        })
+        let CertifiedRequest { nonce, is_bulk, .. } = request;
+        Ok(Self::Certified { nonce, is_bulk, shards: validate_shards(request, shard_count)? })
     }
 
-    fn list_shard_requests(&self) -> impl Iterator<Item = &ShardRequest> {
-        let shards = if let Self::Certified { shards, .. } = self { &shards[..] } else { &[] };
+    pub(crate) fn from_follow_up(
+        FollowUpRequest { nonce, reads }: FollowUpRequest,
+        shard_count: u8,
+    ) -> Result<Self, Refusal> {
+        let build_request = |(shard, reads)| ShardRequest { reads, ..ShardRequest::new(shard, 0) };
+        let shards = reads.into_iter().map(build_request).collect();
+        let request = CertifiedRequest { nonce, manifest_version: 0, is_bulk: false, shards };
+        Ok(Self::FollowUp { nonce, shards: validate_shards(request, shard_count)? })
+    }
+
+    pub(crate) fn list_shard_requests(&self) -> impl Iterator<Item = &ShardRequest> {
+        let shards = match self {
+            Self::Certified { shards, .. } | Self::FollowUp { shards, .. } => &shards[..],
+            Self::Query(_) => &[],
+        };
         shards.iter().map(|shard| &shard.request)
     }
 
@@ -127,6 +139,15 @@ impl Work {
     pub(crate) fn estimate_cost(&self) -> usize {
         REQUEST_COST + self.list_shard_requests().map(ShardRequest::estimate_cost).sum::<usize>()
     }
+}
+
+fn validate_shards(
+    request: CertifiedRequest,
+    shard_count: u8,
+) -> Result<Vec<UncertifiedShard>, Refusal> {
+    request.validate(shard_count).map_err(|error| Refusal::Invalid(error.to_string()))?;
+    let build_shard = |request| UncertifiedShard { request, write_leaf_indexes: Vec::new() };
+    Ok(request.shards.into_iter().map(build_shard).collect())
 }
 
 /// Builds the core's part of a request. It proposes only the writes that are not yet decided.

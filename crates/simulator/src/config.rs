@@ -30,6 +30,8 @@ pub struct Config {
     pub spare_count_max: usize,
     /// Mean one-way delay of a message.
     pub network_delay: Duration,
+    /// Whether delays vary around that mean. Without jitter, elapsed time counts round trips.
+    pub has_network_jitter: bool,
     /// Mean duration of a WAL sync.
     pub sync_delay: Duration,
     /// Mean time from a commit to its apply.
@@ -68,6 +70,7 @@ impl Default for Config {
             admission_bytes_max: WINDOW_MAX_DEFAULT,
             spare_count_max: usize::MAX,
             network_delay: Duration::from_millis(1),
+            has_network_jitter: true,
             sync_delay: Duration::from_micros(500),
             apply_delay: Duration::from_micros(100),
             checkpoint_probability: 0.0,
@@ -117,6 +120,7 @@ impl Config {
             ]),
             spare_count_max: random.choose_from(&[1, usize::MAX, usize::MAX]),
             network_delay: Duration::from_micros(random.choose_from(&[100, 1_000, 10_000])),
+            has_network_jitter: true,
             sync_delay: Duration::from_micros(random.choose_from(&[200, 2_000, 20_000])),
             apply_delay: Duration::from_micros(random.choose_from(&[50, 500, 5_000])),
             checkpoint_probability: random.choose_from(&[0.0, 0.1, 0.7]),

@@ -60,7 +60,10 @@ impl Environment {
     }
 
     fn draw_delay(&mut self) -> Duration {
-        let mut delay = self.random.add_jitter(self.config.network_delay);
+        let mut delay = self.config.network_delay;
+        if self.config.has_network_jitter {
+            delay = self.random.add_jitter(delay);
+        }
         if self.random.random_bool(self.config.delay_probability) {
             delay += self.random.draw_duration(MESSAGE_DELAY_MAX);
         }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
-use freshledger_protocol::{NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Greeting, NodeId, ShardId, SignedManifest};
 use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
@@ -91,7 +91,7 @@ pub(crate) enum ClientMessage {
 /// What a node's host sends on a connection.
 pub(crate) enum NodeMessage {
     Connected,
-    Handshake,
+    Handshake(Box<Greeting>),
     Response(Box<ResponseFrame>),
     Reset,
 }

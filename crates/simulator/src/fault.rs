@@ -87,7 +87,8 @@ pub enum CoordinatorFault {
         /// The largest size that it proposes.
         size: u64,
     },
-    /// It proposes several times in a round, with random shards, sizes and closed quorums.
+    /// It proposes several times in a round, with random shards, sizes and closed quorums. It also
+    /// forges its greetings, hints and follow-up proofs.
     Lying,
 }
 

@@ -10,7 +10,7 @@ use rand::seq::SliceRandom;
 use crate::event::Event;
 use crate::random::Random;
 use crate::workload::{
-    build_check, build_document_write, build_group, build_group_write, build_user,
+    build_check, build_document_write, build_group, build_group_write, build_restore, build_user,
     build_write_to_all_shards,
 };
 use crate::{
@@ -96,6 +96,14 @@ fn start_coordinator_fault(world: &mut World, random: &mut Random) -> Result<(),
     let size = random.random_range(0..=world.environment.observer.list_committed_sizes()[0]);
     let fault =
         random.choose_from(&[CoordinatorFault::Lying, CoordinatorFault::RolledBack { size }]);
+    inject_coordinator_fault(world, node, fault)
+}
+
+fn inject_coordinator_fault(
+    world: &mut World,
+    node: u32,
+    fault: CoordinatorFault,
+) -> Result<(), Violation> {
     let end = Event::Fault(Fault::SetCoordinatorFault(node, None));
     world.environment.schedule_event(COORDINATOR_FAULT_DURATION, end);
     world.inject_fault(Fault::SetCoordinatorFault(node, Some(fault)))
@@ -141,7 +149,8 @@ fn resume_superseded_process(world: &mut World, random: &mut Random) -> Result<(
 }
 
 /// Delays one read of a check, deletes the account, and then gives it access through `anyone` or a
-/// group. The objects are new, because a deletion is final.
+/// group. The objects are new, because a deletion is final. Half of the checks are restores through a
+/// lying coordinator.
 fn race_account_deletion(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     let number = world.environment.allocate_id() as u32;
     let build_grant =
@@ -154,7 +163,14 @@ fn race_account_deletion(world: &mut World, random: &mut Random) -> Result<(), V
     };
     let shard = widening_write.compute_shard(world.environment.config.shard_count);
     world.inject_fault(Fault::HoldRequests(1, shard.into()))?;
-    world.start_call(1, &world.list_nodes(), build_check(number, number), CHECK_TIMEOUT);
+    if random.random() {
+        world.start_call(1, &world.list_nodes(), build_check(number, number), CHECK_TIMEOUT);
+    } else {
+        let node = world.shuffle_nodes()[0];
+        inject_coordinator_fault(world, node, CoordinatorFault::Lying)?;
+        world.inject_fault(Fault::RestoreClient(1))?;
+        world.start_call(1, &[node], build_restore([(number, number)]), CHECK_TIMEOUT);
+    }
     world.run_for(random.draw_duration(STEP_TIMEOUT))?;
     if run_write(world, &WriteBody::DeleteAccount(build_user(number)))?
         && run_write(world, &widening_write)?

@@ -48,6 +48,14 @@ pub enum Counter {
     CrossedReply,
     /// A client received a consistency proof between two of its heads.
     Link,
+    /// A client received state proofs under an earlier certificate.
+    FollowUpAnswer,
+    /// A node did not hold the certified state that a follow-up named.
+    RefusedFollowUp,
+    /// A lying coordinator altered its greeting.
+    ForgedGreeting,
+    /// A lying coordinator altered its hints, or the proofs of a follow-up.
+    ForgedResponse,
     /// A client sent a request to another coordinator than its previous one.
     Failover,
     /// A spare connection began to watch a member.

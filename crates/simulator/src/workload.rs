@@ -42,6 +42,20 @@ pub fn build_check(document: u32, user: u32) -> Call {
     Call::Check(build_identifier(document), build_user(user))
 }
 
+/// Returns a restore that checks each pair of a document and a user.
+pub fn build_restore(checks: impl IntoIterator<Item = (u32, u32)>) -> Call {
+    let build_pair = |(document, user)| (build_identifier(document), build_user(user));
+    Call::Restore(checks.into_iter().map(build_pair).collect())
+}
+
+/// Returns the read of a random user's membership of a random group.
+pub(crate) fn generate_membership_read(random: &mut Random) -> Read {
+    Read::Entry {
+        object: ObjectKey::for_group(&build_identifier(random.random_range(0..GROUP_COUNT))),
+        position: EntryPosition::for_principal(&build_user(random.random_range(0..USER_COUNT))),
+    }
+}
+
 /// Returns a call that writes to every shard.
 pub(crate) fn build_write_to_all_shards(shard_count: u8) -> Call {
     let writes = (0..shard_count).map(ShardId).map(|shard| {
@@ -65,9 +79,10 @@ pub(crate) fn generate_call(random: &mut Random) -> Call {
 pub(crate) fn generate_read(random: &mut Random) -> Call {
     let (document, user) =
         (random.random_range(0..DOCUMENT_COUNT), random.random_range(0..USER_COUNT));
-    match random.random_range(0..6) {
+    match random.random_range(0..8) {
         0 => Call::GetHeads,
         1 | 2 => build_reads(document, random.random_range(0..GROUP_COUNT), &build_user(user)),
+        3 | 4 => build_restore((0..DOCUMENT_COUNT).map(|document| (document, user))),
         _ => build_check(document, user),
     }
 }

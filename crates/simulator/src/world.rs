@@ -50,6 +50,11 @@ impl World {
         statistics
     }
 
+    /// Returns the counters of the client with index `client` since its last restore from a backup.
+    pub fn get_client_statistics(&self, client: usize) -> freshledger_client::Statistics {
+        self.clients[client].sum_statistics()
+    }
+
     /// Advances time by `duration`.
     pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
         self.run_until(duration, |_| false).map(drop)

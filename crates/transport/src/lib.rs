@@ -21,4 +21,4 @@ pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
 pub use resolver::{find_pending_step, resolve_address};
 pub use socket::{Socket, connect_client_socket, delay_acknowledgements};
-pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node};
+pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node, read_greeting};

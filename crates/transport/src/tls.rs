@@ -2,11 +2,11 @@
 //!
 //! The connecting side has the timeouts of [`ConnectStep`]. The caller bounds an accepted handshake.
 
-use std::io;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, PublicKey};
+use freshledger_protocol::{Greeting, NodeId, PublicKey};
 use futures_util::TryFutureExt;
 use parking_lot::RwLock;
 use rustls::CertificateError::ExpiredContext;
@@ -16,21 +16,24 @@ use rustls::client::{ResolvesClientCert, Resumption, WantsClientCert, WebPkiServ
 use rustls::pki_types::UnixTime;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{
-    ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
+    Acceptor, ClientHello, NoServerSessionStorage, ResolvesServerCert, WebPkiClientVerifier,
 };
 use rustls::sign::CertifiedKey;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme};
 use tokio::net::TcpStream;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor, TlsConnector};
 
 use crate::connect::connect_any_address;
 use crate::identity::{build_server_name, build_trust_anchor, parse_node_id};
 use crate::provider::PROVIDER;
-use crate::{ConnectStep, Socket, TlsIdentity, resolve_address};
+use crate::{ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve_address};
 
 /// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
+/// The ALPN protocol with which a client asks for a [`Greeting`]. An older node ignores it.
+const GREETING_PROTOCOL: &[u8] = b"freshledger/2";
+const GREETING_BYTES_MAX: usize = 2_048;
 
 /// An established connection, in either direction. `tokio::io::split` yields its two halves.
 pub type TlsStream = tokio_rustls::TlsStream<Socket>;
@@ -61,6 +64,14 @@ impl ClientTls {
         Self::from_config(start_client_config(root_key).with_no_client_auth())
     }
 
+    /// Returns a configuration that asks each node for a greeting. Call [`read_greeting`] after
+    /// each of its handshakes.
+    #[must_use]
+    pub fn with_greeting(mut self) -> Self {
+        Arc::make_mut(&mut self.0).alpn_protocols = vec![GREETING_PROTOCOL.to_vec()];
+        self
+    }
+
     fn from_config(mut config: ClientConfig) -> Self {
         config.resumption = Resumption::disabled();
         config.enable_sni = false;
@@ -83,6 +94,16 @@ impl ClientTls {
         let handshake = connector.connect(build_server_name(node), socket);
         Ok(ConnectStep::Handshake.run(handshake.map_err(explain_handshake_error)).await?.into())
     }
+}
+
+/// Reads the greeting of a new `stream`, if the node has agreed to send one. It arrives with the
+/// handshake, and nothing follows it before the client's first frame.
+pub async fn read_greeting(stream: &mut TlsStream) -> io::Result<Option<Greeting>> {
+    if stream.get_ref().1.alpn_protocol() != Some(GREETING_PROTOCOL) {
+        return Ok(None);
+    }
+    let mut reader = FrameReader::new(stream, GREETING_BYTES_MAX);
+    ConnectStep::Handshake.run(reader.read_message().map_err(io::Error::other)).await
 }
 
 /// Returns the node that authenticated itself at the other end of `stream`.
@@ -109,6 +130,7 @@ pub struct NodeTls {
     node: NodeId,
     resolver: Arc<CertificateResolver>,
     client_acceptor: Arc<ServerConfig>,
+    greeting_acceptor: Arc<ServerConfig>,
     peer_acceptor: Arc<ServerConfig>,
     peer_connector: ClientTls,
 }
@@ -122,10 +144,16 @@ impl NodeTls {
                 .build()
                 .expect("the root store is not empty");
         let peer_config = start_client_config(root_key).with_client_cert_resolver(resolver.clone());
+        let client_acceptor =
+            build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver);
+        let mut greeting_acceptor = ServerConfig::clone(&client_acceptor);
+        greeting_acceptor.alpn_protocols = vec![GREETING_PROTOCOL.to_vec()];
+        greeting_acceptor.send_half_rtt_data = true;
         Ok(Self {
             root_key: *root_key,
             node: identity.node(),
-            client_acceptor: build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver),
+            client_acceptor,
+            greeting_acceptor: Arc::new(greeting_acceptor),
             peer_acceptor: build_server_config(peer_verifier, &resolver),
             peer_connector: ClientTls::from_config(peer_config),
             resolver,
@@ -156,8 +184,30 @@ impl NodeTls {
 
     /// Runs the handshake with a client, which authenticates afterward with its credential.
     pub async fn accept_client(&self, stream: TcpStream) -> io::Result<TlsStream> {
-        let acceptor = TlsAcceptor::from(self.client_acceptor.clone());
-        let mut stream = acceptor.accept(Socket::for_client(stream)?).await?;
+        self.accept_client_with_greeting(stream, Greeting::default).await
+    }
+
+    /// Like [`Self::accept_client`]. If the client asks for a greeting, `get_greeting` is called once
+    /// its first message has arrived, and the result leaves with the node's handshake messages.
+    pub async fn accept_client_with_greeting(
+        &self,
+        stream: TcpStream,
+        get_greeting: impl FnOnce() -> Greeting,
+    ) -> io::Result<TlsStream> {
+        let start =
+            LazyConfigAcceptor::new(Acceptor::default(), Socket::for_client(stream)?).await?;
+        let is_requested =
+            start.client_hello().alpn().into_iter().flatten().any(|name| name == GREETING_PROTOCOL);
+        let handshake = if is_requested {
+            let mut frame = Vec::new();
+            append_frame(&mut frame, &get_greeting());
+            start.into_stream_with(self.greeting_acceptor.clone(), |connection| {
+                connection.writer().write_all(&frame).expect("a greeting fits in the TLS buffer");
+            })
+        } else {
+            start.into_stream(self.client_acceptor.clone())
+        };
+        let mut stream = handshake.await?;
         stream.get_mut().1.set_buffer_limit(Some(CLIENT_WRITE_BYTES_MAX));
         Ok(stream.into())
     }

@@ -2,10 +2,10 @@
 
 use std::os::unix::fs::PermissionsExt;
 
-use freshledger_protocol::{NodeId, SignedManifest};
+use freshledger_protocol::{Greeting, NodeId, SignedManifest};
 use freshledger_transport::{
     CERTIFICATE_VALIDITY_DEFAULT, ClientTls, FileAccess, FrameReader, FrameWriter, NodeTls,
-    PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, write_file_atomically,
+    PrivateKey, TextFile, TlsError, TlsIdentity, TlsStream, read_greeting, write_file_atomically,
 };
 use tokio::net::{TcpListener, TcpStream};
 
@@ -45,6 +45,29 @@ async fn client_accepts_only_the_expected_node_of_its_cluster() {
         error.to_string(),
         "the TLS handshake failed: this cluster's root key did not sign its certificate"
     );
+}
+
+#[tokio::test]
+async fn greeting_arrives_before_the_node_has_finished_its_handshake() {
+    let (root_key, (near, far)) = (PrivateKey::generate(), create_socket_pair().await);
+    let (server, expected) =
+        (create_node(&root_key, 1), Greeting { sizes: vec![7; 64], statement: None });
+    let client = ClientTls::new(&root_key.to_public_key()).with_greeting();
+    let greeting = tokio::spawn(async move {
+        read_greeting(&mut client.connect(near, None).await.unwrap()).await.unwrap()
+    });
+    // The node is not polled after its first flight, so it never reads the client's last message.
+    let has_replied = std::cell::Cell::new(false);
+    let mut handshake = Box::pin(server.accept_client_with_greeting(far, || {
+        has_replied.set(true);
+        expected.clone()
+    }));
+    std::future::poll_fn(|context| {
+        assert!(handshake.as_mut().poll(context).is_pending());
+        if has_replied.get() { std::task::Poll::Ready(()) } else { std::task::Poll::Pending }
+    })
+    .await;
+    assert_eq!(greeting.await.unwrap().as_ref(), Some(&expected));
 }
 
 #[tokio::test]

@@ -1,12 +1,15 @@
 //! One shard's answer, before and after the head tracker has accepted it.
 
 use std::fmt;
+use std::sync::Arc;
 
 use freshledger_proof::{Hash, log};
 use freshledger_protocol::{Nonce, ShardId};
 
+use crate::request_start::RequestStart;
 use crate::{
-    CertifiedHead, HeadPair, InvalidProof, ProvenLeaf, ProvenRead, VerifyError, WriteReceipt,
+    CertifiedHead, CertifiedState, HeadPair, InvalidProof, ProvenLeaf, ProvenRead, VerifyError,
+    WriteReceipt,
 };
 
 /// The proven results of one shard's request.
@@ -26,7 +29,7 @@ pub struct ProvenResults {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CertifiedAnswer {
     pub(crate) head: CertifiedHead,
-    pub(crate) nonce: Nonce,
+    pub(crate) start: Arc<RequestStart>,
     pub(crate) results: ProvenResults,
 }
 
@@ -38,7 +41,12 @@ impl CertifiedAnswer {
 
     /// Returns the nonce for which the head was certified.
     pub fn nonce(&self) -> Nonce {
-        self.nonce
+        self.start.nonce
+    }
+
+    /// Returns the state at the head, for further reads of the calls that this answer serves.
+    pub fn to_state(&self) -> CertifiedState {
+        CertifiedState { head: self.head.clone(), start: Arc::clone(&self.start) }
     }
 
     /// Returns the results.

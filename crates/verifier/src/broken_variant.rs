@@ -11,6 +11,12 @@ pub enum BrokenVariant {
     /// A check uses only its first read of the account, and allows without proof that the account
     /// was active while the grant held.
     UnvalidatedAccount,
+    /// The signature in a greeting is not verified.
+    UnverifiedSizes,
+    /// A node may sign the statement in its own greeting.
+    SelfSignedSizes,
+    /// A statement counts above the sizes of the node that carries it.
+    UnconfirmedSizes,
     /// A grant's interval starts at its `added_index`, even if the document was untrashed later.
     IgnoredUntrash,
 }
@@ -22,12 +28,21 @@ thread_local! {
 
 impl BrokenVariant {
     /// Every variant.
-    pub const ALL: &[Self] = &[Self::UnvalidatedAccount, Self::IgnoredUntrash];
+    pub const ALL: &[Self] = &[
+        Self::UnvalidatedAccount,
+        Self::UnverifiedSizes,
+        Self::SelfSignedSizes,
+        Self::UnconfirmedSizes,
+        Self::IgnoredUntrash,
+    ];
 
     /// Returns the variant's identifier.
     pub fn name(self) -> &'static str {
         match self {
             Self::UnvalidatedAccount => "UnvalidatedAccount",
+            Self::UnverifiedSizes => "UnverifiedSizes",
+            Self::SelfSignedSizes => "SelfSignedSizes",
+            Self::UnconfirmedSizes => "UnconfirmedSizes",
             Self::IgnoredUntrash => "IgnoredUntrash",
         }
     }

@@ -17,6 +17,9 @@
 //! - Any other client, such as a restoring one, learns the groups' heads during the first step at
 //!   the earliest. It repeats the reads of the document and the account in advance.
 //!
+//! A restore instead adds the group reads to the first step, under that step's certificates. The same
+//! three rules then decide whether a further step is needed.
+//!
 //! Rule 2 cannot starve on a document that is written all the time. A new state of the document
 //! causes reads of the other records only, and the state stays the newest proven one meanwhile.
 //! After the second step, the document is read again only for a membership that may have started
@@ -124,6 +127,27 @@ impl Check {
     /// created after the previous step's results were delivered by the same tracker.
     pub fn reads(&self) -> &[Read] {
         &self.reads
+    }
+
+    /// Lists the membership reads that are missing from `results`, which answer [`Self::reads`].
+    pub fn list_group_reads(&self, results: &[ProvenRead]) -> Vec<Read> {
+        let records = AccessRecords::new(&self.principal, &self.earlier_records, results);
+        if records.decide_by_status().is_some() {
+            return Vec::new();
+        }
+        let position = self.position;
+        records.list_unread_groups().map(|object| Read::Entry { object, position }).collect()
+    }
+
+    /// Appends one of [`Self::list_group_reads`] to the current step. Its nonce, too, must have been
+    /// created after the previous step, or after the check began.
+    ///
+    /// # Panics
+    /// If `read` is not for a membership of the check's principal.
+    pub fn add_group_read(&mut self, read: Read) {
+        let is_valid = matches!(read, Read::Entry { position, .. } if position == self.position);
+        assert!(is_valid, "{read:?} is not a membership read of the check's principal");
+        self.reads.push(read);
     }
 
     /// Takes one step's results. Returns `None` if another step is needed.

@@ -19,6 +19,7 @@
 //! A record's interval starts before another read's instant if its start leaf is
 //!
 //! - below a head that the client had accepted before it sent that read's nonce, or
+//! - below a quorum size that it had received by then, as [`crate::attested_sizes`] proves, or
 //! - on that read's shard, and below that read's head.
 //!
 //! If this is true of every ordered pair in a set of records, then the latest start precedes the
@@ -60,8 +61,10 @@ impl<'a> Interval<'a> {
     /// Returns whether this interval is proven to start before the instant of `read`.
     fn starts_before(&self, read: &ProvenRead) -> bool {
         let shard = self.record.shard();
-        let size = if shard == read.shard() { read.size() } else { read.get_known_size(shard) };
-        self.start_index.is_none_or(|start_index| start_index < size)
+        self.start_index.is_none_or(|start_index| match shard == read.shard() {
+            true => start_index < read.size(),
+            false => read.request_start().follows_leaf(shard, start_index),
+        })
     }
 }
 

@@ -15,8 +15,10 @@
 
 mod access_records;
 mod answer;
+mod attested_sizes;
 mod broken_variant;
 mod certified_head;
+mod certified_state;
 mod check;
 mod error;
 mod file;
@@ -41,6 +43,7 @@ mod write_request;
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
 pub use certified_head::CertifiedHead;
+pub use certified_state::CertifiedState;
 pub use check::{Check, CheckResult, Decision};
 pub use error::{InvalidProof, VerifyError};
 pub use file::{

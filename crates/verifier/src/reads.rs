@@ -97,6 +97,11 @@ impl ProvenRead {
         self.start.known_sizes[shard.index()]
     }
 
+    /// Returns what the client knew before it sent this read's nonce.
+    pub(crate) fn request_start(&self) -> &RequestStart {
+        &self.start
+    }
+
     /// Returns whether the client had an answer from the shard of `object` before it sent this
     /// read's nonce. No safety rule depends on it.
     pub(crate) fn follows_answer_for(&self, object: &ObjectKey) -> bool {

@@ -89,7 +89,7 @@ impl PendingRequest {
             let reads = verify_reads(&request.reads, &head, &answer.state_proof, &self.start)?;
             let (writes, leaves) = verify_leaves(request, &head, answer)?;
             let results = ProvenResults { reads, writes, leaves };
-            let unlinked = CertifiedAnswer { head, nonce: self.request.nonce, results };
+            let unlinked = CertifiedAnswer { head, start: Arc::clone(&self.start), results };
             verified_answers.push(VerifiedAnswer { unlinked, link });
         }
         Ok(verified_answers)

@@ -1,7 +1,11 @@
 //! The client's knowledge at the start of a request, which its proven reads keep.
 
+use std::sync::Arc;
+
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
-use freshledger_protocol::{Nonce, ShardMask};
+use freshledger_protocol::{Nonce, ShardId, ShardMask};
+
+use crate::attested_sizes::AttestedSizes;
 
 /// The size of the newest accepted head of every shard, indexed by shard.
 pub(crate) type KnownSizes = [u64; SHARD_COUNT_MAX as usize];
@@ -14,4 +18,13 @@ pub(crate) struct RequestStart {
     /// The shards whose size comes from an answer to this client, and not from a saved head.
     pub(crate) answered_shards: ShardMask,
     pub(crate) shard_count: u8,
+    pub(crate) attested_sizes: Arc<[Arc<AttestedSizes>]>,
+}
+
+impl RequestStart {
+    /// Returns whether leaf `leaf_index` of `shard` is proven to have taken effect before the nonce.
+    pub(crate) fn follows_leaf(&self, shard: ShardId, leaf_index: u64) -> bool {
+        leaf_index < self.known_sizes[shard.index()]
+            || self.attested_sizes.iter().any(|sizes| sizes.contains_leaf(shard, leaf_index))
+    }
 }

@@ -1,12 +1,14 @@
 //! A client's newest manifest and heads, and the rule that only extensions of them are delivered.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use freshledger_proof::Hash;
 use freshledger_protocol::wire::{CertifiedRequest, Request, ShardRequest};
-use freshledger_protocol::{Head, InputError, Nonce, ShardId, ShardMask};
+use freshledger_protocol::{Greeting, Head, InputError, NodeId, Nonce, ShardId, ShardMask};
 
 use crate::answer::Link;
+use crate::attested_sizes::AttestedSizes;
 use crate::fork::check_conflict;
 use crate::request_start::{KnownSizes, RequestStart};
 use crate::{
@@ -61,6 +63,9 @@ pub struct HeadTracker {
     heads: Vec<Option<TrustedHead>>,
     /// The sizes of `heads`, kept flat because every request copies them.
     sizes: KnownSizes,
+    /// The last usable greeting of each cell. Requests share the slice, so a change replaces it.
+    attested_sizes: Arc<[Arc<AttestedSizes>]>,
+    greeting_signature_count: Arc<AtomicU64>,
     /// The shards for which this tracker has delivered an answer.
     answered_shards: ShardMask,
     /// At most one for each shard.
@@ -73,6 +78,8 @@ impl HeadTracker {
         Self {
             heads: vec![None; manifest.shard_count.into()],
             sizes: [0; _],
+            attested_sizes: Arc::default(),
+            greeting_signature_count: Arc::default(),
             answered_shards: ShardMask::EMPTY,
             forks: Vec::new(),
             manifest,
@@ -119,9 +126,27 @@ impl HeadTracker {
     pub fn update_manifest(&mut self, manifest: TrustedManifest) -> bool {
         let is_successor = manifest.is_successor_of(&self.manifest);
         if is_successor {
+            let current = self.attested_sizes.iter().filter(|sizes| sizes.is_current(&manifest));
+            self.attested_sizes = current.cloned().collect();
             self.manifest = manifest;
         }
         is_successor
+    }
+
+    /// Lets later requests use the `greeting` of `node`, whose identity TLS must have verified.
+    /// It changes no head. An unusable greeting is ignored.
+    pub fn record_greeting(&mut self, node: NodeId, greeting: Greeting) {
+        let signature_count = &self.greeting_signature_count;
+        if let Some(sizes) = AttestedSizes::new(&self.manifest, node, greeting, signature_count) {
+            let shards = sizes.shards;
+            let others = self.attested_sizes.iter().filter(|other| other.shards != shards);
+            self.attested_sizes = others.cloned().chain([Arc::new(sizes)]).collect();
+        }
+    }
+
+    /// Returns the number of greetings whose signature a check has needed.
+    pub fn count_greeting_signatures(&self) -> u64 {
+        self.greeting_signature_count.load(Ordering::Relaxed)
     }
 
     /// Builds the request for `shards`, which must be distinct and in one cell. It sorts them and
@@ -154,6 +179,7 @@ impl HeadTracker {
             start: Arc::new(RequestStart {
                 nonce,
                 known_sizes: self.sizes,
+                attested_sizes: Arc::clone(&self.attested_sizes),
                 answered_shards: self.answered_shards,
                 shard_count: self.manifest.shard_count,
             }),

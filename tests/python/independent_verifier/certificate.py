@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from . import log_tree
 from .borsh import decode_value, encode_value
-from .messages import Certificate, Head
+from .messages import Certificate, Greeting, Head, SizeStatement
 from .primitives import hash_parts, require, verify_signature
 from .records import Cell, Manifest, RoundStatement, SignedManifest
 
@@ -75,3 +75,18 @@ def verify_heads(
     for shard, count in signer_counts.items():
         require(count == QUORUM_SIZE, f"shard {shard} has {count} signers, expected {QUORUM_SIZE}")
     return ignored_count
+
+
+def verify_greeting(manifest: Manifest, node: int, greeting: Greeting) -> dict[int, int]:
+    """Return the quorum size that the `greeting` of `node` proves for each shard, if any."""
+    if (signed := greeting.statement) is None:
+        return {}
+    cell = next(cell for cell in manifest.cells if any(item.id == node for item in cell.members))
+    other_keys = {member.id: member.public_key for member in cell.members if member.id != node}
+    require(signed.signer in other_keys, f"signer {signed.signer} is not another member")
+    shards = [shard for shard in range(manifest.shard_count) if cell.shards >> shard & 1]
+    require(len(greeting.sizes) == len(signed.sizes) == len(shards), "expected a size per shard")
+    statement = SizeStatement(manifest.cluster_id, cell.epoch, cell.shards, signed.sizes)
+    message = b"freshledger/v2/quorum-sizes\0" + encode_value(statement)
+    verify_signature(other_keys[signed.signer], signed.signature, message)
+    return dict(zip(shards, map(min, greeting.sizes, signed.sizes), strict=True))

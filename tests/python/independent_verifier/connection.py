@@ -7,13 +7,14 @@ from pathlib import Path
 
 from cryptography import x509
 
-from .borsh import U16, U32, decode_with_trailer, encode_value
+from .borsh import U16, U32, decode_value, decode_with_trailer, encode_value
 from .json_file import parse_hex
-from .messages import Request, RequestFrame, Response, ResponseFrame, Schedule
+from .messages import Greeting, Request, RequestFrame, Response, ResponseFrame, Schedule
 from .primitives import require, verify_signature
 from .records import Member
 
 WIRE_VERSION = 2
+GREETING_PROTOCOL = "freshledger/2"
 FRAME_BYTES_MAX = 64 << 20
 TIMEOUT_SECONDS = 60
 
@@ -48,6 +49,8 @@ class Connection:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
         context.check_hostname = False
         context.verify_mode = ssl.CERT_NONE
+        if wire_version >= 2:
+            context.set_alpn_protocols([GREETING_PROTOCOL])
         host, port = member.address.rsplit(":", 1)
         self._socket = context.wrap_socket(
             socket.create_connection((host, int(port)), TIMEOUT_SECONDS)
@@ -55,8 +58,11 @@ class Connection:
         self._stream = self._socket.makefile("rb")
         self._request_id = 0
         self.last_credit: int | None = None
+        self.greeting: Greeting | None = None
         try:
             _verify_node_certificate(self._socket.getpeercert(True) or b"", root_key, member.id)
+            if self._socket.selected_alpn_protocol() == GREETING_PROTOCOL:
+                self.greeting = decode_value(Greeting, self._receive_frame())
             self._send_frame(encode_value(wire_version, U16) + credential)
         except BaseException:
             self.close()
@@ -72,11 +78,14 @@ class Connection:
         self._send_frame(encode_value(RequestFrame(self._request_id, request)) + trailer)
 
     def receive_response(self) -> Response:
-        length = int.from_bytes(self._stream.read(4), "little")
-        require(length <= FRAME_BYTES_MAX, f"frame has {length} bytes, limit {FRAME_BYTES_MAX}")
-        frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, self._stream.read(length))
+        frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, self._receive_frame())
         require(frame.id in (0, self._request_id), f"unexpected response id {frame.id}")
         return frame.response
+
+    def _receive_frame(self) -> bytes:
+        length = int.from_bytes(self._stream.read(4), "little")
+        require(length <= FRAME_BYTES_MAX, f"frame has {length} bytes, limit {FRAME_BYTES_MAX}")
+        return self._stream.read(length)
 
     def _send_frame(self, message: bytes) -> None:
         self._socket.sendall(encode_value(message))

@@ -90,6 +90,18 @@ class WatchRequest:
     node: U32
 
 
+@dataclass
+class ShardReads:
+    shard: U8
+    reads: list[Read]
+
+
+@dataclass
+class FollowUpRequest:
+    nonce: Hash
+    reads: list[ShardReads]
+
+
 Request = (
     CertifiedRequest
     | ConsistencyRequest
@@ -97,6 +109,7 @@ Request = (
     | StatusRequest
     | SignedManifest
     | WatchRequest
+    | FollowUpRequest
 )
 
 
@@ -206,6 +219,11 @@ class Invalid:
 
 
 @dataclass
+class NotRetained:
+    pass
+
+
+@dataclass
 class Refused:
     shard_mask: U64
     refusal: (
@@ -217,6 +235,7 @@ class Refused:
         | SignedManifest
         | Unauthorized
         | Invalid
+        | NotRetained
     )
 
 
@@ -256,6 +275,22 @@ class MemberState:
     is_down: bool
 
 
+@dataclass
+class GroupHints:
+    reads: list[Read]
+
+
+@dataclass
+class StateProof:
+    shard: U8
+    proof: bytes
+
+
+@dataclass
+class StateProofs:
+    proofs: list[StateProof]
+
+
 Response = (
     CertifiedResponse
     | Refused
@@ -264,6 +299,8 @@ Response = (
     | NodeStatus
     | Pending
     | MemberState
+    | GroupHints
+    | StateProofs
 )
 
 
@@ -271,3 +308,24 @@ Response = (
 class ResponseFrame:
     id: U64
     response: Response
+
+
+@dataclass
+class SizeStatement:
+    cluster_id: Hash
+    epoch: U64
+    shards: U64
+    sizes: list[U64]
+
+
+@dataclass
+class SignedSizes:
+    signer: U32
+    sizes: list[U64]
+    signature: Signature
+
+
+@dataclass
+class Greeting:
+    sizes: list[U64]
+    statement: SignedSizes | None

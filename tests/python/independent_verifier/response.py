@@ -83,7 +83,7 @@ def verify_response(
         require(shard in requests_by_shard, f"shard {shard} was not requested")
         request = requests_by_shard[shard]
         _verify_link(answer, trusted_heads.get(shard))
-        reads = _verify_reads(request.reads, answer)
+        reads = verify_reads(request.reads, answer.head, answer.state_proof)
         verified.append(VerifiedAnswer(answer.head, reads, *_verify_leaves(request, answer)))
     return verified
 
@@ -115,9 +115,10 @@ def _build_queries(read: Read) -> list[Query]:
             return [Query(header, header, 1), Query(first, last, limit)]
 
 
-def _verify_reads(reads: list[Read], answer: ShardAnswer) -> list[ObjectState]:
+def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[ObjectState]:
+    """Verify the `state_proof` of an answer or of a follow-up at the certified `head`."""
     all_queries = [query for read in reads for query in _build_queries(read)]
-    results = verify_queries(answer.head.state_root, all_queries, answer.state_proof)
+    results = verify_queries(head.state_root, all_queries, state_proof)
     states = []
     for read in reads:
         queries = _build_queries(read)

@@ -121,9 +121,19 @@ impl Session for LedgerSession {
             retry_count,
             hedge_count,
             connection_count,
+            follow_up_count,
+            signature_count,
             ..
         } = self.client.statistics();
-        Traffic { request_count, response_bytes, retry_count, hedge_count, connection_count }
+        Traffic {
+            request_count,
+            response_bytes,
+            retry_count,
+            hedge_count,
+            connection_count,
+            follow_up_count,
+            signature_count,
+        }
     }
 }
 

@@ -176,7 +176,10 @@ async fn fill_queue(cluster: &TestCluster, class: Class) -> RawConnection {
     for _ in 0..300 {
         connection.send_frame(request.clone(), Some(Schedule { class, timeout_ms: 5_000 })).await;
     }
-    let frame = connection.read_response().await.unwrap();
+    let mut frame = connection.read_response().await.unwrap();
+    while matches!(frame.response, Response::GroupHints(_)) {
+        frame = connection.read_response().await.unwrap();
+    }
     assert!(frame.response == Response::Pending && frame.credit.is_some(), "{frame:?}");
     connection
 }

@@ -11,7 +11,7 @@ use freshledger_verifier::{
 };
 
 use crate::call::{Call, CallContext};
-use crate::job::Work;
+use crate::job::{ShardResults, Work};
 use crate::{Client, Error};
 
 /// Atomically writes `heads` to the cursor file at `path`.
@@ -29,7 +29,7 @@ pub fn load_cursor(path: &Path, root_key: &PublicKey) -> Result<SavedHeads, Erro
     })
 }
 
-impl CallContext<'_> {
+impl<'a> CallContext<'a> {
     /// Fetches the consistency proofs that `unlinked` needs, and returns its heads.
     pub(crate) async fn link_heads(
         self,
@@ -45,12 +45,17 @@ impl CallContext<'_> {
         Ok(unlinked.verify_links(&call.collect_results().await?)?)
     }
 
-    pub(super) async fn fetch_heads(self) -> Result<SavedHeads, Error> {
+    pub(super) fn build_head_call(self) -> Call<'a, (), ShardResults> {
         let mut call = Call::new(self);
         for shard in (0..self.state.shard_count).map(ShardId) {
             call.add_job(shard, (), |reply| Work::Certify(ShardRequest::new(shard, 0), reply));
         }
-        let heads = call.collect_results().await?.into_iter().map(|results| results.head);
+        call
+    }
+
+    pub(super) async fn fetch_heads(self) -> Result<SavedHeads, Error> {
+        let results = self.build_head_call().collect_results().await?;
+        let heads = results.into_iter().map(|results| results.head);
         Ok(SavedHeads::new(self.state.get_manifest(), heads))
     }
 }

@@ -1,19 +1,21 @@
 //! The calls of [`Client`](crate::Client), by topic.
 
 mod checks;
+mod follow_ups;
 mod heads;
 mod link_grants;
 mod listings;
 mod nodes;
 mod proofs;
 mod reads;
+mod restore;
 mod target;
 mod write_pipeline;
 mod writes;
 
-pub use checks::Restored;
 pub use heads::{load_cursor, save_cursor};
 pub use reads::{LeafPage, ObjectSummary};
+pub use restore::Restored;
 pub use target::TargetStatus;
 pub use writes::Receipt;
 

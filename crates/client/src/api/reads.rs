@@ -41,11 +41,11 @@ pub struct LeafPage {
 }
 
 /// The job of a single check has one tag, which this holds without an allocation.
-type JobTags<Tag> = smallvec::SmallVec<[Tag; 1]>;
+pub(super) type JobTags<Tag> = smallvec::SmallVec<[Tag; 1]>;
 
 /// Reads in progress. Each has a `Tag` that comes back with its result.
 pub(super) struct ReadCall<'a, Tag> {
-    call: Call<'a, JobTags<Tag>, ShardResults>,
+    pub(super) call: Call<'a, JobTags<Tag>, ShardResults>,
     unsent: Vec<(ShardId, Read, Tag)>,
     /// The latest time at which `unsent` is submitted.
     submit_at: Option<Instant>,
@@ -76,15 +76,13 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     /// for each cell, and are sent when the heads of all cells are known. The call waits for its
     /// slowest read anyway. A stalled shard holds them for only a part of the remaining time.
     async fn wait_for_earlier_read(&mut self) -> bool {
-        let deadline = self.call.context.deadline;
-        let submit_at = self.submit_at.get_or_insert_with(|| {
-            let now = self.call.context.runtime.get_time();
-            now + (deadline - now) / HOLD_TIME_DIVISOR
-        });
+        let submit_at =
+            self.submit_at.get_or_insert_with(|| self.call.context.compute_hold_deadline());
         self.call.wait_for_result(*submit_at).await
     }
 
-    fn submit_reads(&mut self) {
+    /// Turns the unsent reads into jobs of `call`.
+    pub(super) fn submit_reads(&mut self) {
         self.submit_at = None;
         self.unsent.sort_unstable_by_key(|(shard, ..)| *shard);
         let mut remaining = &self.unsent[..];
@@ -106,6 +104,12 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
 }
 
 impl CallContext<'_> {
+    /// Returns until when a stalled shard may delay the further reads of other shards.
+    pub(super) fn compute_hold_deadline(self) -> Instant {
+        let now = self.runtime.get_time();
+        now + (self.deadline - now) / HOLD_TIME_DIVISOR
+    }
+
     pub(super) fn compute_shard(self, read: &Read) -> ShardId {
         read.object().compute_shard(self.state.shard_count)
     }

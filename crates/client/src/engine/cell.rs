@@ -78,9 +78,16 @@ impl CellClient {
         due.into_iter().flat_map(|(_, jobs)| jobs).for_each(|job| self.queue_job(context, job));
     }
 
-    pub(super) fn send_jobs(&mut self, context: &mut Context) {
+    pub(super) fn has_queued_job(&self, class: Class) -> bool {
+        self.queues[class].len() > 0
+    }
+
+    /// Sends the jobs that have credit. Those of `held_class` only cause connections to be opened.
+    pub(super) fn send_jobs(&mut self, context: &mut Context, held_class: Option<Class>) {
         loop {
-            Class::ALL.into_iter().for_each(|class| self.send_class(context, class));
+            for class in Class::ALL {
+                self.send_class(context, class, held_class == Some(class));
+            }
             let Some(node) = self.pool.find_silent_node(context) else { break };
             self.close_connection(context, node, Unavailable::SilentNode(node).into());
         }
@@ -93,7 +100,7 @@ impl CellClient {
         }
     }
 
-    fn send_class(&mut self, context: &mut Context, class: Class) {
+    fn send_class(&mut self, context: &mut Context, class: Class, is_held: bool) {
         let mut routes = SmallVec::<[(NodeId, ShardMask); 2]>::new();
         for shard in self.queues[class].shards().iter() {
             let Some(node) = self.pool.route_shard(context, shard) else { continue };
@@ -111,7 +118,8 @@ impl CellClient {
                 // An overloaded node gets more done with fewer, larger requests.
                 BATCH_DELAY.max(usage.latency.saturating_sub(SUSPICION_DELAY) / 2)
             };
-        if routes.is_empty()
+        if is_held
+            || routes.is_empty()
             || usage.last_sent_at.is_some_and(|at| {
                 usage.request_count >= 2 && !context.has_reached(at + batch_delay)
             })
@@ -154,6 +162,8 @@ impl CellClient {
         let is_repeated = request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
         let mut delay_min = Duration::ZERO;
         let must_leave = match (refusal, &request.pending) {
+            // The request that it follows, or the one that replaces it, shows a faulty node.
+            _ if matches!(request.jobs[0].work, Work::FollowUp(..)) => false,
             // An overload reaches all nodes alike, and moving costs a handshake.
             (Refusal::Overloaded { retry_after_ms }, _) => {
                 delay_min =
@@ -227,7 +237,10 @@ impl CellClient {
             // Only its caller can build a recorded request again under a newer manifest.
             let is_outdated = matches!(&job.work, Work::Record(pending, _)
                 if pending.request().manifest_version < context.state.get_manifest().version);
-            if is_outdated || (is_final && job.failure_count > 0) {
+            if is_outdated
+                || matches!(job.work, Work::FollowUp(..))
+                || (is_final && job.failure_count > 0)
+            {
                 context.fail_job(job, Error::clone(&error));
             }
             job.caller().record_failure(&error);

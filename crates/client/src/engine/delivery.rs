@@ -176,11 +176,13 @@ fn deliver_answer(context: &mut Context, recipient: Recipient, answer: Certified
     let Recipient { sent_at, jobs, mut recorded, .. } = recipient;
     let head = answer.head().clone();
     context.state.trust.lock().growth[head.shard.index()].record_head(sent_at, head.size);
+    let state = (jobs[0].class == Class::Restore).then(|| answer.to_state());
     let mut results = answer.into_results();
     for job in jobs.into_iter().rev() {
         context.wakers.extend(match job.work {
             Work::Certify(request, reply) => reply.send_result(ShardResults {
                 head: head.clone(),
+                state: state.clone(),
                 reads: take_last(&mut results.reads, request.reads.len()),
                 writes: take_last(&mut results.writes, request.writes.len()),
                 leaves: std::mem::take(&mut results.leaves),
@@ -188,7 +190,7 @@ fn deliver_answer(context: &mut Context, recipient: Recipient, answer: Certified
             Work::Record(_, reply) => {
                 recorded.take().and_then(|response| reply.send_result(*response))
             }
-            Work::ProveConsistency(..) | Work::FetchLogRoot(..) => None,
+            Work::FollowUp(..) | Work::ProveConsistency(..) | Work::FetchLogRoot(..) => None,
         });
     }
 }
@@ -212,7 +214,7 @@ pub(super) fn deliver_proof(
         Work::FetchLogRoot(head, size, reply) => {
             reply.send_result(head.verify_prefix(*size, &proof)?.0)
         }
-        Work::Certify(..) | Work::Record(..) => {
+        Work::Certify(..) | Work::FollowUp(..) | Work::Record(..) => {
             return Err(InvalidProof::UnrequestedData(job.shard).into());
         }
     };

@@ -11,6 +11,7 @@ mod gate;
 mod pool;
 mod queue;
 mod requests;
+mod restore;
 mod tuning;
 
 use std::collections::VecDeque;
@@ -19,9 +20,9 @@ use std::sync::atomic::Ordering;
 use std::task::Waker;
 use std::time::Instant;
 
-use freshledger_protocol::schedule::PerClass;
+use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{NodeId, SignedManifest, decode};
+use freshledger_protocol::{Greeting, NodeId, SignedManifest, decode};
 use freshledger_verifier::InvalidProof;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -32,6 +33,7 @@ use self::context::Context;
 use self::delivery::{Deliveries, deliver_proof};
 pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
 use self::gate::CallGate;
+use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
 pub use crate::job::Step;
 pub use crate::runtime::Runtime;
 use crate::state::ClientState;
@@ -47,6 +49,7 @@ pub struct Engine {
     cells: Vec<CellClient>,
     steps: Vec<Step>,
     gates: PerClass<CallGate>,
+    greeting_barrier: GreetingBarrier,
     deliveries: Deliveries,
 }
 
@@ -61,6 +64,7 @@ impl Engine {
             cells: state.cells.iter().map(|_| CellClient::new(now)).collect(),
             steps: Vec::new(),
             gates: PerClass::default(),
+            greeting_barrier: GreetingBarrier::default(),
             deliveries: Deliveries::default(),
             context: Context {
                 state,
@@ -94,6 +98,12 @@ impl Engine {
     pub fn handle_connected(&mut self, node: NodeId) {
         let connectors = self.cells.iter_mut().filter_map(|cell| cell.pool.find_connector());
         connectors.for_each(|connector| connector.handle_connected(node, self.context.now));
+    }
+
+    /// Takes the `greeting` that came with the handshake of the authenticated `node`. Call it before
+    /// [`Self::handle_handshake`].
+    pub fn handle_greeting(&mut self, node: NodeId, greeting: Greeting) {
+        self.context.state.trust.lock().tracker.record_greeting(node, greeting);
     }
 
     /// Completes an [`Action::Handshake`].
@@ -157,8 +167,10 @@ impl Engine {
             })
             .ok()?;
         let is_notice = matches!(frame.response, Response::Pending);
+        // Hints need no quorum and end no wait, so an earlier notice stays in force.
+        let is_hint = matches!(frame.response, Response::GroupHints(_));
         let unverified = handle_response(context, cell, node, frame);
-        if let Some(connection) = cell.pool.find_connection(node) {
+        if let Some(connection) = cell.pool.find_connection(node).filter(|_| !is_hint) {
             connection.record_response(context.now, is_notice, cell.requests.has_request(node));
         }
         unverified
@@ -180,10 +192,11 @@ impl Engine {
         for step in self.steps.drain(..) {
             gates[step.jobs[0].class].admit_step(context, cells, step);
         }
-        cells.iter_mut().for_each(|cell| cell.send_jobs(context));
+        let held_class = self.greeting_barrier.is_closed(context, cells).then_some(Class::Restore);
+        cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
         // Sending drops canceled jobs, which frees credit without a further input.
         while gates.0.iter_mut().any(|gate| gate.release_calls(context, cells)) {
-            cells.iter_mut().for_each(|cell| cell.send_jobs(context));
+            cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
         }
         *context.state.statistics.lock() += std::mem::take(&mut context.statistics);
         context.wakers.drain(..).for_each(Waker::wake);
@@ -247,10 +260,14 @@ fn handle_response(
     cell.credits[class] = credit.map_or(cell.credits[class], |credit| credit.max(1) as usize);
     cell.requests.usage[class].count_since_credit = 0;
     cell.waiting_since = Some(context.now);
-    if matches!(response, Response::Pending) {
-        return None;
-    }
-    let mut request = cell.requests.take_answered(node, id, &response)?;
+    let mut request = match response {
+        Response::Pending => return None,
+        Response::GroupHints(reads) => {
+            deliver_hints(cell.requests.find_request(node, id)?, reads);
+            return None;
+        }
+        _ => cell.requests.take_answered(node, id, &response)?,
+    };
     let result = match response {
         Response::Refused(_, refusal) => {
             cell.handle_refusal(context, request, refusal);
@@ -266,6 +283,7 @@ fn handle_response(
                 response,
             });
         }
+        Response::StateProofs(proofs) => deliver_state_proofs(context, &request.jobs, proofs),
         Response::ConsistencyProof(proof) => deliver_proof(context, &request.jobs[0], proof),
         _ => Err(InvalidProof::UnrequestedData(request.jobs[0].shard).into()),
     };

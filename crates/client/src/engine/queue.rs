@@ -92,6 +92,11 @@ fn find_shareable_request(job: &Job) -> Option<&ShardRequest> {
 impl Batch {
     fn has_capacity(&self, job: &Job) -> bool {
         let Some(first) = self.jobs.first() else { return true };
+        if let (Work::FollowUp(nonce, ..), Work::FollowUp(other, ..)) = (&first.work, &job.work) {
+            return nonce == other
+                && self.cost + job.cost <= BATCH_COST_MAX
+                && !self.shards.contains_key(&job.shard);
+        }
         let Some(request) = find_shareable_request(first).and(find_shareable_request(job)) else {
             return false;
         };
@@ -103,7 +108,7 @@ impl Batch {
     }
 
     fn add_job(&mut self, job: Job) {
-        if let Work::Certify(request, _) = &job.work {
+        if let Work::Certify(request, _) | Work::FollowUp(_, request, _) = &job.work {
             let merged =
                 self.shards.entry(job.shard).or_insert_with(|| ShardRequest::new(job.shard, 0));
             merged.reads.extend_from_slice(&request.reads);

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
-use freshledger_protocol::wire::{RequestFrame, Response, encode_certified_frame};
+use freshledger_protocol::wire::{
+    FollowUpRequest, Request, RequestFrame, Response, encode_certified_frame,
+};
 use freshledger_protocol::{NodeId, Nonce, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
 
@@ -65,6 +67,10 @@ impl SentRequests {
         self.requests.get(&(node, id)).map(|request| request.class)
     }
 
+    pub(super) fn find_request(&mut self, node: NodeId, id: u64) -> Option<&mut SentRequest> {
+        self.requests.get_mut(&(node, id))
+    }
+
     pub(super) fn send_batch(
         &mut self,
         context: &mut Context,
@@ -85,6 +91,11 @@ impl SentRequests {
             Work::ProveConsistency(heads, _) => (encode_frame(heads.to_request()), None),
             Work::FetchLogRoot(head, size, _) => {
                 (encode_frame(head.to_prefix_request(*size)), None)
+            }
+            &Work::FollowUp(nonce, ..) => {
+                context.statistics.follow_up_count += 1;
+                let reads = shards.into_values().map(|shard| (shard.shard, shard.reads)).collect();
+                (encode_frame(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
             }
             Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
             Work::Certify(..) => {
@@ -122,6 +133,10 @@ impl SentRequests {
         let named = match response {
             Response::Certified(response) => {
                 let shards = response.answers.iter().map(|answer| answer.head.shard);
+                shards.filter(|shard| unanswered.contains(*shard)).collect()
+            }
+            Response::StateProofs(proofs) => {
+                let shards = proofs.iter().map(|(shard, _)| *shard);
                 shards.filter(|shard| unanswered.contains(*shard)).collect()
             }
             Response::Refused(shards, _) => *shards & unanswered,

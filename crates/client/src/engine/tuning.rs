@@ -38,6 +38,8 @@ pub(super) const CONNECT_BACKOFF: Backoff = Backoff::from_millis(150, 600);
 pub(super) const ZONE_ROUND_TRIP: Duration = Duration::from_millis(3);
 /// A paused process still completes TCP connects, so a late handshake is followed by another.
 pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
+/// How long a restore's connected cells wait for the handshakes of its other cells.
+pub(super) const GREETING_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// A client in use opens or replaces its spare connection at a random time up to this long after a change.
 pub(super) const MAINTENANCE_DELAY_MAX: Duration = Duration::from_secs(5);

@@ -7,9 +7,11 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
-use freshledger_protocol::NodeId;
 use freshledger_protocol::wire::WIRE_VERSION;
-use freshledger_transport::{ClientTls, ConnectStep, FrameError, TlsStream, find_pending_step};
+use freshledger_protocol::{Greeting, NodeId};
+use freshledger_transport::{
+    ClientTls, ConnectStep, FrameError, TlsStream, find_pending_step, read_greeting,
+};
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tokio::net::TcpStream;
@@ -29,7 +31,7 @@ const TASK_BYTES: usize = 64 << 10;
 enum Socket {
     Connecting(BoxFuture<'static, io::Result<TcpStream>>),
     Connected(TcpStream),
-    InHandshake(BoxFuture<'static, io::Result<TlsStream>>),
+    InHandshake(BoxFuture<'static, io::Result<(TlsStream, Option<Greeting>)>>),
     Open(Connection),
 }
 
@@ -93,7 +95,7 @@ pub(super) async fn run_driver(
     mut steps: UnboundedReceiver<Step>,
 ) {
     let mut driver = Driver {
-        tls: ClientTls::new(state.get_manifest().root_key()),
+        tls: ClientTls::new(state.get_manifest().root_key()).with_greeting(),
         state,
         engine,
         sockets: Vec::new(),
@@ -179,8 +181,9 @@ impl Driver {
             }
             Socket::Connected(_) => {}
             Socket::InHandshake(handshake) => {
-                if let Poll::Ready(stream) = handshake.poll_unpin(context)? {
+                if let Poll::Ready((stream, greeting)) = handshake.poll_unpin(context)? {
                     *socket = Socket::Open(Connection::new(stream, &self.state, WIRE_VERSION)?);
+                    self.engine.handle_greeting(node, greeting.unwrap_or_default());
                     self.engine.handle_handshake(node);
                 }
             }
@@ -212,7 +215,11 @@ impl Driver {
                 let Some(Socket::Connected(stream)) = self.remove_socket(node) else { return };
                 self.engine.handle_slow_connect(node, ConnectStep::Handshake.build_timeout_error());
                 let tls = self.tls.clone();
-                let handshake = async move { tls.connect(stream, Some(node)).await };
+                let handshake = async move {
+                    let mut stream = tls.connect(stream, Some(node)).await?;
+                    let greeting = read_greeting(&mut stream).await?;
+                    Ok((stream, greeting))
+                };
                 self.sockets.push((node, Socket::InHandshake(handshake.boxed())));
             }
             Action::Send(node, payload) => {

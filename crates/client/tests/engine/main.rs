@@ -7,5 +7,6 @@ mod harness;
 mod heads;
 #[path = "../mock/ledger.rs"]
 mod ledger;
+mod restores;
 mod runtime;
 mod writes;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_client::engine::Action;
 use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, decode};
 use freshledger_simulator::virtual_client::VirtualClient;
 use rand::RngExt;
 
@@ -80,9 +80,11 @@ impl ClientDriver {
         let node = self.connections[index].0;
         match event {
             SocketEvent::Received(Message::SynAck) => self.executor.engine.handle_connected(node),
-            SocketEvent::Received(Message::ServerHello) => {
+            SocketEvent::Received(Message::ServerHello(greeting)) => {
                 self.cpu_time += costs::TLS_HANDSHAKE;
                 machine.queue_message(connection, Message::Finished);
+                let greeting = decode(&greeting).expect("a node's greeting is well formed");
+                self.executor.engine.handle_greeting(node, greeting);
                 self.executor.engine.handle_handshake(node);
             }
             SocketEvent::Received(Message::Frame { payload, padding_bytes }) => {

@@ -26,7 +26,8 @@ pub(crate) enum Message {
     Syn,
     SynAck,
     ClientHello,
-    ServerHello,
+    /// With the encoded greeting.
+    ServerHello(Bytes),
     /// The client's last TLS message, and its `Hello`.
     Finished,
     Frame {
@@ -44,7 +45,7 @@ impl Message {
         match self {
             Self::Syn | Self::SynAck => 8,
             Self::ClientHello | Self::Finished => 200,
-            Self::ServerHello => 800,
+            Self::ServerHello(greeting) => 800 + FRAME_OVERHEAD_BYTES + greeting.len(),
             Self::Frame { payload, padding_bytes } => {
                 FRAME_OVERHEAD_BYTES + payload.len() + padding_bytes
             }

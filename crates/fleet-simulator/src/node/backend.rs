@@ -1,12 +1,14 @@
 //! Builds a session's proofs with the production prover, and counts their cost.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
-use freshledger_protocol::CredentialRole;
 use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::{CredentialRole, ShardId};
+use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::prove_shard;
 use freshledger_service::{Answer, AnswerJob, Backend, Query};
 
@@ -50,6 +52,12 @@ impl Backend for MeteredBackend<'_> {
     /// A run has one credential, which permits all of its calls.
     fn authorize(&self, _role: CredentialRole) -> Result<(), Refusal> {
         Ok(())
+    }
+
+    /// The hints of one shard's few documents count as one proof.
+    fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
+        self.add_cpu_time(costs::PROOF);
+        Some(self.storage.shards[&shard].get_version())
     }
 
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {

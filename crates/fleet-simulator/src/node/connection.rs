@@ -49,7 +49,7 @@ impl Connection {
         self.handle_completions(machine, backend);
         if !machine.is_blocked(self.id) {
             self.session.handle_flushed();
-            self.read_messages(machine, backend);
+            self.read_messages(machine, core, backend);
         }
         self.session.handle_timeout(to_instant(machine.now));
         self.write_responses(machine, backend);
@@ -95,13 +95,19 @@ impl Connection {
         }
     }
 
-    fn read_messages(&mut self, machine: &mut NodeMachine, backend: &MeteredBackend) {
+    fn read_messages(
+        &mut self,
+        machine: &mut NodeMachine,
+        core: &CoreThread,
+        backend: &MeteredBackend,
+    ) {
         for message in self.messages.drain(..) {
             match message {
                 Message::ClientHello => {
                     backend.add_cpu_time(costs::TLS_HANDSHAKE);
                     machine.add_count(Counter::Handshakes, 1);
-                    machine.queue_message(self.id, Message::ServerHello);
+                    let greeting = encode(&core.node.build_greeting()).into();
+                    machine.queue_message(self.id, Message::ServerHello(greeting));
                 }
                 Message::Frame { payload, .. } => {
                     backend.add_cpu_time(costs::FRAME);

@@ -129,7 +129,9 @@ impl CoreThread {
 
         let after = self.node.metrics();
         let (old, new) = (before.certification, after.certification);
-        self.busy_until += costs::SIGNING * (new.signature_count - old.signature_count) as u32;
+        let statement_count = after.consensus.statement_count - before.consensus.statement_count;
+        let signature_count = new.signature_count - old.signature_count + statement_count;
+        self.busy_until += costs::SIGNING * signature_count as u32;
         machine.add_count(Counter::Rounds, new.round_count - old.round_count);
         machine.add_count(
             Counter::Elections,

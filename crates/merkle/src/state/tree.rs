@@ -89,9 +89,21 @@ impl StateTree {
     ) -> Result<Vec<(Key, Bytes)>, PageError> {
         let mut records = Vec::new();
         let visitor = |key: &Key, value: &[u8]| records.push((*key, Bytes::copy_from_slice(value)));
-        RangeScan { first, last, remaining_count: limit, access: PageAccess::Load, visitor }
-            .scan_tree(self.root_node.as_ref())?;
+        self.visit_range(first, last, limit, PageAccess::Load, visitor)?;
         Ok(records)
+    }
+
+    /// Passes the records of [`Self::scan`] to `visitor`, reading a page only if `access` permits it.
+    pub fn visit_range(
+        &self,
+        first: &Key,
+        last: &Key,
+        limit: usize,
+        access: PageAccess,
+        visitor: impl FnMut(&Key, &[u8]),
+    ) -> Result<(), PageError> {
+        RangeScan { first, last, remaining_count: limit, access, visitor }
+            .scan_tree(self.root_node.as_ref())
     }
 
     /// Starts a new version. This one does not change.

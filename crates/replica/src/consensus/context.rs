@@ -23,6 +23,8 @@ pub struct ConsensusCounters {
     pub dropped_command_count: u64,
     /// Snapshots that this node installed.
     pub snapshot_count: u64,
+    /// Statements of quorum sizes that this node signed.
+    pub statement_count: u64,
 }
 
 pub(super) struct Context {

@@ -9,6 +9,7 @@ use freshledger_protocol::{
 
 use super::incarnation::IncarnationVector;
 use super::membership::MembershipError;
+use super::quorum_sizes::SizeReport;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
 use crate::RaftPosition;
@@ -61,6 +62,8 @@ pub(super) enum PeerMessage {
     Manifest(Box<SignedManifest>),
     /// An old member's signature of the statement for the shard's joint configuration.
     EpochStatement(ShardId, Signature),
+    /// Sent only once format version 2 is active.
+    SizeReport(Box<SizeReport>),
 }
 
 impl PeerMessage {
@@ -134,6 +137,7 @@ impl Frame {
                 | PeerMessage::Ping { .. }
                 | PeerMessage::Pong { .. }
                 | PeerMessage::RecoveryRequest(_)
+                | PeerMessage::SizeReport(_)
                 | PeerMessage::Manifest(_) => {}
             }
         }

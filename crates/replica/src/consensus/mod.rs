@@ -14,6 +14,7 @@ mod membership;
 mod outbox;
 mod pacing;
 mod placement;
+mod quorum_sizes;
 mod raft_message;
 mod recovery;
 mod replica;
@@ -39,6 +40,7 @@ pub use self::frame::{FrameError, PEER_FRAME_BYTES_MAX};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
 use self::incarnation::Incarnation;
 pub use self::membership::MembershipError;
+use self::quorum_sizes::SizeReports;
 use self::recovery::RecoveryRound;
 use self::replica_set::ReplicaSet;
 pub use self::startup::{Startup, StartupError};
@@ -72,6 +74,7 @@ pub struct Consensus {
     manifest_stamp: ManifestStamp,
     peers: Vec<NodeId>,
     support_ticks: SupportTicks,
+    size_reports: SizeReports,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
 }
@@ -162,6 +165,7 @@ impl Consensus {
                     self.handle_recovery_answer(from, nonce, reports);
                 }
                 PeerMessage::Manifest(_) => {}
+                PeerMessage::SizeReport(report) => self.handle_size_report(from, *report),
                 PeerMessage::EpochStatement(shard, signature) => {
                     self.replicas.get_mut(shard).handle_epoch_statement(context, from, signature);
                 }
@@ -285,6 +289,7 @@ impl Consensus {
         self.context.outbox.finish_flush(self.context.wal.next_sequence() - 1);
         self.context.outbox.schedule_frames(now, self.context.pacer.spacing());
         if is_incarnation_durable {
+            self.attach_size_reports();
             self.context.outbox.emit_frames(
                 self.manifest_stamp,
                 self.context.format_version,

@@ -118,6 +118,20 @@ impl Outbox {
         self.deadline = deadlines.min();
     }
 
+    pub(super) fn has_due_frame(&self) -> bool {
+        self.queues.values().any(|queue| queue.is_frame_due)
+    }
+
+    /// Adds the result of `build_message` to the frame of each peer that is due to get one.
+    pub(super) fn extend_due_frames(
+        &mut self,
+        mut build_message: impl FnMut(NodeId) -> Option<PeerMessage>,
+    ) {
+        for (&peer, queue) in self.queues.iter_mut().filter(|(_, queue)| queue.is_frame_due) {
+            queue.sendable.extend(build_message(peer));
+        }
+    }
+
     pub(super) fn next_deadline(&self) -> Option<Duration> {
         self.deadline
     }

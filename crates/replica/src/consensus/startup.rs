@@ -156,6 +156,7 @@ impl Consensus {
             manifest_stamp: ManifestStamp::new(manifest_version, &context.cell),
             peers: Vec::new(),
             support_ticks: Default::default(),
+            size_reports: Default::default(),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,

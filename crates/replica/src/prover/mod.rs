@@ -3,12 +3,14 @@
 //! Every proof is made for the version's own size, never for the reader's, so appends that happen
 //! meanwhile change nothing and no leaf above the certified head is revealed.
 
+mod hints;
 mod leaves;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
+pub use self::hints::append_group_hints;
 use crate::{CertifiedRound, ShardVersion};
 
 /// Why an answer cannot be built.

@@ -8,6 +8,7 @@ use freshledger_merkle::state::{Key, PageAccess};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
 use freshledger_protocol::{Credential, CredentialRole, ObjectKey, ShardId, ShardMask};
+use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::{ProveError, prove_shard};
 use freshledger_service::{Answer, AnswerJob, Backend, Query};
@@ -48,6 +49,14 @@ impl Backend for NodeBackend {
                 Some(result.unwrap_or_else(|error| Err(report_failure(job.request.shard, &error))))
             }
         }
+    }
+
+    fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
+        // Read first, so that the credential is checked in a state that is no older.
+        let version = self.context.shards.get_version(shard);
+        let is_authorized =
+            self.authorize_in_shards(shard.into(), PageAccess::CachedOnly) == Ok(ShardMask::EMPTY);
+        is_authorized.then_some(version)
     }
 
     fn record_latency(&self, class: Class, latency: Duration) {

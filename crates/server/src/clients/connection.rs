@@ -57,7 +57,10 @@ pub(super) async fn serve_connection(
     credentials: Arc<Credentials>,
     stream: TcpStream,
 ) -> io::Result<()> {
-    let stream = timeout(HANDSHAKE_TIMEOUT, context.tls.accept_client(stream)).await??;
+    let handshake =
+        context.tls.accept_client_with_greeting(stream, || context.greeting.lock().clone());
+    // Boxed, so that an established connection does not keep the memory of its handshake.
+    let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??;
     let (reader, writer) = tokio::io::split(stream);
     let mut connection = Connection {
         reader: FrameReader::new(reader, HELLO_BYTES_MAX),

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::DocumentChange::Trash;
-use freshledger_protocol::ShardMask;
 use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::Response;
+use freshledger_protocol::wire::{FollowUpRequest, Request, Response};
+use freshledger_protocol::{Nonce, ShardMask};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -29,6 +29,11 @@ fn run_step(harness: &mut Harness, index: usize, requests: &mut Requests, rng: &
             let request = build_request(shards[mask - 1].clone());
             let id = harness.send_request(index, request, rng.random_bool(0.8).then_some(schedule));
             requests.insert(id, ShardMask(mask as u64));
+            if class == Class::Restore {
+                let reads = shards[2].iter().map(|part| (part.shard, part.reads.clone())).collect();
+                let request = Request::FollowUp(FollowUpRequest { nonce: Nonce([1; 32]), reads });
+                requests.insert(harness.send_request(index, request, Some(schedule)), ShardMask(3));
+            }
         }
         (6..=8, action_count @ 1..) => {
             let size = requests.len() as u64 + rng.random_range(0..10);
@@ -47,6 +52,8 @@ fn check_responses(responses: Vec<(u64, Response)>, mut requests: Requests, seed
     for (id, response) in responses {
         let shards = match response {
             Response::Refused(shards, _) => shards,
+            Response::GroupHints(_) => continue,
+            Response::StateProofs(proofs) => proofs.iter().map(|(shard, _)| *shard).collect(),
             Response::Certified(response) => {
                 ShardMask::from_iter(response.answers.iter().map(|answer| {
                     let previous_size = std::mem::replace(
@@ -86,6 +93,8 @@ fn every_shard_is_answered_once_in_order_and_nothing_leaks() {
         for (index, requests) in requests.into_iter().enumerate() {
             check_responses(harness.take_responses(index), requests, seed);
         }
+        // The versions of the last restores expire.
+        harness.advance_ms(250);
         harness.assert_idle();
     }
 }

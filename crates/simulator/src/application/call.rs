@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use freshledger_client::{Client, Error, Receipt, WriteRequest};
+use freshledger_client::{Client, Error, Receipt, Restored, WriteRequest};
 use freshledger_protocol::{
     Identifier, Outcome, Principal, Read, RequestId, Write, WriteBody, compute_expiry,
 };
@@ -22,6 +22,8 @@ pub enum Call {
     GetHeads,
     /// A check of a principal's access to a document.
     Check(Identifier, Principal),
+    /// A head of every shard, and these checks.
+    Restore(Vec<(Identifier, Principal)>),
     /// Independent reads.
     Read(Vec<Read>),
     /// Independent writes. The client chooses their ids and bases, and reissues them.
@@ -51,6 +53,8 @@ pub enum CallResult {
     Proven,
     /// The check's decision.
     Decided(Decision),
+    /// The decisions of a restore's checks, in order.
+    Restored(Vec<Decision>),
     /// The proven outcomes, in the call's order.
     Written(Vec<Outcome>),
     /// The call timed out or was abandoned.
@@ -61,6 +65,7 @@ pub enum CallResult {
 pub(super) enum CallOutput {
     Heads(Result<SavedHeads, Error>),
     Check(Identifier, Principal, Result<CheckResult, Error>),
+    Restore(Vec<(Identifier, Principal)>, Restored),
     Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
     Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
 }
@@ -89,6 +94,10 @@ impl LiveCall {
                 Call::Check(document, principal) => {
                     let result = client.check(&document, &principal).await;
                     CallOutput::Check(document, principal, result)
+                }
+                Call::Restore(checks) => {
+                    let restored = client.restore(&checks).await;
+                    CallOutput::Restore(checks, restored)
                 }
                 Call::Read(reads) => {
                     let results = client.read_many(&reads).await;
@@ -124,6 +133,23 @@ impl LiveCall {
         self.call.list_bodies().iter().cloned().map(issue_write).collect()
     }
 
+    fn check_restore(
+        &self,
+        observer: &mut Observer,
+        checks: Vec<(Identifier, Principal)>,
+        restored: Restored,
+    ) -> Result<CallResult, Violation> {
+        let heads = self.check_output(observer, CallOutput::Heads(restored.heads))?;
+        let (mut is_complete, mut decisions) = (heads == CallResult::Proven, Vec::new());
+        for ((document, principal), result) in checks.into_iter().zip(restored.checks) {
+            match self.check_output(observer, CallOutput::Check(document, principal, result))? {
+                CallResult::Decided(decision) => decisions.push(decision),
+                _ => is_complete = false,
+            }
+        }
+        Ok(if is_complete { CallResult::Restored(decisions) } else { CallResult::Unknown })
+    }
+
     /// Checks every part of `output` against the true history.
     pub(super) fn check_output(
         &self,
@@ -141,6 +167,9 @@ impl LiveCall {
                 observer.check_freshness(started_at, result.shard, result.size)?;
                 observer.check_decision(started_at, &document, &principal, &result)?;
                 call_result = CallResult::Decided(result.decision);
+            }
+            CallOutput::Restore(checks, restored) => {
+                return self.check_restore(observer, checks, restored);
             }
             CallOutput::Reads(reads, results) => {
                 for (read, result) in reads.iter().zip(results) {

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 pub use call::{Call, CallResult};
+use freshledger_client::Statistics;
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_verifier::SavedHeads;
 
@@ -40,6 +41,12 @@ impl Application {
 
     pub(crate) fn get_result(&self, call: CallId) -> Option<&CallResult> {
         self.results.get(&call)
+    }
+
+    pub(crate) fn sum_statistics(&self) -> Statistics {
+        let mut total = Statistics::default();
+        self.processes.iter().for_each(|process| total += process.get_statistics());
+        total
     }
 
     /// Returns the heads of the most advanced process, with which a new one starts.

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_client::engine::Action;
-use freshledger_client::{ClientOptions, ClientParts};
+use freshledger_client::{ClientOptions, ClientParts, Statistics};
 use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Request, RequestFrame, Response, ResponseFrame,
+    CertifiedRequest, CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
 use freshledger_protocol::{NodeId, ShardId, decode, encode};
 use freshledger_verifier::SavedHeads;
@@ -69,6 +69,10 @@ impl ClientProcess {
         }
     }
 
+    pub(super) fn get_statistics(&self) -> Statistics {
+        self.runtime.client.statistics()
+    }
+
     /// Closes the connections, and returns the abandoned calls.
     pub(super) fn kill(self, environment: &mut Environment) -> impl Iterator<Item = CallId> {
         self.sockets.close_all(environment);
@@ -117,7 +121,10 @@ impl ClientProcess {
             }
             ClientEvent::Message(id, _) if !self.sockets.is_open(id) => return Ok(()),
             ClientEvent::Message(id, NodeMessage::Connected) => engine.handle_connected(id.node),
-            ClientEvent::Message(id, NodeMessage::Handshake) => engine.handle_handshake(id.node),
+            ClientEvent::Message(id, NodeMessage::Handshake(greeting)) => {
+                engine.handle_greeting(id.node, *greeting);
+                engine.handle_handshake(id.node);
+            }
             ClientEvent::Message(id, NodeMessage::Reset) => {
                 self.sockets.close_connection(environment, id.node);
                 engine.handle_failure(id.node, "connection reset");
@@ -171,7 +178,9 @@ impl ClientProcess {
                 );
                 environment.increment_counter(Counter::RejectedReplay);
             }
-            Response::Certified(_) | Response::ConsistencyProof(_) if is_rejected => {
+            Response::Certified(_) | Response::ConsistencyProof(_) | Response::StateProofs(_)
+                if is_rejected =>
+            {
                 return Err(build_violation!(ValidResponse, "the client rejected {frame:?}"));
             }
             Response::Certified(response) => {
@@ -183,6 +192,10 @@ impl ClientProcess {
                 }
             }
             Response::ConsistencyProof(_) => environment.increment_counter(Counter::Link),
+            Response::StateProofs(_) => environment.increment_counter(Counter::FollowUpAnswer),
+            Response::Refused(_, Refusal::NotRetained) => {
+                environment.increment_counter(Counter::RefusedFollowUp);
+            }
             Response::Pending => environment.increment_counter(Counter::PendingNotice),
             Response::MemberState { is_down: true } => {
                 environment.increment_counter(Counter::MemberDownReport);

@@ -92,6 +92,11 @@ impl Sockets {
         node: NodeId,
         mut frame: RequestFrame,
     ) {
+        if let Request::FollowUp(request) = &frame.request
+            && request.reads.iter().any(|(shard, _)| self.held_shards.contains(*shard))
+        {
+            return self.get_socket(node).held_frames.push(frame);
+        }
         if let Request::Certified(request) = &mut frame.request {
             let held = request.shards.extract_if(.., |part| self.held_shards.contains(part.shard));
             let held = CertifiedRequest { shards: held.collect(), ..*request };

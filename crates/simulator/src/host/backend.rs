@@ -1,18 +1,21 @@
 //! Gives the sessions a node's data, with random cache misses and read errors.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer};
-use freshledger_protocol::{CredentialRole, ShardMask};
-use freshledger_replica::Node;
+use freshledger_protocol::{CredentialRole, Greeting, ShardId, ShardMask};
 use freshledger_replica::prover::prove_shard;
+use freshledger_replica::{Node, ShardVersion};
 use freshledger_service::{Answer, AnswerJob, Backend, Query};
 use rand::RngExt;
 
+use super::forgery::Forger;
 use super::machine::Machine;
 use super::shard::ShardRuntime;
+use crate::Violation;
 use crate::environment::Environment;
 
 /// A process as its connections see it during one event.
@@ -26,6 +29,7 @@ pub(super) struct NodeBackend<'a> {
     pub(super) now: Instant,
     /// The shards whose answers need the disk.
     pub(super) uncached_shards: ShardMask,
+    pub(super) forger: Option<&'a mut Forger>,
 }
 
 impl Backend for NodeBackend<'_> {
@@ -40,12 +44,26 @@ impl Backend for NodeBackend<'_> {
         Ok(())
     }
 
+    fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
+        Some(self.shards[shard.index()].get_version())
+    }
+
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
         (!self.uncached_shards.contains(job.request.shard)).then(|| Ok(self.prove_job(job)))
     }
 }
 
 impl NodeBackend<'_> {
+    /// Checks the node's greeting against the true history, before any forgery.
+    pub(super) fn build_greeting(&mut self) -> Result<Greeting, Violation> {
+        let mut greeting = self.node.build_greeting();
+        self.environment.observer.check_greeting(&greeting)?;
+        if let Some(forger) = &mut self.forger {
+            forger.forge_greeting(self.environment, self.machine, &mut greeting);
+        }
+        Ok(greeting)
+    }
+
     /// Draws `uncached_shards`.
     pub(super) fn evict_pages(&mut self) {
         let Environment { manifest, random, config, .. } = self.environment;

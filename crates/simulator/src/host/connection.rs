@@ -78,6 +78,12 @@ impl Connection {
                     self.unanswered.insert((frame.id, part.shard), (request.nonce, part.clone()));
                 }
             }
+            if let Request::FollowUp(request) = &frame.request {
+                for &(shard, _) in &request.reads {
+                    let part = (request.nonce, ShardRequest::new(shard, 0));
+                    self.unanswered.insert((frame.id, shard), part);
+                }
+            }
             let frame_bytes = encode(&frame).len();
             self.session.handle_request(now, backend, frame, frame_bytes);
         }
@@ -118,10 +124,13 @@ impl Connection {
     fn write_responses(&mut self, backend: &mut NodeBackend) -> Result<(), Violation> {
         backend.evict_pages();
         while self.blocked_frame.is_none()
-            && let Some(frame) = self.session.poll_response(backend.now, backend)
+            && let Some(mut frame) = self.session.poll_response(backend.now, backend)
         {
             let environment = &mut *backend.environment;
             self.check_response(environment, &frame)?;
+            if let Some(forger) = &mut backend.forger {
+                forger.forge_response(environment, &mut frame.response);
+            }
             if environment.random.random_bool(environment.config.blocked_socket_probability) {
                 environment.increment_counter(Counter::BlockedSocket);
                 self.blocked_frame = Some(frame);
@@ -190,6 +199,9 @@ impl Connection {
                         "node {node} sent {head:?} after size {previous_size:?} on one connection"
                     );
                 }
+            }
+            Response::StateProofs(proofs) => {
+                proofs.iter().try_for_each(|(shard, _)| take_request(*shard).map(drop))?;
             }
             Response::Refused(shards, refusal) => {
                 environment.increment_counter(Counter::Refusal);

@@ -51,12 +51,13 @@ impl Connections {
         backend: &mut NodeBackend,
         id: ConnectionId,
         message: ClientMessage,
-    ) {
+    ) -> Result<(), Violation> {
         match (message, self.connections.get_mut(&id)) {
             (ClientMessage::Connect, _) => unreachable!("the host accepts connections"),
             (ClientMessage::Handshake, _) => {
                 let connection = self.open_connection(backend, id);
-                connection.send_message(backend.environment, NodeMessage::Handshake);
+                let greeting = Box::new(backend.build_greeting()?);
+                connection.send_message(backend.environment, NodeMessage::Handshake(greeting));
             }
             (ClientMessage::Request(frame), Some(connection)) => {
                 connection.unread_frames.push_back(frame);
@@ -65,6 +66,7 @@ impl Connections {
             (ClientMessage::Request(_), None) => backend.environment.send_reset(id),
             (ClientMessage::Close, _) => self.close_connection(backend, id),
         }
+        Ok(())
     }
 
     /// Takes `frame` on a connection of its own, whose responses reach no client.

@@ -12,6 +12,7 @@ use freshledger_replica::consensus::{build_certification_frame, list_certificati
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use super::forgery::Forger;
 use crate::environment::Environment;
 use crate::observer::Timestamp;
 use crate::{CoordinatorFault, Counter, Property, Violation};
@@ -24,6 +25,8 @@ const LYING_LAG_MAX: u64 = 3;
 pub(super) struct FaultyCoordinator {
     node: NodeId,
     fault: CoordinatorFault,
+    /// Only for [`CoordinatorFault::Lying`].
+    pub(super) forger: Option<Forger>,
     /// The node's last frame, whose header makes peers admit the proposals.
     pub(super) template_frame: Option<Vec<u8>>,
     /// The `nonce_root` of each round, with the time of its creation.
@@ -34,7 +37,15 @@ pub(super) struct FaultyCoordinator {
 
 impl FaultyCoordinator {
     pub(super) fn new(node: NodeId, fault: CoordinatorFault) -> Self {
-        Self { node, fault, template_frame: None, rounds: Vec::new(), proposals: BTreeMap::new() }
+        let forger = (fault == CoordinatorFault::Lying).then(Forger::default);
+        Self {
+            node,
+            fault,
+            forger,
+            template_frame: None,
+            rounds: Vec::new(),
+            proposals: BTreeMap::new(),
+        }
     }
 
     pub(super) fn start_round(&mut self, environment: &mut Environment) {

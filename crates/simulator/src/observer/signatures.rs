@@ -1,6 +1,6 @@
 //! Checks R1 to R3: each signed head against what the replicas had truly applied.
 
-use freshledger_protocol::{Cell, Certificate, Head, NodeId, NodeStatus, ReplicaState};
+use freshledger_protocol::{Cell, Certificate, Greeting, Head, NodeId, NodeStatus, ReplicaState};
 
 use super::{Observer, Timestamp};
 use crate::violation::check_property;
@@ -34,6 +34,22 @@ impl Observer {
     pub(crate) fn record_stop(&mut self, node: NodeId) {
         let now = self.take_timestamp();
         self.shards.iter_mut().for_each(|shard| shard.positions.record_sample(node, now, None));
+    }
+
+    /// Checks that a majority has applied every size in `greeting`. R4 rests on that in a restore.
+    pub(crate) fn check_greeting(&self, greeting: &Greeting) -> Result<(), Violation> {
+        let signed_sizes = greeting.statement.iter().map(|statement| &statement.sizes);
+        for sizes in signed_sizes.chain([&greeting.sizes]) {
+            for (history, size) in self.shards.iter().zip(sizes) {
+                let majority_size = history.positions.find_majority_size(Timestamp::NEVER);
+                check_property!(
+                    AtomicAllow,
+                    *size <= majority_size,
+                    "{greeting:?} has size {size}, but a majority has applied only {majority_size}"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Checks R1 and R2 for `head`, which `certificate` certifies for a nonce from `created_at`.

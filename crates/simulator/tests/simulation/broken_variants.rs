@@ -4,13 +4,16 @@
 
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::{Property, Variant, run_seed};
-use freshledger_verifier::BrokenVariant::{IgnoredUntrash, UnvalidatedAccount};
+use freshledger_verifier::BrokenVariant::{
+    IgnoredUntrash, SelfSignedSizes, UnvalidatedAccount, UnverifiedSizes,
+};
 
 use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
 use crate::late_writes::*;
 use crate::recovery_traces::*;
+use crate::restores::*;
 use crate::script::ScriptResult;
 
 fn run_with_variant<T>(
@@ -81,9 +84,24 @@ fn an_unvalidated_account_allows_a_user_who_never_had_access() {
     for script in [
         a_check_does_not_combine_an_account_with_an_anyone_grant_after_its_deletion,
         a_check_does_not_combine_an_account_with_a_membership_after_its_deletion,
+        a_follow_up_does_not_combine_an_account_with_a_later_membership,
     ] {
         assert_violation(UnvalidatedAccount, Property::AtomicAllow, script);
     }
+}
+
+#[test]
+fn a_greeting_on_one_nodes_authority_allows_a_user_who_never_had_access() {
+    let script = a_forged_greeting_does_not_make_a_later_membership_look_old;
+    for variant in [UnverifiedSizes, SelfSignedSizes] {
+        assert_violation(variant, Property::AtomicAllow, script);
+    }
+}
+
+#[test]
+fn own_commit_positions_cover_writes_that_have_not_taken_effect() {
+    let script = a_greeting_omits_a_write_that_only_two_replicas_have_applied;
+    assert_violation(BrokenVariant::OwnSizesAsQuorumSizes, Property::AtomicAllow, script);
 }
 
 #[test]
@@ -138,6 +156,9 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (BrokenVariant::SignedFloors.into(), Property::MajorityApplied),
         (BrokenVariant::ClosedRounds.into(), Property::SignerIndependence),
         (Variant::from(UnvalidatedAccount), Property::AtomicAllow),
+        (UnverifiedSizes.into(), Property::AtomicAllow),
+        (SelfSignedSizes.into(), Property::AtomicAllow),
+        (BrokenVariant::OwnSizesAsQuorumSizes.into(), Property::AtomicAllow),
     ] {
         let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
         assert!((0..1_000).any(is_found), "{variant:?}");

@@ -22,7 +22,10 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
     let clients =
         [Decision, ProvenRead, CrossedReply, Link, Failover, SpareWatch, MemberDownReport];
     let sessions = [Refusal, PendingNotice, QueuedRequest, DiskAnswer, BlockedSocket];
-    for counter in [&faults[..], &recoveries, &writes, &scenarios, &clients, &sessions].concat() {
+    let restores = [FollowUpAnswer, RefusedFollowUp, ForgedGreeting, ForgedResponse];
+    for counter in
+        [&faults[..], &recoveries, &writes, &scenarios, &clients, &sessions, &restores].concat()
+    {
         assert!(total.get_count(counter) >= 50, "too few of {counter:?}:\n{total}");
     }
     assert!(total.get_count(RepeatedCertification) >= 10, "too few overtaken heads:\n{total}");

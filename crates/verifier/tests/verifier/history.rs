@@ -124,6 +124,8 @@ pub(crate) struct History {
     pub(crate) states: Vec<State>,
     ledgers: Vec<TestLedger>,
     head_responses: HashMap<(ShardId, u64), CertifiedResponse>,
+    /// A tracker without heads. It holds the greetings of [`Self::record_greetings`].
+    initial_tracker: HeadTracker,
     signatures: SignatureCache,
     proven_reads: HashMap<(ObjectKey, usize, HeadTimes, bool), ProvenRead>,
 }
@@ -150,7 +152,19 @@ impl History {
             states.push(state.clone());
         }
         let (head_responses, signatures, proven_reads) = Default::default();
-        Self { ids, states, ledgers, head_responses, signatures, proven_reads }
+        let initial_tracker = HeadTracker::new(manifest);
+        Self { ids, states, ledgers, initial_tracker, head_responses, signatures, proven_reads }
+    }
+
+    /// Gives the client of all later reads a greeting from each cell, with the sizes at time 0.
+    pub(crate) fn record_greetings(&mut self) {
+        let ledger = &self.ledgers[0];
+        for cell in &ledger.manifest.cells {
+            let sizes = cell.shards.iter().map(|shard| ledger.shards[shard.index()].1.size());
+            let greeting = build_greeting(cell, cell.members[1].id, sizes.collect());
+            self.initial_tracker.record_greeting(cell.members[0].id, greeting);
+        }
+        self.proven_reads.clear();
     }
 
     pub(crate) fn read_document_version(&mut self, time: usize) -> Version {
@@ -178,7 +192,7 @@ impl History {
     }
 
     fn create_tracker(&mut self, head_times: HeadTimes, is_running: bool) -> HeadTracker {
-        let mut tracker = self.ledgers[0].create_tracker();
+        let mut tracker = self.initial_tracker.clone();
         for (shard, time) in tracker.manifest().shards().iter().zip(head_times) {
             let Some(time) = time else { continue };
             let request = ShardRequest::new(shard, 0);

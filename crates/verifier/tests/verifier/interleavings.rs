@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::Role::{Editor, Owner, Viewer};
-use freshledger_protocol::{ObjectKey, Read};
+use freshledger_protocol::{EntryPosition, ObjectKey, Read};
 use freshledger_verifier::{Check, CheckResult, MembershipCheck, ProvenRead};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -96,15 +96,11 @@ fn list_sequences<T: Copy>(values: &[T], length: usize) -> Vec<Vec<T>> {
     })
 }
 
-fn list_subsequences(changes: &[Change]) -> Vec<Vec<Change>> {
+fn list_subsequences<T: Copy>(values: &[T]) -> Vec<Vec<T>> {
     let apply_mask = |mask: Vec<bool>| {
-        changes
-            .iter()
-            .zip(mask)
-            .filter_map(|(change, is_kept)| is_kept.then_some(*change))
-            .collect()
+        values.iter().zip(mask).filter_map(|(value, is_kept)| is_kept.then_some(*value)).collect()
     };
-    list_sequences(&[false, true], changes.len()).into_iter().map(apply_mask).collect()
+    list_sequences(&[false, true], values.len()).into_iter().map(apply_mask).collect()
 }
 
 fn explore_check(history: &mut History, check: &Check, schedule: &Schedule) {
@@ -191,6 +187,23 @@ fn explore_membership(history: &mut History, check: &MembershipCheck, schedule: 
     }
 }
 
+/// Explores a restore whose first step includes follow-ups for any of the groups that have a grant.
+fn explore_restore(history: &mut History, check: &Check) {
+    let has_grant = |index: &usize| {
+        history.states.iter().any(|state| state.grants.contains_key(&Group(*index)))
+    };
+    let indexes = Vec::from_iter((0..2).filter(has_grant));
+    let position = EntryPosition::for_principal(&history.ids.user);
+    for indexes in list_subsequences(&indexes).into_iter().filter(|indexes| !indexes.is_empty()) {
+        let mut check = check.clone();
+        for index in indexes {
+            let object = ObjectKey::for_group(&build_id(&history.ids.groups[index]));
+            check.add_group_read(Read::Entry { object, position });
+        }
+        explore_check(history, &check, &Schedule::new(HeadSource::AfterStep));
+    }
+}
+
 fn explore_history(mut history: History) {
     let Ids { document, user, groups } = history.ids.clone();
     let membership_check = MembershipCheck::new(&build_id(&groups[0]), &user);
@@ -199,6 +212,10 @@ fn explore_history(mut history: History) {
         explore_check(&mut history, &check, &schedule);
         explore_membership(&mut history, &membership_check, &schedule);
     }
+    explore_restore(&mut history, &check);
+    history.record_greetings();
+    explore_check(&mut history, &check, &Schedule::new(HeadSource::AfterStep));
+    explore_restore(&mut history, &check);
 }
 
 #[test]

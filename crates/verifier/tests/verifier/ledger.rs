@@ -71,6 +71,14 @@ pub(crate) fn sign_round(
     NodeSignature { node: NodeId(node), shard_mask, signature: build_key(node).sign(&statement) }
 }
 
+/// Builds a greeting for `cell` in which its node and `signer` both state `sizes`.
+pub(crate) fn build_greeting(cell: &Cell, signer: NodeId, sizes: Vec<u64>) -> Greeting {
+    let (cluster_id, epoch, shards) = (get_root_key().to_cluster_id(), cell.epoch, cell.shards);
+    let signature =
+        build_key(signer.0).sign(&SizeStatement { cluster_id, epoch, shards, sizes: &sizes });
+    Greeting { statement: Some(SignedSizes { signer, sizes: sizes.clone(), signature }), sizes }
+}
+
 pub(crate) fn build_id(text: &str) -> Identifier {
     Identifier::parse("id", text).unwrap()
 }

@@ -2,6 +2,7 @@
 
 mod checks;
 mod files;
+mod greetings;
 mod head_merges;
 mod heads;
 mod history;

@@ -158,6 +158,11 @@ impl Replica {
         }
     }
 
+    /// Returns the commit position.
+    pub(super) fn applied_size(&self) -> u64 {
+        self.head.size
+    }
+
     pub(super) fn handle_persisted(&mut self, position: RaftPosition) {
         self.raft.on_persist_entries(position.index.0, position.term);
     }

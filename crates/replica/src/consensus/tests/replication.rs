@@ -36,7 +36,13 @@ fn commands_of_one_flush_share_an_entry_that_costs_three_messages_for_each_follo
     ["a", "b", "c"].iter().for_each(|command| cluster.propose_command(1, command));
     cluster.wait_until(|cluster| NODES.iter().all(|&node| cluster.has_applied(node, "c")));
     let frames = cluster.trace.iter().map(|bytes| decode::<Frame>(bytes).unwrap());
-    assert_eq!(frames.map(|frame| frame.messages.len()).sum::<usize>(), 12);
+    let message_counts = frames.map(|frame| {
+        let is_report = |message: &&_| matches!(message, PeerMessage::SizeReport(_));
+        let count = frame.messages.iter().filter(|message| !is_report(message)).count();
+        assert!(count > 0, "a size report must not cause a frame: {frame:?}");
+        count
+    });
+    assert_eq!(message_counts.sum::<usize>(), 12);
     assert_eq!(cluster.driver(1).counters().proposed_entry_count, 1);
 }
 

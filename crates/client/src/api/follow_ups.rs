@@ -1,0 +1,123 @@
+//! Reads at the heads that one restore has asked for, without a further round or signature.
+//!
+//! A hint only starts such a read early. Its result is used only if the verifier asks for that very
+//! read, and only after its proof has verified against a head of this call. Every failure leaves the
+//! read without a result, and the check then repeats it under a new nonce.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::time::Instant;
+
+use freshledger_protocol::limits::{GROUP_HINTS_MAX, SHARD_READS_MAX};
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{Nonce, ObjectKind, Read, ShardId};
+use freshledger_verifier::{CertifiedState, ProvenRead};
+use tokio::sync::mpsc;
+
+use crate::call::{Call, CallContext};
+use crate::job::{Step, Work};
+
+pub(super) struct FollowUps<'a> {
+    call: Call<'a, (ShardId, Nonce, Vec<Read>), Vec<u8>>,
+    /// Nothing is requested or awaited after this time.
+    hold_deadline: Instant,
+    /// For each shard, the nonce of the call's request for its head, and then the state at that head.
+    nonces: Vec<Option<Nonce>>,
+    states: Vec<Option<CertifiedState>>,
+    /// The nonce under which each read was last requested.
+    requested_reads: HashMap<Read, Nonce>,
+    results: HashMap<Read, ProvenRead>,
+}
+
+impl<'a> FollowUps<'a> {
+    pub(super) fn new(context: CallContext<'a>, hold_deadline: Instant) -> Self {
+        let shard_count = context.state.shard_count.into();
+        Self {
+            call: Call::new(context),
+            hold_deadline,
+            nonces: vec![None; shard_count],
+            states: vec![None; shard_count],
+            requested_reads: HashMap::new(),
+            results: HashMap::new(),
+        }
+    }
+
+    /// Submits `step`, and requests the reads that its hints name. It waits for all hints, so that
+    /// each cell gets one follow-up.
+    pub(super) async fn submit_with_hints(&mut self, mut step: Step) {
+        let ((sender, mut receiver), runtime) =
+            (mpsc::unbounded_channel(), self.call.context.runtime);
+        step.jobs.iter_mut().for_each(move |job| job.hint_sender = Some(sender.clone()));
+        runtime.submit_step(step);
+        let (mut timer, mut hinted_reads) =
+            (runtime.sleep_until(self.hold_deadline), BTreeMap::new());
+        while let Some((head_shard, hints)) =
+            tokio::select! { biased; message = receiver.recv() => message, () = &mut timer => None }
+        {
+            if let Some(shard) = head_shard {
+                self.nonces[shard.index()] = Some(hints.nonce);
+            }
+            hinted_reads.insert(hints.nonce.0, hints);
+        }
+        let reads =
+            hinted_reads.values().flat_map(|hints| hints.reads.iter().take(GROUP_HINTS_MAX));
+        self.request_reads(reads.filter(
+            |read| matches!(read, Read::Entry { object, .. } if object.kind == ObjectKind::Group),
+        ));
+    }
+
+    /// Takes the `state` at the head that this call has received for `shard`.
+    pub(super) fn record_state(&mut self, shard: ShardId, state: Option<CertifiedState>) {
+        self.nonces[shard.index()] = state.as_ref().map(CertifiedState::nonce);
+        self.states[shard.index()] = state;
+    }
+
+    fn request_reads<'b>(&mut self, reads: impl Iterator<Item = &'b Read>) {
+        let context = self.call.context;
+        if context.runtime.get_time() >= self.hold_deadline {
+            return;
+        }
+        let mut shard_reads = BTreeMap::<ShardId, (Nonce, Vec<Read>)>::new();
+        for read in reads {
+            let shard = context.compute_shard(read);
+            if let Some(nonce) = self.nonces[shard.index()]
+                && self.requested_reads.insert(*read, nonce) != Some(nonce)
+            {
+                shard_reads.entry(shard).or_insert((nonce, Vec::new())).1.push(*read);
+            }
+        }
+        for (shard, (nonce, reads)) in shard_reads {
+            for chunk in reads.chunks(SHARD_READS_MAX) {
+                let request = ShardRequest { reads: chunk.to_vec(), ..ShardRequest::new(shard, 0) };
+                let tag = (shard, nonce, chunk.to_vec());
+                self.call.add_job(shard, tag, |reply| Work::FollowUp(nonce, request, reply));
+            }
+        }
+        self.call.submit_jobs();
+    }
+
+    /// Requests those of `reads` that no hint has named, and waits until each has ended.
+    pub(super) async fn fetch_reads(&mut self, reads: Vec<Read>) {
+        self.request_reads(reads.iter());
+        let mut awaited_reads: HashSet<_> =
+            reads.into_iter().filter(|read| self.requested_reads.contains_key(read)).collect();
+        while !awaited_reads.is_empty()
+            && let Some(((shard, nonce, reads), proof)) =
+                self.call.receive_result_until(self.hold_deadline).await
+        {
+            // The request for the head may have been retried under a new nonce.
+            if self.nonces[shard.index()] != Some(nonce) {
+                continue;
+            }
+            reads.iter().for_each(|read| _ = awaited_reads.remove(read));
+            let (Some(state), Ok(proof)) = (&self.states[shard.index()], proof) else { continue };
+            match state.verify_reads(&reads, &proof) {
+                Ok(results) => self.results.extend(reads.into_iter().zip(results)),
+                Err(reason) => tracing::warn!(%reason, "a node sent an invalid follow-up proof"),
+            }
+        }
+    }
+
+    pub(super) fn find_result(&self, read: &Read) -> Option<&ProvenRead> {
+        self.results.get(read)
+    }
+}

@@ -1,0 +1,142 @@
+//! A restore over two cells: the document and the account are in the first, and the group in the second.
+
+use freshledger_client::{Decision, Restored};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::*;
+
+use crate::harness::{Harness, NodeState, Received};
+use crate::ledger::{build_id, derive_node_key};
+use crate::runtime::CallResult;
+
+fn find_id(shard: u8, compute_key: fn(&Identifier) -> ObjectKey) -> Identifier {
+    (0..).map(build_id).find(|id| compute_key(id).compute_shard(3) == ShardId(shard)).unwrap()
+}
+
+fn find_user() -> Principal {
+    Principal::User(find_id(1, |id| ObjectKey::for_account(&Principal::User(id.clone()))))
+}
+
+fn build_membership_read(user: &Principal) -> Read {
+    let object = ObjectKey::for_group(&find_id(2, ObjectKey::for_group));
+    Read::Entry { object, position: EntryPosition::for_principal(user) }
+}
+
+/// Grants access through the group, passes greetings that cover it, and starts the restore.
+fn start_restore(harness: &mut Harness) -> CallResult<Restored> {
+    let (document, group) = (find_id(0, ObjectKey::for_document), find_id(2, ObjectKey::for_group));
+    let changes = vec![DocumentChange::Grant(Principal::Group(group.clone()), Role::Viewer)];
+    harness.ledger.write(WriteBody::Document { document: document.clone(), changes });
+    harness.ledger.write(WriteBody::Group { group, changes: vec![GroupChange::Add(find_user())] });
+    let manifest = harness.client.manifest();
+    for (cell, sizes) in manifest.cells.iter().zip([vec![1, 0], vec![1]]) {
+        let (cluster_id, signer) = (manifest.cluster_id, cell.members[1].id);
+        let signed =
+            SizeStatement { cluster_id, epoch: cell.epoch, shards: cell.shards, sizes: &sizes };
+        let signature = derive_node_key(signer).sign(&signed);
+        let statement = Some(SignedSizes { signer, sizes: sizes.clone(), signature });
+        harness.engine.handle_greeting(cell.members[0].id, Greeting { sizes, statement });
+    }
+    harness.start_call(async |client| client.restore(&[(document, find_user())]).await)
+}
+
+/// Takes the request of each cell, and answers the first with `hints` and the second with none.
+fn send_hints(harness: &mut Harness, hints: Vec<Read>) -> [Received; 2] {
+    let requests: [_; 2] = Vec::from(std::mem::take(&mut harness.requests)).try_into().unwrap();
+    harness.send_response(&requests[0], Response::GroupHints(hints), None);
+    assert!(harness.requests.is_empty(), "a follow-up must wait for the hints of both cells");
+    harness.send_response(&requests[1], Response::GroupHints(Vec::new()), None);
+    requests
+}
+
+fn answer_follow_up(harness: &mut Harness, received: &Received) {
+    let Request::FollowUp(request) = &received.request else { panic!("unexpected {received:?}") };
+    let [(shard, reads)] = request.reads.clone().try_into().unwrap();
+    let shards = vec![ShardRequest { reads, ..ShardRequest::new(shard, 0) }];
+    let request =
+        CertifiedRequest { nonce: request.nonce, manifest_version: 1, is_bulk: false, shards };
+    let response = harness.ledger.handle_request(&Request::Certified(request), &mut [0; _]);
+    let Response::Certified(response) = response else { panic!("unexpected {response:?}") };
+    let proofs = vec![(shard, response.answers[0].state_proof.clone())];
+    harness.send_response(received, Response::StateProofs(proofs), None);
+}
+
+/// Checks the decision, and the numbers of nonces, follow-ups and signature checks.
+#[track_caller]
+fn assert_allowed(harness: &Harness, result: &CallResult<Restored>, expected_counts: [u64; 3]) {
+    let Restored { heads, checks } = result.take().expect("the restore has not ended");
+    assert_eq!(heads.unwrap().heads().len(), 3);
+    assert_eq!(checks[0].as_ref().unwrap().decision, Decision::Allowed(Role::Viewer));
+    let counts = harness.client.statistics();
+    assert_eq!(
+        [counts.request_count, counts.follow_up_count, counts.signature_count],
+        expected_counts
+    );
+}
+
+#[test]
+fn hinted_group_read_is_sent_before_any_certificate_and_needs_no_further_signature() {
+    let mut harness = Harness::new(0);
+    let result = start_restore(&mut harness);
+    let requests = send_hints(&mut harness, vec![build_membership_read(&find_user())]);
+    let follow_up = harness.take_request();
+    answer_follow_up(&mut harness, &follow_up);
+    harness.send_answer(&requests[0]);
+    assert!(result.take().is_none(), "the group's head has no certificate yet");
+    harness.send_answer(&requests[1]);
+    assert_allowed(&harness, &result, [2, 1, 8]);
+}
+
+#[test]
+fn wrong_or_missing_hint_costs_one_more_follow_up() {
+    for hints in [Vec::new(), vec![build_membership_read(&Principal::Anyone)]] {
+        let (mut harness, hint_count) = (Harness::new(0), hints.len() as u64);
+        let result = start_restore(&mut harness);
+        let requests = send_hints(&mut harness, hints);
+        harness.requests.clear();
+        requests.iter().for_each(|request| harness.send_answer(request));
+        let follow_up = harness.take_request();
+        answer_follow_up(&mut harness, &follow_up);
+        assert_allowed(&harness, &result, [2, hint_count + 1, 8]);
+    }
+}
+
+#[test]
+fn refused_invalid_or_disconnected_follow_up_leads_to_new_nonces() {
+    for response in [
+        Some(Response::Refused(ShardMask(0b100), Refusal::NotRetained)),
+        Some(Response::StateProofs(vec![(ShardId(2), vec![0; 32])])),
+        Some(Response::StateProofs(Vec::new())),
+        None,
+    ] {
+        let mut harness = Harness::new(0);
+        let result = start_restore(&mut harness);
+        let requests = send_hints(&mut harness, vec![build_membership_read(&find_user())]);
+        let follow_up = harness.take_request();
+        requests.iter().for_each(|request| harness.send_answer(request));
+        match response {
+            Some(response) => harness.send_response(&follow_up, response, None),
+            None => harness.reset_connection(follow_up.node),
+        }
+        harness.answer_requests();
+        assert_allowed(&harness, &result, [4, 1, 12]);
+    }
+}
+
+#[test]
+fn nonces_wait_for_the_handshakes_of_all_cells() {
+    let mut harness = Harness::new(0);
+    harness.zone_round_trip = std::time::Duration::from_millis(10);
+    harness.states[2..7].fill(NodeState::RefusesConnections);
+    let _result = start_restore(&mut harness);
+    assert_eq!((harness.wait_for_request(), harness.requests.len()), (20, 2));
+}
+
+#[test]
+fn unreachable_cell_delays_the_other_cell_by_50_ms_only_once() {
+    let mut harness = Harness::new(0);
+    harness.states[5..].fill(NodeState::DropsPackets);
+    let _result = start_restore(&mut harness);
+    assert_eq!((harness.wait_for_request(), harness.answer_requests().len()), (50, 1));
+    let _result = harness.start_call(async |client| client.restore(&[]).await);
+    assert_eq!(harness.wait_for_request(), 0);
+}

@@ -1,0 +1,179 @@
+//! The results of the core, the disk and queries, and the responses that end a request.
+
+use std::sync::atomic::Ordering;
+use std::time::Instant;
+
+use freshledger_protocol::schedule::{Class, REQUEST_COST};
+use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::{ShardId, ShardMask};
+use freshledger_replica::{CertifiedShards, RequestHandle};
+
+use super::{Action, Backend, LiveRequest, OVERLOADED, Session, Stage};
+use crate::answer_queue::{Answer, AnswerJob, BatchId, count_bytes};
+use crate::request::{UncertifiedShard, Work};
+
+impl<Address: Clone> Session<Address> {
+    /// Takes the certificate for some shards of a request, which the core produced at `certified_at`.
+    pub fn handle_certified(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        certified: CertifiedShards,
+        certified_at: Instant,
+    ) {
+        let CertifiedShards { handle, round, nonce_index, versions, write_leaf_indexes } =
+            certified;
+        let certified_shards: ShardMask =
+            versions.iter().map(|version| version.head.shard).collect();
+        let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
+        if request.deadline.is_some_and(|deadline| now >= deadline) {
+            return self.handle_refused(now, backend, handle, certified_shards, OVERLOADED);
+        }
+        request.certified_at = certified_at;
+        let Work::Certified { nonce, ref mut shards, .. } = request.work else { return };
+        let mut write_leaf_indexes = write_leaf_indexes.into_iter();
+        let (mut jobs, mut overtaken) = (Vec::with_capacity(versions.len()), Vec::new());
+        let certified =
+            shards.extract_if(.., |shard| certified_shards.contains(shard.request.shard));
+        for (mut shard, version) in certified.zip(versions) {
+            let undecided_count = shard.request.writes.len() - shard.write_leaf_indexes.len();
+            shard.write_leaf_indexes.extend(write_leaf_indexes.by_ref().take(undecided_count));
+            let Some(linked_size) = self.answers.advance_head(&shard.request, version.head.size)
+            else {
+                overtaken.push(shard);
+                continue;
+            };
+            let certified_size = &self.service.certified_sizes[version.head.shard.index()];
+            if certified_size.load(Ordering::Relaxed) < version.head.size {
+                certified_size.fetch_max(version.head.size, Ordering::Relaxed);
+            }
+            let UncertifiedShard { request, write_leaf_indexes } = shard;
+            jobs.push(AnswerJob { request, version, write_leaf_indexes, linked_size });
+        }
+        if request.class == Class::Restore {
+            self.retain_versions(now, nonce, &jobs);
+        }
+        self.answers.push_batch(now, handle, Some((round, nonce_index)), jobs);
+        if !overtaken.is_empty() {
+            self.certify_again(handle, overtaken);
+        }
+    }
+
+    /// Moves `shards`, whose heads were below those already sent, into a request of their own.
+    fn certify_again(&mut self, handle: RequestHandle, shards: Vec<UncertifiedShard>) {
+        let original =
+            self.requests.get_mut(&handle).expect("a request stays until it is answered");
+        let Work::Certified { nonce, is_bulk, .. } = original.work else { return };
+        let work = Work::Certified { nonce, is_bulk, shards };
+        let request = LiveRequest {
+            unanswered_shards: work.list_uncertified_shards(),
+            work,
+            stage: Stage::Stalled,
+            cost: 0,
+            _memory: self.service.admission.request_bytes.reserve(original.class, REQUEST_COST),
+            ..*original
+        };
+        let (new_handle, moved_shards) =
+            (RequestHandle(self.service.generate_id()), request.unanswered_shards);
+        self.classes[request.class].request_count += 1;
+        self.requests.insert(new_handle, request);
+        self.release_shards(handle, moved_shards);
+        self.submit_work(new_handle);
+    }
+
+    /// Takes the core's refusal of some shards of a request.
+    pub fn handle_refused(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+        shards: ShardMask,
+        refusal: Refusal,
+    ) {
+        let frame =
+            self.answer_shards(now, backend, handle, shards, Response::Refused(shards, refusal));
+        self.responses.push_back(frame);
+    }
+
+    /// Completes an [`Action::ReadDisk`].
+    pub fn handle_disk_answer(&mut self, batch: BatchId, shard: ShardId, answer: Answer) {
+        self.answers.add_disk_answer(batch, shard, answer);
+    }
+
+    /// Completes an [`Action::Query`].
+    pub fn handle_query_response(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+        response: Response,
+    ) {
+        let frame = self.answer_shards(now, backend, handle, ShardMask::EMPTY, response);
+        self.responses.push_back(frame);
+    }
+
+    fn answer_shards(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+        shards: ShardMask,
+        response: Response,
+    ) -> ResponseFrame {
+        let LiveRequest { id, class, received_at, certified_at, deadline, .. } =
+            self.requests[&handle];
+        if matches!(response, Response::Certified(_)) {
+            self.service.admission.record_latency(now - certified_at);
+        }
+        if self.release_shards(handle, shards) {
+            backend.record_latency(class, now - received_at);
+        }
+        ResponseFrame { id, response, credit: deadline.map(|_| self.grant_credit(now, class)) }
+    }
+
+    /// Returns the part of the window that `shards` hold. Returns whether they were the request's last.
+    fn release_shards(&mut self, handle: RequestHandle, shards: ShardMask) -> bool {
+        let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
+        let state = &mut self.classes[request.class];
+        let remaining_shards = request.unanswered_shards - shards;
+        let remaining_cost =
+            request.cost * remaining_shards.len() / request.unanswered_shards.len().max(1);
+        match &mut request.stage {
+            Stage::Waiting => state.waiting_cost -= request.cost - remaining_cost,
+            Stage::Admitted { window, .. } => window.shrink_to(remaining_cost),
+            Stage::Stalled => state.stalled_cost -= request.cost - remaining_cost,
+        }
+        (request.unanswered_shards, request.cost) = (remaining_shards, remaining_cost);
+        if remaining_shards.is_empty() {
+            state.request_count -= 1;
+            state.connection.take_if(|_| state.request_count == 0);
+            self.requests.remove(&handle);
+        }
+        remaining_shards.is_empty()
+    }
+
+    pub(super) fn build_response(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+    ) -> Option<ResponseFrame> {
+        let (handle, shards, response) = self.answers.poll_response(|handle, batch, job| {
+            let answer = backend.prove_cached(&job);
+            if answer.is_none() {
+                self.actions.push_back(Action::ReadDisk(
+                    batch,
+                    job,
+                    self.requests[&handle].deadline,
+                ));
+            }
+            answer
+        })?;
+        let (admission, class, bytes) =
+            (&self.service.admission, self.requests[&handle].class, count_bytes(&response));
+        self.unflushed.push((
+            admission.in_progress.reserve(class, bytes),
+            admission.response_bytes.reserve(class, bytes),
+        ));
+        Some(self.answer_shards(now, backend, handle, shards, response))
+    }
+}

@@ -1,0 +1,131 @@
+//! A restore's group reads: the hints that name them, and the certified versions that answer them.
+//!
+//! No safety rule depends on this module. A client verifies a follow-up's proof against the head that
+//! it has accepted for the nonce, and uses a hint only to choose what it reads.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use freshledger_merkle::state::prefetch_paths;
+use freshledger_protocol::schedule::{Class, HEAD_COST};
+use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
+use freshledger_protocol::{Nonce, Read, ShardId, ShardMask};
+use freshledger_replica::prover::append_group_hints;
+use freshledger_replica::{RequestHandle, ShardVersion};
+
+use super::{Backend, Session, Stage};
+use crate::answer_queue::AnswerJob;
+use crate::budget::Reservation;
+use crate::request::Work;
+use crate::tuning::{RETAINED_CERTIFICATES_MAX, RETENTION_DURATION};
+
+/// The versions of one certificate for a request of the restore class.
+pub(super) struct RetainedVersions {
+    nonce: Nonce,
+    versions: Vec<Arc<ShardVersion>>,
+    pub(super) expires_at: Instant,
+    _memory: Reservation,
+}
+
+impl<Address: Clone> Session<Address> {
+    /// Sends the hints for a request that was just admitted, if it is a restore's. An empty list is
+    /// sent too, because the client waits for the hints of all its cells.
+    pub(super) fn queue_hints(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+    ) {
+        let request = &self.requests[&handle];
+        if request.class != Class::Restore || !matches!(request.work, Work::Certified { .. }) {
+            return;
+        }
+        let shards = request.work.list_shard_requests().filter(|shard| !shard.reads.is_empty());
+        let shards: Vec<_> = shards
+            .filter_map(|shard| Some((&shard.reads, backend.find_applied_version(shard.shard)?)))
+            .collect();
+        prefetch_paths(shards.iter().flat_map(|(reads, version)| {
+            let documents = reads.iter().filter(|read| matches!(read, Read::Access { .. }));
+            documents.map(|read| (&version.state, read.to_start_key()))
+        }));
+        let mut hints = Vec::new();
+        for (reads, version) in &shards {
+            append_group_hints(reads, &version.state, &mut hints);
+        }
+        let (id, response) = (request.id, Response::GroupHints(hints));
+        // Not recorded as sent, so a follow-up that must wait still gets its early notice.
+        let credit = Some(self.compute_credit(now, Class::Restore));
+        self.responses.push_back(ResponseFrame { id, response, credit });
+    }
+
+    pub(super) fn retain_versions(&mut self, now: Instant, nonce: Nonce, jobs: &[AnswerJob]) {
+        if self.retained_versions.len() == RETAINED_CERTIFICATES_MAX {
+            self.retained_versions.pop_front();
+        }
+        let budget = &self.service.admission.request_bytes;
+        self.retained_versions.push_back(RetainedVersions {
+            nonce,
+            versions: jobs.iter().map(|job| Arc::clone(&job.version)).collect(),
+            expires_at: now + RETENTION_DURATION,
+            _memory: budget.reserve(Class::Restore, jobs.len() * HEAD_COST),
+        });
+    }
+
+    pub(super) fn advance_follow_ups(&mut self, now: Instant, backend: &impl Backend) {
+        let mut handles = std::mem::take(&mut self.follow_ups);
+        handles.retain(|handle| self.advance_follow_up(now, backend, *handle));
+        self.follow_ups = handles;
+    }
+
+    /// Queues the answers of the shards that are certified, and refuses those that will not be.
+    /// Returns whether any shard still waits.
+    fn advance_follow_up(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+    ) -> bool {
+        let work = &self.requests[&handle].work;
+        let Work::FollowUp { nonce, .. } = *work else { return false };
+        let unanswered = work.list_uncertified_shards();
+        let versions: Vec<_> =
+            unanswered.iter().filter_map(|shard| self.find_version(nonce, shard)).collect();
+        let certified: ShardMask = versions.iter().map(|version| version.head.shard).collect();
+        let refused = unanswered - certified - self.list_shards_in_rounds(nonce);
+        let Some(Work::FollowUp { shards, .. }) =
+            self.requests.get_mut(&handle).map(|request| &mut request.work)
+        else {
+            return false;
+        };
+        shards.retain(|shard| !refused.contains(shard.request.shard));
+        let ready = shards.extract_if(.., |shard| certified.contains(shard.request.shard));
+        let jobs = ready.zip(versions).map(|(shard, version)| AnswerJob {
+            request: shard.request,
+            write_leaf_indexes: Vec::new(),
+            linked_size: version.head.size,
+            version,
+        });
+        self.answers.push_batch(now, handle, None, jobs.collect());
+        if !refused.is_empty() {
+            self.handle_refused(now, backend, handle, refused, Refusal::NotRetained);
+        }
+        certified | refused != unanswered
+    }
+
+    fn find_version(&self, nonce: Nonce, shard: ShardId) -> Option<Arc<ShardVersion>> {
+        let certificates = self.retained_versions.iter().filter(|retained| retained.nonce == nonce);
+        let mut versions = certificates.flat_map(|retained| &retained.versions);
+        versions.find(|version| version.head.shard == shard).cloned()
+    }
+
+    /// Lists the shards that the core is certifying for `nonce`. A request that waits for the window
+    /// does not count, or its follow-up could hold the part that it needs.
+    fn list_shards_in_rounds(&self, nonce: Nonce) -> ShardMask {
+        let requests = self.requests.values().filter(|request| {
+            request.class == Class::Restore
+                && !matches!(request.stage, Stage::Waiting)
+                && matches!(request.work, Work::Certified { nonce: other, .. } if other == nonce)
+        });
+        requests.fold(ShardMask::EMPTY, |all, request| all | request.work.list_uncertified_shards())
+    }
+}

@@ -1,0 +1,99 @@
+//! Reads at the versions that a restore's request has certified.
+
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::{FollowUpRequest, Refusal, Request, Response};
+use freshledger_protocol::{Nonce, ShardId, ShardMask};
+use freshledger_service::Action;
+
+use crate::harness::*;
+
+/// Sends a restore's request for shards 0 and 1, and takes its hints.
+fn start_restore() -> Harness {
+    let mut harness = Harness::new(2);
+    let request = build_request([build_reads(0, 1), build_reads(1, 0)]);
+    harness.send_request(0, request, build_schedule(Class::Restore));
+    assert_eq!(harness.take_responses(0), [(1, Response::GroupHints(Vec::new()))]);
+    harness
+}
+
+fn send_follow_up(harness: &mut Harness, index: usize, nonce_byte: u8, shards: &[u8]) -> u64 {
+    let reads = shards.iter().map(|&shard| (ShardId(shard), build_reads(shard, 1).reads)).collect();
+    let request = Request::FollowUp(FollowUpRequest { nonce: Nonce([nonce_byte; 32]), reads });
+    harness.send_request(index, request, build_schedule(Class::Restore))
+}
+
+#[track_caller]
+fn assert_not_retained(harness: &mut Harness, index: usize, nonce_byte: u8) {
+    let id = send_follow_up(harness, index, nonce_byte, &[0]);
+    let expected = Response::Refused(ShardMask(1), Refusal::NotRetained);
+    assert_eq!(harness.take_responses(index), [(id, expected)]);
+}
+
+#[test]
+fn early_follow_up_is_answered_right_after_the_certificate_without_a_round() {
+    let mut harness = start_restore();
+    send_follow_up(&mut harness, 0, 1, &[0, 1]);
+    assert_eq!((harness.count_actions(), harness.take_responses(0)), (vec![1, 0], vec![]));
+    harness.complete_action(0, 0, Some(5));
+    let responses = harness.take_responses(0);
+    assert!(
+        matches!(&responses[..], [(1, Response::Certified(_)), (2, Response::StateProofs(proofs))] if proofs.len() == 2),
+        "{responses:?}"
+    );
+}
+
+#[test]
+fn late_follow_up_reads_the_certified_version_after_a_newer_head_was_sent() {
+    let mut harness = start_restore();
+    harness.complete_action(0, 0, Some(5));
+    harness.send_reads(0, 1);
+    harness.complete_action(0, 0, Some(9));
+    harness.take_responses(0);
+    harness.connections[0].backend.cold_shards = ShardMask(1);
+    let id = send_follow_up(&mut harness, 0, 1, &[0]);
+    let action = &harness.connections[0].actions[0];
+    assert!(
+        matches!(action, Action::ReadDisk(_, job, _) if job.version.head.size == 5),
+        "{action:?}"
+    );
+    harness.complete_action(0, 0, Some(5));
+    let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())]);
+    assert_eq!(harness.take_responses(0), [(id, expected)]);
+}
+
+#[test]
+fn versions_serve_only_their_nonce_and_connection_and_expire_with_their_memory() {
+    let mut harness = start_restore();
+    harness.complete_action(0, 0, Some(5));
+    harness.take_responses(0);
+    assert_not_retained(&mut harness, 0, 2);
+    assert_not_retained(&mut harness, 1, 1);
+    assert!(harness.service.get_load().request_bytes > 0);
+    harness.advance_ms(250);
+    assert_not_retained(&mut harness, 0, 1);
+    harness.assert_idle();
+}
+
+#[test]
+fn waiting_follow_up_is_refused_with_its_request() {
+    let mut harness = start_restore();
+    send_follow_up(&mut harness, 0, 1, &[1]);
+    harness.complete_action(0, 0, None);
+    let expected = [
+        (1, Response::Refused(ShardMask(0b11), Refusal::NoQuorum)),
+        (2, Response::Refused(ShardMask(0b10), Refusal::NotRetained)),
+    ];
+    assert_eq!(harness.take_responses(0), expected);
+    harness.assert_idle();
+}
+
+#[test]
+fn follow_up_with_missing_repeated_or_foreign_shards_is_invalid() {
+    let mut harness = start_restore();
+    for shards in [&[][..], &[0, 0], &[1, 0], &[2], &[200]] {
+        send_follow_up(&mut harness, 0, 1, shards);
+        let responses = harness.take_responses(0);
+        let is_invalid = matches!(responses[..], [(_, Response::Refused(_, Refusal::Invalid(_)))]);
+        assert!(is_invalid, "{shards:?}: {responses:?}");
+    }
+}
