@@ -154,6 +154,9 @@ pub(crate) struct RunOptions {
     /// Long-lived clients that send the background writes and checks; at least one in each process
     #[arg(long, alias = "write-clients", default_value_t = 10, value_parser = value_parser!(u64).range(1..=1_000_000))]
     fleet_clients: u64,
+    /// Give every client `with_first_attempt_expiry`, which saves the reissues of grants to busy objects
+    #[arg(long)]
+    first_attempt_expiry: bool,
     /// Unmeasured steady load before the measured time
     #[arg(long, default_value = "2s", default_value_if("cold_cache", "true", "0s"), value_parser = parse_duration)]
     warmup: Duration,
@@ -194,6 +197,7 @@ impl RunOptions {
             benchmark,
             background_writes: build_stream(self.write_rate, BatchSize::Fixed(1)),
             background_checks: build_stream(self.check_rate, BatchSize::Mixed),
+            has_first_attempt_expiry: self.first_attempt_expiry,
             warmup,
             duration,
             timeout,

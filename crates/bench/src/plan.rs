@@ -158,6 +158,8 @@ pub(crate) struct Plan {
     pub(crate) background_writes: Option<Stream>,
     /// Sent by the same clients as `background_writes`: the fleet.
     pub(crate) background_checks: Option<Stream>,
+    #[serde(default)]
+    pub(crate) has_first_attempt_expiry: bool,
     pub(crate) warmup: Duration,
     pub(crate) duration: Duration,
     pub(crate) timeout: Duration,

@@ -140,6 +140,7 @@ impl Client {
     /// It is for a caller that awaits each write, and that regards a canceled or killed one as in
     /// progress until its deadline. Such a write may follow a narrowing of another key of its
     /// object that begins before that deadline. By default, only the reissue of a contended write may.
+    /// `journal/one-request-writes.md` measures the gain: 1.03 requests for each write instead of 1.24.
     pub fn with_first_attempt_expiry(&self) -> Self {
         Self { has_first_attempt_expiry: true, ..self.clone() }
     }

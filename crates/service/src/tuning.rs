@@ -36,6 +36,8 @@ pub(crate) const CREDIT_MAX: usize = WINDOW_MAX_DEFAULT / 2;
 
 /// A request waits at most this long, whatever its timeout.
 pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A client of wire version 1 states no timeout, and repeats a request elsewhere after about 2 s.
+pub(crate) const UNSTATED_WAIT_TIMEOUT: Duration = Duration::from_millis(1_800);
 /// Bounds the memory of unanswered requests, and separately that of unsent responses.
 pub(crate) const MEMORY_BYTES_MAX: usize = 256 << 20;
 /// A request or response that has taken this long waits for a quorum, a disk or its client. It then

@@ -18,6 +18,7 @@ use crate::workload::{Change, Check, CheckScope};
 pub(crate) struct LedgerSystem {
     parts: ClientParts,
     options: ClientOptions,
+    has_first_attempt_expiry: bool,
     dataset: Dataset,
     /// The heads in each herd client's backup, by client index.
     old_heads: HashMap<u64, Vec<Head>>,
@@ -38,15 +39,24 @@ impl LedgerSystem {
                 fetch_old_heads(&parts.credential, &heads, &client_indexes, plan.dataset.seed)
                     .await?;
         }
-        Ok(Self { parts, options, dataset, old_heads })
+        Ok(Self {
+            parts,
+            options,
+            has_first_attempt_expiry: plan.has_first_attempt_expiry,
+            dataset,
+            old_heads,
+        })
     }
 
     fn build_session(&self, heads: SavedHeads) -> LedgerSession {
         let client = Client::from_parts(ClientParts { heads, ..self.parts.clone() }, self.options);
+        let client = client.expect("`prepare` has used the same options");
         LedgerSession {
-            client: client
-                .expect("`prepare` has used the same options")
-                .with_first_attempt_expiry(),
+            client: if self.has_first_attempt_expiry {
+                client.with_first_attempt_expiry()
+            } else {
+                client
+            },
             dataset: self.dataset,
         }
     }

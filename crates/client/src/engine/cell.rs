@@ -17,7 +17,7 @@ use super::queue::JobQueue;
 use super::requests::{SentRequest, SentRequests};
 use super::tuning::{
     BATCH_COST_MAX, BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF,
-    SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
+    SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
 };
 use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
@@ -115,8 +115,7 @@ impl CellClient {
                 // A whole fleet may hold credit from before an overload, and its packets alone can fill a link.
                 SILENCE_MAX
             } else {
-                // An overloaded node gets more done with fewer, larger requests.
-                BATCH_DELAY.max(usage.latency.saturating_sub(SUSPICION_DELAY) / 2)
+                BATCH_DELAY
             };
         if is_held
             || routes.is_empty()

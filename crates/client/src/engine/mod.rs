@@ -275,7 +275,6 @@ fn handle_response(
         }
         Response::Certified(response) if let Some(pending) = request.pending.take() => {
             context.statistics.certificate_count += 1;
-            cell.requests.usage[class].latency = context.now - request.sent_at;
             return Some(UnverifiedResponse {
                 state: Arc::clone(&context.state),
                 request,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
@@ -42,8 +42,6 @@ pub(super) struct Usage {
     pub(super) request_count: usize,
     pub(super) cost: usize,
     pub(super) last_sent_at: Option<Instant>,
-    /// That of the last certified response.
-    pub(super) latency: Duration,
     /// The requests since a node last stated the credit.
     pub(super) count_since_credit: usize,
 }

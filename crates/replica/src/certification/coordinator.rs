@@ -43,6 +43,10 @@ impl Coordinator {
         self.rounds.len()
     }
 
+    pub(super) fn list_lagging_shards(&self) -> ShardMask {
+        self.overdue_floors.keys().copied().collect()
+    }
+
     /// Returns the lowest size of `shard` that a round may still propose.
     pub(super) fn find_lowest_floor(&self, shard: ShardId) -> Option<u64> {
         self.rounds.iter().find_map(|round| round.find_floor(shard))
@@ -126,7 +130,7 @@ impl Coordinator {
         let mut batch = requests.take_queue();
         let shards = batch.iter().fold(ShardMask::EMPTY, |mask, request| mask | request.shards);
         let inactive_shards = raft.find_inactive_shards(shards);
-        let lagging_shards = self.overdue_floors.keys().copied().collect();
+        let lagging_shards = self.list_lagging_shards();
         batch.retain_mut(|request| {
             requests.refuse_shards(context, request, inactive_shards, &Refusal::NotActive);
             requests.refuse_shards(context, request, lagging_shards, &Refusal::Lagging);

@@ -75,7 +75,13 @@ impl Certification {
         handle: RequestHandle,
         request: ClientRequest,
     ) {
-        self.requests.admit_request(&mut self.context, raft, handle, request);
+        self.requests.admit_request(
+            &mut self.context,
+            raft,
+            handle,
+            request,
+            self.coordinator.list_lagging_shards(),
+        );
     }
 
     pub(crate) fn cancel_request(&mut self, handle: RequestHandle) {
@@ -132,7 +138,11 @@ impl Certification {
     /// Acts on the inputs since the last call. Messages and proposals go to `raft`.
     pub(crate) fn flush(&mut self, raft: &mut impl RaftAccess, outputs: &mut Vec<Output>) {
         self.signer.advance_proposals(&mut self.context, raft);
-        self.requests.advance_requests(&mut self.context, raft);
+        self.requests.advance_requests(
+            &mut self.context,
+            raft,
+            self.coordinator.list_lagging_shards(),
+        );
         self.coordinator.advance_rounds(&mut self.context, raft, &mut self.requests);
         self.context.finish_flush(outputs);
     }

@@ -93,17 +93,21 @@ impl Requests {
         self.timers.first().map(|(deadline, _)| *deadline + TIMER_SLACK)
     }
 
-    /// Refuses the inactive shards of `request`, proposes its writes and queues its other shards.
+    /// Refuses the inactive and lagging shards of `request`, proposes its writes and queues its other shards.
     pub(super) fn admit_request(
         &mut self,
         context: &mut Context,
         raft: &mut impl RaftAccess,
         handle: RequestHandle,
         mut request: ClientRequest,
+        lagging_shards: ShardMask,
     ) {
         let inactive_shards = raft.find_inactive_shards(request.shards);
         context.emit_refusal(handle, inactive_shards, Refusal::NotActive);
         request.shards = request.shards - inactive_shards;
+        // A write would otherwise wait here until this node has applied it.
+        context.emit_refusal(handle, request.shards & lagging_shards, Refusal::Lagging);
+        request.shards = request.shards - lagging_shards;
         request.writes.retain(|write| request.shards.contains(write.shard));
         if request.shards.is_empty() {
             return;
@@ -203,10 +207,15 @@ impl Requests {
     }
 
     /// Handles expired timers, and proposes undecided writes to new leaders.
-    pub(super) fn advance_requests(&mut self, context: &mut Context, raft: &mut impl RaftAccess) {
+    pub(super) fn advance_requests(
+        &mut self,
+        context: &mut Context,
+        raft: &mut impl RaftAccess,
+        lagging_shards: ShardMask,
+    ) {
         while let Some(&(_, handle)) = self.timers.first().filter(|(time, _)| *time <= context.now)
         {
-            self.handle_timer(context, raft, handle);
+            self.handle_timer(context, raft, handle, lagging_shards);
         }
         for (shard, writes) in (0..SHARD_COUNT_MAX).map(ShardId).zip(&mut self.shard_writes) {
             if writes.undecided.is_empty() || writes.leader == raft.leader(shard) {
@@ -227,11 +236,14 @@ impl Requests {
         context: &mut Context,
         raft: &mut impl RaftAccess,
         handle: RequestHandle,
+        lagging_shards: ShardMask,
     ) {
         let live = self.live.get_mut(&handle).expect("a timer has a live request");
         let age = context.now - live.admitted_at;
-        if age >= context.tuning.request_timeout {
-            context.emit_refusal(handle, live.request.shards, Refusal::NoQuorum);
+        let is_lagging = live.undecided_counts.keys().any(|shard| lagging_shards.contains(*shard));
+        if is_lagging || age >= context.tuning.request_timeout {
+            let refusal = if is_lagging { Refusal::Lagging } else { Refusal::NoQuorum };
+            context.emit_refusal(handle, live.request.shards, refusal);
             return self.remove_request(handle);
         }
         if live.retry_deadline <= context.now {

@@ -23,7 +23,7 @@ use crate::request::{Query, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::tuning::{
     CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL, STALL_TIMEOUT,
-    WAIT_TIMEOUT, WRITE_TIMEOUT,
+    UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
 };
 
 const OVERLOADED: Refusal =
@@ -219,7 +219,7 @@ impl<Address: Clone> Session<Address> {
         self.interactive_at = if class == Class::Bulk { self.interactive_at } else { Some(now) };
         let timeout = schedule.map(|schedule| Duration::from_millis(schedule.timeout_ms.into()));
         // An answer that would arrive after the timeout only wastes the capacity.
-        let wait_timeout = timeout.map_or(WAIT_TIMEOUT, |timeout| {
+        let wait_timeout = timeout.map_or(UNSTATED_WAIT_TIMEOUT, |timeout| {
             WAIT_TIMEOUT.min(timeout - (timeout / 2).min(4 * QUEUE_DELAY_MAX))
         });
         let request = LiveRequest {
