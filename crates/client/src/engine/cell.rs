@@ -160,6 +160,7 @@ impl CellClient {
         let mut error = Error::from_refusal(request.node, &refusal);
         let is_repeated = request.jobs.iter().any(|job| job.failure_count >= SAME_NODE_RETRIES_MAX);
         let mut delay_min = Duration::ZERO;
+        let is_lagging = matches!(refusal, Refusal::Lagging);
         let must_leave = match (refusal, &request.pending) {
             // The request that it follows, or the one that replaces it, shows a faulty node.
             _ if matches!(request.jobs[0].work, Work::FollowUp(..)) => false,
@@ -187,7 +188,7 @@ impl CellClient {
             _ => true,
         };
         if must_leave {
-            self.pool.record_refusal(context, request.node, request.list_shards());
+            self.pool.record_refusal(context, request.node, request.list_shards(), is_lagging);
         }
         self.retry_jobs(context, request.jobs, error, delay_min);
     }
@@ -207,7 +208,7 @@ impl CellClient {
             }
             &VerifyError::EpochMismatch { shard, expected, actual } => {
                 context.actions.extend((actual > expected).then_some(Action::DiscoverManifest));
-                self.pool.record_refusal(context, node, shard.into());
+                self.pool.record_refusal(context, node, shard.into(), false);
             }
             VerifyError::Fork(evidence) => {
                 tracing::error!(%evidence, "certified heads conflict");

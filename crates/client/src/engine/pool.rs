@@ -32,6 +32,8 @@ pub(super) struct Connection {
     is_down: bool,
     refused_shards: ShardMask,
     refused_at: Option<Instant>,
+    /// Whether a refusal makes it the spare, until it is replaced. One period of lag does not.
+    is_unreliable: bool,
     /// The id of this connection's `WatchMember` request, and that member.
     watch: Option<(u64, NodeId)>,
 }
@@ -154,6 +156,7 @@ impl Pool {
             is_down: false,
             refused_shards: ShardMask::EMPTY,
             refused_at: None,
+            is_unreliable: false,
             watch: None,
         });
         self.members.sort_by_key(|member| member.id == node);
@@ -227,14 +230,16 @@ impl Pool {
         self.postpone_maintenance(context);
     }
 
-    /// Makes the other connection the preferred one, at least for `shards`.
+    /// Makes the other connection the preferred one for `shards`.
     pub(super) fn record_refusal(
         &mut self,
         context: &mut Context,
         node: NodeId,
         shards: ShardMask,
+        is_lagging: bool,
     ) {
         let Some(connection) = self.find_connection(node) else { return };
+        connection.is_unreliable |= !is_lagging;
         connection.refused_shards = connection.refused_shards | shards;
         if connection.refused_at.replace(context.now).is_none() {
             self.postpone_maintenance(context);
@@ -288,12 +293,19 @@ impl Pool {
 
     /// Opens a missing spare or replaces a defective connection, once that is due. Only a client in use calls it.
     pub(super) fn maintain_connections(&mut self, context: &mut Context) {
+        if context.now < self.maintain_at || self.connector.is_some() {
+            return;
+        }
+        // During elections every node but the most advanced one refuses some shards. If that moved
+        // clients for good, the whole fleet would end up on that node.
+        for connection in self.connections.iter_mut().filter(|it| !it.is_unreliable) {
+            if self.refusal_period.is_none() && connection.refused_at.take().is_some() {
+                (connection.refused_shards, connection.is_unreliable) = (ShardMask::EMPTY, true);
+            }
+        }
         let has_defect =
             |connection: &Connection| connection.rank_defects(context.now) != Default::default();
-        if context.now >= self.maintain_at
-            && self.connector.is_none()
-            && (self.connections.len() < CONNECTION_COUNT_MAX
-                || self.connections.iter().any(has_defect))
+        if self.connections.len() < CONNECTION_COUNT_MAX || self.connections.iter().any(has_defect)
         {
             self.request_connection(context);
         }
@@ -377,7 +389,7 @@ impl Pool {
                 self.postpone_maintenance(context);
             }
         }
-        self.connections.sort_by_key(|connection| connection.refused_at.is_some());
+        self.connections.sort_by_key(|it| it.is_unreliable && it.refused_at.is_some());
         if let [first, spare] = &mut self.connections[..]
             && spare.watch.is_none_or(|(_, member)| member != first.node)
         {

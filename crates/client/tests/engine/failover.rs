@@ -57,6 +57,20 @@ fn failover_takes_no_time_and_no_handshake() {
 }
 
 #[test]
+fn client_returns_to_a_node_that_lagged_once_and_replaces_one_that_lags_again() {
+    let (mut harness, node, spare) = Harness::with_spare(0);
+    for (expected_node, expected_handshake_count) in [(node, 2), (spare, 3)] {
+        let (result, request) = (harness.start_head_call(0), harness.take_request());
+        harness.send_refusal(&request, Refusal::Lagging);
+        assert_eq!((harness.answer_requests()[0].node, result.take()), (spare, Some(Ok(0))));
+        harness.advance_ms(5_000);
+        harness.run_head_call();
+        assert_eq!(harness.run_head_call(), expected_node);
+        assert_eq!(harness.handshake_count, expected_handshake_count);
+    }
+}
+
+#[test]
 fn client_returns_to_a_node_that_resumes_and_ignores_its_late_answer() {
     let (mut harness, node, spare) = Harness::with_spare(0);
     let (result, abandoned) = (harness.start_head_call(0), harness.take_request());

@@ -93,7 +93,7 @@ impl Requests {
         self.timers.first().map(|(deadline, _)| *deadline + TIMER_SLACK)
     }
 
-    /// Refuses the inactive and lagging shards of `request`, proposes its writes and queues its other shards.
+    /// Refuses the shards of `request` that cannot be served, proposes its writes and queues the rest.
     pub(super) fn admit_request(
         &mut self,
         context: &mut Context,
@@ -106,8 +106,13 @@ impl Requests {
         context.emit_refusal(handle, inactive_shards, Refusal::NotActive);
         request.shards = request.shards - inactive_shards;
         // A write would otherwise wait here until this node has applied it.
-        context.emit_refusal(handle, request.shards & lagging_shards, Refusal::Lagging);
-        request.shards = request.shards - lagging_shards;
+        let written_shards: ShardMask = request.writes.iter().map(|write| write.shard).collect();
+        context.emit_refusal(
+            handle,
+            request.shards & written_shards & lagging_shards,
+            Refusal::Lagging,
+        );
+        request.shards = request.shards - (written_shards & lagging_shards);
         request.writes.retain(|write| request.shards.contains(write.shard));
         if request.shards.is_empty() {
             return;
