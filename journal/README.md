@@ -2,18 +2,25 @@
 
 One design decision in each file: the problem, the options with their numbers, and the wrong guesses.
 Entries describe the code when they were written; [docs/](../docs) describes the present one.
+An entry whose decision was replaced says so below its title.
 
 ## Protocol
 
 - [cells](cells.md): which shards share a machine.
 - [certification](certification.md): how a majority signs a nonce, with floors and batching.
+- [commit-position-floors](commit-position-floors.md): why signed floors and closed rounds were wrong, and what commit positions cost.
 - [group-checks](group-checks.md): an allow that rests on two shards.
+- [common-instant](common-instant.md): each proven record has an interval, and an allow needs the intervals to intersect.
+- [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
+- [write-expiry](write-expiry.md): rejecting a late grant after a narrowing of another key.
+- [rolling-upgrade](rolling-upgrade.md): activating a format version without a new kind of leaf.
 - [raft-driver](raft-driver.md): the Raft library, and 64 groups on one thread.
 - [single-election](single-election.md): why a failover under load took two elections.
 - [slow-disk](slow-disk.md): flow control for a slow disk or a small cache, and the cost of a restart to its neighbors.
 - [write-path](write-path.md): pacing Raft's frames and syncs.
 - [recovery](recovery.md): rejoining with an old or empty disk.
+- [rollback-evidence](rollback-evidence.md): what proves a disk old, and what does not.
 - [membership](membership.md): replacing a member while retired nodes keep their keys.
 
 ## Trees and storage
@@ -23,25 +30,43 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 - [state-page-store](state-page-store.md): a file of fixed slots against embedded databases.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [wal](wal.md): one frame for each fsync.
+- [torn-blocks](torn-blocks.md): every in-place write against torn 4 KiB blocks.
 - [log-segments](log-segments.md): which hashes to store, and the disk budget.
+- [archive-identity](archive-identity.md): detecting an unmounted archive, and never overwriting another history.
+- [archive-reads](archive-reads.md): reading archived leaves by block, without the disk.
+- [startup-file-scrub](startup-file-scrub.md): scrubbing every file that a start needs.
 - [restart-time](restart-time.md): bounding the replay after a restart.
 - [node-memory](node-memory.md): the memory beyond the cache, and the default cache size.
 - [rebuild](rebuild.md): copying a verified replica from peers.
 - [backfill](backfill.md): when a rebuilt replica's disk stops counting as bad.
 
-## Client
+## Load control and failover
 
-- [client-transport](client-transport.md): Borsh frames against gRPC.
-- [tls](tls.md): the cost of 36,000 handshakes.
-- [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
+- [load-control](load-control.md): one queue, one window and credits, against the alternatives.
+- [failover](failover.md): spare connections and reports by nodes, in place of hedges and probes.
+- [fleet-simulation](fleet-simulation.md): the collapse of hedging, credits against a deadline queue, and each mechanism by itself.
+
+The earlier designs:
+
 - [hedging](hedging.md): batching calls and repeating late requests.
 - [coordinator-handover](coordinator-handover.md): moving to a faster node without repeating requests.
 - [instant-herd](instant-herd.md): pacing restores, and the packets that a herd wasted.
 - [restore-capacity](restore-capacity.md): sizing the restore window, so that a herd on a slow network causes no election.
 - [overload](overload.md): keeping the goodput of batches and writes at five times the capacity.
 - [bulk-pacing](bulk-pacing.md): the latency of checks beside a reconciliation in one client.
+
+## Client
+
+- [client-transport](client-transport.md): Borsh frames against gRPC.
+- [trusted-code](trusted-code.md): the verifier's step machines, and what verification loses without AVX-512.
+- [tls](tls.md): the cost of 36,000 handshakes.
+- [connection-racing](connection-racing.md): reaching a node while a zone drops packets.
+- [slow-connection-steps](slow-connection-steps.md): slow lookups and handshakes, and no credential for retired nodes.
+- [one-request-writes](one-request-writes.md): a write in one request, and why a first attempt's expiry is the caller's choice.
 - [write-contention](write-contention.md): backoff for grants to a contended key.
 - [head-tracking](head-tracking.md): linking heads outside the lock.
+- [background-failures](background-failures.md): which failures to store heads reach readiness.
+- [link-token-length](link-token-length.md): where a link token's length is enforced, and grants by hash.
 - [signature-verification](signature-verification.md): the choice of Ed25519 library.
 - [read-path](read-path.md): the requests, bytes and CPU time of a restore.
 - [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
@@ -50,14 +75,22 @@ Entries describe the code when they were written; [docs/](../docs) describes the
 ## Commands
 
 - [agent](agent.md): the HTTP interface, and its cost against the library.
+- [agent-late-writes](agent-late-writes.md): detecting a caller that has left, also behind a full TCP window.
+- [agent-request-validation](agent-request-validation.md): request parts that were ignored, and Serde's lenient forms.
 - [import](import.md): never restoring a revoked grant, in bounded memory.
+- [import-refusals](import-refusals.md): unknown columns and damaged ids.
 - [audit](audit.md): complete results, and locating a tampered leaf.
+- [cursor-safety](cursor-safety.md): when a cursor may advance.
+- [unknown-targets](unknown-targets.md): how a write knows that its target was unknown, and how ids are printed.
+- [copied-directories-and-hosts](copied-directories-and-hosts.md): the owner of a runtime directory, and hosts with a majority.
 - [process-identity](process-identity.md): finding a node's process, and vouching for it.
 
 ## Verification and measurement
 
 - [simulator](simulator.md): deterministic simulation, and the defects that it found.
+- [commit-position-checks](commit-position-checks.md): how the simulator and the model check R1 to R4.
 - [fault-test](fault-test.md): an independent check on real processes.
+- [fault-test-requirements](fault-test-requirements.md): how the fault test checks R1 to R7, and what it reports on the first release.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [checkpoint-wait](checkpoint-wait.md): a test that restarted a node before its checkpoint had committed.

@@ -1,5 +1,7 @@
 # Checks beside a reconciliation in one client
 
+The client's pacing is replaced by a credit for the bulk class: see [load-control](load-control.md).
+
 ## Problem
 
 Beside a loop of 200,000-document reconciliations, the agent's check p99 rose from 5 ms to between 14 and 19 ms. The example

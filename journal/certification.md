@@ -1,5 +1,7 @@
 # Certification
 
+Signed floors and closed rounds were wrong, and are replaced: see [commit-position-floors](commit-position-floors.md).
+
 ## Problem
 
 A restored client must verify by itself that an answer includes every acknowledged write. The herd

@@ -1,5 +1,7 @@
 # Moving to a faster coordinator
 
+Replaced: a client no longer moves to a faster node. See [failover](failover.md).
+
 ## Problem
 
 One cell of five 8-core VMs served 333,000 checks/s to 8 clients, beside 10,000 writes/s. The median was 44 ms, but

@@ -1,5 +1,7 @@
 # Checks through a group
 
+This rule omitted the account, and is replaced: see [common-instant](common-instant.md).
+
 ## Problem
 A document and a group are on different shards. A check can read the group's grant, miss its
 revocation, and then see a user who joined afterward. It must not allow. Each sequential request

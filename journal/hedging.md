@@ -1,5 +1,7 @@
 # Batching and hedging in the client
 
+Hedges and probes are replaced: see [failover](failover.md).
+
 All figures come from `experiments/client-load`: five local nodes, 400,000 grants, and 8 client threads on a shared 32-core VM with a load average of 77 to 105.
 Latencies and rates therefore show the machine more than the design. Variants ran alternately.
 

@@ -1,5 +1,7 @@
 # The instant herd
 
+The restore window is replaced by one window for all requests: see [load-control](load-control.md).
+
 ## Problem
 
 12,000 clients that start in one instant, with a zone down, needed 3.0 s; 2 s is required. The nodes' CPUs were mostly idle, and the bare

@@ -1,5 +1,7 @@
 # Log segments, tiles and the disk budget
 
+Restoring a whole segment for an archive read is replaced: see [archive-reads](archive-reads.md).
+
 ## Problem
 A herd asks for 768,000 consistency proofs from arbitrary old sizes, every write needs an inclusion
 proof near the end of the log, and a node's logs grow by 864 million leaves a day at full load.

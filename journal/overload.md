@@ -1,5 +1,7 @@
 # Goodput at five times the capacity
 
+The client's own limits are replaced by credits from the nodes: see [load-control](load-control.md).
+
 ## Problem
 
 The goal is 80% of the peak goodput at five times the capacity, with bounded memory, writes that still commit, and no

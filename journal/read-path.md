@@ -1,5 +1,7 @@
 # The read path: requests, bytes and CPU
 
+Hedges and verification with AVX-512 are removed: see [failover](failover.md) and [trusted-code](trusted-code.md).
+
 ## Problem
 
 On 15 machines with 50 million records and one zone down, a restore took 12.5 requests, 287 KB of

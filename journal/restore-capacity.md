@@ -1,5 +1,7 @@
 # The size of the restore window
 
+The restore window is replaced by one window for all requests: see [load-control](load-control.md).
+
 ## Problem
 
 With a listen backlog of 128, two of three [instant herds](instant-herd.md) changed leaders. We first documented that as a limit of a wrong setting. It was a defect under the defaults:
