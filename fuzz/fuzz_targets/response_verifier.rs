@@ -8,12 +8,14 @@ mod ledger;
 use std::sync::LazyLock;
 
 use freshledger_fuzz::{Edit, apply_edits};
-use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{EntryPosition, LeafRead, Read, decode, encode};
+use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::{EntryPosition, LeafRead, Read, encode};
 use freshledger_verifier::{
     Acceptance, CertifiedAnswer, HeadTracker, PendingRequest, SignatureCache,
 };
-use ledger::{SHARD, TestLedger, build_access, build_read_request, generate_nonce, parse_body};
+use ledger::{
+    SHARD, TestConnection, TestLedger, build_access, build_read_request, generate_nonce, parse_body,
+};
 
 const SCRIPT: &str =
     "grant d user:a viewer; grant d group:g editor; add g user:b; trash e; revoke d user:c;";
@@ -22,14 +24,21 @@ struct Fixture {
     ledger: TestLedger,
     tracker: HeadTracker,
     signature_cache: SignatureCache,
-    /// One request of each kind, with its encoded response.
-    exchanges: Vec<(PendingRequest, Vec<u8>)>,
+    /// One request of each kind, with its response in each encoding and the connection before it.
+    exchanges: Vec<(PendingRequest, Vec<u8>, TestConnection)>,
 }
 
 static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     let mut ledger = TestLedger::new(1, SCRIPT);
     let mut tracker = ledger.create_tracker();
-    ledger.refresh_heads(&mut tracker).unwrap();
+    let mut connection = TestConnection::default();
+    for _ in 0..3 {
+        ledger.apply_script(SCRIPT);
+        let request = build_read_request(SHARD, build_access("d", "user:a"));
+        let pending = tracker.begin_request(generate_nonce(), false, vec![request]);
+        connection.send_response(&ledger.answer_request(pending.request()));
+        ledger.refresh_heads(&mut tracker).unwrap();
+    }
     ledger.apply_script(&SCRIPT.repeat(2));
     let (access, empty) = (build_access("d", "user:a"), ShardRequest::new(SHARD, 0));
     let listing = Read::List { object: *access.object(), start: EntryPosition::FIRST, limit: 1 };
@@ -42,14 +51,20 @@ static FIXTURE: LazyLock<Fixture> = LazyLock::new(|| {
     ];
     let exchanges = requests.map(|request| {
         let pending = tracker.begin_request(generate_nonce(), false, vec![request]);
-        let response = encode(&ledger.answer_request(pending.request()));
-        (pending, response)
+        let response = ledger.answer_request(pending.request());
+        let [first, later] =
+            [TestConnection::default(), connection.clone()].map(|mut connection| {
+                (pending.clone(), connection.encode_response(&response), connection)
+            });
+        let frame =
+            ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(1) };
+        [first, later, (pending, encode(&frame), TestConnection::default())]
     });
     Fixture {
         ledger,
         tracker,
         signature_cache: SignatureCache::default(),
-        exchanges: exchanges.into(),
+        exchanges: exchanges.concat(),
     }
 });
 
@@ -66,8 +81,10 @@ fn accept_response(
 
 libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Edit>)| {
     let (kind, is_signed_again, edits) = input;
-    let (pending, original) = &FIXTURE.exchanges[usize::from(kind) % FIXTURE.exchanges.len()];
-    let Ok(response) = decode::<CertifiedResponse>(&apply_edits(original, &edits)) else { return };
+    let (pending, original, connection) =
+        &FIXTURE.exchanges[usize::from(kind) % FIXTURE.exchanges.len()];
+    let decode_response = |payload: &[u8]| connection.clone().decode_response(payload);
+    let Some(response) = decode_response(&apply_edits(original, &edits)) else { return };
     if is_signed_again && matches!(&response.answers[..], [answer] if answer.head.shard == SHARD) {
         // A dishonest quorum can make any head valid, but must not make the verifier panic.
         accept_response(
@@ -75,7 +92,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, bool, Vec<Edit>)| {
             FIXTURE.ledger.certify_answers(pending.request().nonce, response.answers),
         );
     } else if let Some(answer) = accept_response(pending, response) {
-        let expected = accept_response(pending, decode(original).unwrap()).unwrap();
+        let expected = accept_response(pending, decode_response(original).unwrap()).unwrap();
         assert_eq!(
             (answer.head().head(), answer.results()),
             (expected.head().head(), expected.results())

@@ -19,16 +19,18 @@ from local_cluster import pause_nodes
 from mutations import mutate_response
 
 TRANSIENT_REFUSALS = (messages.Overloaded, messages.NotActive, messages.Lagging, messages.NoQuorum)
+READ_SCHEDULE = messages.Schedule(messages.RequestClass.READ, 60_000)
 GRANTS = [Grant(User(f"u{index}"), Role(index % 4)) for index in range(20)] + [
     Grant(keys.parse_principal(text), Role.VIEWER)
-    for text in ("anyone", "group:g", "link:token", "service:s")
+    for text in ("anyone", "group:0f8fad5b-d9cb-469f-a165-70867728950e", "link:token", "service:s")
 ]
 
 
 class DocumentClient:
     """Reads and writes one document, and keeps the last exchange so that tests can alter it."""
 
-    def __init__(self, cluster, manifest, document):
+    def __init__(self, cluster, manifest, document, default_schedule):
+        self.default_schedule = default_schedule
         self.manifest, self.document = manifest, document
         self.object = keys.get_document_object(document)
         self.shard = keys.get_shard(self.object, manifest.shard_count)
@@ -41,6 +43,7 @@ class DocumentClient:
         self.fetch_answer()
 
     def fetch_answer(self, schedule=None, **fields):
+        schedule = schedule or self.default_schedule
         self.trusted_heads = {self.shard: self.head} if self.head else {}
         self.request = ShardRequest(self.shard, self.head.size if self.head else 0, **fields)
         deadline = time.monotonic() + 60
@@ -91,9 +94,9 @@ class DocumentClient:
                 pytest.fail(f"accepted {response} in place of {self.response}")
 
 
-@pytest.fixture
+@pytest.fixture(params=[None, READ_SCHEDULE], ids=["borsh", "compact"])
 def client(cluster, manifest, request):
-    client = DocumentClient(cluster, manifest, request.node.name)
+    client = DocumentClient(cluster, manifest, request.node.name, request.param)
     yield client
     client.connection.close()
 
@@ -149,6 +152,20 @@ def test_one_proof_answers_many_overlapping_reads(client):
     *states, page = client.fetch_answer(reads=[*reads, listing]).reads
     assert [len(state.entries) for state in states] == [1, 0] * (len(GRANTS) // 2)
     assert len(page.entries) == 5
+
+
+def test_repeated_read_beside_a_group_gives_the_same_records(client):
+    group = next(
+        name
+        for name in map(str, range(10_000))
+        if keys.get_shard(keys.get_group_object(name), client.manifest.shard_count) == client.shard
+    )
+    body = records.GroupBody(group, [records.AddMember(User("ann"))])
+    client.fetch_answer(writes=[dataclasses.replace(client.build_write([]), body=body)])
+    client.write_changes(GRANTS)
+    read = messages.ListRead(client.object, keys.HEADER_POSITION, 100)
+    for _ in range(2):
+        assert len(client.fetch_answer(reads=[read]).reads[0].entries) == len(GRANTS)
 
 
 def test_consistency_proofs_link_every_older_head(client):
@@ -221,6 +238,7 @@ def test_only_a_request_with_a_schedule_gets_a_credit(client):
     for request_class in messages.RequestClass:
         client.fetch_answer(messages.Schedule(request_class, 60_000))
         assert client.connection.last_credit > 0
+    client.default_schedule = None
     client.fetch_answer()
     assert client.connection.last_credit is None
 
@@ -240,6 +258,7 @@ def test_node_accepts_wire_versions_1_and_2(cluster, client, version):
         assert response == messages.Refused(0, messages.Invalid(reason))
 
 
+@pytest.mark.parametrize("client", [None], indirect=True)
 def test_watch_reports_a_paused_member(cluster, client):
     member = get_cell(client.manifest, client.shard).members[1]
     client.connection.send_request(messages.WatchRequest(member.id))

@@ -7,6 +7,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 #[error("malformed encoding: {0}")]
 pub struct DecodeError(String);
 
+impl DecodeError {
+    pub(crate) fn new(reason: impl ToString) -> Self {
+        Self(reason.to_string())
+    }
+}
+
 /// Returns the canonical encoding of `value`.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
     let length = borsh::object_length(value).expect("every length fits in a u32");
@@ -17,5 +23,5 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 
 /// Decodes exactly one `T` from `bytes`; trailing bytes are an error.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
-    borsh::from_slice(bytes).map_err(|error| DecodeError(error.to_string()))
+    borsh::from_slice(bytes).map_err(DecodeError::new)
 }

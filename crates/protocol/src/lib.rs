@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod certificate;
+pub mod compact;
 mod credential;
 mod encoding;
 mod error;

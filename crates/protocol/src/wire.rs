@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
+use crate::compact::EncodingHints;
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
@@ -261,6 +262,25 @@ pub struct ShardAnswer {
     pub leaves: Vec<(u64, Vec<u8>)>,
     /// Multi-leaf proof of `leaves` in `head.log_root`.
     pub leaves_proof: Vec<Hash>,
+    /// The prover's input to the compact encoding. It must be reset if another field is changed.
+    #[borsh(skip)]
+    pub hints: EncodingHints,
+}
+
+impl ShardAnswer {
+    /// Creates the answer to a request for a head alone.
+    pub fn new(head: Head, linked_size: u64, consistency_proof: Vec<Hash>) -> Self {
+        Self {
+            head,
+            linked_size,
+            consistency_proof,
+            state_proof: Vec::new(),
+            write_leaf_indexes: Vec::new(),
+            leaves: Vec::new(),
+            leaves_proof: Vec::new(),
+            hints: EncodingHints::default(),
+        }
+    }
 }
 
 /// Why a node does not answer.

@@ -271,6 +271,7 @@ fn certified_response_matches_its_vector() {
             write_leaf_indexes: vec![Some(2), None],
             leaves: vec![(2, vec![11])],
             leaves_proof: vec![[12; 32]],
+            hints: Default::default(),
         }],
     };
     assert_hex(

@@ -35,7 +35,7 @@ fn derive_key(node: u8) -> SigningKey {
 
 fn build_version(shard: ShardId, position: RaftPosition) -> ShardVersion {
     let head = Head { shard, epoch: Epoch(1), size: 0, log_root: [0; 32], state_root: [0; 32] };
-    ShardVersion { position, head, state: StateTree::new(), is_activated: true }
+    ShardVersion { position, head, frontier: None, state: StateTree::new(), is_activated: true }
 }
 
 fn parse_tuning() -> Tuning {

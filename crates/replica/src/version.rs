@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use freshledger_merkle::log::Frontier;
 use freshledger_merkle::state::StateTree;
 use freshledger_protocol::{Head, RequestId};
 
@@ -86,6 +87,8 @@ pub struct ShardVersion {
     pub position: RaftPosition,
     /// The head after that entry.
     pub head: Head,
+    /// The frontier of the log at `head`, if it is known. It only shortens responses.
+    pub frontier: Option<Arc<Frontier>>,
     /// The state tree whose root is `head.state_root`.
     pub state: StateTree,
     /// False from an epoch leaf until its activation leaf. [`Self::load`] reads it from `state`.

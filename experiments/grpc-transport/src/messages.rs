@@ -70,6 +70,7 @@ impl Workload {
             write_leaf_indexes: Vec::new(),
             leaves: Vec::new(),
             leaves_proof: Vec::new(),
+            hints: Default::default(),
         };
         let build_signature = |node| NodeSignature {
             node: NodeId(node),

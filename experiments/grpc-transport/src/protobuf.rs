@@ -136,6 +136,7 @@ pub fn parse_response(response: CertifiedResponse) -> Result<wire::ResponseFrame
             write_leaf_indexes: Vec::new(),
             leaves: Vec::new(),
             leaves_proof: Vec::new(),
+            hints: Default::default(),
         })
     };
     let certified = wire::CertifiedResponse {

@@ -52,7 +52,7 @@ class Reader:
 def decode_value(schema: type[T], data: bytes) -> T:
     """Decode all of `data` as one value of type `schema`."""
     reader = Reader(data)
-    value = _read_value(schema, reader)
+    value = read_value(schema, reader)
     reader.require_end()
     return cast(T, value)
 
@@ -60,8 +60,8 @@ def decode_value(schema: type[T], data: bytes) -> T:
 def decode_with_trailer(schema: type[T], trailer_schema: Any, data: bytes) -> tuple[T, Any]:
     """Decode all of `data` as one `schema`, and one `trailer_schema` if any bytes remain."""
     reader = Reader(data)
-    value = _read_value(schema, reader)
-    trailer = None if reader.is_at_end() else _read_value(trailer_schema, reader)
+    value = read_value(schema, reader)
+    trailer = None if reader.is_at_end() else read_value(trailer_schema, reader)
     reader.require_end()
     return value, trailer
 
@@ -89,16 +89,16 @@ def _read_annotated(base: type, byte_count: int, reader: Reader) -> int | bytes 
     return text
 
 
-def _read_value(schema: Any, reader: Reader) -> Any:
+def read_value(schema: Any, reader: Reader) -> Any:
     origin, arguments = get_origin(schema), get_args(schema)
     if origin is Annotated:
         return _read_annotated(arguments[0], arguments[1], reader)
     if origin is list:
-        return [_read_value(arguments[0], reader) for _ in range(reader.read_integer(4))]
+        return [read_value(arguments[0], reader) for _ in range(reader.read_integer(4))]
     if NoneType in arguments:
-        return _read_value(arguments[0], reader) if reader.read_tag(2) else None
+        return read_value(arguments[0], reader) if reader.read_tag(2) else None
     if origin in (Union, UnionType):
-        return _read_value(arguments[reader.read_tag(len(arguments))], reader)
+        return read_value(arguments[reader.read_tag(len(arguments))], reader)
     if schema is bool:
         return bool(reader.read_tag(2))
     if schema is bytes:
@@ -107,7 +107,7 @@ def _read_value(schema: Any, reader: Reader) -> Any:
         return _read_string(reader)
     if issubclass(schema, IntEnum):
         return schema(reader.read_tag(len(schema)))
-    return schema(*(_read_value(field, reader) for field in _get_fields(schema).values()))
+    return schema(*(read_value(field, reader) for field in _get_fields(schema).values()))
 
 
 def encode_value(value: Any, schema: Any = None) -> bytes:

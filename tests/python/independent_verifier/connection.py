@@ -8,6 +8,7 @@ from pathlib import Path
 from cryptography import x509
 
 from .borsh import U16, U32, decode_value, decode_with_trailer, encode_value
+from .compact import COMPACT_TAG, CompactDecoder
 from .json_file import parse_hex
 from .messages import Greeting, Request, RequestFrame, Response, ResponseFrame, Schedule
 from .primitives import require, verify_signature
@@ -57,6 +58,7 @@ class Connection:
         )
         self._stream = self._socket.makefile("rb")
         self._request_id = 0
+        self._decoder = CompactDecoder()
         self.last_credit: int | None = None
         self.greeting: Greeting | None = None
         try:
@@ -78,7 +80,11 @@ class Connection:
         self._send_frame(encode_value(RequestFrame(self._request_id, request)) + trailer)
 
     def receive_response(self) -> Response:
-        frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, self._receive_frame())
+        data = self._receive_frame()
+        if data[8:9] == bytes([COMPACT_TAG]):
+            frame, self.last_credit = self._decoder.decode_frame(data)
+        else:
+            frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, data)
         require(frame.id in (0, self._request_id), f"unexpected response id {frame.id}")
         return frame.response
 

@@ -30,7 +30,7 @@ def hash_children(left: bytes, right: bytes) -> bytes:
     return hash_parts(b"\1", left, right)
 
 
-def _get_split_index(start: int, end: int) -> int:
+def get_split_index(start: int, end: int) -> int:
     return start + (1 << (end - start - 1).bit_length() - 1)
 
 
@@ -41,7 +41,7 @@ def verify_inclusion(leaf: bytes, index: int, size: int, root: bytes, proof: lis
     def hash_range(start: int, end: int) -> bytes:
         if end - start == 1:
             return hash_leaf(leaf)
-        sibling, split = reader.read_hash(), _get_split_index(start, end)
+        sibling, split = reader.read_hash(), get_split_index(start, end)
         if index < split:
             return hash_children(hash_range(start, split), sibling)
         return hash_children(sibling, hash_range(split, end))
@@ -61,7 +61,7 @@ def verify_consistency(
         if end == old_size:
             value = old_root if start == 0 else reader.read_hash()
             return value, value
-        sibling, split = reader.read_hash(), _get_split_index(start, end)
+        sibling, split = reader.read_hash(), get_split_index(start, end)
         if old_size <= split:
             old, new = hash_range(start, split)
             return old, hash_children(new, sibling)
@@ -101,7 +101,7 @@ def verify_leaves(
             return reader.read_hash()
         if end - start == 1:
             return hash_leaf(leaves[first][1])
-        split = _get_split_index(start, end)
+        split = get_split_index(start, end)
         return hash_children(hash_range(start, split), hash_range(split, end))
 
     require(

@@ -3,12 +3,13 @@
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
+use freshledger_protocol::compact::ResponseDecoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     CertifiedResponse, Hello, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
-use freshledger_protocol::{NodeId, PublicKey};
+use freshledger_protocol::{DecodeError, NodeId, PublicKey, decode};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, NodeTls, TlsIdentity, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -100,9 +101,11 @@ async fn relay_connection(shared: Arc<Shared>, stream: TcpStream) -> anyhow::Res
             edit(response);
         }
     };
+    let mut decoder = ResponseDecoder::default();
+    let decode_response = |payload: &[u8]| decoder.decode_frame(payload);
     tokio::select! {
-        result = relay_frames(client_reader, node_writer, edit_request) => result,
-        result = relay_frames(node_reader, client_writer, edit_response) => result,
+        result = relay_frames(client_reader, node_writer, decode, edit_request) => result,
+        result = relay_frames(node_reader, client_writer, decode_response, edit_response) => result,
     }
 }
 
@@ -111,12 +114,14 @@ fn split_stream(stream: TlsStream) -> (Reader, Writer) {
     (FrameReader::new(read_half, RESPONSE_BYTES_MAX), FrameWriter::new(write_half))
 }
 
-async fn relay_frames<T: BorshSerialize + BorshDeserialize>(
+async fn relay_frames<T: BorshSerialize>(
     mut reader: Reader,
     mut writer: Writer,
+    mut decode_frame: impl FnMut(&[u8]) -> Result<T, DecodeError>,
     edit: impl Fn(&mut T),
 ) -> anyhow::Result<()> {
-    while let Some(mut frame) = reader.read_message().await? {
+    while let Some(payload) = reader.read_frame().await? {
+        let mut frame = decode_frame(payload)?;
         edit(&mut frame);
         writer.send_message(&frame).await?;
     }

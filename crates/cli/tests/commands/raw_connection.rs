@@ -3,6 +3,7 @@
 use std::io::{self, Read as _, Write as _};
 
 use freshledger_client::ClientConfig;
+use freshledger_protocol::compact::ResponseDecoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::schedule::Schedule;
 use freshledger_protocol::wire::{
@@ -27,6 +28,7 @@ pub(crate) const SHARD_COUNT: u8 = 4;
 pub(crate) struct RawConnection {
     reader: FrameReader<ReadHalf<TlsStream>>,
     writer: WriteHalf<TlsStream>,
+    decoder: ResponseDecoder,
     last_id: u64,
 }
 
@@ -36,7 +38,12 @@ impl RawConnection {
         let stream = TcpStream::connect(cluster.load_node_config(node).unwrap().listen_address);
         let stream = ClientTls::new(&cluster.root_key()).connect(stream.await?, Some(node)).await?;
         let (reader, writer) = tokio::io::split(stream);
-        Ok(Self { reader: FrameReader::new(reader, RESPONSE_BYTES_MAX), writer, last_id: 0 })
+        Ok(Self {
+            reader: FrameReader::new(reader, RESPONSE_BYTES_MAX),
+            writer,
+            decoder: ResponseDecoder::default(),
+            last_id: 0,
+        })
     }
 
     pub(crate) async fn open(cluster: &TestCluster, node: NodeId, credential_name: &str) -> Self {
@@ -65,7 +72,8 @@ impl RawConnection {
 
     /// Returns `None` if the node has closed the connection.
     pub(crate) async fn read_response(&mut self) -> Option<ResponseFrame> {
-        tokio::time::timeout(TIMEOUT, self.reader.read_message()).await.unwrap().unwrap()
+        let payload = tokio::time::timeout(TIMEOUT, self.reader.read_frame()).await.unwrap();
+        Some(self.decoder.decode_frame(payload.unwrap()?).unwrap())
     }
 
     /// Returns the next response that is not [`Response::Pending`].

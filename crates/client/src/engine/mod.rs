@@ -22,7 +22,7 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{Greeting, NodeId, SignedManifest, decode};
+use freshledger_protocol::{Greeting, NodeId, SignedManifest};
 use freshledger_verifier::InvalidProof;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -156,7 +156,7 @@ impl Engine {
         let index = self.find_cell_index(node)?;
         let (context, cell) = (&mut self.context, &mut self.cells[index]);
         context.statistics.response_bytes += payload.len() as u64;
-        let frame = decode::<ResponseFrame>(payload)
+        let frame = (cell.pool.find_connection(node)?.decoder.decode_frame(payload))
             .map_err(|error| {
                 cell.handle_verify_error(
                     context,

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::compact::ResponseDecoder;
 use freshledger_protocol::schedule::SILENCE_MAX;
 use freshledger_protocol::wire::{Request, RequestFrame};
 use freshledger_protocol::{Member, NodeId, ShardId, ShardMask, encode};
@@ -36,6 +37,7 @@ pub(super) struct Connection {
     is_unreliable: bool,
     /// The id of this connection's `WatchMember` request, and that member.
     watch: Option<(u64, NodeId)>,
+    pub(super) decoder: ResponseDecoder,
 }
 
 impl Connection {
@@ -158,6 +160,7 @@ impl Pool {
             refused_at: None,
             is_unreliable: false,
             watch: None,
+            decoder: ResponseDecoder::default(),
         });
         self.members.sort_by_key(|member| member.id == node);
         if now >= self.connect_at + MAINTENANCE_DELAY_MAX {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshledger_client::{ClientParts, SavedHeads, TrustedManifest};
 use freshledger_cluster::ClusterDirectory;
+use freshledger_protocol::compact::ResponseDecoder;
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
     ResponseFrame,
@@ -152,6 +153,7 @@ impl Relay {
         let mut node = RawConnection::connect(&self.parts, self.node).await?;
         let mut request_keys = HashMap::new();
         let mut delayed_frames = Vec::new();
+        let mut decoder = ResponseDecoder::default();
         loop {
             tokio::select! {
                 () = tokio::time::sleep(DELAY_POLL_INTERVAL), if !delayed_frames.is_empty() => {
@@ -171,8 +173,9 @@ impl Relay {
                         node.writer.send_message(&frame).await?;
                     }
                 }
-                frame = node.reader.read_message::<ResponseFrame>() => {
-                    let Some(ResponseFrame { id, response, .. }) = frame? else { return Ok(()) };
+                frame = node.reader.read_frame() => {
+                    let Some(payload) = frame? else { return Ok(()) };
+                    let ResponseFrame { id, response, .. } = decoder.decode_frame(payload)?;
                     // The client does not know the id of a duplicate.
                     let Some(key) = request_keys.get(&id) else { continue };
                     let response = match response {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_client::ClientOptions;
+use freshledger_protocol::compact::ResponseDecoder;
 use freshledger_protocol::wire::{RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{Leaf, LeafContent, NodeId, Outcome, Rejection, decode};
 
@@ -119,7 +120,9 @@ pub(super) async fn deliver_write(
 ) -> Result<Option<Leaf>> {
     let mut connection = RawConnection::connect(&harness.parts, node).await?;
     connection.writer.send_message(request).await?;
-    let frame = tokio::time::timeout(PROGRESS_TIMEOUT, connection.reader.read_message()).await??;
+    let frame = tokio::time::timeout(PROGRESS_TIMEOUT, connection.reader.read_frame()).await??;
+    let frame =
+        frame.map(|payload| ResponseDecoder::default().decode_frame(payload)).transpose()?;
     let Some(ResponseFrame { response: Response::Certified(response), .. }) = frame else {
         return Ok(None);
     };

@@ -17,8 +17,8 @@ mod tree;
 
 pub use editor::Editor;
 pub use freshledger_proof::state::{
-    EMPTY_ROOT, KEY_BYTES, KEY_MAX, KEY_MIN, Key, Prefix, ProofError, ProvenRecords, Query, Record,
-    increment_key, verify_proof,
+    EMPTY_ROOT, KEY_BYTES, KEY_MAX, KEY_MIN, Key, Prefix, ProofError, ProofPart, ProvenRecords,
+    Query, Record, increment_key, verify_proof,
 };
 use freshledger_proof::state::{hashing, prefix, proof_codec, query};
 pub use page::PAGE_BYTES;

@@ -5,7 +5,7 @@ use super::page::{Page, Subtree};
 use super::prefix::get_bit;
 use super::proof_codec::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
-use super::{Key, PageAccess, PageError, Prefix, Query, StateTree};
+use super::{Key, PageAccess, PageError, Prefix, ProofPart, Query, StateTree};
 use crate::Hash;
 
 /// Initial capacity of a proof. A check is three queries and needs under 1 KiB.
@@ -16,10 +16,19 @@ impl StateTree {
     /// duplicates and overlaps do not enlarge it. For several objects, call
     /// [`prefetch_paths`](super::prefetch_paths) first.
     pub fn prove(&self, queries: &[Query], access: PageAccess) -> Result<Vec<u8>, PageError> {
-        let Some(root) = &self.root_node else { return Ok(Vec::new()) };
+        self.prove_with_parts(queries, access).map(|(proof, _)| proof)
+    }
+
+    /// Like [`Self::prove`], and also returns the parts of the proof.
+    pub fn prove_with_parts(
+        &self,
+        queries: &[Query],
+        access: PageAccess,
+    ) -> Result<(Vec<u8>, Vec<ProofPart>), PageError> {
+        let Some(root) = &self.root_node else { return Ok((Vec::new(), Vec::new())) };
         let (tracker, active) = QueryTracker::new(queries);
         if active.is_empty() {
-            return Ok(self.root_hash.to_vec());
+            return Ok((self.root_hash.to_vec(), Vec::new()));
         }
         if access == PageAccess::Load {
             self.read_ahead_pages(queries.iter().map(|query| query.first));
@@ -27,7 +36,7 @@ impl StateTree {
         let writer = ProofWriter::with_capacity(CAPACITY_BYTES_PER_QUERY * queries.len());
         let mut prover = Prover { tracker, writer, access };
         prover.expand_node(root, 0, active)?;
-        Ok(prover.writer.into_bytes())
+        Ok(prover.writer.finish())
     }
 }
 
@@ -55,7 +64,7 @@ impl Prover<'_> {
                 break (key, bit_count);
             }
             let side = get_bit(path.key, bit_count);
-            self.writer.write_hash(node.get_child_hash(1 - side));
+            self.writer.write_hash(node.get_child_hash(1 - side), key, bit_count, 1 - side);
             (node, depth) = (node.get_child(side), bit_count + 1);
         };
         if bit_count > depth {
@@ -64,7 +73,7 @@ impl Prover<'_> {
         for side in 0..2 {
             let child_active = self.tracker.enter_child(active, bit_count, side);
             if child_active.is_empty() {
-                self.writer.write_hash(node.get_child_hash(side));
+                self.writer.write_hash(node.get_child_hash(side), key, bit_count, side);
             } else {
                 self.expand_node(node.get_child(side), bit_count + 1, child_active)?;
             }

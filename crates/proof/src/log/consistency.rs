@@ -46,10 +46,22 @@ pub fn verify_consistency(
     if old_size == 0 || old_size == new_size {
         return check_length(proof, 0);
     }
-    let last = find_last_subtree(old_size);
-    let siblings = last.list_siblings(new_size);
-    check_length(proof, usize::from(last.index != 0) + siblings.clone().count())?;
-    let (first, path) = if last.index == 0 { (old_root, proof) } else { (&proof[0], &proof[1..]) };
+    let omitted_root = is_old_root_omitted(old_size, new_size).then_some(old_root);
+    check_root(&compute_old_root(old_size, omitted_root, new_size, new_root, proof)?, old_root)
+}
+
+/// Returns the root at `old_size` that `proof`, preceded by any `omitted_root`, links to `new_root`.
+/// Requires `0 < old_size < new_size`.
+fn compute_old_root(
+    old_size: u64,
+    omitted_root: Option<&Hash>,
+    new_size: u64,
+    new_root: &Hash,
+    proof: &[Hash],
+) -> Result<Hash, ProofError> {
+    let siblings = find_last_subtree(old_size).list_siblings(new_size);
+    check_length(proof, usize::from(omitted_root.is_none()) + siblings.clone().count())?;
+    let (first, path) = omitted_root.map_or_else(|| (&proof[0], &proof[1..]), |root| (root, proof));
     let (mut old_hash, mut new_hash) = (*first, *first);
     for (range, sibling) in siblings.zip(path) {
         if range.start < old_size {
@@ -59,8 +71,7 @@ pub fn verify_consistency(
             new_hash = hash_children(&new_hash, sibling);
         }
     }
-    check_root(&old_hash, old_root)?;
-    check_root(&new_hash, new_root)
+    check_root(&new_hash, new_root).map(|()| old_hash)
 }
 
 /// Proves the root that the tree of `new_size` leaves had at `old_size`.
@@ -90,10 +101,8 @@ pub fn verify_prefix<'a>(
     let (old_root, proof) = match proof.split_first() {
         _ if old_size == 0 => (EMPTY_ROOT, proof),
         Some((first, path)) if is_old_root_omitted(old_size, new_size) => (*first, path),
-        Some((first, path)) if old_size < new_size => {
-            let siblings = find_last_subtree(old_size).list_siblings(new_size).zip(path);
-            let left_siblings = siblings.filter(|(range, _)| range.start < old_size);
-            (left_siblings.fold(*first, |hash, (_, sibling)| hash_children(sibling, &hash)), proof)
+        Some(_) if old_size < new_size => {
+            return Ok((compute_old_root(old_size, None, new_size, new_root, proof)?, proof));
         }
         _ => (*new_root, proof),
     };
@@ -106,7 +115,7 @@ fn is_old_root_omitted(old_size: u64, new_size: u64) -> bool {
 }
 
 /// Returns the largest complete subtree that ends at the nonzero `size`.
-fn find_last_subtree(size: u64) -> Subtree {
+pub(super) fn find_last_subtree(size: u64) -> Subtree {
     let level = size.trailing_zeros();
     Subtree { level, index: (size >> level) - 1 }
 }

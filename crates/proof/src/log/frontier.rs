@@ -25,16 +25,26 @@ impl Frontier {
     }
 
     /// Appends a leaf, and calls `visit` for it and for each subtree it completes, lowest first.
-    pub fn append_and_visit(&mut self, leaf_hash: Hash, mut visit: impl FnMut(Subtree, &Hash)) {
-        let mut hash = leaf_hash;
-        visit(Subtree { level: 0, index: self.size }, &hash);
-        for level in 1..=self.size.trailing_ones() {
+    pub fn append_and_visit(&mut self, leaf_hash: Hash, visit: impl FnMut(Subtree, &Hash)) {
+        self.append_subtree(0, leaf_hash, visit);
+    }
+
+    /// Appends a complete subtree of `level`, whose leaf count must divide the size.
+    pub(super) fn append_subtree(
+        &mut self,
+        level: u32,
+        mut hash: Hash,
+        mut visit: impl FnMut(Subtree, &Hash),
+    ) {
+        let index = self.size >> level;
+        visit(Subtree { level, index }, &hash);
+        for level in level + 1..=level + index.trailing_ones() {
             let left = self.hashes.pop().expect("each set bit of size has a hash");
             hash = hash_children(&left, &hash);
             visit(Subtree { level, index: self.size >> level }, &hash);
         }
         self.hashes.push(hash);
-        self.size += 1;
+        self.size += 1 << level;
     }
 
     /// Returns the number of leaves.

@@ -4,6 +4,7 @@
 //! storage. `docs/log-tree.md` defines the proof formats.
 
 mod consistency;
+mod extension;
 mod frontier;
 mod inclusion;
 mod leaves;
@@ -12,6 +13,7 @@ mod reader;
 mod subtree;
 
 pub use consistency::{prove_consistency, prove_prefix, verify_consistency, verify_prefix};
+pub use extension::{compute_new_root, extend_frontier, split_prefix_proof};
 pub use frontier::Frontier;
 pub use inclusion::{prove_inclusion, verify_inclusion};
 pub use leaves::{prove_leaves, verify_leaves};

@@ -13,6 +13,6 @@ mod verify;
 pub use hashing::EMPTY_ROOT;
 pub use key::{KEY_BYTES, KEY_MAX, KEY_MIN, Key, increment_key};
 pub use prefix::Prefix;
-pub use proof_codec::ProofError;
+pub use proof_codec::{ProofError, ProofPart};
 pub use query::Query;
 pub use verify::{ProvenRecords, Record, verify_proof};

@@ -40,11 +40,27 @@ pub fn trim_trailing_zeros(bytes: &[u8]) -> &[u8] {
     &bytes[..bytes.iter().rposition(|&byte| byte != 0).map_or(0, |index| index + 1)]
 }
 
+/// A part of a proof that a transport may be able to shorten. Only the queries delimit it otherwise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ProofPart {
+    /// The hash of a subtree in which no key begins with a zero byte.
+    Hash {
+        /// The offset of the hash.
+        offset: usize,
+    },
+    /// A record's value.
+    Value {
+        /// The offset of the value's length.
+        offset: usize,
+    },
+}
+
 /// Encodes a proof.
 ///
 /// In each method, `depth` is the length of the node's position, which the verifier knows.
 pub struct ProofWriter {
     bytes: Vec<u8>,
+    parts: Vec<ProofPart>,
     flag_byte_index: usize,
     /// The next flag's bit in the current flag byte, or 0 if that byte is full.
     flag_mask: u8,
@@ -53,7 +69,8 @@ pub struct ProofWriter {
 impl ProofWriter {
     /// Creates an empty proof that can hold `capacity` bytes.
     pub fn with_capacity(capacity: usize) -> Self {
-        Self { bytes: Vec::with_capacity(capacity), flag_byte_index: 0, flag_mask: 0 }
+        let parts = Vec::with_capacity(capacity / size_of::<Hash>());
+        Self { bytes: Vec::with_capacity(capacity), parts, flag_byte_index: 0, flag_mask: 0 }
     }
 
     #[inline]
@@ -69,9 +86,13 @@ impl ProofWriter {
         self.flag_mask <<= 1;
     }
 
-    /// Writes the `hash` of a subtree without an active query.
+    /// Writes the `hash` of a subtree without an active query: child `side` of the branch whose
+    /// prefix is the first `bit_count` bits of `key`.
     #[inline]
-    pub fn write_hash(&mut self, hash: &Hash) {
+    pub fn write_hash(&mut self, hash: &Hash, key: &Key, bit_count: u16, side: usize) {
+        if key[0] & get_mask(bit_count)[0] != 0 || (bit_count < 8 && side == 1) {
+            self.parts.push(ProofPart::Hash { offset: self.bytes.len() });
+        }
         self.bytes.extend_from_slice(hash);
     }
 
@@ -92,6 +113,7 @@ impl ProofWriter {
         self.write_flag(true);
         self.write_flag(true);
         self.write_extension(depth, KEY_BITS, key, predicted);
+        self.parts.push(ProofPart::Value { offset: self.bytes.len() });
         self.bytes.extend_from_slice(&(value.len() as u16).to_le_bytes());
         self.bytes.extend_from_slice(value);
     }
@@ -110,9 +132,9 @@ impl ProofWriter {
         }
     }
 
-    /// Returns the encoded proof.
-    pub fn into_bytes(self) -> Vec<u8> {
-        self.bytes
+    /// Returns the encoded proof and its parts.
+    pub fn finish(self) -> (Vec<u8>, Vec<ProofPart>) {
+        (self.bytes, self.parts)
     }
 }
 

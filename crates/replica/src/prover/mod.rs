@@ -8,6 +8,7 @@ mod leaves;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError};
+use freshledger_protocol::compact::EncodingHints;
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
 pub use self::hints::append_group_hints;
@@ -52,8 +53,11 @@ pub fn prove_shard(
 
     let mut queries = Vec::with_capacity(2 * request.reads.len());
     request.reads.iter().for_each(|read| read.append_queries(&mut queries));
-    let state_proof =
-        if queries.is_empty() { Vec::new() } else { version.state.prove(&queries, access)? };
+    let (state_proof, state_proof_parts) = if queries.is_empty() {
+        (Vec::new(), Vec::new())
+    } else {
+        version.state.prove_with_parts(&queries, access)?
+    };
 
     let leaves = leaves::collect_leaves(write_leaf_indexes, request.leaf_read, head.size, reader)?;
     let leaf_indexes: Vec<u64> = leaves.iter().map(|(index, _)| *index).collect();
@@ -65,6 +69,7 @@ pub fn prove_shard(
         write_leaf_indexes: write_leaf_indexes.to_vec(),
         leaves,
         leaves_proof: log::prove_leaves(reader, &leaf_indexes, head.size)?,
+        hints: EncodingHints { frontier: version.frontier.clone(), state_proof_parts },
     })
 }
 

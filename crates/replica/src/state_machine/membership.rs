@@ -25,7 +25,7 @@ impl ShardVersion {
     /// Builds the version of a checkpoint or snapshot. May block on page reads.
     pub fn load(position: RaftPosition, head: Head, state: StateTree) -> Result<Self, PageError> {
         let is_activated = head.epoch == FIRST_EPOCH || state.get(&get_record_key())?.is_none();
-        Ok(Self { position, head, state, is_activated })
+        Ok(Self { position, head, frontier: None, state, is_activated })
     }
 }
 

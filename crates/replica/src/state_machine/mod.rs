@@ -85,6 +85,7 @@ impl StateMachine {
             version: Arc::new(ShardVersion {
                 position: RaftPosition::default(),
                 head,
+                frontier: None,
                 state,
                 is_activated: true,
             }),
@@ -184,7 +185,8 @@ impl StateMachine {
             let state = editor.finish();
             let (log_root, state_root) = (self.frontier.root(), state.root());
             let head = Head { shard: self.config.shard, epoch, size, log_root, state_root };
-            ShardVersion { position, head, state, is_activated }
+            let frontier = Some(Arc::new(self.frontier.clone()));
+            ShardVersion { position, head, frontier, state, is_activated }
         });
         AppliedEntry { version: Arc::clone(&self.version), results }
     }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::REQUEST_BYTES_MAX;
 use freshledger_protocol::wire::{
     Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
@@ -80,6 +81,7 @@ pub(super) async fn serve_connection(
 struct SessionDriver<'a> {
     connection: &'a mut Connection,
     session: Session<CompletionSender>,
+    encoder: ResponseEncoder,
     backend: Arc<NodeBackend>,
     completions: mpsc::UnboundedReceiver<Completion>,
     /// Whether the socket has not accepted all frames. Nothing is read or proven meanwhile.
@@ -158,10 +160,9 @@ impl SessionDriver<'_> {
             && writer.queued_bytes() < WRITE_BYTES_MAX
             && let Some(frame) = self.session.poll_response(Instant::now(), &*self.backend)
         {
-            self.backend
-                .context
-                .metrics
-                .count_response(&frame.response, writer.queue_message(&frame));
+            let payload = self.encoder.encode_frame(&frame);
+            writer.queue_frame(&payload);
+            self.backend.context.metrics.count_response(&frame.response, payload.len());
         }
         if !self.is_blocked && writer.queued_bytes() == 0 {
             return Ok(false);
@@ -240,6 +241,7 @@ impl Connection {
                 credentials,
                 credential,
             )),
+            encoder: ResponseEncoder::default(),
             completions,
             is_blocked: false,
         };

@@ -66,6 +66,7 @@ impl FakeBackend {
             write_leaf_indexes: job.write_leaf_indexes.clone(),
             leaves: Vec::new(),
             leaves_proof: Vec::new(),
+            hints: Default::default(),
         }
     }
 }

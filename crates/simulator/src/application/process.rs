@@ -8,7 +8,7 @@ use freshledger_client::{ClientOptions, ClientParts, Statistics};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
-use freshledger_protocol::{NodeId, ShardId, decode, encode};
+use freshledger_protocol::{NodeId, ShardId, decode};
 use freshledger_verifier::SavedHeads;
 use rand::RngExt;
 
@@ -160,7 +160,7 @@ impl ClientProcess {
     ) -> Result<(), Violation> {
         let is_replayed = self.replay_response(environment, &mut frame);
         let engine = &mut self.runtime.engine;
-        let unverified = engine.handle_frame(node, &encode(&frame));
+        let unverified = engine.handle_frame(node, &self.sockets.encode_response(node, &frame));
         let is_awaited =
             unverified.map(|response| engine.handle_verified(response.verify())).is_some();
         let mut is_rejected = false;

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_protocol::wire::{CertifiedRequest, Request, RequestFrame};
+use freshledger_protocol::compact::ResponseEncoder;
+use freshledger_protocol::wire::{CertifiedRequest, Request, RequestFrame, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask};
 use rand::RngExt;
 
@@ -16,6 +17,8 @@ struct Socket {
     stream: Stream,
     /// The parts of requests that are for held shards.
     held_frames: Vec<RequestFrame>,
+    /// The node's encoder. It is at this end so that it also encodes replayed responses.
+    encoder: ResponseEncoder,
 }
 
 pub(super) struct Sockets {
@@ -49,7 +52,12 @@ impl Sockets {
 
     pub(super) fn open_connection(&mut self, environment: &mut Environment, node: NodeId) {
         let id = self.allocate_id(environment, node);
-        let socket = Socket { id, stream: Stream::default(), held_frames: Vec::new() };
+        let socket = Socket {
+            id,
+            stream: Stream::default(),
+            held_frames: Vec::new(),
+            encoder: ResponseEncoder::default(),
+        };
         let previous = self.sockets.insert(node, socket);
         assert!(previous.is_none(), "the engine opened a second connection to node {node}");
         if self.is_reachable(environment, node) {
@@ -73,6 +81,10 @@ impl Sockets {
 
     fn get_socket(&mut self, node: NodeId) -> &mut Socket {
         self.sockets.get_mut(&node).expect("the engine uses only open connections")
+    }
+
+    pub(super) fn encode_response(&mut self, node: NodeId, frame: &ResponseFrame) -> Vec<u8> {
+        self.get_socket(node).encoder.encode_frame(frame)
     }
 
     pub(super) fn send_message(

@@ -36,7 +36,7 @@ pub(crate) fn fetch_answer(
 
 /// Returns the kind of the evidence in `result`, after checking that its file verifies offline.
 #[track_caller]
-fn expect_fork(result: Result<impl Debug, VerifyError>) -> ForkKind {
+pub(crate) fn expect_fork(result: Result<impl Debug, VerifyError>) -> ForkKind {
     let Err(VerifyError::Fork(evidence)) = result else {
         panic!("expected a fork, found {result:?}")
     };

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, MemoryLog, MemoryTree};
 use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
-    CertifiedRequest, CertifiedResponse, Request, ShardAnswer, ShardRequest,
+    CertifiedRequest, CertifiedResponse, Request, Response, ResponseFrame, ShardAnswer,
+    ShardRequest,
 };
 use freshledger_protocol::*;
 use freshledger_replica::prover::{build_response, prove_shard};
@@ -282,5 +284,37 @@ pub(crate) fn expect_invalid(
     match verify_single(pending, response) {
         Err(VerifyError::InvalidProof(error)) => error,
         other => panic!("expected an invalid proof, found {other:?}"),
+    }
+}
+
+/// Both ends of a connection with the compact encoding.
+#[derive(Clone, Default)]
+pub(crate) struct TestConnection {
+    encoder: ResponseEncoder,
+    decoder: ResponseDecoder,
+}
+
+impl TestConnection {
+    pub(crate) fn encode_response(&mut self, response: &CertifiedResponse) -> Vec<u8> {
+        let response = Response::Certified(response.clone());
+        self.encoder.encode_frame(&ResponseFrame { id: 1, response, credit: Some(1) })
+    }
+
+    /// Returns `None` unless `payload` is a certified response with the original id and credit.
+    pub(crate) fn decode_response(&mut self, payload: &[u8]) -> Option<CertifiedResponse> {
+        match self.decoder.decode_frame(payload).ok()? {
+            ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(1) } => {
+                Some(response)
+            }
+            _ => None,
+        }
+    }
+
+    /// Asserts that `response` is decoded exactly, and returns its encoding.
+    #[track_caller]
+    pub(crate) fn send_response(&mut self, response: &CertifiedResponse) -> Vec<u8> {
+        let payload = self.encode_response(response);
+        assert_eq!(self.decode_response(&payload).as_ref(), Some(response));
+        payload
     }
 }

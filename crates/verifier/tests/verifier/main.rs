@@ -1,6 +1,7 @@
 //! Tests of the verifier against responses from the real state machine and prover.
 
 mod checks;
+mod compact;
 mod files;
 mod greetings;
 mod head_merges;

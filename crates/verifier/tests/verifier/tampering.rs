@@ -70,6 +70,34 @@ fn every_flipped_bit_of_every_kind_of_response_is_rejected() {
 }
 
 #[test]
+fn every_flipped_bit_and_truncation_of_every_kind_of_compact_response_is_rejected() {
+    let (mut ledger, cache) = (TestLedger::new(4, &SCRIPT.repeat(3)), SignatureCache::default());
+    ledger.apply_script("grant d group:0f8fad5b-d9cb-469f-a165-70867728950e viewer");
+    (0..16).for_each(|index| ledger.apply_script(&format!("delete-account user:{index}")));
+    for request in build_every_request(&ledger) {
+        let (mut tracker, mut connection) = (ledger.create_tracker(), TestConnection::default());
+        // A literal head, extensions with and without the old frontier, and a repeated head.
+        for script in ["", SCRIPT, SCRIPT, ""] {
+            ledger.apply_script(script);
+            let pending = tracker.begin_request(generate_nonce(), false, vec![request.clone()]);
+            let payload = connection.encode_response(&ledger.answer_request(pending.request()));
+            for bit_index in 0..8 * payload.len() {
+                assert_eq!(connection.clone().decode_response(&payload[..bit_index / 8]), None);
+                let mut corrupt = payload.clone();
+                corrupt[bit_index / 8] ^= 1 << (bit_index % 8);
+                let Some(response) = connection.clone().decode_response(&corrupt) else { continue };
+                match pending.verify_response(response, &cache) {
+                    Err(VerifyError::InvalidProof(_) | VerifyError::EpochMismatch { .. }) => {}
+                    other => panic!("bit {bit_index} of the answer to {request:?}: {other:?}"),
+                }
+            }
+            let answer = verify_single(&pending, connection.decode_response(&payload).unwrap());
+            expect_delivery(tracker.accept_answer(answer.unwrap()).unwrap());
+        }
+    }
+}
+
+#[test]
 fn answer_to_one_kind_of_request_never_gives_another_a_wrong_result() {
     let mut ledger = TestLedger::new(1, &SCRIPT.repeat(2));
     let (tracker, nonce, requests) =

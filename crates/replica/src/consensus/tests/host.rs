@@ -23,6 +23,7 @@ impl Machine {
         Arc::new(ShardVersion {
             position: self.position,
             head,
+            frontier: None,
             state: StateTree::new(),
             is_activated: true,
         })

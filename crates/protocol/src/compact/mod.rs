@@ -1,0 +1,104 @@
+//! The compact encoding of certified responses, which omits what their connection has carried before.
+//!
+//! It is lossless: [`ResponseDecoder`] returns exactly the frame that a prover gave to
+//! [`ResponseEncoder`], even if that proves a fork. The verifier sees only the decoded frame, so no
+//! safety rule depends on this module. `docs/formats.md` defines the bytes.
+
+mod decoder;
+mod encoder;
+mod primitives;
+mod record;
+mod state_proof;
+
+use std::sync::{Arc, LazyLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_proof::Hash;
+use freshledger_proof::log::{Frontier, hash_children};
+use freshledger_proof::state::ProofPart;
+
+pub use self::decoder::ResponseDecoder;
+pub use self::encoder::ResponseEncoder;
+use self::state_proof::HashCache;
+use crate::limits::SHARD_COUNT_MAX;
+use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask};
+
+/// Stands where the Borsh encoding of a frame has the tag of its response.
+const COMPACT_TAG: u8 = u8::MAX;
+
+/// The hash of a heads tree's subtree without a head, for each level.
+static ABSENT_SUBTREE_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
+    let hashes =
+        std::iter::successors(Some(ABSENT_HEAD_HASH), |hash| Some(hash_children(hash, hash)));
+    hashes.take(SHARD_COUNT_MAX.ilog2() as usize).collect()
+});
+
+/// What a prover knows beyond its answer that lets the encoder shorten it. Hints are never
+/// transmitted or stored, and all compare equal.
+#[derive(Debug, Clone, Default, Eq)]
+pub struct EncodingHints {
+    /// The frontier of the log at the answer's head.
+    pub frontier: Option<Arc<Frontier>>,
+    /// The parts of the state proof, in ascending order of offset.
+    pub state_proof_parts: Vec<ProofPart>,
+}
+
+impl PartialEq for EncodingHints {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// How an answer's head, `linked_size` and consistency proof are encoded.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+enum HeadEncoding {
+    Literal,
+    /// The connection's previous head of the shard, linked to itself.
+    Repeated,
+    /// An extension of the frontier of that head.
+    Extended,
+    /// Like `Literal`, without the `log_root`, which follows from the consistency proof.
+    Linked,
+}
+
+/// A shard's head in the connection's last compact frame that answered it.
+#[derive(Debug, Clone)]
+struct PreviousHead {
+    head: Head,
+    /// `None` until an extension has carried it.
+    frontier: Option<Arc<Frontier>>,
+}
+
+/// The state that is equal at both ends of a connection after each frame.
+#[derive(Debug, Clone, Default)]
+struct ConnectionState {
+    /// The `shard_mask` of the previous signature.
+    shard_mask: ShardMask,
+    /// In ascending order of shard.
+    heads: Vec<PreviousHead>,
+    /// State hashes outside the documents, which change far less often than those inside.
+    hash_cache: HashCache,
+}
+
+impl ConnectionState {
+    fn search_shard(&self, shard: ShardId) -> Result<usize, usize> {
+        self.heads.binary_search_by_key(&shard, |previous| previous.head.shard)
+    }
+
+    fn find_head(&self, shard: ShardId) -> Option<&PreviousHead> {
+        self.search_shard(shard).ok().map(|index| &self.heads[index])
+    }
+
+    fn set_head(&mut self, head: Head, frontier: Option<Arc<Frontier>>) {
+        match self.search_shard(head.shard) {
+            Ok(index) => self.heads[index] = PreviousHead { head, frontier },
+            Err(index) => self.heads.insert(index, PreviousHead { head, frontier }),
+        }
+    }
+
+    /// Returns the hashes that the `leaves_proof` of the answer for `shard` may refer to.
+    fn get_log_dictionary<'a>(&'a self, shard: ShardId, proof: &'a [Hash]) -> &'a [Hash] {
+        let frontier = self.find_head(shard).and_then(|previous| previous.frontier.as_deref());
+        frontier.map_or(proof, Frontier::hashes)
+    }
+}

@@ -1,0 +1,140 @@
+//! The compact encoding delivers exactly what the prover built, and omits what the client has.
+
+use freshledger_protocol::compact::ResponseEncoder;
+use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
+use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
+use freshledger_protocol::{EntryPosition, ObjectKey, Read, encode};
+use freshledger_verifier::ForkKind;
+
+use crate::heads::{build_fork, build_ledger, build_tracker, expect_fork};
+use crate::ledger::*;
+
+const UUID: &str = "0f8fad5b-d9cb-469f-a165-70867728950e";
+
+fn build_response(ledger: &mut TestLedger, request: &ShardRequest) -> CertifiedResponse {
+    let answer = ledger.prove_request(request, request.known_size);
+    ledger.certify_answers(generate_nonce(), vec![answer])
+}
+
+/// Creates a connection that has carried the heads of `sizes`, each linked to the one before.
+fn build_connection(sizes: &[usize]) -> TestConnection {
+    let (mut connection, mut known_size) = (TestConnection::default(), 0);
+    for &size in sizes {
+        let request = ShardRequest::new(SHARD, std::mem::replace(&mut known_size, size as u64));
+        connection.send_response(&build_response(&mut build_ledger(size), &request));
+    }
+    connection
+}
+
+fn count_occurrences(payload: &[u8], bytes: &[u8]) -> usize {
+    payload.windows(bytes.len()).filter(|window| *window == bytes).count()
+}
+
+#[test]
+fn every_sequence_of_three_sizes_is_decoded_exactly() {
+    let responses = Vec::from_iter((0..=34).map(|size| {
+        let mut ledger = build_ledger(size);
+        let requests = (0..=size as u64).map(|known_size| ShardRequest::new(SHARD, known_size));
+        Vec::from_iter(requests.map(|request| build_response(&mut ledger, &request)))
+    }));
+    for third in 0..responses.len() {
+        for second in 0..=third {
+            for first in 0..=second {
+                let mut connection = TestConnection::default();
+                for (from, to) in [(0, first), (first, second), (second, third), (first, third)] {
+                    connection.send_response(&responses[to][from]);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn write_response_holds_no_known_hash_and_no_hash_twice() {
+    let (mut connection, mut ledger) = (build_connection(&[97, 113]), build_ledger(122));
+    let writes = vec![ledger.build_write(parse_body("trash e"))];
+    let request = ShardRequest { writes, ..ShardRequest::new(SHARD, 113) };
+    let payload = connection.send_response(&build_response(&mut ledger, &request));
+    // 123 leaves are subtrees of 64, 32, 16, 8, 2 and 1. The old frontier and new parts give the 8.
+    let frontier = ledger.shards[0].0.frontier();
+    let counts = frontier.hashes().iter().map(|hash| count_occurrences(&payload, hash));
+    assert_eq!(Vec::from_iter(counts), [0, 0, 0, 0, 1, 1]);
+    assert_eq!(count_occurrences(&payload, &frontier.root()), 0);
+}
+
+#[test]
+fn conflicting_head_gives_fork_evidence_with_and_without_a_frontier() {
+    for sizes in [&[][..], &[5], &[3, 5]] {
+        for fork_size in [4, 5, 6, 11] {
+            let pending = begin_head_request(&build_tracker(5));
+            let response = build_fork(fork_size).answer_request(pending.request());
+            let mut connection = build_connection(sizes);
+            let payload = connection.encode_response(&response);
+            let result = verify_single(&pending, connection.decode_response(&payload).unwrap());
+            match (fork_size, expect_fork(result)) {
+                (4, ForkKind::Rollback)
+                | (5, ForkKind::ConflictingHeads)
+                | (6.., ForkKind::DivergentPrefix { .. }) => {}
+                other => panic!("unexpected evidence after {sizes:?}: {other:?}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn every_kind_of_record_is_decoded_exactly() {
+    let ids = [UUID.to_owned(), UUID.to_uppercase(), UUID.replace('-', ""), "a".to_owned()];
+    let principals =
+        ids.iter().flat_map(|id| ["user", "service", "group"].map(|kind| format!("{kind}:{id}")));
+    let principals = principals.chain(["anyone", "link:0123456789abcdef"].map(String::from));
+    let object = ObjectKey::for_document(&build_id("d"));
+    let group = ObjectKey::for_group(&build_id("g"));
+    let reads =
+        [object, group].map(|object| Read::List { object, start: EntryPosition::FIRST, limit: 99 });
+    let request = ShardRequest { reads: reads.into(), ..ShardRequest::new(SHARD, 0) };
+    let roles = ["viewer", "commenter", "editor", "owner"].iter().cycle();
+    let grants =
+        principals.zip(roles).map(|(principal, role)| format!("grant d {principal} {role};"));
+    let script =
+        format!("untrash d; add g user:{UUID}; {} trash d; trash d", String::from_iter(grants));
+    let position = EntryPosition::for_principal(&format!("user:{UUID}").parse().unwrap());
+    let (mut connection, mut ledger) = (TestConnection::default(), TestLedger::new(1, ""));
+    for write in script.split(';').chain(["delete d"]) {
+        ledger.apply_script(write);
+        let payload = connection.send_response(&build_response(&mut ledger, &request));
+        assert_eq!(count_occurrences(&payload, UUID.as_bytes()), 0, "{write}");
+        assert_eq!(count_occurrences(&payload, &position.digest[8..]), 0, "{write}");
+    }
+}
+
+#[test]
+fn account_hashes_are_sent_once_and_again_after_they_change() {
+    let script = String::from_iter((0..64).map(|index| format!("delete-account user:{index};")));
+    let (mut connection, mut ledger) = (build_connection(&[0, 0]), TestLedger::new(1, &script));
+    let object = ObjectKey::for_account(&"user:a".parse().unwrap());
+    let request = build_read_request(SHARD, Read::Header { object });
+    let [first, repeated, changed] = ["", "", "delete-account user:b"].map(|script| {
+        ledger.apply_script(script);
+        connection.send_response(&build_response(&mut ledger, &request)).len()
+    });
+    assert!(repeated + 4 * 30 <= first && repeated + 30 <= changed, "{first} {repeated} {changed}");
+}
+
+#[test]
+fn frame_without_a_credit_keeps_the_borsh_encoding() {
+    let response = build_response(&mut build_ledger(3), &ShardRequest::new(SHARD, 1));
+    let frame = ResponseFrame::new(1, Response::Certified(response));
+    assert_eq!(ResponseEncoder::default().encode_frame(&frame), encode(&frame));
+}
+
+#[test]
+fn frame_that_expands_beyond_the_response_limit_is_rejected() {
+    let mut connection = TestConnection::default();
+    let response = build_response(&mut build_ledger(1), &ShardRequest::new(SHARD, 0));
+    let payload = connection.encode_response(&response);
+    let (start, end) = payload.split_at(payload.len() - 2);
+    for (reference_count, is_valid) in [(1, true), (RESPONSE_BYTES_MAX / 32, false)] {
+        let payload = [start, &[1], &[0; 32], &[2, 0].repeat(reference_count), end].concat();
+        assert_eq!(connection.decode_response(&payload).is_some(), is_valid);
+    }
+}
