@@ -69,6 +69,8 @@ The earlier designs:
 - [link-token-length](link-token-length.md): where a link token's length is enforced, and grants by hash.
 - [signature-verification](signature-verification.md): the choice of Ed25519 library.
 - [read-path](read-path.md): the requests, bytes and CPU time of a restore.
+- [restore-trips](restore-trips.md): a restore in five round trips, and why one member's commit position cannot prove R4.
+- [response-bytes](response-bytes.md): what each byte of a response is, and an encoding against the connection's state.
 - [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
 - [check-cost](check-cost.md): prefetching, and overlapping the stages of a batch of checks.
 

@@ -1,6 +1,6 @@
 # The read path: requests, bytes and CPU
 
-Hedges and verification with AVX-512 are removed: see [failover](failover.md) and [trusted-code](trusted-code.md).
+Hedges and verification with AVX-512 are removed: see [failover](failover.md) and [trusted-code](trusted-code.md). [restore-trips](restore-trips.md) and [response-bytes](response-bytes.md) replace the second step and the encoding.
 
 ## Problem
 
