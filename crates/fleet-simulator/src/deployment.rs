@@ -7,8 +7,8 @@ use freshledger_client::TrustedManifest;
 use freshledger_merkle::log::{MemoryLog, hash_leaf};
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, WINDOW_DEFAULT};
 use freshledger_protocol::{
-    Cell, Command, Credential, CredentialId, CredentialRole, Head, Manifest, Member, NodeId,
-    RequestId, ShardId, Signed, SignedCredential, SigningKey, Write, encode,
+    Cell, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head, Manifest, Member,
+    NodeId, RequestId, ShardId, Signed, SignedCredential, SigningKey, Write, encode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
@@ -90,7 +90,8 @@ impl ShardState {
 
     /// Applies `commands` before the first Raft entry.
     fn preload_commands(&mut self, commands: &[Vec<u8>]) -> Head {
-        let data = encode(&EntryData { timestamp_ms: 0, commands: commands.to_vec() }).into();
+        let commands = [&[encode(&Command::Upgrade(FormatVersion::NEWEST))], commands].concat();
+        let data = encode(&EntryData { timestamp_ms: 0, commands }).into();
         self.apply_entry(&CommittedEntry { position: RaftPosition::default(), data }).version.head
     }
 }
