@@ -117,6 +117,13 @@ impl Attempt {
         (self.certified_shards() == self.shards).then_some([first.node, second.node])
     }
 
+    /// Returns whether the coordinator and the same two peers certify all of `shards`.
+    pub(super) fn has_signer_pair(&self, shards: ShardMask) -> bool {
+        let covers_shards = |signature: &&NodeSignature| (shards - signature.shard_mask).is_empty();
+        (shards - self.applied_shards).is_empty()
+            && self.signatures.iter().filter(covers_shards).count() >= PEER_QUORUM
+    }
+
     /// Returns the shards that the coordinator can sign and that enough peers have signed.
     pub(super) fn certified_shards(&self) -> ShardMask {
         self.applied_shards & self.peer_signed_shards

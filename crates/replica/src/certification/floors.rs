@@ -10,6 +10,7 @@ pub(super) const PEER_QUORUM: usize = QUORUM - 1;
 
 #[derive(Default)]
 pub(super) struct PeerFloors {
+    /// In the order of each peer's first reply.
     reports: Vec<PeerReport>,
 }
 
@@ -27,10 +28,14 @@ impl PeerFloors {
         floors: Option<Vec<CommittedHead>>,
         stalled_shards: ShardMask,
     ) {
-        let index = self.reports.iter().position(|report| report.peer == peer);
-        let previous = index.map(|index| self.reports.swap_remove(index).floors);
-        let floors = floors.or(previous).unwrap_or_default();
-        self.reports.push(PeerReport { peer, floors, stalled_shards });
+        let Some(report) = self.reports.iter_mut().find(|report| report.peer == peer) else {
+            let floors = floors.unwrap_or_default();
+            return self.reports.push(PeerReport { peer, floors, stalled_shards });
+        };
+        report.stalled_shards = stalled_shards;
+        if let Some(floors) = floors {
+            report.floors = floors;
+        }
     }
 
     /// Returns whether enough peers have replied for a quorum with the coordinator.
@@ -54,6 +59,15 @@ impl PeerFloors {
         floors.sort_by_key(|(is_stalled, floor)| (*is_stalled, floor.head.size));
         let quorum_floors = floors.get(..PEER_QUORUM)?.iter().map(|(_, floor)| *floor);
         quorum_floors.max_by_key(|floor| floor.head.size)
+    }
+
+    /// Returns the lowest floor at which the first [`PEER_QUORUM`] peers that replied can all sign,
+    /// unless the replica of one of them is stalled or not active.
+    pub(super) fn find_first_peers_floor(&self, shard: ShardId) -> Option<&CommittedHead> {
+        let [first, second] = self.reports.first_chunk::<PEER_QUORUM>()?.each_ref().map(|report| {
+            find_head(&report.floors, shard).filter(|_| !report.stalled_shards.contains(shard))
+        });
+        Some(std::cmp::max_by_key(first?, second?, |floor| floor.head.size))
     }
 
     /// Returns those of `shards` that too few of the peers heard can sign soon.

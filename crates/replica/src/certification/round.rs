@@ -214,8 +214,11 @@ impl Round {
             has_changed |= chosen.head != proposed.head;
             chosen
         });
-        let heads = heads.collect();
+        let mut heads: Vec<_> = heads.collect();
         if has_changed {
+            if self.attempts.len() == 1 && !is_timed_out {
+                self.raise_to_first_peers(context, &mut heads);
+            }
             context.metrics.reproposal_count += 1;
             self.propose_heads(context, raft, heads, None);
         } else if is_timed_out {
@@ -225,6 +228,17 @@ impl Round {
             context.metrics.proposal_timeout_count += 1;
             self.proposal_deadline =
                 context.now + context.compute_proposal_timeout(context.now - self.started_at);
+        }
+    }
+
+    /// Raises `heads` so that the same two peers can sign them all. The lowest floors of each shard
+    /// would need signatures of further peers, and each of those costs every client a check.
+    fn raise_to_first_peers(&self, context: &Context, heads: &mut [CommittedHead]) {
+        for proposed in heads {
+            let floor = self.peer_floors.find_first_peers_floor(proposed.head.shard);
+            if let Some(floor) = floor.filter(|floor| floor.head.size > proposed.head.size) {
+                *proposed = self.choose_head(context, floor);
+            }
         }
     }
 
@@ -270,6 +284,11 @@ impl Round {
         for (waiter, nonce_index) in &mut self.waiters {
             let mut ready_shards = waiter.shards - uncertified_shards;
             if ready_shards.is_empty() || !(waiter.shards & expected_shards).is_empty() {
+                continue;
+            }
+            if self.hold_deadline.is_some()
+                && is_signer_pair_expected(&self.attempts, &self.peer_floors, ready_shards)
+            {
                 continue;
             }
             if holding_rounds.iter().any(|r| r.has_waiter(waiter.connection_id, ready_shards)) {
@@ -341,4 +360,12 @@ impl Round {
         self.pending_shards =
             self.waiters.iter().fold(ShardMask::EMPTY, |mask, (waiter, _)| mask | waiter.shards);
     }
+}
+
+/// Returns whether the first two peers have yet to sign `shards` in the second proposal, and can.
+/// Other peers' partial signatures may complete a quorum sooner, but would split the response.
+fn is_signer_pair_expected(attempts: &[Attempt], floors: &PeerFloors, shards: ShardMask) -> bool {
+    attempts.len() > 1
+        && !attempts.iter().any(|attempt| attempt.has_signer_pair(shards))
+        && shards.iter().all(|shard| floors.find_first_peers_floor(shard).is_some())
 }

@@ -78,6 +78,21 @@ fn a_restore_right_after_a_write_takes_five_round_trips_and_four_signature_check
     Ok(())
 }
 
+/// Each shard has other peers with the lowest floors. A certificate from those would need all four.
+#[test]
+fn certificates_rarely_need_a_fourth_signature_with_all_nodes_up() -> ScriptResult {
+    let config = Config { shard_count: 21, ..Config::default() };
+    let mut world = World::new(config, 0)?;
+    world.wait_until_active(&NODES)?;
+    (1..200).try_for_each(|group| run_with_write(&mut world, group))?;
+    for _ in 0..200 {
+        measure_call(&mut world, READER, COORDINATOR, build_restore([]))?;
+    }
+    let counts = world.get_client_statistics(READER);
+    assert!(counts.signature_count <= 3 * 200 + 50, "{counts:?}");
+    Ok(())
+}
+
 /// Delays the group's shard until the account is deleted, and the user has then joined the group.
 fn assert_denied_after_race(seed: u64, fault: Option<CoordinatorFault>) -> ScriptResult {
     let mut world = start_with_group_grant(seed)?;
