@@ -1,0 +1,73 @@
+# A restore under one certificate
+
+## Problem
+A restore took eight sequential round trips: TCP, TLS, and twice a request with a round of two trips. It verified 18 signatures or more.
+The second nonce had two causes. The groups were known only from the first answer. And R4 needs proof that a record had taken effect
+before the other reads' nonces, which old heads cannot give.
+
+## Roofline
+For a new client and `C` cells. These figures are derived, not measured.
+
+| | Fewest that R1 to R7 allow | Why | Before | Now |
+| --- | --- | --- | --- | --- |
+| Trips | 2 | The nonce must reach three signers and return. Their positions may differ and they must sign one head, which takes a second exchange. The client would coordinate, without a connection. | | |
+| Trips over TCP and TLS | 4 | Two more, since the credential may leave only after the handshake. | | |
+| Trips with a coordinator too | 5 | One more. Without it, nonces are not batched, and a client opens `3C` connections. | 8 | 5 |
+| Signature checks | `3C` | R5. Only an aggregate signature scheme would go lower. | `6C` | `4C` |
+| The same with R4, across cells | `4C` | Without a second nonce, each cell must prove its past sizes before the first. A node's own claim is not enough. | `6C` | `4C` |
+| Packets for each cell, with jumbo frames | 7 | Two for TCP, two for TLS, the request, the response and its acknowledgement. | 9 | 9 |
+
+The connect race adds three packets for each cell to both designs. The two packets above the floor are the hints and the follow-up. A follow-up that arrives
+after its round gets a response packet of its own. Only cells that send hints to each other could avoid them.
+
+## Options
+
+| For R4 | Defect |
+| --- | --- |
+| The newest certified heads in the handshake | Three signature checks for each certificate, so at least 18 again. |
+| Another member's signed commit positions | **Unsafe**, and the first design. One replica applies a grant, and signs. The restore reads the account, which is then deleted. Another client gets a certificate from three other replicas, without the grant. Then the restore reads the grant and allows, although the grant took effect after the deletion. |
+| Three members' signed commit positions | Safe, and one frame fresher, but 18 checks. |
+| Another member's signed *quorum* sizes | A lying signer can overstate them through an honest node. |
+| **The smaller of those and the node's own quorum sizes** | Chosen. Forging it takes two members. |
+
+| For the groups | Trips | |
+| --- | --- | --- |
+| A follow-up after the certificate | 6 | Built. It remains as the path for a missing hint. |
+| **Hints, and follow-ups during the round** | 5 | Chosen. It costs a second traversal of each document's path, and one packet. |
+| The nonce in the TLS handshake | 4 | Not built. The nonce would precede the greeting, so R4 would need a second one. |
+
+## Measurements
+The fleet simulator with three cells, a zone down, 30,000 writes/s, 100,000 checks/s from 200 clients, and 800 restores of 256 checks. A round trip takes
+2 to 2.8 ms. 2% of the checks probe one of the last eight acknowledged writes. All rows use [one patch](../experiments/restore-variants.patch) with switches.
+The first pair of latencies has no machine stalls. The other columns have the default stalls, for seeds 1, 2 and 3.
+
+| | p50, p99 without stalls, ms | p50, ms | p99, ms | Restores with a second nonce | Mean signature checks |
+| --- | --- | --- | --- | --- | --- |
+| before | 25.4, 34.7 | 31, 33, 31 | 85, 102, 96 | 100% | 19.6, 19.6, 19.7 |
+| **with hints** | 16.8, 26.3 | 23, 26, 22 | 68, 100, 87 | 32%, 35%, 26% | 13.8, 13.9, 13.4 |
+| with hints, without the version rule | 16.5, 17.9 | 20, 21, 20 | 65, 84, 73 | 0.2%, 0.5%, 0.1% | 12.04, 12.08, 12.04 |
+| without hints, without the version rule | 18.7, 20.3 | 23, 24, 23 | 69, 87, 81 | 0.1%, 0.4%, 0.1% | 12.03, 12.10, 12.04 |
+| the third row, with any signers | 16.4, 18.0 | 20, 21, 20 | 69, 81, 73 | 0.2%, 0.4%, 0.1% | 12.7, 12.8, 12.7 |
+
+**The version rule decides the p99.** Beyond R4, an allow through a group [ties the membership to the document's reported version](grant-indexes.md#what-the-reported-version-means).
+Any write to that document between the greeting and the round then costs a second nonce. The simulator has only 16,000 documents, which overstates it, but real
+processes with a million records gave 55% too. Dropping the rule for restores weakens what a conditional write can rely on, and one assertion of the fault test.
+
+**Signers.** With four or five nodes up, a second proposal took the lowest floors of each shard, so the signers differed between shards. A quarter of the restores verified more than 12 signatures.
+Proposing at the floors of the first two peers left 21%, because a third peer's partial signature completed a quorum first. Also waiting for those two leaves 2 to 3%.
+It applies to every round. If one of the two fails between the trips, that round can take up to 50 ms longer.
+
+**Real processes** on one host had a load average of 16 to 107 from other work, so their latencies show nothing. No answer was wrong. A restore received 150 kB instead of 176 to 179.
+Without the version rule, 0.8% and 0.9% of the restores took a second nonce in the two runs with a p99 below 100 ms, and 5 to 19% in runs whose nodes were starved of CPU time.
+A greeting then probably trails the probed writes, or a handshake takes more than the 50 ms that the other cells wait; the runs did not tell the two apart.
+
+## Costs elsewhere
+A peer frame grows by 430 bytes for 21 shards whenever a size has changed, and no frame is added. A node signs at most 4,000 statements a second, which is 3.6% of its core thread.
+A handshake grows by 440 bytes. These are derived; the effect on peak write throughput was not measured. Fleet checks send and receive the same frames as before.
+Grants of format version 1 have no start index, so restores of frequently written documents take a second nonce until those grants change.
+
+## Failures
+- The first client treated hints like any response. In a simulated instant herd with small packets, that gave nine elections. A hint had replaced the notice of a queued request,
+  so clients suspected a busy node after 100 ms. Hints now leave the silence timer and the early notice alone.
+- The first simulated runs showed no gain at all. The fleet simulator had preloaded its records in format version 1.
+- Twelve seeds of the scripted forgery missed one broken variant, because the lying node also corrupts half of its follow-up proofs. The script now runs 40.
