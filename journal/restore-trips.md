@@ -51,23 +51,32 @@ The first pair of latencies has no machine stalls. The other columns have the de
 
 **The version rule decides the p99.** Beyond R4, an allow through a group [ties the membership to the document's reported version](grant-indexes.md#what-the-reported-version-means).
 Any write to that document between the greeting and the round then costs a second nonce. The simulator has only 16,000 documents, which overstates it, but real
-processes with a million records gave 55% too. Dropping the rule for restores weakens what a conditional write can rely on, and one assertion of the fault test.
+processes with a million records gave 18 to 69% too. Dropping the rule for restores weakens what a conditional write can rely on, and one assertion of the fault test.
 
 **Signers.** With four or five nodes up, a second proposal took the lowest floors of each shard, so the signers differed between shards. A quarter of the restores verified more than 12 signatures.
 Proposing at the floors of the first two peers left 21%, because a third peer's partial signature completed a quorum first. Also waiting for those two leaves 2 to 3%.
 It applies to every round. If one of the two fails between the trips, that round can take up to 50 ms longer.
 
-**Real processes** on one host had a load average of 16 to 107 from other work, so their latencies show nothing. No answer was wrong. A restore received 150 kB instead of 176 to 179.
-Without the version rule, 0.8% and 0.9% of the restores took a second nonce in the two runs with a p99 below 100 ms, and 5 to 19% in runs whose nodes were starved of CPU time.
-A greeting then probably trails the probed writes, or a handshake takes more than the 50 ms that the other cells wait; the runs did not tell the two apart.
+**Real processes**, on loopback with `herd --clients 1000 --arrival-window 5s --records 1000000 --write-rate 10000`, alternating three times. Other work kept the
+host's load average at 42 to 88, so only the counts mean anything. No answer was wrong.
+
+| | Restores with a second nonce | Mean signature checks | Response kB |
+| --- | --- | --- | --- |
+| before | 100% | 18.3, 18.2, 18.2 | 175, 171, 171 |
+| **with hints** | 69%, 18%, 20% | 16.7, 13.0, 13.1 | 155, 150, 150 |
+| with hints, without the version rule | 0.1%, 0.1%, 0.1% | 12.02, 12.02, 12.02 | 149, 149, 149 |
+
+The kernel had no netem, so the patch delays reads in each process. With 2 ms each way, the last variant took a second nonce in 0.8% of the restores of one run, and in 19% of a run with a p99 of 303 ms.
+There, either greetings trailed the probed writes, or handshakes took more than the 50 ms that the other cells wait. The runs did not tell the two apart.
 
 ## Costs elsewhere
 A peer frame grows by 430 bytes for 21 shards whenever a size has changed, and no frame is added. A node signs at most 4,000 statements a second, which is 3.6% of its core thread.
-A handshake grows by 440 bytes. These are derived; the effect on peak write throughput was not measured. Fleet checks send and receive the same frames as before.
+A handshake grows by 440 bytes. These are derived. `writes` on five local nodes gave a median of 71,000/s (59,000 to 83,000) with the statements and the choice of signers,
+and 69,000/s (28,000 to 93,000) without, in seven runs each. That host was too noisy to exclude a loss of 10%. Fleet checks send and receive the same frames as before.
 Grants of format version 1 have no start index, so restores of frequently written documents take a second nonce until those grants change.
 
 ## Failures
-- The first client treated hints like any response. In a simulated instant herd with small packets, that gave nine elections. A hint had replaced the notice of a queued request,
-  so clients suspected a busy node after 100 ms. Hints now leave the silence timer and the early notice alone.
+- The first client treated hints like any response. In a simulated instant herd with small packets, that gave nine elections. The likely cause: a hint replaced the notice of a queued request,
+  so clients suspected a busy node after 100 ms. Hints now leave the silence timer and the early notice alone, and that run has no election.
 - The first simulated runs showed no gain at all. The fleet simulator had preloaded its records in format version 1.
 - Twelve seeds of the scripted forgery missed one broken variant, because the lying node also corrupts half of its follow-up proofs. The script now runs 40.
