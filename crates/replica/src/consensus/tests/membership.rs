@@ -18,7 +18,7 @@ fn replace_nodes(retired_nodes: &[u32]) -> Manifest {
     })
 }
 
-fn sign_manifest(retired_nodes: &[u32]) -> SignedManifest {
+pub(super) fn sign_manifest(retired_nodes: &[u32]) -> SignedManifest {
     Signed::new(replace_nodes(retired_nodes), &derive_key(0))
 }
 

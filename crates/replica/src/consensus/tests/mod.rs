@@ -8,6 +8,7 @@ mod host;
 mod incarnations;
 mod leadership;
 mod membership;
+mod quorum_sizes;
 mod recovery;
 mod replication;
 mod rollback;

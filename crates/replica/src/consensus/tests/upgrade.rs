@@ -7,7 +7,7 @@ use crate::RaftIndex;
 use crate::consensus::{FrameError, Tuning};
 
 /// Returns an active cell of version 1 in which only `old_nodes` run the old program.
-fn start_old_cell(old_nodes: &[u32]) -> Cluster {
+pub(super) fn start_old_cell(old_nodes: &[u32]) -> Cluster {
     let mut cluster = Cluster::format(1, Tuning::default());
     for node in NODES {
         cluster.host_mut(node).disk.records[0].1[0] = FormatVersion::V1.0;

@@ -1,0 +1,35 @@
+//! Which reports count toward the quorum sizes of a greeting.
+
+use super::cluster::{Cluster, NODES};
+use super::membership::sign_manifest;
+use super::upgrade::start_old_cell;
+use crate::consensus::frame::PeerMessage;
+
+/// Returns the quorum size in the greeting of `node`, and the size in its statement.
+fn get_greeting_sizes(cluster: &Cluster, node: u32) -> (u64, Option<u64>) {
+    let greeting = cluster.driver(node).build_greeting();
+    (greeting.sizes[0], greeting.statement.map(|statement| statement.sizes[0]))
+}
+
+#[test]
+fn only_replicas_that_are_active_in_the_current_epoch_count() {
+    let mut cluster = Cluster::start();
+    cluster.commit_command(1, "first");
+    cluster.wait_until(|cluster| get_greeting_sizes(cluster, 1) == (1, Some(1)));
+    cluster.run_for_ms(500);
+    // Without Raft messages, no replica can activate the new epoch.
+    cluster.set_filter(|_, to, message| to <= 5 && !matches!(message, PeerMessage::Raft(..)));
+    cluster.driver_mut(1).handle_manifest(sign_manifest(&[5])).unwrap();
+    assert_eq!(get_greeting_sizes(&cluster, 1), (0, None));
+    cluster.run_for_ms(500);
+    assert_eq!(get_greeting_sizes(&cluster, 1), (0, Some(0)));
+}
+
+/// A node of format version 1 cannot decode a frame with a report, and has weaker floors.
+#[test]
+fn a_cell_of_format_version_1_exchanges_no_reports() {
+    let mut cluster = start_old_cell(&[5]);
+    cluster.commit_command(1, "first");
+    cluster.run_for_ms(500);
+    assert_eq!(NODES.map(|node| get_greeting_sizes(&cluster, node)), [(0, None); 5]);
+}
