@@ -140,3 +140,21 @@ fn unreachable_cell_delays_the_other_cell_by_50_ms_only_once() {
     let _result = harness.start_call(async |client| client.restore(&[]).await);
     assert_eq!(harness.wait_for_request(), 0);
 }
+
+#[test]
+fn follow_up_of_an_abandoned_nonce_does_not_hide_a_later_removal() {
+    let mut harness = Harness::new(0);
+    let result = start_restore(&mut harness);
+    let requests = send_hints(&mut harness, vec![build_membership_read(&find_user())]);
+    let follow_up = harness.take_request();
+    answer_follow_up(&mut harness, &follow_up);
+    harness.send_answer(&requests[0]);
+    let changes = vec![GroupChange::Remove(find_user())];
+    harness.ledger.write(WriteBody::Group { group: find_id(2, ObjectKey::for_group), changes });
+    harness.reset_connection(follow_up.node);
+    let retry = harness.take_request();
+    harness.send_answer(&retry);
+    let follow_up = harness.take_request();
+    answer_follow_up(&mut harness, &follow_up);
+    assert_eq!(result.take().unwrap().checks[0].as_ref().unwrap().decision, Decision::Denied);
+}
