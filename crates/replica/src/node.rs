@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedManifest,
+    Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask, SignedManifest,
 };
 
 use crate::certification::{
@@ -164,6 +164,16 @@ impl Node {
     /// Lists the members of the cell that have stopped answering this node.
     pub fn list_silent_peers(&self) -> impl Iterator<Item = NodeId> {
         self.consensus.list_silent_peers()
+    }
+
+    /// Lists the shards whose replica may sign.
+    pub fn list_active_shards(&self) -> ShardMask {
+        self.consensus
+            .cell()
+            .shards
+            .iter()
+            .filter(|shard| self.consensus.is_active(*shard))
+            .collect()
     }
 
     /// Builds the frame that the runtime sends with a client's TLS handshake.

@@ -20,6 +20,8 @@ pub(crate) struct NodeContext {
     pub(crate) tls: NodeTls,
     /// As of the core's last flush.
     pub(crate) greeting: Mutex<Greeting>,
+    /// The shards whose replica was active at that flush.
+    pub(crate) active_shards: Mutex<ShardMask>,
     pub(crate) core: CoreHandle,
     pub(crate) shards: Shards,
     pub(crate) service: Arc<Service<CompletionSender>>,

@@ -91,6 +91,7 @@ impl CoreLoop {
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
             *self.context.greeting.lock() = self.node.build_greeting();
+            *self.context.active_shards.lock() = self.node.list_active_shards();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());
             // A peer's frames may be among the events that are still queued.
             if !is_batch_full {

@@ -181,6 +181,7 @@ fn open_context(
         manifests: Arc::clone(&dialer.manifests),
         tls: dialer.tls.clone(),
         greeting: Default::default(),
+        active_shards: Default::default(),
         core: core.clone(),
         shards,
         metrics,

@@ -1,11 +1,12 @@
 //! A node refuses each invalid frame and request with its cause, and changes nothing.
 
 use freshledger_cluster::InitOptions;
+use freshledger_protocol::schedule::{Class, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ShardRequest};
 use freshledger_protocol::{
-    Credential, CredentialId, CredentialRole, DocumentChange, EntryPosition, LeafRead, NodeId,
-    ObjectKey, Principal, Read, ShardId, SignedCredential, SignedManifest, Write, WriteBody,
-    encode,
+    Credential, CredentialId, CredentialRole, DocumentChange, EntryPosition, Identifier, LeafRead,
+    NodeId, ObjectKey, Principal, Read, ShardId, SignedCredential, SignedManifest, Write,
+    WriteBody, encode,
 };
 use freshledger_transport::PrivateKey;
 
@@ -219,4 +220,35 @@ async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
     let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
     expect_refusal(connection.run_request(Request::GetStatus).await, "credential 3 is revoked");
     assert!(fetch_metric(&cluster, "cache_resident_bytes") > Some(0), "the page was not read");
+}
+
+async fn fetch_reader_hints(cluster: &TestCluster) -> Vec<Read> {
+    let mut connection = RawConnection::open(cluster, NODE, "reader").await;
+    // Its authorization loads the state's only page.
+    connection.run_request(Request::GetStatus).await;
+    let object = ObjectKey::for_document(&Identifier::parse("document", "plan").unwrap());
+    let reads = vec![Read::Access { object, position: EntryPosition::LAST }];
+    let request = build_request(vec![ShardRequest { reads, ..ShardRequest::new(ShardId(0), 0) }]);
+    let schedule = Schedule { class: Class::Restore, timeout_ms: 10_000 };
+    connection.send_frame(request, Some(schedule)).await;
+    match connection.skip_notices().await {
+        Response::GroupHints(hints) => hints,
+        response => panic!("expected hints: {response:?}"),
+    }
+}
+
+#[tokio::test]
+async fn restarted_node_that_lacks_a_revocation_gives_that_credential_no_hints() {
+    let cluster = crate::storage::start_cluster("");
+    cluster.run_successfully("grant plan group:staff editor --node 1");
+    assert_eq!(fetch_reader_hints(&cluster).await.len(), 1);
+    let mut admin = RawConnection::open(&cluster, NODE, "admin").await;
+    let head = admin.fetch_answer(ShardRequest::new(ShardId(0), 0)).await.head;
+    wait_until_checkpointed(&cluster, NODE, &head);
+    cluster.stop_node(NODE).unwrap();
+    cluster.run_successfully("credential revoke reader --dir .");
+    cluster.kill_nodes(&[2, 3, 4, 5].map(NodeId)).unwrap();
+    cluster.start_node(NODE).unwrap();
+    wait_until(|| fetch_metric(&cluster, "cache_resident_bytes").is_some());
+    assert_eq!(fetch_reader_hints(&cluster).await, []);
 }

@@ -52,6 +52,10 @@ impl Backend for NodeBackend {
     }
 
     fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
+        // A replica that has not recovered may lack the revocation of the credential.
+        if !self.context.active_shards.lock().contains(shard) {
+            return None;
+        }
         // Read first, so that the credential is checked in a state that is no older.
         let version = self.context.shards.get_version(shard);
         let is_authorized =
