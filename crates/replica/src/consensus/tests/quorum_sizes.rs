@@ -1,8 +1,11 @@
 //! Which reports count toward the quorum sizes of a greeting.
 
+use freshledger_protocol::{Epoch, NodeId, decode, encode};
+
 use super::cluster::{Cluster, NODES};
 use super::membership::sign_manifest;
 use super::upgrade::start_old_cell;
+use crate::consensus::Tuning;
 use crate::consensus::frame::PeerMessage;
 
 /// Returns the quorum size in the greeting of `node`, and the size in its statement.
@@ -32,4 +35,23 @@ fn a_cell_of_format_version_1_exchanges_no_reports() {
     cluster.commit_command(1, "first");
     cluster.run_for_ms(500);
     assert_eq!(NODES.map(|node| get_greeting_sizes(&cluster, node)), [(0, None); 5]);
+}
+
+#[test]
+fn a_report_counts_only_from_its_signer_and_with_one_size_for_each_shard() {
+    // The sender, the signer, and the lengths of `applied_sizes` and of the signed sizes.
+    for (from, signer, lengths, expected) in [
+        (2, 2, [1, 1], Some(9)),
+        (2, 3, [1, 1], None),
+        (6, 6, [1, 1], None),
+        (2, 2, [0, 1], None),
+        (2, 2, [1, 2], None),
+    ] {
+        let mut cluster = Cluster::format(1, Tuning::default());
+        cluster.start_nodes(&[1]);
+        let [applied_sizes, sizes] = lengths.map(|length| vec![9_u64; length]);
+        let report = encode(&(Epoch(1), applied_sizes, NodeId(signer), sizes, [0_u8; 64]));
+        cluster.driver_mut(1).handle_size_report(NodeId(from), decode(&report).unwrap());
+        assert_eq!(get_greeting_sizes(&cluster, 1), (0, expected), "{from}, {signer}, {lengths:?}");
+    }
 }
