@@ -2,7 +2,9 @@
 
 use freshledger_proof::log;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
-use freshledger_protocol::{Leaf, LeafContent, LeafRead, Outcome, ShardId, Write, decode};
+use freshledger_protocol::{
+    Leaf, LeafContent, LeafRead, Outcome, RequestId, ShardId, Write, decode,
+};
 
 use crate::{CertifiedHead, InvalidProof};
 
@@ -18,6 +20,7 @@ pub struct WriteReceipt {
     pub is_first_write: bool,
     /// The timestamp of that leaf.
     pub timestamp_ms: u64,
+    pub(crate) request_id: RequestId,
 }
 
 impl WriteReceipt {
@@ -31,6 +34,7 @@ impl WriteReceipt {
             outcome: *outcome,
             is_first_write: previous_leaf_index.is_none(),
             timestamp_ms: leaf.timestamp_ms,
+            request_id: write.request_id,
         })
     }
 }

@@ -213,7 +213,14 @@ impl PendingWrite {
     }
 
     /// Takes the `proof` for [`Self::build_write`], which was sent and proven within `attempt`.
+    ///
+    /// # Panics
+    /// If `proof` holds the receipt of another write.
     pub fn handle_proof(&mut self, proof: WriteProof, attempt: Range<Instant>) -> WriteDecision {
+        if let WriteProof::Logged { receipt, .. } = proof {
+            let expected = self.identity.map(|(request_id, _)| request_id);
+            assert_eq!(Some(receipt.request_id), expected, "the receipt must match the attempt");
+        }
         match proof {
             WriteProof::Absent(_) if self.needs_base() => {}
             WriteProof::Absent(_) => return WriteDecision::Rejected(Rejection::StaleBase),
