@@ -175,6 +175,21 @@ fn extreme_indexes_and_sizes_return_errors() {
     assert!(Frontier::from_hashes(3, vec![hash]).is_err());
 }
 
+/// A response's decoder passes these functions sizes whose signatures are not verified yet.
+#[test]
+fn extension_between_extreme_sizes_agrees_with_its_proof() {
+    let sizes = [0, 1, (1 << 63) - 1, 1 << 63, (1 << 63) + 1, u64::MAX - 1, u64::MAX];
+    for (old_size, new_size) in sizes.iter().flat_map(|&old| sizes.map(|new| (old, new))) {
+        let hashes = vec![EMPTY_ROOT; old_size.count_ones() as usize];
+        let old_frontier = Frontier::from_hashes(old_size, hashes).unwrap();
+        let extended = extend_frontier(&old_frontier, new_size, || Some(EMPTY_ROOT));
+        assert_eq!(extended.is_some(), (1..new_size).contains(&old_size));
+        let (frontier, proof) = extended.unzip();
+        let root = compute_new_root(old_size, new_size, &proof.unwrap_or(vec![EMPTY_ROOT]));
+        assert_eq!(root, frontier.map(|frontier| frontier.root()), "{old_size} to {new_size}");
+    }
+}
+
 #[test]
 fn read_leaves_stops_at_bytes_max_but_returns_at_least_one_leaf() {
     let log = build_log();

@@ -138,3 +138,17 @@ fn frame_that_expands_beyond_the_response_limit_is_rejected() {
         assert_eq!(connection.decode_response(&payload).is_some(), is_valid);
     }
 }
+
+#[test]
+fn answers_of_a_frame_share_the_response_limit() {
+    for (proof_bytes, is_valid) in [(1, true), (RESPONSE_BYTES_MAX, false)] {
+        let mut connection = TestConnection::default();
+        let mut response = build_response(&mut build_ledger(1), &ShardRequest::new(SHARD, 0));
+        response.answers.push(response.answers[0].clone());
+        response.answers[0].state_proof = vec![0; proof_bytes];
+        let payload = connection.encode_response(&response);
+        let (start, end) = payload.split_at(payload.len() - 2);
+        let payload = [start, &[1], &[0; 32], end].concat();
+        assert_eq!(connection.decode_response(&payload).is_some(), is_valid);
+    }
+}
