@@ -83,3 +83,10 @@ A third run of the old program was saturated, with 6 s of latency: 73,774 reques
 
 The random interleavings found a check of five steps, against a stated limit of four: a direct grant is revoked during the check, and
 the role passes to a group that was not read yet. It also happens with records of version 1. The stated limit was wrong, and now counts that change.
+
+## Review
+
+A model that did not write this change reviewed it; no person has. It traced grants and untrashes on both sides of the format upgrade, a grant
+to a trashed document, role changes, and writes that cross the limit of indirect grants. It found no history that breaks P4 or R4. The client of release 0.1.0
+gave the expected decisions and listings on an untrashed document. Each of 11 mutations of the rules failed an existing test.
+The change redefines format version 2, so a build of that version from before it computes other state roots. Such a build must never share a cell or a data directory with a later one.

@@ -84,3 +84,9 @@ and (56,397 - 27,248) / 24,624 = 1.18 after. That difference also counts the fur
 
 The rule adds 3 to 10% to the attempts. The expiry removes that at the lower rate, but not in overload. Failures vary by a factor of two within
 a variant and are no lower without the rule, so these runs do not confirm the suspicion. What remains is [contention on one key](write-contention.md).
+
+## Review
+
+A model that did not write this change reviewed it; no person has. It derived the expiry's bound again, and traced a sample from another cell or from a duplicate's leaf,
+a clock jump, a pause before sending, an early unknown outcome, and a base that leaves the window. It found no history that breaks P1 or R7 within the
+stated clock error. Six of seven mutations failed an existing test. The rule that a saved or pinned head is no base had none, and now has one.

@@ -101,3 +101,9 @@ These gains are computed.
 
 - The cache first seemed to save 217 bytes of a check. The program's shards shared one tree, and so their hashes. It now salts them.
 - We expected the heads proof to be small. A cell's shards are interleaved with the others', so a response for a whole cell held about 30 hashes of absent heads.
+
+## Review
+
+A model that did not write this change reviewed it; no person has. Every decoded field, including a derived `log_root`, still passes the unchanged checks of signatures
+and proofs, so a wrong decoder state can only fail a response. The one change to trusted code, in `verify_prefix`, checks the same roots and length. It found no defect.
+Five of six mutations failed an existing test. Tests now also cover the size limit across the answers of one frame, and log sizes up to 2^64 - 1, which the decoder uses before any signature is verified.

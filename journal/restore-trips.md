@@ -80,3 +80,13 @@ Grants of format version 1 have no start index, so restores of frequently writte
   so clients suspected a busy node after 100 ms. Hints now leave the silence timer and the early notice alone, and that run has no election.
 - The first simulated runs showed no gain at all. The fleet simulator had preloaded its records in format version 1.
 - Twelve seeds of the scripted forgery missed one broken variant, because the lying node also corrupts half of its follow-up proofs. The script now runs 40.
+
+## Review
+A model that did not write this change reviewed it; no person has. It traced greetings across a membership change, a restart, a superseded process, a downgrade and one lying member,
+and follow-ups whose request is retried. It found no history that breaks R1 to R7. Greetings were not model checked in this review.
+
+- **A restarted node gave hints to a revoked credential** from its old state, before it had recovered. Only an active replica now gives hints. An isolated node that is still active
+  and lacks the revocation still reveals hashed group ids from before it. Only waiting for the certificate would prevent that, which costs the trip that hints save.
+- Of 12 mutations, five failed no scripted test: counting an inactive replica, counting reports of an earlier epoch, sending reports under format version 1,
+  accepting a malformed report, and ending a follow-up's wait on an abandoned nonce. Each now has a test.
+- Not built: a certificate below an earlier greeting suggests a rollback, but the client does not compare them. Two members could forge that evidence.

@@ -61,3 +61,12 @@ The replay moved from `audit` into `replay`, so the agent links neither raft nor
 
 `tracing-appender` 0.2.6 does not replace `logging.rs`. By its source, its only flush is the drop of its guard, which
 calls `println!` when the queue stays full. If standard output shares the stalled pipe, the node would then not exit.
+
+## Review of the client's engine
+
+A model that did not write the engine reviewed it; no person has. It traced batching, retries, partial responses, crossed heads and answers on abandoned connections, and found no call
+that is answered under an earlier nonce or without the tracker. The engine still has three duties that the verifier cannot check: it creates each nonce after
+its batch is closed, sends no write after its deadline or cancellation, and reports a sent write's failure as an unknown outcome.
+
+Two of 11 mutations failed no test of the client. Sending a write after its deadline now does. Swapping the receipts of two calls in one request acknowledged a rejected write,
+because the engine assigns them by index; only the simulator noticed. That assignment was correct, but `PendingWrite` now also checks each receipt's request id.
