@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 
-use crate::tuning::{MEMBER_RECOVERY_DELAY, QUEUE_DELAY_MAX};
+use crate::tuning::{MEMBER_RECOVERY_DELAY, QUEUE_DELAY_MAX, STALL_TIMEOUT};
 
 pub(crate) struct MemberWatch<Address> {
     /// The session of each watched member and connection id.
@@ -18,6 +18,8 @@ pub(crate) struct MemberWatch<Address> {
     down_members: BTreeMap<NodeId, Option<Instant>>,
     silent_peers: Vec<NodeId>,
     pub(crate) has_quorum: bool,
+    /// Since when every peer is silent.
+    isolated_since: Option<Instant>,
     /// The sessions whose member has changed its state.
     pub(crate) outdated_watchers: VecDeque<Address>,
 }
@@ -29,6 +31,7 @@ impl<Address: Clone> MemberWatch<Address> {
             down_members: BTreeMap::new(),
             silent_peers: Vec::new(),
             has_quorum: true,
+            isolated_since: None,
             outdated_watchers: VecDeque::new(),
         }
     }
@@ -49,10 +52,17 @@ impl<Address: Clone> MemberWatch<Address> {
         self.down_members.contains_key(&member)
     }
 
+    /// Returns whether every peer has been silent for longer than congestion explains.
+    pub(crate) fn is_isolated(&self, now: Instant) -> bool {
+        self.isolated_since.is_some_and(|since| now >= since + STALL_TIMEOUT)
+    }
+
     pub(crate) fn handle_silent_peers(&mut self, silent_peers: &[NodeId], now: Instant) {
         // Without a quorum this node could serve no client that came to it.
         self.has_quorum = silent_peers.len() <= CELL_SIZE - QUORUM;
         self.silent_peers = silent_peers.to_vec();
+        self.isolated_since =
+            self.isolated_since.or(Some(now)).filter(|_| silent_peers.len() >= CELL_SIZE - 1);
         if !self.has_quorum {
             // Its earlier reports would keep clients away from the members that have one.
             let reported = std::mem::take(&mut self.down_members);

@@ -54,6 +54,15 @@ impl Connection {
         self.silence = has_unanswered_request.then_some((now, is_notice));
     }
 
+    fn watch_member(&mut self, context: &mut Context, member: NodeId) {
+        if self.watch.is_none_or(|(_, watched)| watched != member) {
+            let id = context.generate_request_id();
+            self.watch = Some((id, member));
+            let frame = encode(&RequestFrame::new(id, Request::WatchMember(member)));
+            context.actions.push_back(Action::Send(self.node, frame));
+        }
+    }
+
     /// Returns from when the node's silence suggests that it has failed.
     fn find_suspicion_time(&self) -> Option<Instant> {
         let (since, has_notice) = self.silence?;
@@ -329,7 +338,10 @@ impl Pool {
         let kept_zone = self
             .find_best_node(context.now)
             // Otherwise the only node that answers could be in the kept zone, and never be tried.
-            .filter(|_| self.connections.iter().any(|connection| connection.refused_at.is_none()))
+            .filter(|_| {
+                self.connections.iter().filter(|it| it.refused_at.is_some()).count()
+                    < CONNECTION_COUNT_MAX
+            })
             .and_then(|node| self.find_member(node))
             .map(|member| &member.zone);
         candidates.sort_by_key(|member| Some(&member.zone) == kept_zone);
@@ -393,15 +405,12 @@ impl Pool {
             }
         }
         self.connections.sort_by_key(|it| it.is_unreliable && it.refused_at.is_some());
-        if let [first, spare] = &mut self.connections[..]
-            && spare.watch.is_none_or(|(_, member)| member != first.node)
-        {
-            let id = context.generate_request_id();
-            spare.watch = Some((id, first.node));
-            context.actions.push_back(Action::Send(
-                spare.node,
-                encode(&RequestFrame::new(id, Request::WatchMember(first.node))),
-            ));
+        if let [first, spare] = &mut self.connections[..] {
+            spare.watch_member(context, first.node);
+            // The refused shards go to the spare, which may have failed together with their leader.
+            if first.refused_at.is_some() {
+                first.watch_member(context, spare.node);
+            }
         }
     }
 }

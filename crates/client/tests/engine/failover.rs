@@ -21,6 +21,16 @@ fn spare_is_in_another_zone_and_watches_the_node_in_use() {
 }
 
 #[test]
+fn client_that_its_only_node_refuses_tries_another_zone() {
+    for seed in 0..100 {
+        let mut harness = Harness::new(seed);
+        let (_result, request) = (harness.start_head_call(0), harness.take_request());
+        harness.send_refusal(&request, Refusal::Lagging);
+        assert_ne!(get_zone(harness.take_request().node), get_zone(request.node));
+    }
+}
+
+#[test]
 fn short_lived_or_idle_client_has_no_spare_and_no_timer() {
     let mut harness = Harness::new(0);
     for _ in 0..10 {
@@ -62,6 +72,7 @@ fn client_returns_to_a_node_that_lagged_once_and_replaces_one_that_lags_again() 
     for (expected_node, expected_handshake_count) in [(node, 2), (spare, 3)] {
         let (result, request) = (harness.start_head_call(0), harness.take_request());
         harness.send_refusal(&request, Refusal::Lagging);
+        assert_eq!(harness.connections[&node].watch.unwrap().1, spare);
         assert_eq!((harness.answer_requests()[0].node, result.take()), (spare, Some(Ok(0))));
         harness.advance_ms(5_000);
         harness.run_head_call();

@@ -208,6 +208,11 @@ impl<Address: Clone> Session<Address> {
         {
             return Err(OVERLOADED);
         }
+        if !work.list_uncertified_shards().is_empty()
+            && self.service.members.lock().is_isolated(now)
+        {
+            return Err(Refusal::NoQuorum);
+        }
         if self.requests.is_empty() {
             (self.silent_since, self.tick_at) = (now, now + SESSION_TICK_INTERVAL);
         }

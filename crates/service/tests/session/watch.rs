@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::wire::{Request, Response};
+use freshledger_protocol::wire::{Refusal, Request, Response};
 use freshledger_protocol::{NodeId, ShardMask};
 
 use crate::harness::*;
@@ -49,6 +49,22 @@ fn node_without_a_quorum_reports_no_member() {
     assert_eq!(harness.take_responses(0), []);
     harness.set_silent_peers(&[2, 3]);
     assert_eq!(harness.take_responses(0), [(1, DOWN)]);
+}
+
+#[test]
+fn isolated_node_refuses_new_requests_until_a_peer_answers() {
+    let mut harness = Harness::new(3);
+    harness.set_silent_peers(&[2, 3, 4, 5]);
+    harness.send_reads(0, 1);
+    harness.advance_ms(400);
+    harness.send_reads(1, 1);
+    harness.set_silent_peers(&[2, 3, 4]);
+    harness.send_reads(2, 1);
+    assert!(matches!(
+        harness.take_responses(1)[..],
+        [(1, Response::Refused(_, Refusal::NoQuorum))]
+    ));
+    assert_eq!((harness.take_responses(0), harness.take_responses(2)), (vec![], vec![]));
 }
 
 #[test]
