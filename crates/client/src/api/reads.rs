@@ -47,7 +47,7 @@ pub(super) type JobTags<Tag> = smallvec::SmallVec<[Tag; 1]>;
 pub(super) struct ReadCall<'a, Tag> {
     pub(super) call: Call<'a, JobTags<Tag>, ShardResults>,
     unsent: Vec<(ShardId, Read, Tag)>,
-    /// The latest time at which `unsent` is submitted.
+    /// The latest time at which further reads are submitted.
     submit_at: Option<Instant>,
 }
 
@@ -61,21 +61,19 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
         self.unsent.push((shard, read, tag));
     }
 
-    /// Returns the tags and results of some reads of one shard, or `None` once all are returned.
+    /// Returns the tags and results of some submitted reads of one shard, or `None` if none is left.
     pub(super) async fn receive_reads(
         &mut self,
     ) -> Option<(JobTags<Tag>, Result<Vec<ProvenRead>, Error>)> {
-        if !self.unsent.is_empty() && !self.wait_for_earlier_read().await {
-            self.submit_reads();
-        }
         let (tags, results) = self.call.receive_result().await?;
         Some((tags, results.map(|results| results.reads)))
     }
 
-    /// Holds back the unsent reads while earlier ones are in progress, so that they share one request
+    /// Holds back further reads while earlier ones are in progress, so that they share one request
     /// for each cell, and are sent when the heads of all cells are known. The call waits for its
     /// slowest read anyway. A stalled shard holds them for only a part of the remaining time.
-    async fn wait_for_earlier_read(&mut self) -> bool {
+    /// Returns `false` once they are due.
+    pub(super) async fn wait_for_earlier_read(&mut self) -> bool {
         let submit_at =
             self.submit_at.get_or_insert_with(|| self.call.context.compute_hold_deadline());
         self.call.wait_for_result(*submit_at).await
@@ -135,6 +133,7 @@ impl CallContext<'_> {
                 call.add_read(shard, read, index);
             }
         }
+        call.submit_reads();
         while let Some((indexes, reads)) = call.receive_reads().await {
             let mut reads = reads.map(Vec::into_iter);
             for index in indexes {

@@ -43,7 +43,6 @@ struct Restore<'a> {
 impl Restore<'_> {
     /// Runs the first step of the checks with its follow-ups, at most until `hold_deadline`.
     async fn run_first_step(&mut self, hold_deadline: Instant) {
-        self.checks.reads.submit_reads();
         // One step, so that the heads and the checks share a request.
         let mut step = self.checks.reads.call.take_step();
         step.jobs.append(&mut self.head_call.take_step().jobs);
@@ -62,12 +61,12 @@ impl Restore<'_> {
         follow_ups.fetch_reads(group_reads).await;
         for GroupCheck { check_index, mut results, group_reads } in group_checks {
             for result in group_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
-                self.checks.checks[check_index].check.add_group_read(*result.read());
+                self.checks.get_check(check_index).add_group_read(*result.read());
                 results.push(result.clone());
             }
             self.checks.finish_step(check_index, &results);
         }
-        self.checks.reads.submit_reads();
+        self.checks.start_round();
     }
 
     /// Finishes the first step of the checks without groups, and returns the others.
@@ -77,7 +76,7 @@ impl Restore<'_> {
         {
             let reads = result.map(|results| results.reads);
             checks.record_reads(tags, reads, |call, check_index, results| {
-                let group_reads = call.checks[check_index].check.list_group_reads(&results);
+                let group_reads = call.get_check(check_index).list_group_reads(&results);
                 match group_reads.is_empty() {
                     true => call.finish_step(check_index, &results),
                     false => group_checks.push(GroupCheck { check_index, results, group_reads }),

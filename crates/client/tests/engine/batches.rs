@@ -1,0 +1,119 @@
+//! The rounds of a batch of checks: how many there are, and how many reads each has.
+
+use freshledger_client::{CheckResult, Decision, Error};
+use freshledger_protocol::wire::Response;
+use freshledger_protocol::*;
+
+use crate::harness::{Harness, Received, TIMEOUT_MS};
+use crate::ledger::{build_id, build_user};
+use crate::runtime::CallResult;
+
+const ALLOWED: Decision = Decision::Allowed(Role::Viewer);
+const ROUND_READS_MAX: usize = 257 * 258;
+
+/// Returns a client whose document 0 is granted to `group_count` groups. User 0 is in the first.
+fn build_harness(group_count: usize) -> Harness {
+    let mut harness = Harness::new(0);
+    let changes = vec![GroupChange::Add(build_user(0))];
+    harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
+    let groups = (0..group_count).map(build_id).map(Principal::Group);
+    let changes = groups.map(|group| DocumentChange::Grant(group, Role::Viewer)).collect();
+    harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
+    // With these heads no check needs a third step, and with this credit a whole round is sent at once.
+    for shard in 0..3 {
+        let _result = harness.start_head_call(shard);
+        answer_round(&mut harness);
+    }
+    harness
+}
+
+/// Starts checks of document 0, which alternate between users 0 and 1.
+fn start_batch(harness: &mut Harness, count: usize) -> CallResult<Vec<Result<CheckResult, Error>>> {
+    let checks = Vec::from_iter((0..count).map(|index| (build_id(0), build_user(index % 2))));
+    harness.start_call(async move |client| client.check_many(&checks).await)
+}
+
+/// Answers the requests that have arrived, and returns their reads.
+fn answer_round(harness: &mut Harness) -> Vec<Read> {
+    harness.advance_ms(20);
+    let mut reads = Vec::new();
+    for request in std::mem::take(&mut harness.requests) {
+        reads.extend(request.list_shard_requests().iter().flat_map(|request| &request.reads));
+        let response = harness.build_response(&request);
+        harness.send_response(&request, response, Some(u32::MAX));
+    }
+    reads
+}
+
+/// Verifies a batch's decisions, and returns each round's numbers of document reads and group reads.
+fn run_batch(group_count: usize, check_count: usize) -> Vec<(usize, usize)> {
+    let mut harness = build_harness(group_count);
+    let (result, mut rounds) = (start_batch(&mut harness, check_count), Vec::new());
+    while let reads @ [_, ..] = &answer_round(&mut harness)[..] {
+        let count_reads = |kind| reads.iter().filter(|read| read.object().kind == kind).count();
+        rounds.push((count_reads(ObjectKind::Document), count_reads(ObjectKind::Group)));
+    }
+    let decisions = result.take().unwrap().into_iter().map(|result| result.unwrap().decision);
+    assert!(decisions.eq([ALLOWED, Decision::Denied].into_iter().cycle().take(check_count)));
+    rounds
+}
+
+#[test]
+fn batch_with_256_group_grants_bounds_its_reads_and_its_unfinished_checks() {
+    let mut unfinished_count = 0;
+    for (document_count, group_count) in run_batch(256, 1_100) {
+        assert!(2 * document_count + group_count <= ROUND_READS_MAX, "{group_count} group reads");
+        unfinished_count += document_count;
+        assert!(unfinished_count <= 256, "{unfinished_count} unfinished checks");
+        unfinished_count -= group_count / 256;
+    }
+    assert_eq!(unfinished_count, 0, "no read is repeated");
+}
+
+#[test]
+fn batch_of_256_checks_takes_one_round_for_each_step() {
+    assert_eq!(run_batch(256, 256), [(256, 0), (0, 65_536)]);
+}
+
+#[test]
+fn large_batch_with_few_group_grants_takes_one_more_round() {
+    assert_eq!(run_batch(2, 1_024), [(1_024, 0), (0, 2_048)]);
+    assert_eq!(run_batch(2, 10_000), [(32, 0), (9_968, 64), (0, 19_936)]);
+}
+
+#[test]
+fn prefix_without_group_grants_does_not_start_all_checks() {
+    let mut harness = build_harness(256);
+    let build_check = |index| (build_id(usize::from(index < 2_000)), build_user(0));
+    let checks = Vec::from_iter((0..10_000).map(build_check));
+    let _result = harness.start_call(async move |client| client.check_many(&checks).await);
+    let reads = [answer_round(&mut harness), answer_round(&mut harness)].concat();
+    let started_count = reads.iter().filter(|read| matches!(read, Read::Access { .. })).count();
+    assert!((256..512).contains(&started_count), "{started_count} started checks");
+}
+
+#[test]
+fn checks_of_a_stalled_shard_do_not_block_later_checks() {
+    let mut harness = build_harness(1);
+    let [stalled, available] = [(2, 5_000), (0, 10)].map(|(shard, count)| {
+        let is_on_shard = |id: &_| ObjectKey::for_document(id).compute_shard(3) == ShardId(shard);
+        vec![((1..).map(build_id).find(is_on_shard).unwrap(), Principal::Anyone); count]
+    });
+    // The sample contains only stalled checks.
+    let checks = [stalled, available].concat();
+    let result = harness.start_call(async move |client| client.check_many(&checks).await);
+    let mut stalled_request: Option<Received> = None;
+    for _ in 0..TIMEOUT_MS / 50 {
+        while let Some(request) = harness.requests.pop_front() {
+            match request.list_shard_requests()[0].shard {
+                ShardId(2) => stalled_request = Some(request),
+                _ => harness.send_answer(&request),
+            }
+        }
+        harness.send_response(stalled_request.as_ref().unwrap(), Response::Pending, None);
+        harness.advance_ms(50);
+    }
+    let results = result.take().unwrap();
+    assert!(results[..5_000].iter().all(|result| matches!(result, Err(Error::Unavailable(_)))));
+    assert!(results[5_000..].iter().all(Result::is_ok));
+}
