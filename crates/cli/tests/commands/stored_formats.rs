@@ -146,7 +146,9 @@ fn write_fixture(path: &Path) {
     cluster.run_command("cluster renew-certificates --dir . --validity 100y").expect_code(0);
     cluster.start_stopped_nodes().unwrap();
     write_records(&cluster);
-    tokio::runtime::Runtime::new().unwrap().block_on(fill_first_segment(&cluster));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(assert_expired_grant_is_rejected(&cluster));
+    runtime.block_on(fill_first_segment(&cluster));
     cluster.run_script("revoke imported user:bob; cluster replace --dir . --node 5");
     let nodes = cluster.list_node_ids().unwrap();
     for node in &nodes {
@@ -178,7 +180,7 @@ fn write_records(cluster: &TestCluster) {
     cluster.write_file("documents.txt", "plan\npublic\ndraft\nobsolete\nimported\n");
     cluster.run_command("credential issue leaked --role writer --dir .").expect_code(0);
     cluster.run_script(
-        "grant plan user:alice owner; grant plan group:staff editor; \
+        "grant plan user:alice owner; grant plan group:staff editor; grant plan service:indexer owner; \
          grant plan link:0123456789abcdef viewer; grant plan service:indexer commenter; grant public anyone viewer; \
          group add group:staff user:bob; group add group:staff user:carol; \
          group remove group:staff user:carol; trash plan; untrash plan; untrash plan; trash draft; \
@@ -224,6 +226,7 @@ fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
         ("check plan user:carol", 1),
         ("check public user:dave", 1),
         ("history plan", 0),
+        ("history late", 0),
         ("reconcile documents.txt --since cursor.json", 0),
     ];
     let record_result = |(arguments, code): (&str, i32)| {
