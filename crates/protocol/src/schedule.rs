@@ -8,9 +8,6 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::wire::ShardRequest;
-use crate::{LeafRead, Read};
-
 /// A node that has a quorum is never silent for longer on a connection with an unanswered request.
 pub const SILENCE_MAX: Duration = Duration::from_millis(600);
 /// The cost of a request apart from its shards.
@@ -22,7 +19,7 @@ pub const ITEM_COST: usize = 1_024;
 /// The entries of a listing share their hashes and their disk reads.
 pub const LIST_ENTRY_COST: usize = 128;
 /// Most histories are far shorter than their request allows. A node counts the real bytes later.
-const LEAF_COUNT_ESTIMATE_MAX: u32 = 256;
+pub(crate) const LEAF_COUNT_ESTIMATE_MAX: u32 = 256;
 
 /// The share of a node's capacity that a request uses. Requests never mix classes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,23 +67,6 @@ pub struct Schedule {
     pub class: Class,
     /// The time after which no caller waits for the answer.
     pub timeout_ms: u32,
-}
-
-impl ShardRequest {
-    /// Returns the expected cost of the answer.
-    pub fn estimate_cost(&self) -> usize {
-        let read_costs = self.reads.iter().map(|read| match read {
-            Read::List { limit, .. } => ITEM_COST + *limit as usize * LIST_ENTRY_COST,
-            _ => ITEM_COST,
-        });
-        let leaf_count = match self.leaf_read {
-            Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) => count,
-            None => 0,
-        };
-        let write_bytes = borsh::object_length(&self.writes).expect("every length fits in a u32");
-        let item_count = self.writes.len() + leaf_count.min(LEAF_COUNT_ESTIMATE_MAX) as usize;
-        HEAD_COST + read_costs.sum::<usize>() + item_count * ITEM_COST + 2 * write_bytes
-    }
 }
 
 /// Encodes the last field of a frame, which takes no byte if it is `None`.

@@ -10,7 +10,10 @@ use crate::compact::EncodingHints;
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
-use crate::schedule::{Schedule, deserialize_trailer, serialize_trailer};
+use crate::schedule::{
+    HEAD_COST, ITEM_COST, LEAF_COUNT_ESTIMATE_MAX, LIST_ENTRY_COST, Schedule, deserialize_trailer,
+    serialize_trailer,
+};
 use crate::{
     Certificate, Head, InputError, LeafRead, NodeId, NodeStatus, Nonce, Read, ShardId, ShardMask,
     SignedCredential, SignedManifest, Write, encode,
@@ -139,6 +142,21 @@ impl ShardRequest {
     /// Creates a request for the shard's certified head.
     pub fn new(shard: ShardId, known_size: u64) -> Self {
         Self { shard, known_size, reads: Vec::new(), writes: Vec::new(), leaf_read: None }
+    }
+
+    /// Returns the expected cost of the answer.
+    pub fn estimate_cost(&self) -> usize {
+        let read_costs = self.reads.iter().map(|read| match read {
+            Read::List { limit, .. } => ITEM_COST + *limit as usize * LIST_ENTRY_COST,
+            _ => ITEM_COST,
+        });
+        let leaf_count = match self.leaf_read {
+            Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) => count,
+            None => 0,
+        };
+        let write_bytes = borsh::object_length(&self.writes).expect("every length fits in a u32");
+        let item_count = self.writes.len() + leaf_count.min(LEAF_COUNT_ESTIMATE_MAX) as usize;
+        HEAD_COST + read_costs.sum::<usize>() + item_count * ITEM_COST + 2 * write_bytes
     }
 
     fn validate(&self, shard_count: u8) -> Result<(), InputError> {

@@ -4,12 +4,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    DecodeError, FormatVersion, NodeId, ShardId, ShardMask, Signature, SignedManifest, decode,
+    Epoch, FormatVersion, ShardId, ShardMask, Signature, SignedManifest, SignedSizes, decode,
 };
 
+use super::error::FrameError;
 use super::incarnation::IncarnationVector;
-use super::membership::MembershipError;
-use super::quorum_sizes::SizeReport;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
 use crate::RaftPosition;
@@ -17,29 +16,6 @@ use crate::certification::CertificationMessage;
 
 /// No frame that a node emits is longer.
 pub const PEER_FRAME_BYTES_MAX: usize = 16 << 20;
-
-/// A frame that was rejected as a whole, with no effect.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum FrameError {
-    /// The bytes are not a frame.
-    #[error(transparent)]
-    Malformed(#[from] DecodeError),
-    /// The sender has activated a version that this program does not implement.
-    #[error("the cell uses format version {0}; upgrade this node")]
-    UnsupportedVersion(u8),
-    /// The sender is not a peer of this node.
-    #[error("node {0} is not a peer in this cell")]
-    UnknownPeer(NodeId),
-    /// A message names a shard of another cell.
-    #[error("shard {0} is not in this cell")]
-    UnknownShard(ShardId),
-    /// A message holds terms or indexes that no Raft log can have.
-    #[error("a message for shard {0} has inconsistent terms or indexes")]
-    InvalidPosition(ShardId),
-    /// The frame holds a manifest that is invalid or conflicts with this node's.
-    #[error(transparent)]
-    Manifest(#[from] MembershipError),
-}
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) enum PeerMessage {
@@ -71,6 +47,15 @@ impl PeerMessage {
     pub(super) fn is_deferrable(&self) -> bool {
         matches!(self, Self::Forward(..) | Self::Commit(..))
     }
+}
+
+/// What a member tells its peers whenever it has changed.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct SizeReport {
+    pub(super) epoch: Epoch,
+    /// The commit position of each shard of the cell, or 0 if its replica is not active.
+    pub(super) applied_sizes: Vec<u64>,
+    pub(super) statement: SignedSizes,
 }
 
 /// Identifies the sender's manifest. The digest tells apart two manifests of one version.

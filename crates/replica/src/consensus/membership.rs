@@ -2,31 +2,12 @@
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, ManifestError, NodeId, SignedManifest, encode};
+use freshledger_protocol::{Cell, NodeId, SignedManifest, encode};
 
 use super::Consensus;
 use super::configuration::Configuration;
-use super::frame::{Frame, FrameError, ManifestStamp, PeerMessage};
-
-/// Why a node does not adopt a manifest. Nothing was changed.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum MembershipError {
-    /// The manifest is not valid.
-    #[error(transparent)]
-    Manifest(#[from] ManifestError),
-    /// The manifest was not derived from the one that the node holds.
-    #[error("manifest version {offered} does not continue the node's version {current}")]
-    Conflict {
-        /// The version of the refused manifest.
-        offered: u64,
-        /// The version of the node's manifest.
-        current: u64,
-    },
-    /// The change could not finish, and the cell would serve nothing until it does. A later
-    /// attempt may succeed.
-    #[error("{0} of the members that remain are active; a replacement needs {QUORUM}")]
-    TooFewActiveMembers(usize),
-}
+use super::error::{FrameError, MembershipError};
+use super::frame::{Frame, ManifestStamp, PeerMessage};
 
 impl ManifestStamp {
     pub(super) fn new(version: u64, cell: &Cell) -> Self {

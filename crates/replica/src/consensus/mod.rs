@@ -5,6 +5,7 @@
 
 mod configuration;
 mod context;
+mod error;
 mod frame;
 mod frame_access;
 mod gate1;
@@ -35,11 +36,11 @@ use freshledger_protocol::{Cell, NodeId, NodeStatus, ReplicaState, ShardId, Shar
 use self::configuration::Configuration;
 pub use self::context::ConsensusCounters;
 use self::context::Context;
+pub use self::error::{FrameError, MembershipError};
+pub use self::frame::PEER_FRAME_BYTES_MAX;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
-pub use self::frame::{FrameError, PEER_FRAME_BYTES_MAX};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
 use self::incarnation::Incarnation;
-pub use self::membership::MembershipError;
 use self::quorum_sizes::SizeReports;
 use self::recovery::RecoveryRound;
 use self::replica_set::ReplicaSet;

@@ -12,27 +12,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{
-    Epoch, FormatVersion, Greeting, NodeId, ShardId, SignedSizes, SizeStatement,
-};
+use freshledger_protocol::{FormatVersion, Greeting, NodeId, ShardId, SignedSizes, SizeStatement};
 
 use super::Consensus;
-use super::frame::PeerMessage;
+use super::frame::{PeerMessage, SizeReport};
 use crate::BrokenVariant;
 
 /// The least time between two signatures. One takes 9 microseconds of the core's thread.
 const SIGNATURE_INTERVAL: Duration = Duration::from_micros(250);
-
-/// What a member tells its peers whenever it has changed.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) struct SizeReport {
-    epoch: Epoch,
-    /// The commit position of each shard of the cell, or 0 if its replica is not active.
-    applied_sizes: Vec<u64>,
-    statement: SignedSizes,
-}
 
 #[derive(Default)]
 pub(super) struct SizeReports {

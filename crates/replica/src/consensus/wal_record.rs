@@ -3,7 +3,7 @@
 //! Any suffix of the WAL that includes a base record restores every term, vote, last position and
 //! incarnation, so truncation has to consider only entries that no checkpoint covers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
@@ -14,7 +14,6 @@ use freshledger_protocol::{
 use super::incarnation::IncarnationVector;
 use super::log::{LogEntry, MemoryLog};
 use super::raft_message::COUNTER_MAX;
-use super::wal_tracker::EntryLocations;
 use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
 /// Durable state that belongs to no single shard.
@@ -140,5 +139,44 @@ impl WalReplay {
             update.entries.into_iter().for_each(|entry| shard.log.push(entry));
         }
         Ok(())
+    }
+}
+
+#[derive(Debug, Clone, Copy)]
+struct Span {
+    first_sequence: u64,
+    first_index: u64,
+}
+
+/// Maps a shard's entries above its checkpoint to the WAL records that hold them.
+#[derive(Debug, Clone, Default)]
+pub(super) struct EntryLocations {
+    /// Each span ends where the next one starts, and the last one at `last_index`.
+    spans: VecDeque<Span>,
+    last_index: u64,
+}
+
+impl EntryLocations {
+    pub(super) fn record_update(&mut self, sequence: u64, update: &ShardUpdate) {
+        let first_index = update.previous.index.0 + 1;
+        while self.spans.pop_back_if(|span| span.first_index >= first_index).is_some() {}
+        self.last_index = update.previous.index.0 + update.entries.len() as u64;
+        // Spans widen as they accumulate, so n records take O(sqrt n) memory.
+        let width = self.spans.len() as u64;
+        let is_covered = |span: &Span| sequence < span.first_sequence.saturating_add(width);
+        if !update.entries.is_empty() && !self.spans.back().is_some_and(is_covered) {
+            self.spans.push_back(Span { first_sequence: sequence, first_index });
+        }
+    }
+
+    /// Forgets entries up to `checkpoint_index`, and returns the first record still needed.
+    pub(super) fn release_through(&mut self, checkpoint_index: u64) -> Option<u64> {
+        if self.last_index <= checkpoint_index {
+            self.spans.clear();
+        }
+        while self.spans.get(1).is_some_and(|next| next.first_index <= checkpoint_index + 1) {
+            self.spans.pop_front();
+        }
+        self.spans.front().map(|span| span.first_sequence)
     }
 }

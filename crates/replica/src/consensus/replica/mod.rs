@@ -26,8 +26,7 @@ use self::snapshot::SnapshotFetch;
 use super::configuration::Configuration;
 use super::context::Context;
 use super::log::MemoryLog;
-use super::wal_record::{HardState, ReplayedShard};
-use super::wal_tracker::EntryLocations;
+use super::wal_record::{EntryLocations, HardState, ReplayedShard};
 use crate::{RaftIndex, RaftPosition, ShardVersion};
 
 /// Unacknowledged appends to one follower. With [`APPEND_BYTES_MAX`] it bounds what a follower that
