@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_protocol::{Greeting, ShardMask};
-use freshledger_service::Service;
+use freshledger_service::{Completion, Service};
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
 
-use crate::events::{Completion, CompletionSender, CoreHandle};
+use crate::events::{CompletionSender, CoreHandle};
 use crate::manifest_store::ManifestStore;
 use crate::metrics::Metrics;
 use crate::shards::Shards;

@@ -9,12 +9,13 @@ use std::time::{Duration, SystemTime};
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ShardMask};
 use freshledger_replica::{Node, Output, RequestHandle, Time};
+use freshledger_service::Completion;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::NodeError;
 use crate::context::NodeContext;
-use crate::events::{Completion, CompletionSender, CoreStatus, Event};
+use crate::events::{CompletionSender, CoreStatus, Event};
 use crate::peers::PeerChannels;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;

@@ -1,26 +1,13 @@
 //! The messages to the core's thread, and those to a client's connection.
 
-use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{NodeId, NodeStatus, ShardId, ShardMask, SignedManifest};
+use freshledger_protocol::{NodeId, NodeStatus, SignedManifest};
 use freshledger_replica::consensus::MembershipError;
-use freshledger_replica::{CertifiedShards, ClientRequest, NodeMetrics, RequestHandle};
-use freshledger_service::{Answer, BatchId, Notification};
+use freshledger_replica::{ClientRequest, NodeMetrics, RequestHandle};
+use freshledger_service::Completion;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::NodeError;
 use crate::shards::ShardEvent;
-
-/// A result that the core, the service or a background task hands to a connection.
-pub(crate) enum Completion {
-    /// With the time at which the core produced it.
-    Certified(CertifiedShards, std::time::Instant),
-    Refused(RequestHandle, ShardMask, Refusal),
-    Notified(Notification),
-    /// One shard's answer, which needed the disk.
-    Proven(BatchId, ShardId, Answer),
-    /// The response to a query.
-    Answered(RequestHandle, Response),
-}
 
 /// Admission bounds this queue.
 pub(crate) type CompletionSender = mpsc::UnboundedSender<Completion>;

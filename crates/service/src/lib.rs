@@ -18,6 +18,6 @@ pub use admission::{Decision, Load};
 pub use answer_queue::{Answer, AnswerJob, BatchId};
 pub use request::Query;
 pub use service::{Notification, Service, ServiceConfig};
-pub use session::{Action, Backend, Session};
+pub use session::{Action, Backend, Completion, Session};
 pub use tuning::{SERVICE_TICK_INTERVAL, WINDOW_MAX_DEFAULT};
 pub use window::SegmentCounts;

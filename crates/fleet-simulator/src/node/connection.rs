@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use freshledger_protocol::wire::Response;
 use freshledger_protocol::{decode, encode};
-use freshledger_service::{Action, Service, Session};
+use freshledger_service::{Action, Completion, Service, Session};
 
 use super::backend::MeteredBackend;
 use super::core_thread::CoreThread;
-use super::events::{Completion, CoreInput, NodeMachine, Timer};
+use super::events::{CoreInput, NodeMachine, Timer};
 use crate::deployment::CREDENTIAL;
 use crate::machine::{ConnectionId, Message, Wakeup, to_instant, to_virtual_time};
 use crate::{Counter, costs};
@@ -76,22 +76,8 @@ impl Connection {
     }
 
     fn handle_completions(&mut self, machine: &NodeMachine, backend: &MeteredBackend) {
-        let (now, session) = (to_instant(machine.now), &mut self.session);
         for completion in self.completions.drain(..) {
-            match completion {
-                Completion::Certified(certified, at) => {
-                    session.handle_certified(now, backend, certified, at)
-                }
-                Completion::Refused(handle, shards, refusal) => {
-                    session.handle_refused(now, backend, handle, shards, refusal)
-                }
-                Completion::Notified(notification) => {
-                    session.handle_notification(now, backend, notification)
-                }
-                Completion::Answered(handle, response) => {
-                    session.handle_query_response(now, backend, handle, response)
-                }
-            }
+            self.session.handle_completion(to_instant(machine.now), backend, completion);
         }
     }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_replica::consensus::Startup;
 use freshledger_replica::{Node, Output, RequestHandle, Time};
+use freshledger_service::Completion;
 use rand::RngExt;
 
-use super::events::{Completion, CoreInput, NodeMachine, Timer};
+use super::events::{CoreInput, NodeMachine, Timer};
 use super::storage::Storage;
 use crate::deployment::{Deployment, ShardState, derive_key, get_machine_index};
 use crate::machine::{ConnectionId, Message, SocketEvent, Wakeup, to_instant};

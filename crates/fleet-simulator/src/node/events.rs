@@ -1,12 +1,8 @@
 //! What passes between the threads of a node.
 
-use std::time::Instant;
-
 use bytes::Bytes;
-use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{NodeId, ShardMask};
-use freshledger_replica::{AppliedEntry, CertifiedShards, ClientRequest, RequestHandle};
-use freshledger_service::Notification;
+use freshledger_protocol::NodeId;
+use freshledger_replica::{AppliedEntry, ClientRequest, RequestHandle};
 
 use crate::machine::{ConnectionId, Machine};
 
@@ -30,13 +26,4 @@ pub(super) enum CoreInput {
     Applied(AppliedEntry),
     Request(RequestHandle, ClientRequest, ConnectionId),
     Cancel(RequestHandle),
-}
-
-/// An input of a session that does not come from its socket.
-pub(super) enum Completion {
-    /// With the time at which the core produced it.
-    Certified(CertifiedShards, Instant),
-    Refused(RequestHandle, ShardMask, Refusal),
-    Notified(Notification),
-    Answered(RequestHandle, Response),
 }

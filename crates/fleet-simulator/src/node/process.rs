@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshledger_protocol::NodeId;
-use freshledger_service::{SERVICE_TICK_INTERVAL, Service, ServiceConfig, WINDOW_MAX_DEFAULT};
+use freshledger_service::{
+    Completion, SERVICE_TICK_INTERVAL, Service, ServiceConfig, WINDOW_MAX_DEFAULT,
+};
 
 use super::backend::MeteredBackend;
 use super::connection::Connection;
 use super::core_thread::CoreThread;
-use super::events::{Completion, CoreInput, NodeMachine, Timer};
+use super::events::{CoreInput, NodeMachine, Timer};
 use super::storage::Storage;
 use crate::Gauge;
 use crate::deployment::Deployment;

@@ -13,7 +13,7 @@ use freshledger_protocol::wire::{
     Hello, Refusal, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
 };
 use freshledger_protocol::{ShardMask, decode};
-use freshledger_service::{Action, Session};
+use freshledger_service::{Action, Completion, Session};
 use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -24,7 +24,7 @@ use tokio::time::{Sleep, sleep, timeout};
 use super::backend::NodeBackend;
 use super::credentials::Credentials;
 use crate::context::NodeContext;
-use crate::events::{Completion, CompletionSender, Event};
+use crate::events::{CompletionSender, Event};
 
 /// Covers TLS and the hello, on a node that a herd keeps busy.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -98,7 +98,7 @@ impl SessionDriver<'_> {
             std::task::ready!(coop::poll_proceed(context)).made_progress();
             let now = Instant::now();
             while let Poll::Ready(Some(completion)) = self.completions.poll_recv(context) {
-                self.handle_completion(now, completion);
+                self.session.handle_completion(now, &*self.backend, completion);
             }
             let mut has_input = false;
             if !self.is_blocked
@@ -128,27 +128,6 @@ impl SessionDriver<'_> {
             }
             if !has_input {
                 return Poll::Pending;
-            }
-        }
-    }
-
-    fn handle_completion(&mut self, now: Instant, completion: Completion) {
-        let (session, backend) = (&mut self.session, &*self.backend);
-        match completion {
-            Completion::Certified(certified, at) => {
-                session.handle_certified(now, backend, certified, at)
-            }
-            Completion::Refused(handle, shards, refusal) => {
-                session.handle_refused(now, backend, handle, shards, refusal)
-            }
-            Completion::Notified(notification) => {
-                session.handle_notification(now, backend, notification)
-            }
-            Completion::Proven(batch, shard, answer) => {
-                session.handle_disk_answer(batch, shard, answer)
-            }
-            Completion::Answered(handle, response) => {
-                session.handle_query_response(now, backend, handle, response)
             }
         }
     }

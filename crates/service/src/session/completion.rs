@@ -11,8 +11,49 @@ use freshledger_replica::{CertifiedShards, RequestHandle};
 use super::{Action, Backend, LiveRequest, OVERLOADED, Session, Stage};
 use crate::answer_queue::{Answer, AnswerJob, BatchId, count_bytes};
 use crate::request::{UncertifiedShard, Work};
+use crate::service::Notification;
+
+/// An input of a [`Session`] that does not come from its socket, as a value that a driver can queue.
+pub enum Completion {
+    /// The core's certificate, with the time at which the core produced it.
+    Certified(CertifiedShards, Instant),
+    /// The core's refusal of some shards of a request.
+    Refused(RequestHandle, ShardMask, Refusal),
+    /// A notification of the service.
+    Notified(Notification),
+    /// One shard's answer, which needed the disk.
+    Proven(BatchId, ShardId, Answer),
+    /// The response to a query.
+    Answered(RequestHandle, Response),
+}
 
 impl<Address: Clone> Session<Address> {
+    /// Passes `completion` to the method that handles its kind.
+    pub fn handle_completion(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        completion: Completion,
+    ) {
+        match completion {
+            Completion::Certified(certified, certified_at) => {
+                self.handle_certified(now, backend, certified, certified_at)
+            }
+            Completion::Refused(handle, shards, refusal) => {
+                self.handle_refused(now, backend, handle, shards, refusal)
+            }
+            Completion::Notified(notification) => {
+                self.handle_notification(now, backend, notification)
+            }
+            Completion::Proven(batch, shard, answer) => {
+                self.handle_disk_answer(batch, shard, answer)
+            }
+            Completion::Answered(handle, response) => {
+                self.handle_query_response(now, backend, handle, response)
+            }
+        }
+    }
+
     /// Takes the certificate for some shards of a request, which the core produced at `certified_at`.
     pub fn handle_certified(
         &mut self,

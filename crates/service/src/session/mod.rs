@@ -14,6 +14,7 @@ use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, Respo
 use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask};
 use freshledger_replica::{ClientRequest, RequestHandle, ShardVersion};
 
+pub use self::completion::Completion;
 use self::follow_up::RetainedVersions;
 use self::watch::Watch;
 use crate::admission::Decision;
