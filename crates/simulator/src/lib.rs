@@ -13,6 +13,7 @@ mod event;
 mod fault;
 mod fault_generator;
 mod fault_injection;
+pub mod greeting_model;
 mod host;
 mod membership;
 pub mod membership_model;

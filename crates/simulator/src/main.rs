@@ -8,6 +8,7 @@ use std::time::Instant;
 use clap::{Parser, Subcommand};
 #[cfg(feature = "broken-variants")]
 use freshledger_simulator::Variant;
+use freshledger_simulator::greeting_model::{GreetingModel, GreetingRule};
 use freshledger_simulator::membership_model::MembershipModel;
 use freshledger_simulator::model::{CertificationModel, ModelReport};
 use freshledger_simulator::recovery_model::{RecoveryModel, RecoveryRule};
@@ -50,6 +51,15 @@ enum Command {
         /// The number of writes that may commit
         #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=3))]
         writes: u8,
+    },
+    /// Visits every state of the model of a restore's greeting
+    GreetingModel {
+        /// The number of replicas that may be in gate 2 at a time
+        #[arg(long, default_value_t = 2)]
+        recovering: usize,
+        /// Removes one rule from the model
+        #[arg(long)]
+        without: Option<GreetingRule>,
     },
     /// Visits every state of the membership model
     MembershipModel {
@@ -114,6 +124,18 @@ fn main() -> ExitCode {
                 broken_rule: without,
             };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }
+        Command::GreetingModel { recovering, without } => {
+            GreetingModel::LOGS.into_iter().all(|log| {
+                let model = GreetingModel {
+                    log,
+                    liar_count_max: 1,
+                    recovering_count_max: recovering,
+                    broken_rule: without,
+                    property: None,
+                };
+                print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+            })
         }
         Command::MembershipModel { retired } => {
             let model = MembershipModel { retired_count: retired.into(), broken_rule: None };
