@@ -83,10 +83,22 @@ Grants of format version 1 have no start index, so restores of frequently writte
 
 ## Review
 A model that did not write this change reviewed it; no person has. It traced greetings across a membership change, a restart, a superseded process, a downgrade and one lying member,
-and follow-ups whose request is retried. It found no history that breaks R1 to R7. Greetings were not model checked in this review.
+and follow-ups whose request is retried. It found no history that breaks R1 to R7.
 
 - **A restarted node gave hints to a revoked credential** from its old state, before it had recovered. Only an active replica now gives hints. An isolated node that is still active
   and lacks the revocation still reveals hashed group ids from before it. Only waiting for the certificate would prevent that, which costs the trip that hints save.
 - Of 12 mutations, five failed no scripted test: counting an inactive replica, counting reports of an earlier epoch, sending reports under format version 1,
   accepting a malformed report, and ending a follow-up's wait on an abandoned nonce. Each now has a test.
 - Not built: a certificate below an earlier greeting suggests a rollback, but the client does not compare them. Two members could forge that evidence.
+
+## Model check
+The [greeting model](../docs/simulator.md#the-model) found no violation in 7.5 million states. It finds one without each of ten rules, and with two lying members.
+Its tests take 5 s on two cores. With a replacement and no limit on concurrent recoveries, the search did not finish in 200 s on six threads.
+
+- **A separate model.** The certification model already has 8 million states with two writes, and no epochs. This one assumes its floors, and follows one write.
+- **It includes a replacement**, because gate 2 alone restores whatever an inactive replica reported. The rules on inactive replicas and epochs matter when
+  the new member counts: it and two old members cover a write, while the other three old members still certify without it for a client with the old manifest.
+- **Wrong guess:** the first test expected that mixing epochs hides no write, since an honest report of the new epoch follows the activation. A lying new member reports earlier.
+- **One lying member** and two honest ones can cover a write, and it can then sign a head without that write with the other two. A certified head has the
+  [same limit](../docs/protocol.md#limits), so the property counts only honest signers.
+- The model permits more than the implementation. A counterexample shows that the check detects a removed rule, not that the same trace runs on real nodes.
