@@ -47,9 +47,8 @@ class Cluster:
         return json.loads(run_program(*arguments, *options, exit_codes=exit_codes).stdout)
 
     def list_nodes(self):
-        return json.loads(
-            run_program("cluster", "status", "--dir", self.directory, "--json").stdout
-        )["nodes"]
+        arguments = ("cluster", "status", "--dir", self.directory, "--json")
+        return json.loads(run_program(*arguments, exit_codes=(0, 3)).stdout)["nodes"]
 
 
 @contextlib.contextmanager

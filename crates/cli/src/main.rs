@@ -19,7 +19,7 @@ use crate::exit::ExitStatus;
 
 /// A replicated ledger of permissions and deletions whose every answer is proven fresh.
 #[derive(Debug, Parser)]
-#[command(version, after_help = exit::EXIT_CODES_HELP)]
+#[command(version = freshledger_protocol::describe_release(), after_help = exit::EXIT_CODES_HELP)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

@@ -8,6 +8,7 @@ use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
     Cell, Epoch, Manifest, Member, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
+    StatusDetails,
 };
 use serde::Serialize;
 
@@ -80,6 +81,9 @@ pub struct NodeReport {
     pub manifest_version: Option<u64>,
     /// Old log segments that it has yet to copy from its peers.
     pub missing_segment_count: Option<u64>,
+    /// Its release and format versions; the default if it did not answer.
+    #[serde(flatten)]
+    pub details: StatusDetails,
     /// Its configuration file in this directory.
     pub config: PathBuf,
     /// Its data directory, unless its configuration was moved away.
@@ -158,11 +162,12 @@ impl NodeReport {
         self.missing_segment_count = Some(status.missing_segment_count);
         self.waiting_for = status.waiting_for;
         self.replicas = status.replicas;
+        self.details = status.details;
     }
 }
 
 impl ClusterDirectory {
-    /// Asks all nodes in parallel. A node that does not answer costs at most two seconds in all.
+    /// Asks all nodes in parallel. A node that does not answer costs at most two seconds.
     pub fn get_status(&self) -> Result<ClusterStatus, ClusterError> {
         let manifest = self.load_manifest()?;
         let mut ids: Vec<_> = manifest.members().map(|member| member.id).collect();
@@ -259,6 +264,7 @@ impl ClusterDirectory {
             waiting_for: Vec::new(),
             manifest_version: None,
             missing_segment_count: None,
+            details: StatusDetails::default(),
             config: self.node_config_path(member.id),
             data_directory: config.map(|config| config.data_directory.clone()),
             runtime_directory: config.map(|config| config.runtime_directory.clone()),

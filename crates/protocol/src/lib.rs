@@ -48,5 +48,7 @@ pub use read::{EntryPosition, LeafRead, Read};
 pub use record::{Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Version};
 pub use replacement::Replacement;
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
-pub use status::{NodeStatus, ReplicaState, ReplicaStatus};
+pub use status::{
+    NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
+};
 pub use write::{DocumentChange, GroupChange, Write, WriteBody};

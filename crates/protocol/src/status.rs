@@ -1,9 +1,17 @@
 //! A node's unverified report to operators. It holds no roots, so nothing can be trusted from it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, NodeId, ShardId};
+use crate::{DecodeError, Epoch, FormatVersion, NodeId, ShardId};
+
+/// The name of this program's release.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+/// Returns the release and the supported format versions, as `--version` prints them.
+pub fn describe_release() -> String {
+    format!("{RELEASE} (format versions {} to {})", FormatVersion::V1.0, FormatVersion::NEWEST.0)
+}
 
 /// How far a replica has come since its process started, in order.
 #[derive(
@@ -59,4 +67,51 @@ pub struct NodeStatus {
     pub missing_segment_count: u64,
     /// Its replicas, in ascending order of shard.
     pub replicas: Vec<ReplicaStatus>,
+    /// Not part of the Borsh encoding, which is fixed. `Response::DetailedStatus` carries it.
+    #[borsh(skip)]
+    pub details: StatusDetails,
+}
+
+/// The extensible part of a node's status. It is sent as a JSON object. A reader ignores unknown
+/// fields and gives missing ones their default, so a new field needs no new wire version.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct StatusDetails {
+    /// The release of the node's program.
+    pub release: Option<String>,
+    /// The format version that the node has activated.
+    pub format_version: Option<u8>,
+    /// The newest format version that the node's program supports.
+    pub supported_format_version: Option<u8>,
+}
+
+impl StatusDetails {
+    /// Describes this program, on a node that has activated `format_version`.
+    pub fn new(format_version: FormatVersion) -> Self {
+        Self {
+            release: Some(RELEASE.to_owned()),
+            format_version: Some(format_version.0),
+            supported_format_version: Some(FormatVersion::NEWEST.0),
+        }
+    }
+
+    /// Describes a node that sends no details, and whose program supports `newest_version`. Both
+    /// such programs are named 0.1.0.
+    pub fn for_legacy_node(newest_version: FormatVersion) -> Self {
+        Self {
+            release: Some("0.1.0".to_owned()),
+            format_version: (newest_version == FormatVersion::V1).then_some(newest_version.0),
+            supported_format_version: Some(newest_version.0),
+        }
+    }
+
+    /// Returns the JSON object.
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("every key is a string")
+    }
+
+    /// Parses the output of [`Self::to_json`] of any release.
+    pub fn from_json(json: &str) -> Result<Self, DecodeError> {
+        serde_json::from_str(json).map_err(DecodeError::new)
+    }
 }

@@ -85,6 +85,8 @@ pub enum Request {
     /// Further reads under the certificate of an earlier request. Each shard is answered exactly
     /// once, by a [`Response::StateProofs`] or a [`Response::Refused`].
     FollowUp(FollowUpRequest),
+    /// The node's status with its details. A node of release 0.1.0 refuses the connection.
+    GetDetailedStatus,
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.
@@ -244,6 +246,8 @@ pub enum Response {
     GroupHints(Vec<Read>),
     /// Answers some shards of a [`Request::FollowUp`], each with the state proof of its reads.
     StateProofs(Vec<(ShardId, Vec<u8>)>),
+    /// Answers [`Request::GetDetailedStatus`], with the JSON of [`NodeStatus::details`].
+    DetailedStatus(NodeStatus, String),
 }
 
 /// Answers for one or more shards under one certificate.

@@ -27,6 +27,8 @@ pub enum Query {
     Manifest,
     /// The node's status.
     Status,
+    /// The node's status with its details.
+    DetailedStatus,
     /// A manifest to adopt.
     InstallManifest(Box<SignedManifest>),
 }
@@ -121,8 +123,9 @@ impl Work {
             |request: &ShardRequest| !request.reads.is_empty() || request.leaf_read.is_some();
         let is_narrowing = || self.list_writes().all(|write| write.body.is_only_narrowing());
         match (self, stated) {
-            (Self::Query(Query::Manifest | Query::Status | Query::InstallManifest(_)), _)
-                if role >= CredentialRole::Writer =>
+            (Self::Query(query), _)
+                if role >= CredentialRole::Writer
+                    && !matches!(query, Query::ConsistencyProof { .. }) =>
             {
                 Class::Narrowing
             }

@@ -86,6 +86,30 @@ fn status_up_and_down_handle_killed_and_paused_nodes() {
     let status = cluster.read_status();
     assert_eq!(list_field(&status["nodes"], "state"), ["stopped"; 5]);
     assert_eq!(status["cells"][0]["available"], false);
+    let output = cluster.run_command("cluster status --dir .").expect_code(3);
+    assert!(output.stdout.contains("UNAVAILABLE"), "{output:?}");
+}
+
+#[test]
+fn version_and_status_name_the_release_and_the_format_versions() {
+    let (release, newest) =
+        (env!("CARGO_PKG_VERSION"), freshledger_protocol::FormatVersion::NEWEST.0);
+    let cluster = TestCluster::start();
+    let version = cluster.run_command("--version").expect_code(0).stdout;
+    assert_eq!(version, format!("freshledger {release} (format versions 1 to {newest})\n"));
+
+    cluster.kill_node(NodeId(1)).unwrap();
+    let status = cluster.read_status();
+    let get_versions = |index: usize| {
+        json!(
+            ["release", "format_version", "supported_format_version"]
+                .map(|field| &status["nodes"][index][field])
+        )
+    };
+    assert_eq!(get_versions(0), json!([null, null, null]));
+    assert_eq!(get_versions(1), json!([release, newest, newest]));
+    let text = cluster.run_command("cluster status --dir .").stdout;
+    assert_eq!(text.matches(&format!("{release}  {newest} of {newest}")).count(), 4, "{text}");
 }
 
 #[test]

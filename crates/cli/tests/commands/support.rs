@@ -175,8 +175,12 @@ impl TestCluster {
         }
     }
 
+    /// Also checks that the exit code is 0 if every cell is available, and 3 otherwise.
     pub(crate) fn read_status(&self) -> Value {
-        self.run_command("cluster status --dir . --json").expect_json(0)
+        let output = self.run_command("cluster status --dir . --json");
+        let status: Value = serde_json::from_str(&output.stdout).unwrap();
+        let is_available = list_field(&status["cells"], "available").iter().all(|it| **it == true);
+        output.expect_json(if is_available { 0 } else { 3 })
     }
 
     pub(crate) fn write_file(&self, name: &str, contents: impl AsRef<[u8]>) {

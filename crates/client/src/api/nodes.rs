@@ -2,8 +2,10 @@
 //!
 //! The timeout of each starts after the first DNS lookup of the node's name.
 
-use freshledger_protocol::wire::{Request, Response};
-use freshledger_protocol::{InputError, Member, NodeId, NodeStatus, SignedManifest};
+use freshledger_protocol::wire::{Refusal, Request, Response};
+use freshledger_protocol::{
+    FormatVersion, InputError, Member, NodeId, NodeStatus, SignedManifest, StatusDetails,
+};
 use freshledger_verifier::TrustedManifest;
 
 use crate::tokio_runtime::send_request;
@@ -12,9 +14,25 @@ use crate::{Client, ConnectionFailure, Error, Unavailable};
 impl Client {
     /// Returns the report of `node` on itself. Nothing in it is verified.
     pub async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus, Error> {
+        let build_error = || self.describe_wrong_response(node, "its status");
+        // The programs that predate the request differ in their refusal of the connection.
+        let newest_version = match self.send_to_node(node, Request::GetDetailedStatus).await {
+            Ok(Response::DetailedStatus(status, json)) => {
+                let details = StatusDetails::from_json(&json).map_err(|_| build_error())?;
+                return Ok(NodeStatus { details, ..status });
+            }
+            Ok(_) => return Err(build_error()),
+            Err(Error::Unavailable(Unavailable::OutdatedNode(_))) => FormatVersion::V1,
+            Err(Error::Unavailable(Unavailable::Refused(_, Refusal::Invalid(_)))) => {
+                FormatVersion::V2
+            }
+            Err(error) => return Err(error),
+        };
         match self.send_to_node(node, Request::GetStatus).await? {
-            Response::Status(status) => Ok(status),
-            _ => Err(self.describe_wrong_response(node, "its status")),
+            Response::Status(status) => {
+                Ok(NodeStatus { details: StatusDetails::for_legacy_node(newest_version), ..status })
+            }
+            _ => Err(build_error()),
         }
     }
 

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshledger_protocol::wire::{
-    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION_MIN,
+    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
 };
 use freshledger_protocol::{NodeId, decode, encode};
 use freshledger_transport::{
@@ -50,12 +50,14 @@ pub(crate) async fn send_request(
         step = None;
         let node = get_remote_node(&stream)?;
         // An operator also needs these requests for nodes that are not yet upgraded.
-        let mut connection = Connection::new(stream, state, WIRE_VERSION_MIN)?;
+        let wire_version =
+            if request == Request::GetDetailedStatus { WIRE_VERSION } else { WIRE_VERSION_MIN };
+        let mut connection = Connection::new(stream, state, wire_version)?;
         connection.queue_frame(&encode(&RequestFrame::new(1, request)));
         poll_fn(|context| {
             connection.write_queued(context)?;
             let frame: ResponseFrame = decode(ready!(connection.poll_frame(context))?)?;
-            Poll::Ready(Ok((node, frame.response)))
+            Poll::Ready(Ok((node, frame)))
         })
         .await
     };
@@ -63,9 +65,13 @@ pub(crate) async fn send_request(
         let unanswered = || io::Error::other("it did not answer before the timeout");
         Err(step.map_or_else(unanswered, ConnectStep::build_timeout_error).into())
     });
-    match result.map_err(describe_error)? {
-        (node, Response::Refused(_, refusal)) => Err(Error::from_refusal(node, &refusal)),
-        (_, response) => Ok(response),
+    let (node, ResponseFrame { id, response, .. }) = result.map_err(describe_error)?;
+    match response {
+        Response::Refused(_, refusal) if id == ResponseFrame::CONNECTION_ID => {
+            Err(Error::from_connection_refusal(node, &refusal))
+        }
+        Response::Refused(_, refusal) => Err(Error::from_refusal(node, &refusal)),
+        response => Ok(response),
     }
 }
 

@@ -31,7 +31,9 @@ mod wal_tracker;
 use std::time::Duration;
 
 use freshledger_protocol::limits::FIRST_EPOCH;
-use freshledger_protocol::{Cell, NodeId, NodeStatus, ReplicaState, ShardId, ShardMask};
+use freshledger_protocol::{
+    Cell, NodeId, NodeStatus, ReplicaState, ShardId, ShardMask, StatusDetails,
+};
 
 use self::configuration::Configuration;
 pub use self::context::ConsensusCounters;
@@ -354,6 +356,7 @@ impl Consensus {
                 .iter()
                 .map(|replica| replica.build_status(self.is_active(replica.shard())))
                 .collect(),
+            details: StatusDetails::new(self.format_version()),
         }
     }
 

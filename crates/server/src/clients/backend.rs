@@ -7,7 +7,7 @@ use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{Credential, CredentialRole, ObjectKey, ShardId, ShardMask};
+use freshledger_protocol::{Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::{ProveError, prove_shard};
@@ -131,9 +131,12 @@ impl NodeBackend {
             Query::Manifest => {
                 Ok(Response::Manifest(self.context.manifests.get_newest().signed.clone()))
             }
-            Query::Status => Ok(Response::Status(
-                self.context.core.get_status().await.ok_or(Refusal::NotActive)?.status,
-            )),
+            Query::Status => self.get_status().await.map(Response::Status),
+            Query::DetailedStatus => {
+                let status = self.get_status().await?;
+                let details = status.details.to_json();
+                Ok(Response::DetailedStatus(status, details))
+            }
             Query::InstallManifest(manifest) => {
                 let (reply, result) = oneshot::channel();
                 self.context.core.send(Event::InstallManifest(manifest, reply));
@@ -144,6 +147,10 @@ impl NodeBackend {
                 }
             }
         }
+    }
+
+    async fn get_status(&self) -> Result<NodeStatus, Refusal> {
+        Ok(self.context.core.get_status().await.ok_or(Refusal::NotActive)?.status)
     }
 
     fn prove_consistency(&self, shard: ShardId, from: u64, to: u64) -> Result<Response, Refusal> {

@@ -36,8 +36,7 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         ClusterCommand::Init(arguments) => start::run_init(&arguments),
         ClusterCommand::Up(arguments) => start::run_up(&arguments),
         ClusterCommand::Status(directory) => {
-            let status = directory.open_cluster()?.get_status()?;
-            Ok(Report::new(status::format_status(&status), status))
+            Ok(status::build_report(directory.open_cluster()?.get_status()?))
         }
         ClusterCommand::Replace(arguments) => replace::run_replace(arguments),
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),

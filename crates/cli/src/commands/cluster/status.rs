@@ -1,18 +1,32 @@
-//! The text form of `cluster status`.
+//! The text and the exit code of `cluster status`.
 
 use freshledger_cluster::{CellReport, ClusterStatus, NodeReport};
+use freshledger_protocol::StatusDetails;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 
-use crate::output::{format_table, format_value};
+use crate::exit::ExitStatus;
+use crate::output::{Report, format_table, format_value};
 
-pub(crate) fn format_status(status: &ClusterStatus) -> String {
+pub(crate) fn build_report(status: ClusterStatus) -> Report {
+    let is_available = status.cells.iter().all(|cell| cell.available);
+    let exit_status = if is_available { ExitStatus::Success } else { ExitStatus::Unavailable };
+    Report::new(format_status(&status), status).with_status(exit_status)
+}
+
+fn format_status(status: &ClusterStatus) -> String {
     let node_rows = status.nodes.iter().map(|node| {
         let NodeReport { id, cell, zone, address, state, .. } = node;
         let leader_count = status.shards.iter().filter(|shard| shard.leader == Some(*id)).count();
         let (pid, detail) = (format_value(node.pid), node.detail.as_deref().unwrap_or_default());
-        format!("{id}\t{cell}\t{zone}\t{address}\t{pid}\t{leader_count}\t{state}\t{detail}")
+        let versions = format_versions(&node.details);
+        format!(
+            "{id}\t{cell}\t{zone}\t{address}\t{pid}\t{versions}\t{leader_count}\t{state}\t{detail}"
+        )
     });
-    let nodes = format_table("NODE\tCELL\tZONE\tADDRESS\tPID\tLEADERS\tSTATE\t", node_rows);
+    let nodes = format_table(
+        "NODE\tCELL\tZONE\tADDRESS\tPID\tRELEASE\tFORMAT\tLEADERS\tSTATE\t",
+        node_rows,
+    );
     let cells: Vec<_> = status.cells.iter().map(describe_cell).collect();
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
@@ -22,6 +36,16 @@ pub(crate) fn format_status(status: &ClusterStatus) -> String {
         status.shards.len(),
         leaf_count.map_or("unknown".to_owned(), format_value),
     )
+}
+
+/// Returns two columns: the release, and the active and the newest supported format version.
+fn format_versions(details: &StatusDetails) -> String {
+    let (Some(release), Some(supported)) = (&details.release, details.supported_format_version)
+    else {
+        return "unknown\tunknown".to_owned();
+    };
+    let active = details.format_version.map_or("?".to_owned(), format_value);
+    format!("{}\t{active} of {supported}", release.escape_debug())
 }
 
 fn describe_cell(report: &CellReport) -> String {
