@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Selects the rules that decide a leaf. It never decreases along a shard's log.
+/// Selects the peer messages of a cell and the rules that decide a leaf. It never decreases.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct FormatVersion(pub u8);
 
@@ -11,12 +11,21 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// Also rejects it after any narrowing of its object. Grants and untrashes record their index.
     pub const V2: Self = Self(2);
+    /// Adds peer messages. Its rules are those of version 2.
+    pub const V3: Self = Self(3);
     /// The newest version that this program supports. It supports all earlier ones too.
-    pub const NEWEST: Self = Self::V2;
+    pub const NEWEST: Self = Self::V3;
 
     /// Returns whether this program implements the version.
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::NEWEST).contains(&self)
+    }
+
+    /// Returns the version that the leaves of a cell at this version carry: the oldest one with
+    /// the same rules, so that older clients and auditors accept them.
+    #[must_use]
+    pub fn to_leaf_version(self) -> Self {
+        self.min(Self::V2)
     }
 }
 

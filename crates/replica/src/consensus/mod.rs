@@ -49,7 +49,7 @@ use self::replica_set::ReplicaSet;
 pub use self::startup::{Startup, StartupError};
 pub use self::tuning::Tuning;
 use self::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, RETRY_TICKS};
-use self::upgrade::SupportTicks;
+use self::upgrade::PeerSupport;
 use self::wal_record::{NodeState, WalRecord};
 pub use self::wal_record::{WalError, WalReplay, format_record};
 use self::wal_tracker::UnsyncedRecord;
@@ -76,7 +76,7 @@ pub struct Consensus {
     is_base_record_due: bool,
     manifest_stamp: ManifestStamp,
     peers: Vec<NodeId>,
-    support_ticks: SupportTicks,
+    peer_support: PeerSupport,
     size_reports: SizeReports,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,

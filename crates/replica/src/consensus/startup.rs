@@ -155,7 +155,7 @@ impl Consensus {
             next_tick_time: startup.now.monotonic + startup.tuning.tick_interval(),
             manifest_stamp: ManifestStamp::new(manifest_version, &context.cell),
             peers: Vec::new(),
-            support_ticks: Default::default(),
+            peer_support: Default::default(),
             size_reports: Default::default(),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,

@@ -1,4 +1,4 @@
-//! The rolling upgrade: a node activates a format version once all of its peers support it.
+//! The rolling upgrade: a node activates the newest format version that all of its peers support.
 //!
 //! A frame may end with a [`VersionStamp`]. A program of version 1 rejects such a frame as a whole,
 //! and a later one does so if the stamp's active version is too new for it. A node at version 1
@@ -19,11 +19,11 @@ use super::Consensus;
 use super::frame::VersionStamp;
 use super::tuning::ELECTION_TICKS;
 
-/// For each peer, the tick of its last frame that supported [`FormatVersion::NEWEST`].
-pub(super) type SupportTicks = BTreeMap<NodeId, u64>;
+/// For each peer, the newest version that its last stamp supported, and the tick of that stamp.
+pub(super) type PeerSupport = BTreeMap<NodeId, (FormatVersion, u64)>;
 
 impl Consensus {
-    /// Returns the version that the node has activated. Every leaf that it proposes has it.
+    /// Returns the version that the node has activated. Every entry that it appends has it.
     pub fn format_version(&self) -> FormatVersion {
         self.context.format_version
     }
@@ -31,18 +31,17 @@ impl Consensus {
     /// Handles the `stamp` of a frame from the peer `from`.
     pub(super) fn handle_version_stamp(&mut self, from: NodeId, stamp: VersionStamp) {
         self.activate_version(stamp.active);
-        if self.format_version() == FormatVersion::NEWEST || stamp.supported < FormatVersion::NEWEST
-        {
+        if self.format_version() == FormatVersion::NEWEST {
             return;
         }
         let tick = self.context.tick;
-        self.support_ticks.insert(from, tick);
+        self.peer_support.insert(from, (stamp.supported, tick));
         // Support expires, because an operator may try the new program on one node and revert it.
-        let has_support =
-            |peer| self.support_ticks.get(peer).is_some_and(|last| tick < last + ELECTION_TICKS);
-        if self.peers.iter().all(has_support) {
-            self.activate_version(FormatVersion::NEWEST);
-        }
+        let supported_versions = self.peers.iter().map(|peer| match self.peer_support.get(peer) {
+            Some(&(version, stamp_tick)) if tick < stamp_tick + ELECTION_TICKS => version,
+            _ => FormatVersion::V1,
+        });
+        self.activate_version(supported_versions.fold(FormatVersion::NEWEST, Ord::min));
     }
 
     /// Announces the node's support to its peers, unless all of its frames do so.

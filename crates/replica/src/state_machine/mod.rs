@@ -65,7 +65,7 @@ struct Batch {
 impl Batch {
     fn raise_format_version(&mut self, version: FormatVersion) {
         if version.is_supported() {
-            self.format_version = self.format_version.max(version);
+            self.format_version = self.format_version.max(version.to_leaf_version());
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, Member, NodeId, ReplicaState, ShardId, Signed, SignedManifest,
-    SigningKey, decode, encode,
+    Cell, Epoch, FormatVersion, Manifest, Member, NodeId, ReplicaState, ShardId, Signed,
+    SignedManifest, SigningKey, decode, encode,
 };
 
 use super::host::{Disk, Host};
@@ -37,8 +37,9 @@ pub(super) struct Cluster {
     router: Router,
     in_flight: Vec<(u32, u32, Frame)>,
     delayed: Vec<(u32, u32, Frame)>,
-    /// Nodes that act as a program of version 1: they neither send nor accept a stamped frame.
+    /// Nodes that act as a program of `old_version`.
     pub(super) old_nodes: Vec<u32>,
+    pub(super) old_version: FormatVersion,
     /// Every frame that was sent.
     pub(super) trace: Vec<Vec<u8>>,
 }
@@ -88,6 +89,7 @@ impl Cluster {
             in_flight: Vec::new(),
             delayed: Vec::new(),
             old_nodes: Vec::new(),
+            old_version: FormatVersion::V1,
             trace: Vec::new(),
         }
     }
@@ -298,14 +300,20 @@ impl Cluster {
             self.host_mut(node).machines[shard.index()] = machine;
         }
         for (to, bytes) in self.host_mut(node).run_until_idle() {
-            self.route_frame(node, to.0, &decode(&bytes).unwrap());
+            self.route_frame(node, to.0, decode(&bytes).unwrap());
             self.trace.push(bytes);
         }
     }
 
-    fn route_frame(&mut self, from: u32, to: u32, frame: &Frame) {
-        if frame.versions.is_some() && [from, to].iter().any(|node| self.old_nodes.contains(node)) {
-            return;
+    fn route_frame(&mut self, from: u32, to: u32, mut frame: Frame) {
+        if let Some(stamp) = &mut frame.versions
+            && [from, to].iter().any(|node| self.old_nodes.contains(node))
+        {
+            // A program of version 1 neither sends nor accepts a stamped frame.
+            if self.old_version == FormatVersion::V1 || stamp.active > self.old_version {
+                return;
+            }
+            stamp.supported = self.old_version;
         }
         let queues = [(Route::Deliver, &mut self.in_flight), (Route::Delay, &mut self.delayed)];
         for (route, queue) in queues {

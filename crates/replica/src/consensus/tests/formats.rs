@@ -95,8 +95,8 @@ fn truncated_records_and_other_format_versions_are_rejected() {
         let result = WalReplay::default().push(7, &record[..length]);
         assert!(matches!(result, Err(WalError::Malformed(7, _))));
     }
-    record[0] = 3;
-    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 3)));
+    record[0] = 4;
+    assert_eq!(WalReplay::default().push(7, &record), Err(WalError::UnsupportedVersion(7, 4)));
 }
 
 #[test]

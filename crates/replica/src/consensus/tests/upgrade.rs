@@ -41,7 +41,20 @@ fn a_cell_upgrades_only_when_all_five_members_support_it() {
         cluster.old_nodes.remove(0);
         cluster.start_nodes(&[node]);
     }
-    assert_all_commit_with(&mut cluster, "after", FormatVersion::V2);
+    assert_all_commit_with(&mut cluster, "after", FormatVersion::NEWEST);
+}
+
+#[test]
+fn a_cell_stays_at_version_2_until_its_last_member_supports_version_3() {
+    let mut cluster = start_old_cell(&NODES);
+    cluster.old_version = FormatVersion::V2;
+    for node in NODES {
+        assert_all_commit_with(&mut cluster, &format!("before {node}"), FormatVersion::V2);
+        cluster.kill_nodes(&[node]);
+        cluster.old_nodes.remove(0);
+        cluster.start_nodes(&[node]);
+    }
+    assert_all_commit_with(&mut cluster, "after", FormatVersion::V3);
 }
 
 #[test]
@@ -64,18 +77,21 @@ fn a_new_cell_has_the_newest_version_before_any_frame() {
 #[test]
 fn the_version_survives_wal_truncation_and_a_restart_of_only_three_nodes() {
     let mut cluster = start_old_cell(&[]);
-    assert_all_commit_with(&mut cluster, "first", FormatVersion::V2);
+    assert_all_commit_with(&mut cluster, "first", FormatVersion::NEWEST);
     NODES.iter().for_each(|&node| cluster.host_mut(node).save_checkpoints());
     cluster.run_for_ms(100);
     cluster.kill_nodes(&NODES);
     cluster.start_nodes(&[1, 2, 3]);
-    assert_eq!([1, 2, 3].map(|node| cluster.driver(node).format_version()), [FormatVersion::V2; 3]);
+    assert_eq!(
+        [1, 2, 3].map(|node| cluster.driver(node).format_version()),
+        [FormatVersion::NEWEST; 3]
+    );
 }
 
 #[test]
-fn an_empty_disk_gets_entries_of_version_2_only_under_the_new_program() {
+fn an_empty_disk_gets_entries_of_the_newest_version_only_under_the_new_program() {
     let mut cluster = start_old_cell(&[]);
-    assert_all_commit_with(&mut cluster, "first", FormatVersion::V2);
+    assert_all_commit_with(&mut cluster, "first", FormatVersion::NEWEST);
     cluster.kill_nodes(&[5]);
     cluster.old_nodes = vec![5];
     cluster.run_for_ms(100);
@@ -84,14 +100,14 @@ fn an_empty_disk_gets_entries_of_version_2_only_under_the_new_program() {
     cluster.run_for_ms(2_000);
     assert_eq!(cluster.host(5).machines[0].position.index, RaftIndex(0));
     cluster.old_nodes.clear();
-    assert_all_commit_with(&mut cluster, "third", FormatVersion::V2);
+    assert_all_commit_with(&mut cluster, "third", FormatVersion::NEWEST);
 }
 
 #[test]
 fn a_frame_of_an_unsupported_version_is_rejected() {
     let mut cluster = Cluster::start();
     let mut frame = cluster.trace[0].clone();
-    *frame.last_chunk_mut().unwrap() = [3, 3];
+    *frame.last_chunk_mut().unwrap() = [4, 4];
     let result = cluster.driver_mut(2).handle_peer_frame(NodeId(1), &frame);
-    assert_eq!(result.err(), Some(FrameError::UnsupportedVersion(3)));
+    assert_eq!(result.err(), Some(FrameError::UnsupportedVersion(4)));
 }
