@@ -50,6 +50,9 @@ pub enum ImportError {
         /// The column.
         name: &'static str,
     },
+    /// The caller's column names lack or repeat a required one.
+    #[error("--columns has {0}")]
+    InvalidColumns(String),
     /// The input cannot be read.
     #[error(transparent)]
     File(#[from] FileError),

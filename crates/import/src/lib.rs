@@ -1,4 +1,4 @@
-//! Loads a table of grants from CSV or JSON Lines through the certified write path.
+//! Loads a table of grants from CSV, `COPY` text or JSON Lines through the certified write path.
 //!
 //! [`prepare_import`] validates and sorts the whole file. [`PreparedImport::write_rows`] then writes
 //! each row, unless the ledger's proven history shows a change that the row would undo. No local
@@ -25,7 +25,9 @@ use tokio::task::{JoinSet, spawn_blocking};
 
 pub use crate::characters::{is_invisible, is_normalized};
 pub use crate::error::ImportError;
-pub use crate::input::{IdDamage, InputRules, LineReader, open_text};
+pub use crate::input::{
+    IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,
+};
 pub use crate::progress::{Progress, Summary};
 pub use crate::shard::ShardClient;
 use crate::shard::ShardImport;
@@ -36,7 +38,7 @@ use crate::validate::validate_file;
 /// What to import.
 #[derive(Debug, Clone)]
 pub struct ImportOptions {
-    /// The CSV or JSON Lines file, or `-` for standard input. It is read once, so it may be a pipe.
+    /// The table or JSON Lines file, or `-` for standard input. It is read once, so it may be a pipe.
     pub path: PathBuf,
     /// Which ambiguous columns and ids are accepted.
     pub rules: InputRules,

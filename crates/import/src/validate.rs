@@ -78,11 +78,13 @@ fn distribute_rows(
     let read_block = || reader.lock().as_mut().map_or(Ok(None), |it| it.read_block(BLOCK_BYTES));
     let mut shard_rows = vec![Vec::new(); queues.len()];
     while let Some(mut block) = read_block()? {
-        while let Some(Row { line_number, document, principal, role }) = block.read_row()? {
-            document_detector.record_id(line_number, document.as_str());
+        while let Some(Row { line_number, document, principal, role, is_document_numeric }) =
+            block.read_row()?
+        {
+            document_detector.record_id(line_number, document.as_str(), is_document_numeric);
             if let Principal::User(id) | Principal::Service(id) | Principal::Group(id) = &principal
             {
-                principal_detector.record_id(line_number, id.as_str());
+                principal_detector.record_id(line_number, id.as_str(), false);
             }
             let object = ObjectKey::for_document(&document);
             let key = GrantKey::new(&object, &document, &principal);

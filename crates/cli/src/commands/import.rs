@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Args;
 use freshledger_import::{
-    ConflictPolicy, ImportError, ImportOptions, InputRules, Progress, Summary, prepare_import,
+    ConflictPolicy, ImportError, ImportOptions, InputRules, Progress, Summary, TableFormat,
+    prepare_import,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -23,8 +24,14 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct ImportArguments {
     /// CSV with the columns document,principal,role, or JSON Lines; - is standard input
     file: PathBuf,
-    /// Accept values in this other column or key; its rows are granted whatever it holds
-    #[arg(long, value_name = "NAME")]
+    /// How a table is written: csv, or text for the backslash escapes of PostgreSQL's COPY
+    #[arg(long, value_parser = parse_keyword::<TableFormat>)]
+    format: Option<TableFormat>,
+    /// The columns of a table without a header, such as document,title,principal,role
+    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    columns: Vec<String>,
+    /// Accept values in these other columns or keys; their rows are granted whatever they hold
+    #[arg(long, value_name = "NAMES")]
     ignore_column: Vec<String>,
     /// Accept ids that look damaged, such as 1.2E+17, NULL or one with an invisible character
     #[arg(long)]
@@ -46,6 +53,8 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
         rules: InputRules {
             ignored_columns: arguments.ignore_column.clone(),
             has_verbatim_ids: arguments.verbatim_ids,
+            format: arguments.format,
+            columns: arguments.columns.clone(),
         },
         conflict_policy: arguments.on_conflict,
         since: arguments.client.load_cursor(arguments.since.as_deref())?,

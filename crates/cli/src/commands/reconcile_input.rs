@@ -1,8 +1,8 @@
 //! Reads the file of document ids that `reconcile` takes.
 //!
-//! An id may hold spaces, quotes and commas, which editors and spreadsheets also add. A misread id
-//! would count as active, and a deleted document would survive. The ledger resolves the ambiguity:
-//! it proves which readings of a line name a document that was ever written.
+//! An id may hold spaces, quotes and commas and backslashes, which editors and exports also add. A
+//! misread id would count as active, and a deleted document would survive. The ledger resolves the
+//! ambiguity: it proves which readings of a line name a document that was ever written.
 
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow};
 use freshledger_audit::Reconciliation;
 use freshledger_client::Client;
-use freshledger_import::{LineReader, open_text};
+use freshledger_import::{LineReader, decode_copy_text, open_text};
 use freshledger_protocol::{Identifier, ObjectKey, Read};
 
 use crate::values::parse_document;
@@ -28,8 +28,17 @@ struct Alternative {
     batch_index: usize,
     line_number: u64,
     document: Identifier,
-    /// Whether `document` is the whole line, and not one of its fields.
-    is_literal: bool,
+    reading: Reading,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Reading {
+    /// The whole line as it is.
+    Literal,
+    /// The whole line in the text format of PostgreSQL's `COPY`.
+    Unescaped,
+    /// One of several fields.
+    Field,
 }
 
 impl DocumentReader {
@@ -48,21 +57,30 @@ impl DocumentReader {
         let objects = alternatives.iter().map(|it| ObjectKey::for_document(&it.document));
         let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
         let results = client.with_bulk_priority().read_many(&reads).await;
-        let mut literal_index = None;
+        let mut resolved_index = None;
         for (alternative, result) in alternatives.into_iter().zip(results) {
-            let Alternative { batch_index, line_number, document, is_literal } = alternative;
-            if result?.header().is_none() || literal_index == Some(batch_index) {
+            let Alternative { batch_index, line_number, document, reading } = alternative;
+            if result?.header().is_none() {
                 continue;
             }
-            if !is_literal {
-                let cause = anyhow!(
+            let is_resolved = resolved_index == Some(batch_index);
+            let cause = match reading {
+                Reading::Field if is_resolved => continue,
+                Reading::Field => anyhow!(
                     "line {line_number} holds the document {:?} among other text; expected one id \
                      on each line, in double quotes if it contains a separator",
                     document.as_str()
-                );
-                return Err(cause.context(context));
-            }
-            (batch[batch_index], literal_index) = (document, Some(batch_index));
+                ),
+                Reading::Unescaped if is_resolved => anyhow!(
+                    "line {line_number} names the document \"{document}\" if its backslashes are \
+                     escapes, and another one if not; write the id in double quotes, without escapes"
+                ),
+                Reading::Literal | Reading::Unescaped => {
+                    (batch[batch_index], resolved_index) = (document, Some(batch_index));
+                    continue;
+                }
+            };
+            return Err(cause.context(context));
         }
         Ok(Some(batch).filter(|batch| !batch.is_empty()))
     }
@@ -86,24 +104,31 @@ impl DocumentReader {
             };
             let is_delimiter = |it| SEPARATORS.contains(&it) || QUOTES.contains(&it);
             let has_fields = unquoted.is_none() && id.contains(is_delimiter);
-            if has_fields || id != line {
-                let fields =
-                    id.split(is_delimiter).filter(|_| has_fields).map(|it| (it.trim(), false));
-                let readings = [(line, true)].into_iter().chain(fields);
-                alternatives.extend(readings.filter_map(|(text, is_literal)| {
+            let unescaped = Some(line).filter(|it| it.contains('\\')).and_then(remove_escapes);
+            if has_fields || id != line || unescaped.is_some() {
+                let fields = id
+                    .split(is_delimiter)
+                    .filter(|_| has_fields)
+                    .map(|it| (it.trim(), Reading::Field));
+                let readings = [(line, Reading::Literal)]
+                    .into_iter()
+                    .chain(unescaped.as_deref().map(|it| (it, Reading::Unescaped)))
+                    .chain(fields);
+                alternatives.extend(readings.filter_map(|(text, reading)| {
                     let document = parse_document(text).ok()?;
-                    Some(Alternative {
-                        batch_index: batch.len(),
-                        line_number,
-                        document,
-                        is_literal,
-                    })
+                    Some(Alternative { batch_index: batch.len(), line_number, document, reading })
                 }));
             }
             batch.push(document);
         }
         Ok((batch, alternatives))
     }
+}
+
+/// Returns the value of `line` if it is one field of `COPY` text that has an escape.
+fn remove_escapes(line: &str) -> Option<String> {
+    let [value] = decode_copy_text(line.trim_start_matches('\u{feff}'), '\t')?.try_into().ok()?;
+    Some(value).filter(|value| value != line)
 }
 
 /// Returns the value of `text` if it is one quoted CSV field.

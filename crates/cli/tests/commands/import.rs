@@ -25,7 +25,7 @@ fn build_table(document_count: usize) -> String {
     HEADER.to_owned() + &rows.collect::<String>()
 }
 
-fn count_leaves(cluster: &TestCluster) -> u64 {
+pub(crate) fn count_leaves(cluster: &TestCluster) -> u64 {
     let heads = cluster.run_successfully("heads");
     heads["heads"].as_array().unwrap().iter().map(|head| head["size"].as_u64().unwrap()).sum()
 }

@@ -8,6 +8,7 @@ mod copied_directory;
 mod credentials;
 mod deploy;
 mod import;
+mod import_formats;
 mod init;
 mod late_writes;
 mod name_lookup;

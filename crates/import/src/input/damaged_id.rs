@@ -10,6 +10,8 @@ use crate::characters::{is_invisible, is_normalized};
 
 /// Spreadsheets keep this many significant digits of a number, and replace the rest with zeros.
 const SPREADSHEET_DIGITS_MAX: usize = 15;
+/// From this value on, several integers round to one 64-bit float.
+const INEXACT_FLOAT_MIN: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// Why an id is probably not the one that the application uses.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -20,7 +22,7 @@ pub enum IdDamage {
     #[error("is a number with added decimals or thousands separators")]
     FormattedNumber,
     #[error(
-        "is a number rounded to {SPREADSHEET_DIGITS_MAX} digits, like every longer number in its column"
+        "is a number rounded to {SPREADSHEET_DIGITS_MAX} digits or to a 64-bit float, like every longer number in its column"
     )]
     RoundedNumber,
     #[error("is a date in a spreadsheet's format")]
@@ -31,7 +33,9 @@ pub enum IdDamage {
     ErrorValue,
     #[error("has a spreadsheet's text prefix")]
     TextPrefix,
-    #[error("has a backslash that an export has doubled")]
+    #[error(
+        "has a backslash that an export has doubled; --format text decodes the escapes of a table"
+    )]
     DoubledBackslash,
     #[error("was decoded with the wrong character encoding")]
     WrongEncoding,
@@ -55,7 +59,7 @@ const PATTERNS: [(&str, IdDamage); 8] = [
     ),
     (r"#(N/A|NAME\?|(REF|VALUE|DIV/0|NUM|NULL|SPILL|CALC|ERROR)!|##+)", IdDamage::ErrorValue),
     (r#"=".*"|'[0-9]+"#, IdDamage::TextPrefix),
-    (r"[^\\]+\\\\.*", IdDamage::DoubledBackslash),
+    (r"[^\\]+\\\\.*|(\\\\[^\\]*)+", IdDamage::DoubledBackslash),
     // The replacement character, or UTF-8 that was read as Windows-1252.
     (r".*(\u{fffd}|[ÂÃ][\u{a0}-\u{bf}]|â€|ï»¿).*", IdDamage::WrongEncoding),
 ];
@@ -65,13 +69,20 @@ static PATTERN_SET: LazyLock<RegexSet> = LazyLock::new(|| {
         .expect("the patterns are valid")
 });
 
-pub(super) fn find_damage(id: &str) -> Option<IdDamage> {
+/// Returns the first damage of `id`. A pattern whose damage `is_intended` is skipped.
+pub(super) fn find_damage(id: &str, is_intended: impl Fn(IdDamage) -> bool) -> Option<IdDamage> {
     thread_local! {
         // Threads that share a set contend for its search cache.
         static LOCAL_SET: RegexSet = PATTERN_SET.clone();
     }
-    if LOCAL_SET.with(|set| set.is_match(id)) {
-        PATTERN_SET.matches(id).iter().next().map(|index| PATTERNS[index].1)
+    if LOCAL_SET.with(|set| set.is_match(id))
+        && let Some(damage) = LOCAL_SET
+            .with(|set| set.matches(id))
+            .iter()
+            .map(|index| PATTERNS[index].1)
+            .find(|it| !is_intended(*it))
+    {
+        Some(damage)
     } else if id.starts_with(' ') || id.ends_with(' ') {
         Some(IdDamage::OuterSpace)
     } else if let Some(character) = id.chars().find(|character| is_invisible(*character)) {
@@ -90,11 +101,17 @@ pub(crate) struct RoundingDetector {
 }
 
 impl RoundingDetector {
-    pub(crate) fn record_id(&mut self, line_number: u64, id: &str) {
+    /// `is_numeric` says that `id` was a JSON number.
+    pub(crate) fn record_id(&mut self, line_number: u64, id: &str, is_numeric: bool) {
         if id.len() <= SPREADSHEET_DIGITS_MAX || !id.bytes().all(|byte| byte.is_ascii_digit()) {
             return;
         }
-        if id.trim_end_matches('0').len() > SPREADSHEET_DIGITS_MAX {
+        // JavaScript prints the shortest digits that identify a float, as Rust does.
+        let is_rounded_float = is_numeric
+            && id
+                .parse()
+                .is_ok_and(|float: f64| float >= INEXACT_FLOAT_MIN && float.to_string() == id);
+        if id.trim_end_matches('0').len() > SPREADSHEET_DIGITS_MAX && !is_rounded_float {
             self.has_exact_number = true;
         } else {
             self.first_rounded_line.get_or_insert(line_number);

@@ -6,6 +6,7 @@ use std::fmt;
 use serde::de::{Error, IgnoredAny, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::rules::{COLUMN_NAMES, holds_value, is_column_name};
 use super::{InputRules, Row};
@@ -25,16 +26,34 @@ pub(super) fn parse_json_line(
             let cause = error.to_string().replace(" at line 1 column ", " at column ");
             ImportError::at_line(line_number, format!("not a JSON object of a grant: {cause}"))
         })?;
-    rules.parse_row(line_number, fields.each_ref().map(|text| &*text.0), unknown_keys)
+    let [document, principal, role] = [0, 1, 2].map(|index| {
+        decode_value(fields[index]).ok_or_else(|| {
+            let name = COLUMN_NAMES[index];
+            ImportError::at_line(
+                line_number,
+                format!("the {name} is neither a valid string nor an integer"),
+            )
+        })
+    });
+    let row = rules.parse_row(line_number, [&document?, &principal?, &role?], unknown_keys)?;
+    Ok(Row { is_document_numeric: !fields[0].starts_with('"'), ..row })
+}
+
+/// Returns the text of a JSON string, or the digits of an integer of any size.
+fn decode_value(json: &str) -> Option<Cow<'_, str>> {
+    if json.bytes().all(|byte| byte.is_ascii_digit() || byte == b'-') {
+        return Some(Cow::Borrowed(json));
+    }
+    serde_json::from_str(json).ok().map(|JsonString(text)| text)
 }
 
 /// A string that is copied only if it has an escape.
-#[derive(Default, Deserialize)]
+#[derive(Deserialize)]
 struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct JsonObject<'a> {
-    /// The value of each of [`COLUMN_NAMES`].
-    fields: [JsonString<'a>; 3],
+    /// The JSON text of each of [`COLUMN_NAMES`].
+    fields: [&'a str; 3],
     /// The other keys that hold a value and are not ignored.
     unknown_keys: Vec<String>,
 }
@@ -53,7 +72,7 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_> {
         let (mut fields, mut unknown_keys) = ([None, None, None], Vec::new());
         while let Some(JsonString(key)) = map.next_key()? {
             if let Some(index) = COLUMN_NAMES.iter().position(|name| is_column_name(&key, name)) {
-                if fields[index].replace(map.next_value()?).is_some() {
+                if fields[index].replace(map.next_value::<&RawValue>()?.get()).is_some() {
                     return Err(Error::duplicate_field(COLUMN_NAMES[index]));
                 }
             } else if self.0.is_ignored(&key) {

@@ -16,13 +16,22 @@ pub struct LineReader<R> {
     pub line: String,
     /// The number of the current line, from 1.
     pub line_number: u64,
+    /// `false` if the input ends within the current line.
+    pub(super) has_line_ending: bool,
 }
 
 impl<R: BufRead> LineReader<R> {
     /// Creates a reader whose first line has `first_line_number`.
     pub fn new(reader: R, first_line_number: u64) -> Self {
         let (line, line_number) = (String::new(), first_line_number - 1);
-        Self { reader, is_after_carriage_return: false, is_unread: false, line, line_number }
+        Self {
+            reader,
+            is_after_carriage_return: false,
+            is_unread: false,
+            has_line_ending: true,
+            line,
+            line_number,
+        }
     }
 
     /// Makes the next read return the current line again.
@@ -62,6 +71,7 @@ impl<R: BufRead> LineReader<R> {
             let end = memchr::memchr2(b'\n', b'\r', buffer);
             bytes.extend_from_slice(&buffer[..end.unwrap_or(buffer.len())]);
             self.is_after_carriage_return = end.is_some_and(|end| buffer[end] == b'\r');
+            self.has_line_ending = end.is_some();
             is_terminated = end.is_some() || buffer.is_empty();
             let consumed_bytes = end.map_or(buffer.len(), |end| end + 1);
             self.reader.consume(consumed_bytes);

@@ -1,10 +1,13 @@
-//! Reads grants from CSV or JSON Lines. The contents decide the format, not the file's name.
+//! Reads grants from a table or JSON Lines. The contents decide the format, not the file's name.
 
+mod copy_text;
 mod csv;
 mod damaged_id;
+mod header;
 mod json_lines;
 mod lines;
 mod rules;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -15,12 +18,13 @@ use std::path::Path;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use freshledger_protocol::{Identifier, Principal, Role};
 
-use self::csv::CsvTable;
+pub use self::copy_text::decode_copy_text;
 pub use self::damaged_id::IdDamage;
 pub(crate) use self::damaged_id::RoundingDetector;
 use self::json_lines::parse_json_line;
 pub use self::lines::LineReader;
-pub use self::rules::InputRules;
+pub use self::rules::{InputRules, TableFormat};
+use self::table::Table;
 use crate::ImportError;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -30,18 +34,20 @@ pub(crate) struct Row {
     pub(crate) document: Identifier,
     pub(crate) principal: Principal,
     pub(crate) role: Role,
+    /// Whether `document` was a JSON number, which its writer may have held as a float.
+    pub(crate) is_document_numeric: bool,
 }
 
 #[derive(Clone)]
-enum Format {
-    Csv(CsvTable),
+enum Format<'a> {
+    Table(Table<'a>),
     JsonLines,
 }
 
 pub(crate) struct RowReader<'a, R> {
     rules: &'a InputRules,
     lines: LineReader<R>,
-    format: Format,
+    format: Format<'a>,
 }
 
 impl<'a, R: BufRead> RowReader<'a, R> {
@@ -51,11 +57,12 @@ impl<'a, R: BufRead> RowReader<'a, R> {
         if !lines.read_nonblank_line()? {
             return Err(ImportError::at_line(1, "the file is empty"));
         }
-        let format = if lines.line.trim_start().starts_with('{') {
+        let is_table = rules.format.is_some() || !rules.columns.is_empty();
+        let format = if !is_table && lines.line.trim_start().starts_with('{') {
             lines.unread_line();
             Format::JsonLines
         } else {
-            Format::Csv(CsvTable::read_header(&mut lines)?)
+            Format::Table(Table::open(&mut lines, rules)?)
         };
         Ok(Self { rules, lines, format })
     }
@@ -72,10 +79,13 @@ impl<'a, R: BufRead> RowReader<'a, R> {
         let mut text = String::with_capacity(2 * block_bytes);
         loop {
             text += match &mut self.format {
-                Format::Csv(table) => table.read_raw_record(&mut self.lines)?,
+                Format::Table(table) => table.read_raw_record(&mut self.lines)?,
                 Format::JsonLines => &self.lines.line,
             };
             if text.len() >= block_bytes || !self.lines.read_line()? {
+                if !self.lines.has_line_ending {
+                    text.pop();
+                }
                 let lines = LineReader::new(Cursor::new(text), first_line_number);
                 return Ok(Some(RowReader {
                     rules: self.rules,
@@ -89,7 +99,7 @@ impl<'a, R: BufRead> RowReader<'a, R> {
     pub(crate) fn read_row(&mut self) -> Result<Option<Row>, ImportError> {
         let lines = &mut self.lines;
         match &mut self.format {
-            Format::Csv(table) => table.read_row(lines, self.rules),
+            Format::Table(table) => table.read_row(lines),
             Format::JsonLines if lines.read_nonblank_line()? => {
                 parse_json_line(lines.line_number, &lines.line, self.rules).map(Some)
             }

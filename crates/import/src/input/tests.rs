@@ -4,7 +4,7 @@ const HEADER: &str = "document,principal,role\n";
 const CLEAN: &str = "document,principal,role\nplan,user:zoë,editor\nnotes,anyone,viewer\n";
 
 fn read_rows(input: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
-    let rules = InputRules { ignored_columns: vec!["note".to_owned()], has_verbatim_ids: false };
+    let rules = InputRules { ignored_columns: vec!["note".to_owned()], ..InputRules::default() };
     read_with_rules(input, &rules)
 }
 
@@ -133,7 +133,7 @@ fn unknown_column_with_a_value_is_refused_until_it_is_ignored() {
             format!("line {line_number}: unknown columns or keys hold a value: [{name:?}]");
         assert!(error.starts_with(&expected), "{error}");
         let rules =
-            InputRules { ignored_columns: vec![name.to_uppercase()], has_verbatim_ids: false };
+            InputRules { ignored_columns: vec![name.to_uppercase()], ..InputRules::default() };
         assert_eq!(read_with_rules(&text, &rules).unwrap()[0], "a|anyone|viewer");
     }
 }
@@ -216,4 +216,107 @@ fn ordinary_ids_are_not_mistaken_for_damaged_ones() {
 fn damaged_link_token_is_not_quoted() {
     let error = read_rows(format!("{HEADER}a,link:secret-0123456789\u{a0},owner")).unwrap_err();
     assert!(error.contains("U+00A0") && !error.contains("secret"), "{error}");
+}
+
+#[test]
+fn file_truncated_at_any_byte_yields_only_rows_of_the_whole_file() {
+    let rows = [
+        ["plan12", "user:12345", "owner", "\"a, b\nc\""],
+        ["zoë7", "anyone", "viewer", "\"x,user:eve,y\""],
+        ["\"memo 34\"", "\"group:67\"", "editor", "z"],
+    ];
+    let indexes = (0..256_usize).map(|code| [0, 2, 4, 6].map(|shift| (code >> shift) & 3));
+    for order in indexes.filter(|order| (0..4).all(|index| order.contains(&index))) {
+        for (separator, ending) in [(",", "\n"), ("\t", "\r\n"), (";", "\r")] {
+            let lines = [["document", "principal", "role", "note"]].into_iter().chain(rows);
+            let lines = lines.map(|row| order.map(|index| row[index]).join(",") + ending);
+            let text = String::from_iter(lines).replace(',', separator);
+            let expected = read_rows(&text).unwrap();
+            assert_eq!(expected.len(), rows.len());
+            for length in 0..text.len() {
+                let prefix = &text.as_bytes()[..length];
+                let actual = read_rows(prefix).unwrap_or_default();
+                assert!(expected.starts_with(&actual), "{}", prefix.escape_ascii());
+            }
+        }
+    }
+}
+
+#[test]
+fn truncated_row_is_refused_if_its_remainder_could_change_the_grant() {
+    for (text, expected) in [
+        ("document,principal,role,ended\na,anyone,viewer", "before the column \"ended\""),
+        ("role\tdocument\tnote\tprincipal\tnote\nowner\ta\t\"x\tuser:eve\ty\"", "only 3"),
+    ] {
+        assert!(read_rows(text).unwrap_err().contains(expected), "{text:?}");
+    }
+    for text in [
+        "document,principal,role,note\na,anyone,viewer",
+        "role,document,principal\nviewer,a,anyone",
+    ] {
+        assert_eq!(read_rows(text).unwrap(), ["a|anyone|viewer"]);
+    }
+}
+
+fn read_in_format(text: &str, format: TableFormat) -> Result<Vec<String>, String> {
+    let ignored_columns = vec!["note".to_owned()];
+    read_with_rules(
+        text,
+        &InputRules { ignored_columns, format: Some(format), ..InputRules::default() },
+    )
+}
+
+#[test]
+fn row_with_two_readings_is_refused_until_the_format_is_stated() {
+    for (field, csv_document, text_document) in [
+        (r"corp\\tom", r"corp\\tom", Some(r"corp\tom")),
+        (r"\\host", r"\\host", Some(r"\host")),
+        (r"corp\tom", r"corp\tom", None),
+        ("\"plan\"", "plan", Some("\"plan\"")),
+    ] {
+        let text = format!("{HEADER}{field},anyone,owner\n").replace(',', "\t");
+        assert!(read_rows(&text).unwrap_err().starts_with("line 2: a backslash or quote"));
+        let build_rows = |document| vec![format!("{document}|anyone|owner")];
+        assert_eq!(read_in_format(&text, TableFormat::Csv), Ok(build_rows(csv_document)));
+        assert_eq!(read_in_format(&text, TableFormat::Text).ok(), text_document.map(build_rows));
+    }
+    for text in [
+        "document,principal,role,note,ended,note\na,anyone,owner,\"x,2020,19\"\n",
+        "role,principal,document,note\nowner,anyone,a\\,b,\n",
+    ] {
+        assert!(read_rows(text).unwrap_err().starts_with("line 2: a backslash or quote"));
+    }
+}
+
+#[test]
+fn tab_separated_row_with_one_reading_needs_no_format() {
+    for (row, document) in [
+        ("\"Q3\" plan\t\"Quoted\"", "\"Q3\" plan"),
+        ("\"a \"\"b\"\"\"\t\\N", "a \"b\""),
+        ("corp\\alice\tC:\\", "corp\\alice"),
+        ("a\tTwo\\nlines\\tand C:\\\\", "a"),
+        ("a\t\"Agenda:\nowner\tdate\"", "a"),
+    ] {
+        let text = format!("document\tnote\tprincipal\trole\n{row}\tanyone\towner\n");
+        assert_eq!(read_rows(text).unwrap(), [format!("{document}|anyone|owner")]);
+    }
+}
+
+#[test]
+fn stated_format_keeps_every_character_of_a_field() {
+    let enclosed_row = "document,principal,role,note\na,anyone,viewer,\"x\nb,anyone,owner,y\"\n";
+    assert_eq!(read_in_format(enclosed_row, TableFormat::Csv).unwrap(), ["a|anyone|viewer"]);
+    for (row, format, expected) in [
+        ("a,user:3 ,owner", TableFormat::Csv, "ends with a space"),
+        ("a,user:3 ,owner", TableFormat::Text, "ends with a space"),
+        ("\\N,anyone,owner", TableFormat::Text, "the document is null"),
+    ] {
+        assert!(read_in_format(&format!("{HEADER}{row}"), format).unwrap_err().contains(expected));
+    }
+}
+
+#[test]
+fn grant_with_a_stray_quote_above_the_header_is_not_skipped() {
+    let error = read_rows(format!("\"Draft,a,user:a,editor\n{CLEAN}")).unwrap_err();
+    assert!(error.starts_with("line 1: expected the CSV header"), "{error}");
 }

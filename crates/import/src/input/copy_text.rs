@@ -1,0 +1,42 @@
+//! The text format of PostgreSQL's `COPY`: backslashes escape, and quotes are ordinary characters.
+
+/// The field that stands for SQL's null.
+pub(super) const NULL_FIELD: &str = r"\N";
+
+/// Splits `line` at each unescaped `separator`, and decodes the escapes. Null stays `\N`.
+///
+/// Returns `None` if `line` has an escape that `COPY TO` never writes.
+pub fn decode_copy_text(line: &str, separator: char) -> Option<Vec<String>> {
+    let (mut fields, mut field) = (Vec::new(), String::new());
+    let mut characters = line.chars().peekable();
+    while let Some(character) = characters.next() {
+        if character == separator {
+            fields.push(std::mem::take(&mut field));
+        } else if character != '\\' {
+            field.push(character);
+        } else {
+            match characters.next()? {
+                'b' => field.push('\u{8}'),
+                'f' => field.push('\u{c}'),
+                'n' => field.push('\n'),
+                'r' => field.push('\r'),
+                't' => field.push('\t'),
+                'v' => field.push('\u{b}'),
+                'N' if field.is_empty() && characters.peek().is_none_or(|it| *it == separator) => {
+                    field += NULL_FIELD;
+                }
+                escaped if escaped == '\\' || escaped == separator => field.push(escaped),
+                _ => return None,
+            }
+        }
+    }
+    fields.push(field);
+    Some(fields)
+}
+
+/// Returns whether `id` is a `bytea` value in PostgreSQL's hex format, such as `\x00ff`.
+pub(super) fn is_bytea(id: &str) -> bool {
+    id.strip_prefix(r"\x").is_some_and(|digits| {
+        digits.len() % 2 == 0 && digits.bytes().all(|it| matches!(it, b'0'..=b'9' | b'a'..=b'f'))
+    })
+}

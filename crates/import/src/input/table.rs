@@ -1,0 +1,279 @@
+//! Reads the rows of a table in CSV or in the text format of PostgreSQL's `COPY`.
+//!
+//! No header tells the two apart. Unless the caller states the format, each row is read in both,
+//! and is refused if the readings differ. No row decides for another, so blocks parse in parallel.
+
+use std::borrow::Cow;
+use std::io::BufRead;
+
+use freshledger_protocol::Role;
+
+use super::copy_text::{NULL_FIELD, decode_copy_text, is_bytea};
+use super::csv::{CsvRecord, Field, Quoting, TEXT_FORMAT_HINT};
+use super::header::{Header, count_grant_parts, count_used_fields};
+use super::lines::LineReader;
+use super::rules::{COLUMN_NAMES, holds_value, is_column_name};
+use super::{InputRules, Row, TableFormat};
+use crate::ImportError;
+
+const FORMAT_HINT: &str = "pass --format text if backslashes escape and quotes are ordinary \
+                           characters, as in PostgreSQL's COPY, and otherwise --format csv";
+
+#[derive(Clone)]
+pub(super) struct Table<'a> {
+    rules: &'a InputRules,
+    header: Header,
+    record: CsvRecord,
+}
+
+/// One reading of a row.
+#[derive(PartialEq)]
+struct Reading<'a> {
+    /// The value of each of [`COLUMN_NAMES`].
+    values: [&'a str; 3],
+    /// The other columns that hold a value and are not ignored.
+    unknown_columns: Vec<String>,
+}
+
+impl<'a> Table<'a> {
+    /// Starts at the current line of `lines`, and leaves it before the first row.
+    pub(super) fn open(
+        lines: &mut LineReader<impl BufRead>,
+        rules: &'a InputRules,
+    ) -> Result<Self, ImportError> {
+        let header = if rules.columns.is_empty() {
+            Header::read_from(lines)?
+        } else {
+            lines.unread_line();
+            Header::from_columns(&rules.columns, &lines.line)?
+        };
+        Ok(Self { rules, record: CsvRecord::new(header.separator), header })
+    }
+
+    /// Returns the text of the record that starts on the current line of `lines`.
+    pub(super) fn read_raw_record<'b>(
+        &'b mut self,
+        lines: &'b mut LineReader<impl BufRead>,
+    ) -> Result<&'b str, ImportError> {
+        if self.rules.format == Some(TableFormat::Text) || !lines.line.contains('"') {
+            return Ok(&lines.line);
+        }
+        self.record.read_lines(lines)?;
+        Ok(&self.record.raw_text)
+    }
+
+    pub(super) fn read_row(
+        &mut self,
+        lines: &mut LineReader<impl BufRead>,
+    ) -> Result<Option<Row>, ImportError> {
+        while lines.read_nonblank_line()? {
+            let line_number = lines.line_number;
+            let is_text = self.rules.format == Some(TableFormat::Text);
+            if !is_text {
+                self.record.read_lines(lines)?;
+            }
+            let is_one_line = lines.line_number == line_number;
+            let may_be_text =
+                self.rules.format.is_none() && is_one_line && lines.line.contains(['"', '\\']);
+            let line = lines.line.trim_start_matches('\u{feff}').trim_end_matches('\n');
+            let separator = char::from(self.header.separator);
+            let text =
+                (is_text || may_be_text).then(|| decode_copy_text(line, separator)).flatten();
+            let text_reading = self.read_text_fields(text.as_deref(), lines.has_line_ending);
+            let reading = if is_text {
+                text_reading.map_err(Cow::into_owned)
+            } else {
+                self.choose_reading(text_reading.ok().flatten(), lines.has_line_ending)
+            };
+            let reading = reading.map_err(|reason| ImportError::at_line(line_number, reason))?;
+            if let Some(Reading { values, unknown_columns }) = reading {
+                return self.rules.parse_row(line_number, values, unknown_columns).map(Some);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads the current record as CSV, and compares that with its `text_reading`.
+    fn choose_reading<'b>(
+        &'b self,
+        text_reading: Option<Reading<'b>>,
+        has_line_ending: bool,
+    ) -> Result<Option<Reading<'b>>, String> {
+        let fields = self.record.list_fields();
+        fields.iter().try_for_each(|field| self.require_no_enclosed_row(field))?;
+        let csv_reading = self.read_fields(&fields, has_line_ending);
+        // `COPY` separates with tabs unless it is told otherwise, and CSV with the others.
+        let is_tab = self.header.separator == b'\t';
+        let is_complete = fields.len() == self.header.names.len();
+        let text_reading = text_reading.filter(|it| it.is_plausible_text());
+        match (csv_reading, text_reading.filter(|_| is_tab || !is_complete)) {
+            (Ok(Some(csv)), Some(text)) if csv != text => {
+                if is_tab && !self.rules.has_verbatim_ids && text.differs_only_in_bytea(&csv) {
+                    return Ok(Some(text));
+                }
+                Err(format!("a backslash or quote gives the row two readings; {FORMAT_HINT}"))
+            }
+            // The text reading of a truncated CSV row could take a grant from a quoted field.
+            (Err(_), Some(text)) if is_tab && (is_complete || has_line_ending) => Ok(Some(text)),
+            (Err(reason), Some(_)) => Err(format!("{reason}; or {FORMAT_HINT}")),
+            (csv_reading, _) => csv_reading,
+        }
+    }
+
+    /// Fails if `field` spans lines only because a stray quote pairs with one in a later row.
+    fn require_no_enclosed_row(&self, field: &Field) -> Result<(), String> {
+        if field.quoting == Quoting::Unquoted || !field.text.contains('\n') {
+            return Ok(());
+        }
+        if field.quoting == Quoting::Malformed {
+            return Err(format!(
+                "a quote opens a field that does not end with a quote on a later line; double each \
+                 quote in a quoted field, {TEXT_FORMAT_HINT}"
+            ));
+        }
+        let Header { separator, names, .. } = &self.header;
+        let has_all_columns =
+            |line: &str| line.split(char::from(*separator)).count() == names.len();
+        let mut lines = self.record.raw_text.lines().filter(|line| !line.trim().is_empty());
+        let evidence_count =
+            count_grant_parts(field.text, *separator) + usize::from(lines.all(has_all_columns));
+        if self.rules.format.is_none() && evidence_count >= 2 {
+            return Err(format!(
+                "a quoted field spans lines that look like rows; remove the stray quotes, or \
+                 {FORMAT_HINT}"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Reads the result of [`decode_copy_text`].
+    fn read_text_fields<'b>(
+        &self,
+        texts: Option<&'b [String]>,
+        has_line_ending: bool,
+    ) -> Result<Option<Reading<'b>>, Cow<'static, str>> {
+        let texts = texts.ok_or("a backslash starts no escape of COPY's text format; double it")?;
+        let fields = Vec::from_iter(texts.iter().map(|text| Field::new_unquoted(text)));
+        if fields.len() != self.header.names.len() {
+            return Err(self.describe_field_count(fields.len()).into());
+        }
+        let reading = self.read_fields(&fields, has_line_ending)?;
+        match reading.iter().flat_map(|it| it.values).position(|value| value == NULL_FIELD) {
+            Some(index) => Err(format!("the {} is null", COLUMN_NAMES[index]).into()),
+            None => Ok(reading),
+        }
+    }
+
+    /// Returns `None` if `fields` are blank or repeat the header.
+    fn read_fields<'b>(
+        &self,
+        fields: &[Field<'b>],
+        has_line_ending: bool,
+    ) -> Result<Option<Reading<'b>>, String> {
+        let Header { names, column_indexes, .. } = &self.header;
+        let (field_count, column_count) = (count_used_fields(fields), names.len());
+        if field_count == 0 {
+            return Ok(None);
+        }
+        // Concatenated files repeat their header. A changed one could rename an ignored column.
+        let repeats_name = |index: usize| {
+            fields.get(index).is_some_and(|field| is_column_name(field.text, &names[index]))
+        };
+        if column_indexes.iter().copied().all(repeats_name) {
+            let is_same = field_count <= column_count && (0..field_count).all(repeats_name);
+            let reason = "this header differs from the first one; import each table by itself";
+            return if is_same { Ok(None) } else { Err(reason.to_owned()) };
+        }
+        if field_count > column_count {
+            return Err(self.describe_field_count(field_count));
+        }
+        if column_indexes.iter().any(|index| *index >= field_count) {
+            return Err(format!(
+                "the row has only {field_count} of the header's {column_count} fields"
+            ));
+        }
+        if !has_line_ending {
+            self.require_whole_row(fields)?;
+        }
+        let [document, principal, role] = column_indexes.map(|index| self.get_value(fields[index]));
+        let valued_indexes = (0..field_count).filter(|index| holds_value(fields[*index].text));
+        let unknown_columns = self.list_unknown_columns(valued_indexes);
+        Ok(Some(Reading { values: [document?, principal?, role?], unknown_columns }))
+    }
+
+    fn describe_field_count(&self, field_count: usize) -> String {
+        format!(
+            "the row has {field_count} fields and the header {}; name every column, and quote or \
+             escape a separator in a field",
+            self.header.names.len()
+        )
+    }
+
+    /// Fails if `fields`, which end the input, may be the start of a row with another meaning.
+    fn require_whole_row(&self, fields: &[Field]) -> Result<(), String> {
+        let [document_index, principal_index, _] = self.header.column_indexes;
+        let (index, last) = (fields.len() - 1, fields[fields.len() - 1]);
+        // No role is a prefix of another, and `anyone` is a prefix of no other principal.
+        let is_id =
+            index == document_index || (index == principal_index && last.text.contains(':'));
+        let missing_columns = self.list_unknown_columns(fields.len()..self.header.names.len());
+        let position = match missing_columns.first() {
+            _ if is_id && last.quoting != Quoting::Quoted => "in an unquoted id".to_owned(),
+            Some(name) => format!("before the column {name:?}"),
+            None => return Ok(()),
+        };
+        Err(format!(
+            "the file ends {position} without a line ending, so it may be truncated; if it is \
+             complete, add a line ending"
+        ))
+    }
+
+    /// Without a stated format, spaces around an unquoted field are padding.
+    fn get_value<'b>(&self, Field { text, quoting }: Field<'b>) -> Result<&'b str, &'static str> {
+        match quoting {
+            Quoting::Malformed => Err(
+                "text follows a closing quote; quote the whole field, and double each quote in it",
+            ),
+            Quoting::Unquoted if self.rules.format.is_none() => {
+                if text.starts_with([' ', '\t']) && text.trim_ascii().starts_with('"') {
+                    return Err("a space precedes an opening quote; remove the space");
+                }
+                Ok(text.trim_ascii())
+            }
+            _ => Ok(text),
+        }
+    }
+
+    /// Names those of the columns at `indexes` that are neither required nor ignored.
+    fn list_unknown_columns(&self, indexes: impl Iterator<Item = usize>) -> Vec<String> {
+        indexes
+            .filter(|index| !self.header.column_indexes.contains(index))
+            .map(|index| match self.header.names[index].as_str() {
+                "" => Cow::Owned(format!("column-{}", index + 1)),
+                name => Cow::Borrowed(name),
+            })
+            .filter(|name| !self.rules.is_ignored(name))
+            .map(Cow::into_owned)
+            .collect()
+    }
+}
+
+impl Reading<'_> {
+    /// Returns `false` if this text reading has kept quotes that only a CSV writer adds.
+    fn is_plausible_text(&self) -> bool {
+        let [document, principal, role] = self.values;
+        let has_doubled_quote = document.starts_with('"') && document.contains("\"\"");
+        !has_doubled_quote && !principal.starts_with('"') && role.parse::<Role>().is_ok()
+    }
+
+    /// Returns whether `csv` equals this text reading, but for the escape of `bytea` ids.
+    fn differs_only_in_bytea(&self, csv: &Self) -> bool {
+        let is_same = |(text, csv): (&str, &str)| {
+            text == csv
+                || is_bytea(text.split_once(':').map_or(text, |(_, id)| id))
+                    && text.replace('\\', r"\\") == csv
+        };
+        self.unknown_columns == csv.unknown_columns
+            && self.values.into_iter().zip(csv.values).all(is_same)
+    }
+}
