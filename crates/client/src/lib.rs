@@ -18,7 +18,10 @@ mod state;
 mod statistics;
 mod tokio_runtime;
 
-pub use api::{LeafPage, ObjectSummary, Receipt, Restored, TargetStatus, load_cursor, save_cursor};
+pub use api::{
+    LeafPage, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus, load_cursor,
+    save_cursor,
+};
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
 pub use error::{ConnectionFailure, Error, Unavailable};

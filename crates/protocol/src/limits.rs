@@ -22,6 +22,12 @@ pub const WINDOW_MAX: u64 = 1 << 24;
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_millis(250);
 /// How far a write's expiry may be after its leaf's timestamp. Outcomes depend on it.
 pub const WRITE_LIFETIME_MS_MAX: u64 = 8_192;
+/// How far a client sets an attempt's expiry after the attempt's start, in ledger time. A grant to
+/// an object that is narrowed during every attempt needs a latency below this.
+pub const ATTEMPT_LIFETIME_MAX: Duration = Duration::from_millis(400);
+/// How long after its call was canceled or killed a widening write can follow a new narrowing.
+pub const CANCELED_WRITE_VALIDITY_MAX: Duration =
+    ATTEMPT_LIFETIME_MAX.saturating_add(CLOCK_ERROR_MAX);
 
 /// Bytes of UTF-8 in an identifier.
 pub const IDENTIFIER_BYTES_MAX: usize = 256;

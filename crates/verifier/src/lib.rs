@@ -38,6 +38,7 @@ mod sequencer;
 mod tracker;
 mod trusted_head;
 mod unlinked_heads;
+mod write_conditions;
 mod write_request;
 
 pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};

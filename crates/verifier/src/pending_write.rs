@@ -9,21 +9,24 @@
 //! Without an expiry, any narrowing of the object since the base rejects an attempt, whatever the
 //! clocks read. An attempt gets one after the rejection of a recent base, or from
 //! [`AttemptBase::time_sample`]. It may then follow such a narrowing, but only for a short time.
+//!
+//! Each attempt consumes a new proof of the write's conditions, which also limits its base.
 
 use std::collections::HashSet;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::limits::{CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
+use freshledger_protocol::limits::{ATTEMPT_LIFETIME_MAX, CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, Outcome, Principal, Rejection, RequestId, Write,
-    WriteBody, compute_expiry,
+    DocumentChange, GroupChange, Identifier, InputError, Outcome, Principal, Read, Rejection,
+    RequestId, Write, WriteBody, compute_expiry,
 };
 
-use crate::{WriteProof, WriteReceipt, WriteRequest};
+use crate::write_conditions::{ConditionProof, list_conditions};
+use crate::{ProvenRead, WriteProof, WriteReceipt, WriteRequest};
 
-/// An attempt with an expiry lives this long plus about two round trips. It does not live until the
-/// deadline, because its caller may be canceled or killed before that.
+/// An attempt with an expiry lives this long plus about two round trips, and at most
+/// [`ATTEMPT_LIFETIME_MAX`]. Its caller may be canceled or killed long before the deadline.
 const LIFETIME_MIN: Duration = Duration::from_millis(100);
 const LIFETIME_MAX: Duration = Duration::from_millis(WRITE_LIFETIME_MS_MAX);
 
@@ -38,6 +41,13 @@ impl TimeSample {
     /// Takes the `timestamp_ms` of a leaf whose write was sent and proven within `attempt`.
     pub fn new(timestamp_ms: u64, attempt: Range<Instant>) -> Self {
         Self { timestamp_ms, attempt }
+    }
+
+    /// Returns the distance from `timestamp_ms` to the expiry of an attempt that begins when this
+    /// sample has `age`. The leaf is at least that old, so the rest bounds the attempt's validity.
+    fn compute_lifetime(&self, age: Duration) -> Duration {
+        let latency = self.attempt.end - self.attempt.start;
+        age + ATTEMPT_LIFETIME_MAX.min(LIFETIME_MIN + 2 * latency)
     }
 }
 
@@ -81,14 +91,17 @@ pub enum CallEnded {
     DeadlinePassed,
 }
 
-/// One write in progress. Call [`Self::begin_attempts`], send [`Self::build_write`], and pass the
-/// result to [`Self::handle_proof`], for as long as that demands a reissue.
+/// One write in progress. Call [`Self::prove_conditions`] and [`Self::begin_attempts`], send
+/// [`Self::build_write`], and pass the result to [`Self::handle_proof`], for as long as that demands
+/// a reissue.
 #[derive(Debug)]
 pub struct PendingWrite {
     index: usize,
     request: WriteRequest,
     /// The `request_id` and `base_size` of the attempt that has no proof yet.
     identity: Option<(RequestId, u64)>,
+    /// For the next attempt only.
+    condition_proof: Option<ConditionProof>,
     expired_at: Option<Instant>,
     /// [`AttemptBase::is_recent`] of the newest attempt, or `true` if the caller chose the base.
     is_base_recent: bool,
@@ -103,6 +116,7 @@ impl PendingWrite {
             index,
             request,
             identity: None,
+            condition_proof: None,
             expired_at: None,
             is_base_recent: false,
             rejection: None,
@@ -122,6 +136,22 @@ impl PendingWrite {
     /// Returns `false` if the caller chose the base.
     pub fn needs_base(&self) -> bool {
         self.request.identity.is_none()
+    }
+
+    /// Lists the reads that must precede each attempt. Only a role change of a link that is given
+    /// by its hash, or by a short token, has any.
+    pub fn list_condition_reads(&self) -> impl Iterator<Item = Read> {
+        list_conditions(self.body()).map(|(read, _)| read)
+    }
+
+    /// Permits one attempt if `results` show that every grant which the write requires exists.
+    ///
+    /// # Panics
+    /// If `results` do not answer [`Self::list_condition_reads`] in order.
+    pub fn prove_conditions(&mut self, results: &[ProvenRead]) -> Result<(), InputError> {
+        let fixed_base_size = self.request.identity.map(|(_, base_size)| base_size);
+        self.condition_proof = Some(ConditionProof::new(self.body(), fixed_base_size, results)?);
+        Ok(())
     }
 
     /// Returns when the newest attempt's expiry has passed on every node, if it has one. If its
@@ -146,12 +176,14 @@ impl PendingWrite {
     }
 
     /// Gives each of `writes` its next identity: the caller's, or else a generated id and `base.size`.
+    /// No base is after the head at which the write's conditions were proven.
     ///
     /// `base.size` must be certified before `now` is read. The process can pause at any time, and a
     /// base from after the call's end could include a revocation that the write must not undo.
     ///
     /// # Panics
-    /// If the previous attempt of a write has no proof, so that both could be applied.
+    /// If the previous attempt of a write has no proof, so that both could be applied, or if a write
+    /// has conditions that were not proven since that attempt.
     pub fn begin_attempts(
         writes: &mut [Self],
         base: &AttemptBase,
@@ -168,8 +200,9 @@ impl PendingWrite {
         }
         for write in writes {
             assert!(write.identity.is_none(), "a reissue needs a proof for the previous attempt");
+            let base_size = write.take_condition_proof().into_base_size(base.size);
             let (request_id, base_size) =
-                write.request.identity.unwrap_or((generate_id(), base.size));
+                write.request.identity.unwrap_or((generate_id(), base_size));
             let expiry = write.take_expiry(base, now, deadline);
             let request_id =
                 expiry.map_or(request_id, |(expiry_ms, _)| request_id.with_expiry(expiry_ms));
@@ -180,6 +213,12 @@ impl PendingWrite {
         Ok(())
     }
 
+    fn take_condition_proof(&mut self) -> ConditionProof {
+        let proof = self.condition_proof.take();
+        let proof = proof.or_else(|| ConditionProof::for_unconditional(self.body()));
+        proof.expect("each attempt needs a new proof of the write's conditions")
+    }
+
     /// Returns the next attempt's expiry, and when it has passed on every node.
     fn take_expiry(
         &mut self,
@@ -187,16 +226,16 @@ impl PendingWrite {
         now: Instant,
         deadline: Instant,
     ) -> Option<(u64, Instant)> {
-        if let Some(TimeSample { timestamp_ms, attempt }) = self.rejection.take() {
-            let lifetime = LIFETIME_MIN + 2 * (now - attempt.start);
-            return limit_expiry(timestamp_ms, lifetime, attempt.end, deadline);
+        if let Some(sample) = self.rejection.take() {
+            let lifetime = sample.compute_lifetime(now - sample.attempt.end);
+            return limit_expiry(sample.timestamp_ms, lifetime, sample.attempt.end, deadline);
         }
         if !self.needs_base() || self.body().is_only_narrowing() {
             return None;
         }
-        let TimeSample { timestamp_ms, attempt } = base.time_sample.clone()?;
-        let age = now.checked_duration_since(attempt.end)?;
-        let lifetime = age + LIFETIME_MIN + 2 * (attempt.end - attempt.start);
+        let sample = base.time_sample.as_ref()?;
+        let age = now.checked_duration_since(sample.attempt.end)?;
+        let (timestamp_ms, lifetime) = (sample.timestamp_ms, sample.compute_lifetime(age));
         // The limit counts from `now`, so it holds even if the clock jumped and the true age is 0.
         limit_expiry(timestamp_ms, lifetime, now, deadline)
             .filter(|(expiry_ms, _)| Duration::from_millis(expiry_ms - timestamp_ms) > age)

@@ -3,19 +3,21 @@
 mod checks;
 mod follow_ups;
 mod heads;
-mod link_grants;
 mod listings;
 mod nodes;
 mod proofs;
 mod reads;
 mod restore;
+mod revoke_all;
 mod target;
+mod write_conditions;
 mod write_pipeline;
 mod writes;
 
 pub use heads::{load_cursor, save_cursor};
 pub use reads::{LeafPage, ObjectSummary};
 pub use restore::Restored;
+pub use revoke_all::RevocationSummary;
 pub use target::TargetStatus;
 pub use writes::Receipt;
 

@@ -15,6 +15,7 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::write_conditions::ConditionResults;
 use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
 use crate::backoff::Backoff;
 use crate::call::CallContext;
@@ -34,7 +35,7 @@ type IndexedResult = (usize, Result<Receipt, Error>);
 /// The writes of one call.
 #[derive(Clone, Copy)]
 pub(super) struct WritePipeline<'a> {
-    context: CallContext<'a>,
+    pub(super) context: CallContext<'a>,
     caller_check: Option<&'a CallerCheck>,
     has_first_attempt_expiry: bool,
 }
@@ -50,11 +51,6 @@ impl<'a> WritePipeline<'a> {
 
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
-        if let Some(error) =
-            self.context.find_link_errors(std::slice::from_ref(&request)).await.remove(&0)
-        {
-            return Err(error);
-        }
         unwrap_single(self.write_to_shard(shard, [PendingWrite::new(0, request)].into()).await).1
     }
 
@@ -64,9 +60,8 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
         let mut queues: BTreeMap<ShardId, VecDeque<PendingWrite>> = BTreeMap::new();
-        let mut link_errors = self.context.find_link_errors(&requests).await;
         for (index, request) in requests.into_iter().enumerate() {
-            match link_errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
+            match self.validate_write(&request) {
                 Ok(shard) => {
                     queues.entry(shard).or_default().push_back(PendingWrite::new(index, request))
                 }
@@ -101,8 +96,15 @@ impl<'a> WritePipeline<'a> {
         let mut base_age_max = self.compute_first_base_age_max(shard, queue.len());
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
-            let (started_at, result_count) = (self.context.runtime.get_time(), results.len());
-            let sent = self.with_class_of(&chunk).send_chunk(shard, &mut chunk, base_age_max).await;
+            let (sender, result_count) = (self.with_class_of(&chunk), results.len());
+            let started_at = self.context.runtime.get_time();
+            let ConditionResults { errors, fresh_size } =
+                sender.context.prove_conditions(&mut chunk).await;
+            results.extend(errors.into_iter().map(|(index, error)| (index, Err(error))));
+            if chunk.is_empty() {
+                continue;
+            }
+            let sent = sender.send_chunk(shard, &mut chunk, fresh_size, base_age_max).await;
             let (proofs, is_base_recent) =
                 sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
             let attempt = started_at..self.context.runtime.get_time();
@@ -180,16 +182,20 @@ impl<'a> WritePipeline<'a> {
     }
 
     /// Performs one attempt of each write of `chunk`. Returns their proofs, and whether the base
-    /// was recent.
+    /// was recent. `fresh_size` is from a head that was certified for this attempt.
     async fn send_chunk(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],
+        fresh_size: Option<u64>,
         base_age_max: Duration,
     ) -> Result<(Vec<Result<WriteProof, Error>>, bool), Error> {
-        let (size, cached_age) = match chunk.iter().any(PendingWrite::needs_base) {
-            true => self.get_base_size(shard, base_age_max).await?,
-            false => (0, Some(Duration::ZERO)),
+        let (size, cached_age) = match fresh_size {
+            Some(size) => (size, None),
+            None if chunk.iter().any(PendingWrite::needs_base) => {
+                self.get_base_size(shard, base_age_max).await?
+            }
+            None => (0, Some(Duration::ZERO)),
         };
         let is_fetched = cached_age.is_none();
         let is_recent = cached_age.is_none_or(|age| age < RECENT_BASE_AGE);

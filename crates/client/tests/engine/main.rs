@@ -9,5 +9,7 @@ mod heads;
 #[path = "../mock/ledger.rs"]
 mod ledger;
 mod restores;
+mod revoke_all;
 mod runtime;
+mod write_conditions;
 mod writes;

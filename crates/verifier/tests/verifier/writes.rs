@@ -65,13 +65,18 @@ impl WriteTest {
     }
 
     fn send_write(&mut self) -> WriteDecision {
+        let proof = self.prove_write();
+        self.handle_proof(proof)
+    }
+
+    fn prove_write(&mut self) -> WriteProof {
         let request = ShardRequest {
             writes: vec![self.pending.build_write()],
             ..ShardRequest::new(SHARD, 0)
         };
         let answer = self.ledger.run_request(&mut self.ledger.create_tracker(), request).unwrap();
         let receipt = answer.results().writes[0].unwrap();
-        self.handle_proof(WriteProof::Logged { receipt, size: answer.head().size })
+        WriteProof::Logged { receipt, size: answer.head().size }
     }
 
     fn search_history(&mut self) -> Result<WriteDecision, SearchError> {
@@ -142,6 +147,42 @@ fn expiry_from_a_time_sample_precedes_the_deadline_even_if_the_true_age_is_zero(
         let expired_at = expired_at_ms.map(|ms| test.start + Duration::from_millis(ms));
         assert_eq!(test.pending.expired_at(), expired_at);
     }
+}
+
+#[test]
+fn attempt_expires_within_400_ms_of_its_start_however_slow_the_previous_one_was() {
+    // The sample's leaf has timestamp 0, and is at least `age_ms` old when the attempt begins.
+    for (latency_ms, age_ms, expected_ms) in
+        [(100, 0, 300), (150, 0, 400), (1_500, 0, 400), (1_500, 700, 1_100), (10, 1_000, 1_120)]
+    {
+        let mut test = WriteTest::new(parse_body(GRANT), REVOKE);
+        let attempt = test.start..test.start + Duration::from_millis(latency_ms);
+        test.begin_attempt(0);
+        let proof = test.prove_write();
+        assert_eq!(test.pending.handle_proof(proof, attempt.clone()), WriteDecision::Reissue);
+        test.start = attempt.end + Duration::from_millis(age_ms) - LATENCY;
+        let expected_id = derive_id(1).with_expiry(expected_ms);
+        assert_eq!(test.begin_attempt(1).request_id, expected_id, "latency_ms {latency_ms}");
+
+        test.pending = PendingWrite::new(0, parse_body(GRANT).into());
+        test.base.time_sample = Some(TimeSample::new(0, attempt));
+        assert_eq!(test.begin_attempt(1).request_id, expected_id, "latency_ms {latency_ms}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "each attempt needs a new proof of the write's conditions")]
+fn reissue_of_a_role_change_without_a_new_read_panics() {
+    let role_change = parse_body("grant d link:1 owner");
+    let mut test = WriteTest::new(role_change, "grant d link:1 viewer");
+    let reads = test.pending.list_condition_reads().collect();
+    let request = ShardRequest { reads, ..ShardRequest::new(SHARD, 0) };
+    let answer = test.ledger.run_request(&mut test.ledger.create_tracker(), request).unwrap();
+    test.pending.prove_conditions(&answer.results().reads).unwrap();
+    test.ledger.apply_script("revoke d link:1");
+    assert_eq!(test.begin_attempt(2).base_size, 1);
+    assert_eq!(test.send_write(), WriteDecision::Reissue);
+    test.begin_attempt(3);
 }
 
 #[test]

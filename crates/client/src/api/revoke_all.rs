@@ -1,0 +1,147 @@
+//! Empties an ACL or a group, so that no write whose call has ended can add an entry afterwards.
+//!
+//! A listing alone misses a grant that is still in a socket or in a leader's log. So a pass first
+//! commits a fence, which is a revocation. Such a grant then precedes the fence and is listed, or
+//! follows it and is rejected. An unexpired attempt of a canceled call can follow a fence, so a
+//! second pass begins when all of those have expired.
+
+use std::collections::BTreeSet;
+
+use freshledger_protocol::limits::{
+    CANCELED_WRITE_VALIDITY_MAX, SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX,
+};
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::{
+    DocumentChange, EntryPosition, GroupChange, Identifier, InputError, Principal, Read, Rejection,
+    WriteBody,
+};
+use serde::Serialize;
+
+use super::write_pipeline::WritePipeline;
+use super::{Receipt, TargetStatus};
+use crate::call::CallContext;
+use crate::{Client, Error};
+
+/// The result of [`Client::revoke_all`] and [`Client::remove_all_members`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub struct RevocationSummary {
+    /// The number of listed entries that the call revoked.
+    pub revoked_count: u64,
+    /// The excepted principals that have an entry, in ascending order.
+    pub kept: Vec<Principal>,
+    /// Whether the ledger knew the document or the group.
+    pub target: TargetStatus,
+}
+
+impl Client {
+    /// Revokes every grant of `document`, except those of the principals in `except`.
+    ///
+    /// After `Ok`, any other grant comes from a write call that had not ended when this one began.
+    /// A call ends when it returns, is canceled or is killed. This call takes at least
+    /// [`CANCELED_WRITE_VALIDITY_MAX`], and revokes the present grants at its start. It is not
+    /// atomic: after [`Error::OutcomeUnknown`], repeat it.
+    pub async fn revoke_all(
+        &self,
+        document: &Identifier,
+        except: &[Principal],
+    ) -> Result<RevocationSummary, Error> {
+        self.revoke_entries(except, |principals| WriteBody::Document {
+            document: document.clone(),
+            changes: principals.iter().cloned().map(DocumentChange::Revoke).collect(),
+        })
+        .await
+    }
+
+    /// Like [`Self::revoke_all`], for the members of `group`, whose id has no `group:` prefix.
+    pub async fn remove_all_members(
+        &self,
+        group: &Identifier,
+        except: &[Principal],
+    ) -> Result<RevocationSummary, Error> {
+        self.revoke_entries(except, |principals| WriteBody::Group {
+            group: group.clone(),
+            changes: principals.iter().cloned().map(GroupChange::Remove).collect(),
+        })
+        .await
+    }
+
+    async fn revoke_entries(
+        &self,
+        except: &[Principal],
+        build_body: impl Fn(&[Principal]) -> WriteBody,
+    ) -> Result<RevocationSummary, Error> {
+        let pipeline = WritePipeline::new(self);
+        let expired_at = pipeline.context.runtime.get_time() + CANCELED_WRITE_VALIDITY_MAX;
+        let except = BTreeSet::from_iter(except);
+        let fence = build_body(&[select_fence_principal(&except)]);
+        let revocation = Revocation { pipeline, except, fence, build_body };
+        let target = match revocation.commit_fence().await?.target {
+            target @ (TargetStatus::UnknownDocument | TargetStatus::UnknownGroup) => target,
+            _ => TargetStatus::Known,
+        };
+        let mut summary = RevocationSummary { revoked_count: 0, kept: Vec::new(), target };
+        let passes = async {
+            revocation.revoke_listed_entries(&mut summary).await?;
+            if expired_at >= pipeline.context.deadline {
+                let reason = format!("expected more than {CANCELED_WRITE_VALIDITY_MAX:?}");
+                return Err(InputError::new("timeout", reason).into());
+            }
+            pipeline.context.runtime.sleep_until(expired_at).await;
+            revocation.commit_fence().await?;
+            revocation.revoke_listed_entries(&mut summary).await
+        };
+        match passes.await {
+            Ok(()) => Ok(summary),
+            Err(error @ Error::OutcomeUnknown(_)) => Err(error),
+            Err(error @ Error::Rejected(Rejection::DocumentDeleted)) => Err(error),
+            // Any other variant would state that the call had no effect.
+            Err(error) => Err(Error::OutcomeUnknown(Box::new(error))),
+        }
+    }
+}
+
+/// One call in progress. `build_body` returns the write that revokes the given principals.
+struct Revocation<'a, BuildBody> {
+    pipeline: WritePipeline<'a>,
+    except: BTreeSet<&'a Principal>,
+    fence: WriteBody,
+    build_body: BuildBody,
+}
+
+impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
+    async fn commit_fence(&self) -> Result<Receipt, Error> {
+        self.pipeline.write_one(self.fence.clone().into()).await
+    }
+
+    /// Finds every entry that is unchanged since the fence. The pages need not share a version and
+    /// the writes have no condition, so concurrent writes cause no retry.
+    async fn revoke_listed_entries(&self, summary: &mut RevocationSummary) -> Result<(), Error> {
+        let context =
+            CallContext { has_started: true, ..self.pipeline.context.with_class(Class::Narrowing) };
+        let (object, limit) = (self.fence.compute_object_key(), SHARD_LIST_ENTRIES_MAX as u32);
+        summary.kept.clear();
+        let mut next_start = Some(EntryPosition::FIRST);
+        while let Some(start) = next_start {
+            let page = context.read_one(Read::List { object, start, limit }).await?;
+            next_start = page.find_next_start();
+            let principals = page.into_entries().into_iter().map(|entry| entry.principal);
+            let (kept, revoked): (Vec<_>, Vec<_>) =
+                principals.partition(|principal| self.except.contains(principal));
+            let bodies = revoked.chunks(WRITE_CHANGES_MAX).map(&self.build_body);
+            let results = self.pipeline.write_many(bodies.map(Into::into).collect()).await;
+            results.into_iter().try_for_each(|result| result.map(drop))?;
+            summary.revoked_count += revoked.len() as u64;
+            summary.kept.extend(kept);
+        }
+        summary.kept.sort_unstable();
+        Ok(())
+    }
+}
+
+/// Any principal outside `except` is correct. This one names the operation in the object's history.
+fn select_fence_principal(except: &BTreeSet<&Principal>) -> Principal {
+    (1..)
+        .map(|number| format!("service:revoke-all-fence-{number}").parse().expect("a valid id"))
+        .find(|principal| !except.contains(principal))
+        .expect("except is finite")
+}

@@ -1,0 +1,133 @@
+//! `revoke_all` and `remove_all_members`, in each interleaving with a write whose call has ended.
+
+use std::time::Duration;
+
+use freshledger_client::{Client, Error, RevocationSummary, TargetStatus};
+use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, WRITE_CHANGES_MAX};
+use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, WriteBody};
+
+use crate::harness::{Harness, Received};
+use crate::ledger::{build_grant, build_id, build_user};
+use crate::runtime::CallResult;
+
+const VALIDITY_MS: u64 = CANCELED_WRITE_VALIDITY_MAX.as_millis() as u64;
+
+fn build_revocation(user_index: usize) -> WriteBody {
+    let changes = vec![DocumentChange::Revoke(build_user(user_index))];
+    WriteBody::Document { document: build_id(0), changes }
+}
+
+fn start_revoke_all(harness: &mut Harness) -> CallResult<Result<RevocationSummary, Error>> {
+    harness.start_call(async |client| client.revoke_all(&build_id(0), &[build_user(0)]).await)
+}
+
+/// Answers all requests of both passes, and calls `before_answer` before each answer.
+fn answer_passes(harness: &mut Harness, mut before_answer: impl FnMut(&mut Harness)) {
+    for delay_ms in [VALIDITY_MS - 1, 0] {
+        while let Some(request) = harness.requests.pop_front() {
+            before_answer(harness);
+            harness.send_answer(&request);
+        }
+        harness.advance_ms(delay_ms);
+        assert!(harness.requests.is_empty(), "the second pass began before {VALIDITY_MS} ms");
+        harness.advance_ms(1);
+    }
+}
+
+fn list_grantees(harness: &mut Harness) -> Vec<Principal> {
+    let listing = harness.start_call(async |client| client.list_acl(&build_id(0)).await);
+    harness.answer_requests();
+    listing.take().unwrap().unwrap().entries.into_iter().map(|entry| entry.principal).collect()
+}
+
+/// Returns the unanswered request of a grant whose call has timed out.
+fn hold_grant(harness: &mut Harness) -> Received {
+    let result = harness.start_call(async |client| {
+        client.with_timeout(Duration::from_millis(5)).write(build_grant(0, 1)).await
+    });
+    let head_request = harness.take_request();
+    harness.send_answer(&head_request);
+    let request = harness.take_request();
+    harness.advance_ms(5);
+    assert!(matches!(result.take(), Some(Err(Error::OutcomeUnknown(_)))));
+    request
+}
+
+#[test]
+fn grant_with_an_unknown_outcome_does_not_survive_at_any_step() {
+    // Two fences and two listings. The last index delivers the grant after the call.
+    for delivery_index in 0..=4 {
+        let mut harness = Harness::new(0);
+        harness.ledger.write(build_grant(0, 0));
+        let grant = hold_grant(&mut harness);
+        let (result, mut request_index) = (start_revoke_all(&mut harness), 0);
+        answer_passes(&mut harness, |harness| {
+            if request_index == delivery_index {
+                harness.send_answer(&grant);
+            }
+            request_index += 1;
+        });
+        let summary = result.take().unwrap().unwrap();
+        assert_eq!(summary.revoked_count, u64::from(delivery_index == 0));
+        harness.ledger.handle_request(&grant.request, &mut [0; _]);
+        assert_eq!(list_grantees(&mut harness), [build_user(0)], "index {delivery_index}");
+    }
+}
+
+#[test]
+fn unexpired_grant_that_follows_the_first_pass_is_revoked() {
+    let mut harness = Harness::new(0);
+    harness.ledger.write(build_grant(0, 0));
+    harness.ledger.write(build_grant(0, 2));
+    let result = start_revoke_all(&mut harness);
+    harness.answer_requests();
+    assert_eq!(list_grantees(&mut harness), [build_user(0)]);
+    harness.ledger.write(build_grant(0, 1));
+    answer_passes(&mut harness, |_| {});
+    let (kept, target) = (vec![build_user(0)], TargetStatus::Known);
+    assert_eq!(result.take(), Some(Ok(RevocationSummary { revoked_count: 2, kept, target })));
+    assert_eq!(list_grantees(&mut harness), [build_user(0)]);
+}
+
+#[test]
+fn several_pages_are_revoked_although_the_version_changes_before_every_request() {
+    let mut harness = Harness::new(0);
+    for chunk_index in 0..11 {
+        let indexes = chunk_index * WRITE_CHANGES_MAX..(chunk_index + 1) * WRITE_CHANGES_MAX;
+        let changes = indexes.map(|index| DocumentChange::Grant(build_user(index), Role::Viewer));
+        let changes = changes.collect();
+        harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
+    }
+    let result = start_revoke_all(&mut harness);
+    answer_passes(&mut harness, |harness| {
+        harness.ledger.write(build_revocation(0));
+        harness.ledger.write(build_grant(0, 0));
+    });
+    assert_eq!(result.take().unwrap().unwrap().revoked_count, 10_999);
+    assert_eq!(list_grantees(&mut harness), [build_user(0)]);
+}
+
+#[test]
+fn short_timeout_revokes_the_present_grants_and_reports_an_unknown_outcome() {
+    let mut harness = Harness::new(0);
+    harness.client = Client::with_timeout(&harness.client, CANCELED_WRITE_VALIDITY_MAX);
+    harness.ledger.write(build_grant(0, 1));
+    let result = start_revoke_all(&mut harness);
+    harness.answer_requests();
+    assert!(matches!(result.take(), Some(Err(Error::OutcomeUnknown(_)))));
+    assert_eq!(list_grantees(&mut harness), []);
+}
+
+#[test]
+fn excepted_member_is_kept_even_if_it_has_the_name_of_the_fence() {
+    let kept: Vec<Principal> = vec!["service:revoke-all-fence-1".parse().unwrap()];
+    let mut harness = Harness::new(0);
+    let changes = [build_user(1), kept[0].clone()].map(GroupChange::Add).into();
+    harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
+    let except = kept.clone();
+    let result = harness
+        .start_call(async move |client| client.remove_all_members(&build_id(0), &except).await);
+    answer_passes(&mut harness, |_| {});
+    let expected = RevocationSummary { revoked_count: 1, kept, target: TargetStatus::Known };
+    assert_eq!(result.take(), Some(Ok(expected)));
+}
