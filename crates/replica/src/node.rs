@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask, SignedManifest,
+    Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedManifest,
 };
 
 use crate::certification::{
@@ -166,14 +166,10 @@ impl Node {
         self.consensus.list_silent_peers()
     }
 
-    /// Lists the shards whose replica may sign.
-    pub fn list_active_shards(&self) -> ShardMask {
-        self.consensus
-            .cell()
-            .shards
-            .iter()
-            .filter(|shard| self.consensus.is_active(*shard))
-            .collect()
+    /// Returns the monotonic time until which the runtime may disclose data from the applied state
+    /// of `shard` without a certificate. That state then lacks no revocation older than the lease.
+    pub fn get_lease_expiry(&self, shard: ShardId) -> Duration {
+        self.consensus.get_lease_expiry(shard)
     }
 
     /// Builds the frame that the runtime sends with a client's TLS handshake.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::{Greeting, ShardMask};
+use freshledger_protocol::{Greeting, ShardId, ShardMask};
 use freshledger_service::{Completion, Service};
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
@@ -20,8 +20,8 @@ pub(crate) struct NodeContext {
     pub(crate) tls: NodeTls,
     /// As of the core's last flush.
     pub(crate) greeting: Mutex<Greeting>,
-    /// The shards whose replica was active at that flush.
-    pub(crate) active_shards: Mutex<ShardMask>,
+    /// When each shard's lease ends, by shard index and as of that flush.
+    pub(crate) lease_expiries: Mutex<[Option<Instant>; u64::BITS as usize]>,
     pub(crate) core: CoreHandle,
     pub(crate) shards: Shards,
     pub(crate) service: Arc<Service<CompletionSender>>,
@@ -29,6 +29,12 @@ pub(crate) struct NodeContext {
 }
 
 impl NodeContext {
+    /// Reads the clock itself, so that a lease also ends while the core is stalled.
+    pub(crate) fn has_lease(&self, shard: ShardId) -> bool {
+        let expiry = self.lease_expiries.lock()[shard.index()];
+        expiry.is_some_and(|expiry| Instant::now() < expiry)
+    }
+
     pub(crate) fn deliver_notifications(&self) {
         let now = Instant::now();
         while let Some((connection, notification)) = self.service.poll_notification(now) {

@@ -92,7 +92,7 @@ impl CoreLoop {
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
             *self.context.greeting.lock() = self.node.build_greeting();
-            *self.context.active_shards.lock() = self.node.list_active_shards();
+            self.publish_leases();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());
             // A peer's frames may be among the events that are still queued.
             if !is_batch_full {
@@ -108,6 +108,15 @@ impl CoreLoop {
             }
         }
         Ok(())
+    }
+
+    fn publish_leases(&self) {
+        let mut expiries = [None; _];
+        for shard in self.context.hosted_shards.iter() {
+            expiries[shard.index()] =
+                Some((self.clock.0 + self.node.get_lease_expiry(shard)).into());
+        }
+        *self.context.lease_expiries.lock() = expiries;
     }
 
     fn report_silent_peers(&mut self) {

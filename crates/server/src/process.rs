@@ -181,7 +181,7 @@ fn open_context(
         manifests: Arc::clone(&dialer.manifests),
         tls: dialer.tls.clone(),
         greeting: Default::default(),
-        active_shards: Default::default(),
+        lease_expiries: [None; _].into(),
         core: core.clone(),
         shards,
         metrics,

@@ -1,5 +1,7 @@
 //! A node refuses each invalid frame and request with its cause, and changes nothing.
 
+use std::time::Duration;
+
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::schedule::{Class, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ShardRequest};
@@ -15,7 +17,7 @@ use crate::raw_connection::{
     find_document, load_credential,
 };
 use crate::storage::{evict_file, wait_until_checkpointed};
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TIMEOUT, TestCluster, wait_until};
 
 /// With two cells, the even shards are on [`NODE`].
 const SHARD: ShardId = ShardId(2);
@@ -251,4 +253,37 @@ async fn restarted_node_that_lacks_a_revocation_gives_that_credential_no_hints()
     cluster.start_node(NODE).unwrap();
     wait_until(|| fetch_metric(&cluster, "cache_resident_bytes").is_some());
     assert_eq!(fetch_reader_hints(&cluster).await, []);
+}
+
+/// The paused majority could have revoked the credential without the knowledge of the minority.
+#[tokio::test]
+async fn minority_sends_no_hints_and_no_consistency_proofs() {
+    let cluster = crate::storage::start_cluster("");
+    cluster.run_successfully("grant plan group:staff editor --node 1");
+    cluster.run_successfully("grant plan user:alice viewer --node 1");
+    let fetch_proof = async || {
+        let request = Request::GetConsistencyProof { shard: ShardId(0), from: 1, to: 2 };
+        RawConnection::open(&cluster, NODE, "reader").await.run_request(request).await
+    };
+    let wait_until_disclosed = async || {
+        let poll = async {
+            while fetch_reader_hints(&cluster).await.len() != 1
+                || !matches!(fetch_proof().await, Response::ConsistencyProof(_))
+            {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(TIMEOUT, poll).await.unwrap();
+    };
+    wait_until_disclosed().await;
+
+    let majority = [3, 4, 5].map(NodeId);
+    majority.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+    // The duration of a lease.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(fetch_reader_hints(&cluster).await, []);
+    expect_refusal(fetch_proof().await, "lagging");
+
+    majority.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+    wait_until_disclosed().await;
 }

@@ -10,6 +10,7 @@ mod frame;
 mod frame_access;
 mod gate1;
 mod incarnation;
+mod lease;
 mod log;
 mod membership;
 mod outbox;
@@ -43,6 +44,7 @@ pub use self::frame::PEER_FRAME_BYTES_MAX;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
 use self::incarnation::Incarnation;
+use self::lease::Leases;
 use self::quorum_sizes::SizeReports;
 use self::recovery::RecoveryRound;
 use self::replica_set::ReplicaSet;
@@ -78,6 +80,7 @@ pub struct Consensus {
     peers: Vec<NodeId>,
     peer_support: PeerSupport,
     size_reports: SizeReports,
+    leases: Leases,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
 }
@@ -101,6 +104,7 @@ impl Consensus {
         if tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.broadcast(&PeerMessage::Ping { tick });
             self.context.detector.start_round_trip(tick, now.monotonic);
+            self.record_lease_ping();
             self.announce_support();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
@@ -162,6 +166,7 @@ impl Consensus {
                 PeerMessage::Pong { tick, eligible_shards } => {
                     context.detector.record_pong(from, tick, eligible_shards, context.tick);
                     context.detector.finish_round_trip(tick, context.now.monotonic);
+                    self.record_lease_pong(from, tick, eligible_shards);
                 }
                 PeerMessage::RecoveryRequest(nonce) => self.answer_recovery_request(from, nonce),
                 PeerMessage::RecoveryAnswer(nonce, reports) => {

@@ -51,6 +51,7 @@ impl Consensus {
             && [&report.applied_sizes, &report.statement.sizes].map(Vec::len)
                 == [cell.shards.len(); 2]
         {
+            self.record_lease_sizes(from, &report.applied_sizes);
             self.size_reports.received.insert(from, report);
         }
     }

@@ -157,6 +157,7 @@ impl Consensus {
             peers: Vec::new(),
             peer_support: Default::default(),
             size_reports: Default::default(),
+            leases: Default::default(),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub(super) const HEARTBEAT_TICKS: u64 = 2;
 /// Ticks in [`Tuning::election_timeout`].
 pub(super) const ELECTION_TICKS: u64 = 12;
+/// Ticks for which a lease lasts: 1 s by default. A replica that lags by half of that has gaps in it.
+pub(super) const LEASE_TICKS: u64 = 40;
 /// Ticks between attempts of a recovery request, a ReadIndex or a snapshot fetch.
 pub(super) const RETRY_TICKS: u64 = 4;
 

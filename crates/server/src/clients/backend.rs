@@ -52,8 +52,8 @@ impl Backend for NodeBackend {
     }
 
     fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
-        // A replica that has not recovered may lack the revocation of the credential.
-        if !self.context.active_shards.lock().contains(shard) {
+        // A replica without a lease may lack the revocation of the credential.
+        if !self.context.has_lease(shard) {
             return None;
         }
         // Read first, so that the credential is checked in a state that is no older.
@@ -117,11 +117,9 @@ impl NodeBackend {
 
     /// A failed task or channel means that the process is stopping.
     pub(super) async fn answer_query(self: Arc<Self>, query: Query) -> Result<Response, Refusal> {
-        let shards = match query {
-            Query::ConsistencyProof { shard, .. } => shard.into(),
-            _ => self.context.hosted_shards,
-        };
-        Arc::clone(&self).authorize_in_applied_state(shards).await?;
+        if !matches!(query, Query::ConsistencyProof { .. }) {
+            Arc::clone(&self).authorize_in_applied_state().await?;
+        }
         match query {
             Query::ConsistencyProof { shard, from, to } => {
                 spawn_blocking(move || self.prove_consistency(shard, from, to))
@@ -154,6 +152,12 @@ impl NodeBackend {
     }
 
     fn prove_consistency(&self, shard: ShardId, from: u64, to: u64) -> Result<Response, Refusal> {
+        // Read first, so that the credential is checked in a state that the lease covers.
+        let has_lease = self.context.has_lease(shard);
+        let unread_shards = self.authorize_in_shards(shard.into(), PageAccess::Load)?;
+        if !has_lease || !unread_shards.is_empty() {
+            return Err(Refusal::Lagging);
+        }
         let is_cancelled = || self.completions.is_closed();
         let reader =
             self.context.shards.get_log(shard).blocking_reader().with_cancellation(&is_cancelled);
@@ -162,10 +166,11 @@ impl NodeBackend {
             .map_err(|error| report_failure(shard, &error))
     }
 
-    /// Refuses the credential if this node has applied its revocation on any of `shards`. A disk
+    /// Refuses the credential if this node has applied its revocation on any shard. A disk
     /// reader checks the shards whose pages are not cached.
-    async fn authorize_in_applied_state(self: Arc<Self>, shards: ShardMask) -> Result<(), Refusal> {
-        let cold_shards = self.authorize_in_shards(shards, PageAccess::CachedOnly)?;
+    async fn authorize_in_applied_state(self: Arc<Self>) -> Result<(), Refusal> {
+        let cold_shards =
+            self.authorize_in_shards(self.context.hosted_shards, PageAccess::CachedOnly)?;
         if !cold_shards.is_empty() {
             // A corrupt page is skipped, so that a damaged node still reports its status.
             let authorize = move || self.authorize_in_shards(cold_shards, PageAccess::Load);

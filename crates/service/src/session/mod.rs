@@ -38,8 +38,8 @@ pub trait Backend {
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal>;
     /// Returns the answer to `job`, or `None` if it needs a disk read.
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer>;
-    /// Returns the newest state of the hosted `shard`, unless it may revoke the connection's
-    /// credential. Without it a restore gets no hints for that shard.
+    /// Returns the newest state of the hosted `shard`, unless its replica has no lease or it may
+    /// revoke the connection's credential. Without it a restore gets no hints for that shard.
     fn find_applied_version(&self, _shard: ShardId) -> Option<Arc<ShardVersion>> {
         None
     }

@@ -45,7 +45,8 @@ impl Backend for NodeBackend<'_> {
     }
 
     fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
-        Some(self.shards[shard.index()].get_version())
+        let has_lease = self.now < self.environment.origin + self.node.get_lease_expiry(shard);
+        has_lease.then(|| self.shards[shard.index()].get_version())
     }
 
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {

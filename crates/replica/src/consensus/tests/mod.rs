@@ -7,6 +7,7 @@ mod formats;
 mod host;
 mod incarnations;
 mod leadership;
+mod lease;
 mod membership;
 mod quorum_sizes;
 mod recovery;

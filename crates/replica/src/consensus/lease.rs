@@ -1,0 +1,114 @@
+//! Until when a replica may disclose data from its applied state without a certificate.
+//!
+//! A write is acknowledged only after three members have applied it, so any three members include
+//! one of them. Suppose that two active peers answer a ping and then report their commit positions.
+//! A replica that has reached both positions holds every write that was acknowledged before the
+//! ping, and so every such revocation of a credential. Its lease runs from that ping.
+//!
+//! No certified answer depends on a lease.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_protocol::{FormatVersion, NodeId, ShardId, ShardMask};
+
+use super::Consensus;
+use super::tuning::{HEARTBEAT_TICKS, LEASE_TICKS};
+
+#[derive(Default)]
+pub(super) struct Leases {
+    /// The tick of each recent ping, and the expiry of a lease that runs from it.
+    pings: VecDeque<(u64, Duration)>,
+    peers: BTreeMap<NodeId, PeerLease>,
+}
+
+struct PeerLease {
+    /// The expiry of the last ping that the peer has answered.
+    pong_expiry: Duration,
+    /// The shards that the peer could lead at that time.
+    eligible_shards: ShardMask,
+    /// By shard index.
+    shards: [ShardLease; u64::BITS as usize],
+}
+
+#[derive(Clone, Copy, Default)]
+struct ShardLease {
+    expiry: Duration,
+    /// A reported size that the replica has not reached, and the expiry that it then gives.
+    pending: Option<(u64, Duration)>,
+}
+
+impl ShardLease {
+    /// Keeps the oldest pending size, because a replica under load never reaches the newest.
+    fn record_size(&mut self, reported_size: u64, expiry: Duration, own_size: u64) {
+        let reached = self.pending.take_if(|(size, _)| *size <= own_size);
+        self.expiry = self.expiry.max(reached.map_or(Duration::ZERO, |(_, expiry)| expiry));
+        if reported_size <= own_size {
+            self.expiry = self.expiry.max(expiry);
+        } else {
+            self.pending.get_or_insert((reported_size, expiry));
+        }
+    }
+}
+
+impl Consensus {
+    /// Returns the monotonic time at which the lease of `shard` ends, or zero if it has none.
+    pub fn get_lease_expiry(&self, shard: ShardId) -> Duration {
+        if !self.is_active(shard) {
+            return Duration::ZERO;
+        }
+        let mut expiries = [Duration::ZERO; CELL_SIZE];
+        for (expiry, member) in expiries.iter_mut().zip(&self.context.cell.members) {
+            *expiry = match self.leases.peers.get(&member.id) {
+                _ if member.id == self.context.node => Duration::MAX,
+                peer => peer.map_or(Duration::ZERO, |peer| peer.shards[shard.index()].expiry),
+            };
+        }
+        expiries.sort_unstable();
+        expiries[CELL_SIZE - QUORUM]
+    }
+
+    pub(super) fn record_lease_ping(&mut self) {
+        let (pings, context) = (&mut self.leases.pings, &self.context);
+        if pings.len() as u64 == LEASE_TICKS / HEARTBEAT_TICKS {
+            pings.pop_front();
+        }
+        let duration = context.tuning.tick_interval() * LEASE_TICKS as u32;
+        pings.push_back((context.tick, context.now.monotonic + duration));
+    }
+
+    pub(super) fn record_lease_pong(
+        &mut self,
+        from: NodeId,
+        tick: u64,
+        eligible_shards: ShardMask,
+    ) {
+        let mut pings = self.leases.pings.iter();
+        let Some(&(_, pong_expiry)) = pings.find(|(ping_tick, _)| *ping_tick == tick) else {
+            return;
+        };
+        let peer = self.leases.peers.entry(from).or_insert_with(|| PeerLease {
+            pong_expiry,
+            eligible_shards,
+            shards: [ShardLease::default(); _],
+        });
+        (peer.pong_expiry, peer.eligible_shards) = (pong_expiry, eligible_shards);
+        // Such a cell exchanges no sizes, so its leases prove only contact with a quorum.
+        if self.format_version() < FormatVersion::V2 {
+            self.record_lease_sizes(from, &vec![0; self.context.cell.shards.len()]);
+        }
+    }
+
+    /// Takes the `applied_sizes` that `from` has reported, one for each shard of the cell.
+    pub(super) fn record_lease_sizes(&mut self, from: NodeId, applied_sizes: &[u64]) {
+        let Some(peer) = self.leases.peers.get_mut(&from) else { return };
+        for (shard, &size) in self.context.cell.shards.iter().zip(applied_sizes) {
+            // An inactive replica reports 0, like an active one with an empty log.
+            if size > 0 || peer.eligible_shards.contains(shard) {
+                let own_size = self.replicas.get(shard).applied_size();
+                peer.shards[shard.index()].record_size(size, peer.pong_expiry, own_size);
+            }
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! When a replica may disclose data without a certificate.
+
+use std::time::Duration;
+
+use freshledger_protocol::ShardId;
+
+use super::cluster::{Cluster, NODES};
+use super::upgrade::start_old_cell;
+use crate::consensus::frame::PeerMessage;
+
+const LEASE_MS: u64 = 1_000;
+
+fn list_lease_holders(cluster: &Cluster) -> Vec<u32> {
+    let now = Duration::from_millis(cluster.now_ms);
+    let has_lease = |node: &u32| {
+        let driver = cluster.host(*node).driver.as_ref();
+        driver.is_some_and(|driver| now < driver.get_lease_expiry(ShardId(0)))
+    };
+    NODES.into_iter().filter(has_lease).collect()
+}
+
+fn wait_until_leased(mut cluster: Cluster) -> Cluster {
+    cluster.wait_until(|cluster| list_lease_holders(cluster) == NODES);
+    cluster
+}
+
+#[test]
+fn three_members_keep_their_leases_when_idle_and_under_writes() {
+    let mut cluster = wait_until_leased(Cluster::start());
+    cluster.kill_nodes(&[4, 5]);
+    for step in 0..4 * LEASE_MS {
+        if step >= 2 * LEASE_MS {
+            cluster.propose_command(1, "write");
+        }
+        cluster.run_for_ms(1);
+        assert_eq!(list_lease_holders(&cluster), [1, 2, 3], "step {step}");
+    }
+}
+
+#[test]
+fn a_minority_loses_its_leases_until_the_partition_heals() {
+    for cluster in [Cluster::start(), start_old_cell(&[5])] {
+        let mut cluster = wait_until_leased(cluster);
+        cluster.partition_network(&[1, 2]);
+        cluster.run_for_ms(LEASE_MS);
+        assert_eq!(list_lease_holders(&cluster), [3, 4, 5]);
+        cluster.heal_network();
+        wait_until_leased(cluster);
+    }
+}
+
+#[test]
+fn a_replica_that_hears_its_peers_but_lacks_a_write_loses_its_lease() {
+    let disruptions: [fn(&mut Cluster); 2] = [
+        |cluster| cluster.host_mut(5).is_apply_stalled = true,
+        |cluster| cluster.set_filter(|_, to, it| to != 5 || !matches!(it, PeerMessage::Raft(..))),
+    ];
+    for disrupt in disruptions {
+        let mut cluster = wait_until_leased(Cluster::start());
+        disrupt(&mut cluster);
+        cluster.propose_command(1, "revocation");
+        cluster.wait_until(|cluster| (1..=4).all(|node| cluster.has_applied(node, "revocation")));
+        cluster.run_for_ms(LEASE_MS);
+        assert_eq!(list_lease_holders(&cluster), [1, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn a_peer_that_has_lost_its_disk_does_not_count() {
+    let mut cluster = wait_until_leased(Cluster::start());
+    cluster.partition_network(&[1, 2]);
+    cluster.commit_command(3, "revocation");
+    cluster.partition_network(&[1, 2, 3]);
+    cluster.restart_wiped(3);
+    cluster.run_for_ms(2 * LEASE_MS);
+    assert_eq!(list_lease_holders(&cluster), [0; 0]);
+}
+
+#[test]
+fn a_late_pong_does_not_renew_a_lease() {
+    let mut cluster = wait_until_leased(Cluster::start());
+    cluster.host_mut(5).is_paused = true;
+    cluster.run_for_ms(LEASE_MS);
+    cluster.set_filter(|from, _, _| from != 5);
+    cluster.host_mut(5).is_paused = false;
+    for step in 0..LEASE_MS {
+        cluster.run_for_ms(1);
+        assert_eq!(list_lease_holders(&cluster), [1, 2, 3, 4], "step {step}");
+    }
+}
