@@ -2,14 +2,17 @@
 //!
 //! The result is the first live candidate in the given order, not the nearest one, so a herd from one
 //! zone spreads evenly. At most one zone is down, so TCP connects to two zones race. Only the expected
-//! winner gets a TLS handshake, which costs CPU. No attempt is canceled before another has succeeded.
+//! winner gets a TLS handshake, which costs CPU. The race always keeps one attempt, however slow it is.
 
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::{Member, NodeId};
 
 use super::context::{Action, Context};
-use super::tuning::{CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY, ZONE_ROUND_TRIP};
+use super::tuning::{
+    CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY, IDLE_CONNECT_TIME_MAX,
+    LOCAL_CONNECT_TIME_MAX, ZONE_ROUND_TRIP_MAX,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
@@ -106,12 +109,31 @@ impl Connector {
             let failed = self.candidates.iter_mut().filter(|(_, stage)| *stage == Stage::Failed);
             failed.for_each(|(_, stage)| *stage = Stage::Untried);
         }
+        if self.race_count == 1 {
+            self.cancel_preferred_connect(context);
+        }
         self.start_connect(context);
         self.start_connect(context);
         self.race_at =
             context.now + CONNECT_BACKOFF.compute_delay(self.race_count, &mut context.rng);
         self.race_count += 1;
         context.has_reached(self.race_at);
+    }
+
+    /// Makes the preferred candidate untried again if no connect has completed. A full listen backlog
+    /// drops a SYN, and a herd that moved on to its next candidates would spread unevenly.
+    fn cancel_preferred_connect(&mut self, context: &mut Context) {
+        let is_connecting = |stage: &Stage| matches!(stage, Stage::Connecting { .. });
+        let connect_count =
+            self.candidates.iter().filter(|(_, stage)| is_connecting(stage)).count();
+        if connect_count > 1
+            && connect_count == self.list_open_candidates().count()
+            && let Some((member, stage)) = self.candidates.first_mut()
+            && is_connecting(stage)
+        {
+            context.actions.push_back(Action::Close(member.id));
+            *stage = Stage::Untried;
+        }
     }
 
     /// Starts the first untried candidate, preferably in a zone without an attempt.
@@ -127,32 +149,58 @@ impl Connector {
         }
     }
 
-    fn start_handshake(&mut self, context: &mut Context) {
-        let late_count = self
-            .candidates
-            .iter()
-            .filter(|(_, stage)| matches!(stage, Stage::InHandshake { .. }))
-            .count();
-        let mut has_preferred_attempt = false;
-        for (member, stage) in &mut self.candidates {
-            has_preferred_attempt |= matches!(stage, Stage::Connecting { .. });
-            let Stage::Connected { started_at, connect_time } = *stage else { continue };
-            let preference_ends_at =
-                started_at + (connect_time + connect_time / 4).max(ZONE_ROUND_TRIP);
-            if context.has_reached(self.handshake_at)
-                && (!has_preferred_attempt || context.has_reached(preference_ends_at))
-            {
-                context.actions.push_back(Action::Handshake(member.id));
-                *stage = Stage::InHandshake { started_at };
-                // Two late handshakes indicate an overload rather than a pause.
-                let delay = if late_count == 0 { HANDSHAKE_DELAY } else { CONNECT_BACKOFF.maximum };
-                let queue_time = connect_time.saturating_sub(ZONE_ROUND_TRIP);
-                self.handshake_at = context.now
-                    + delay
-                    + (2 * connect_time + CONNECT_TIME_FACTOR * queue_time)
-                        .min(CONNECT_BACKOFF.maximum);
+    /// Returns the index, the start and the duration of each completed connect without a handshake.
+    fn list_connected(&self) -> impl Iterator<Item = (usize, Instant, Duration)> {
+        self.candidates.iter().enumerate().filter_map(|(index, (_, stage))| match *stage {
+            Stage::Connected { started_at, connect_time } => {
+                Some((index, started_at, connect_time))
             }
+            _ => None,
+        })
+    }
+
+    /// Returns whether the connected candidate at `index` must still wait for a preferred one, which
+    /// may take a quarter longer than a connect to any other zone than the client's.
+    fn must_await_preferred(&mut self, context: &mut Context, index: usize) -> bool {
+        let (member, Stage::Connected { started_at, .. }) = &self.candidates[index] else {
+            return false;
+        };
+        let mut preferred = self.candidates[..index].iter();
+        if !preferred.any(|(_, stage)| matches!(stage, Stage::Connecting { .. })) {
+            return false;
+        }
+        let remote_connect = self.list_connected().find(|(other, _, connect_time)| {
+            *connect_time > LOCAL_CONNECT_TIME_MAX || self.candidates[*other].0.zone != member.zone
+        });
+        if let Some((_, started_at, connect_time)) = remote_connect {
+            let timeout = (connect_time + connect_time / 4).max(LOCAL_CONNECT_TIME_MAX);
+            return !context.has_reached(started_at + timeout);
+        }
+        let started_at = *started_at;
+        // A third connect measures the round trip that the preferred one should take.
+        if self.list_open_candidates().count() == 2
+            && context.has_reached(started_at + LOCAL_CONNECT_TIME_MAX)
+        {
+            self.start_connect(context);
+        }
+        !context.has_reached(started_at + ZONE_ROUND_TRIP_MAX)
+    }
+
+    fn start_handshake(&mut self, context: &mut Context) {
+        let Some((index, started_at, connect_time)) = self.list_connected().next() else { return };
+        if !context.has_reached(self.handshake_at) || self.must_await_preferred(context, index) {
             return;
         }
+        let is_first =
+            !self.candidates.iter().any(|(_, stage)| matches!(stage, Stage::InHandshake { .. }));
+        let (member, stage) = &mut self.candidates[index];
+        context.actions.push_back(Action::Handshake(member.id));
+        *stage = Stage::InHandshake { started_at };
+        // Two late handshakes indicate an overload rather than a pause.
+        let delay = if is_first { HANDSHAKE_DELAY } else { CONNECT_BACKOFF.maximum };
+        let queue_time = connect_time.saturating_sub(IDLE_CONNECT_TIME_MAX);
+        self.handshake_at = context.now
+            + delay
+            + (2 * connect_time + CONNECT_TIME_FACTOR * queue_time).min(CONNECT_BACKOFF.maximum);
     }
 }

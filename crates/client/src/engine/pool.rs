@@ -17,7 +17,7 @@ use super::connector::Connector;
 use super::context::{Action, Context};
 use super::tuning::{
     BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_LIFETIME,
-    MAINTENANCE_DELAY_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
+    MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 
 const CONNECTION_COUNT_MAX: usize = 2;
@@ -93,6 +93,8 @@ pub(super) struct Pool {
     silent_node: Option<NodeId>,
     /// From the first to the last refusal since the last answer.
     refusal_period: Option<Range<Instant>>,
+    /// How long the cell was unreachable before the last connection, until a node answers.
+    outage_duration: Duration,
 }
 
 impl Pool {
@@ -107,6 +109,7 @@ impl Pool {
             silent_connection_count: 0,
             silent_node: None,
             refusal_period: None,
+            outage_duration: Duration::ZERO,
         }
     }
 
@@ -149,6 +152,9 @@ impl Pool {
         else {
             return Vec::new();
         };
+        if let (Some((connector, _)), []) = (&self.connector, &self.connections[..]) {
+            self.outage_duration = now - connector.started_at;
+        }
         self.stop_connector(context);
         let kept_node = self.find_best_node(now);
         let replaced = self
@@ -185,6 +191,11 @@ impl Pool {
             self.connect_at.max(self.find_retry_time(MAINTENANCE_DELAY_MAX).unwrap_or(now));
         self.recent_connection_count += 1;
         self.postpone_maintenance(context);
+        if self.connections.len() == 1 && self.outage_duration < SUSPICION_DELAY {
+            // Without a spare, a request goes to a node whose failure its peers have long reported.
+            // A slow connect indicates a herd, whose further handshakes must be spread out.
+            self.maintain_at = now + MAINTENANCE_DELAY_MIN;
+        }
         context.statistics.connection_count += 1;
         replaced
     }
@@ -213,7 +224,7 @@ impl Pool {
     /// A fault reaches all clients at once, and their handshakes must not.
     fn postpone_maintenance(&mut self, context: &mut Context) {
         self.maintain_at =
-            context.now + MAINTENANCE_DELAY_MAX.mul_f64(context.rng.random_range(0.2..1.0));
+            context.now + context.rng.random_range(MAINTENANCE_DELAY_MIN..MAINTENANCE_DELAY_MAX);
     }
 
     /// The cell is short of connections, so the client does without a spare for a long time.
@@ -260,14 +271,16 @@ impl Pool {
     }
 
     /// Returns when to try a cell again that only refuses. The delay doubles up to `delay_max`, or the
-    /// fleet's attempts would fill the links that the cell needs to regain its quorum.
+    /// fleet's attempts would fill the links that the cell needs to regain its quorum. It does not begin
+    /// anew when an unreachable cell returns, because its nodes then have to elect their leaders.
     fn find_retry_time(&self, delay_max: Duration) -> Option<Instant> {
         let Range { start, end } = self.refusal_period.clone()?;
-        Some(end + delay_max.min(end - start))
+        Some(end + delay_max.min(end - start + self.outage_duration))
     }
 
     pub(super) fn record_answer(&mut self, node: NodeId, shard: ShardId) {
         (self.silent_connection_count, self.silent_node, self.refusal_period) = (0, None, None);
+        self.outage_duration = Duration::ZERO;
         if let Some(connection) = self.find_connection(node) {
             connection.refused_shards.remove(shard);
             connection.refused_at.take_if(|_| connection.refused_shards.is_empty());

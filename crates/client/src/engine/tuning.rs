@@ -34,14 +34,20 @@ pub(super) const CONNECT_TIME_FACTOR: u32 = 6;
 
 /// The time until further members get a TCP connect, and between a cell's replaced connections.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff::from_millis(150, 600);
-/// A preferred member may take this long to connect, whatever a nearer one takes.
-pub(super) const ZONE_ROUND_TRIP: Duration = Duration::from_millis(3);
+/// A faster connect may be within the client's zone, so it does not measure the round trip to the others.
+pub(super) const LOCAL_CONNECT_TIME_MAX: Duration = Duration::from_micros(1_500);
+/// A client prefers its own zone to one with a longer round trip than this.
+pub(super) const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
+/// The rest of a slower connect counts as time in a queue.
+pub(super) const IDLE_CONNECT_TIME_MAX: Duration = Duration::from_millis(3);
 /// A paused process still completes TCP connects, so a late handshake is followed by another.
 pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
 /// How long a restore's connected cells wait for the handshakes of its other cells.
 pub(super) const GREETING_TIMEOUT: Duration = Duration::from_millis(50);
 
-/// A client in use opens or replaces its spare connection at a random time up to this long after a change.
+/// A client that is still in use this long after its first connection opens a spare.
+pub(super) const MAINTENANCE_DELAY_MIN: Duration = Duration::from_secs(1);
+/// A client in use replaces a connection at a random time up to this long after a change.
 pub(super) const MAINTENANCE_DELAY_MAX: Duration = Duration::from_secs(5);
 /// A connection of about this age is replaced, so that clients spread again over nodes that have returned.
 pub(super) const CONNECTION_LIFETIME: Duration = Duration::from_secs(600);

@@ -42,6 +42,36 @@ fn short_lived_or_idle_client_has_no_spare_and_no_timer() {
 }
 
 #[test]
+fn client_that_is_still_in_use_after_1_s_opens_its_spare() {
+    for seed in 0..100 {
+        let mut harness = Harness::new(seed);
+        harness.run_head_call();
+        harness.advance_ms(1_000);
+        harness.run_head_call();
+        assert_eq!(harness.connections.len(), 2, "seed {seed}");
+    }
+}
+
+#[test]
+fn cell_that_refuses_after_an_outage_gets_no_further_request_or_handshake_for_1_s() {
+    for seed in 0..100 {
+        let mut harness = Harness::new(seed);
+        harness.states.fill(NodeState::RefusesConnections);
+        let result = harness.start_head_call(0);
+        harness.advance_ms(2_000);
+        harness.states.fill(NodeState::Live);
+        harness.wait_for_request();
+        let request = harness.take_request();
+        harness.send_refusal(&request, Refusal::NotActive);
+        harness.advance_ms(998);
+        assert_eq!((harness.requests.len(), harness.handshake_count), (0, 1));
+        assert!(harness.wait_for_request() <= 2);
+        harness.answer_requests();
+        assert_eq!(result.take(), Some(Ok(0)));
+    }
+}
+
+#[test]
 fn failover_takes_no_time_and_no_handshake() {
     for cause in ["report", "reset", "refusal", "invalid frame"] {
         let (mut harness, node, spare) = Harness::with_spare(0);
