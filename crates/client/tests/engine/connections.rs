@@ -7,110 +7,128 @@ use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask, encode};
 
 use crate::harness::NodeState::{self, *};
-use crate::harness::{Harness, TIMEOUT_MS};
+use crate::harness::{Harness, ORDER_COUNT, TIMEOUT_MS};
 
-const CLIENT_COUNT: usize = 3_000;
+/// One client for each order of the five members.
+const CLIENT_COUNT: usize = ORDER_COUNT;
 
 #[derive(Debug, Default)]
 struct HerdResult {
     client_counts: [usize; 5],
     connect_count: usize,
     handshake_count: usize,
-    elapsed_ms_max: u64,
+    elapsed_ms_max: u128,
 }
 
-impl HerdResult {
-    /// Checks that each node's clients are within 10% of its part of `weights`.
-    #[track_caller]
-    fn assert_distribution(&self, weights: [usize; 5]) {
-        for (count, weight) in self.client_counts.into_iter().zip(weights) {
-            let expected = CLIENT_COUNT * weight / weights.iter().sum::<usize>();
-            assert!(count.abs_diff(expected) <= expected / 10, "{self:?}");
-        }
-    }
-}
-
-fn create_harness(seed: u64, states: [NodeState; 5], round_trip_ms: u64) -> Harness {
-    let mut harness = Harness::new(seed);
+fn configure_network(mut harness: Harness, states: [NodeState; 5], round_trip_ms: u64) -> Harness {
     harness.states[..5].copy_from_slice(&states);
     harness.zone_round_trip = Duration::from_millis(round_trip_ms);
     harness
 }
 
-fn connect_herd(states: [NodeState; 5], round_trip_ms: u64) -> HerdResult {
+fn create_harness(seed: u64, states: [NodeState; 5], round_trip_ms: u64) -> Harness {
+    configure_network(Harness::new(seed), states, round_trip_ms)
+}
+
+fn connect_clients(
+    clients: impl Iterator<Item = Harness>,
+    states: [NodeState; 5],
+    round_trip_ms: u64,
+) -> HerdResult {
     let mut result = HerdResult::default();
-    for seed in 0..CLIENT_COUNT as u64 {
-        let mut harness = create_harness(seed, states, round_trip_ms);
+    for harness in clients {
+        let mut harness = configure_network(harness, states, round_trip_ms);
         harness.start_head_call(0);
-        result.elapsed_ms_max = result.elapsed_ms_max.max(harness.wait_for_request());
-        result.client_counts[harness.take_request().node.0 as usize - 1] += 1;
+        harness.wait_for_request();
+        let request = harness.take_request();
+        result.elapsed_ms_max = result.elapsed_ms_max.max(request.elapsed_time.as_millis());
+        result.client_counts[request.node.0 as usize - 1] += 1;
         result.connect_count += harness.connect_count;
         result.handshake_count += harness.handshake_count;
     }
     result
 }
 
+/// Connects one herd for each of several seeds, which determine the jitter of the backoff.
+fn connect_herds(states: [NodeState; 5], round_trip_ms: u64) -> impl Iterator<Item = HerdResult> {
+    (0..10).map(move |seed| {
+        let clients = (0..ORDER_COUNT).map(|index| Harness::with_member_order(seed, index));
+        connect_clients(clients, states, round_trip_ms)
+    })
+}
+
 #[test]
 fn herd_spreads_evenly_although_the_nearest_node_answers_first() {
-    // A client prefers its own zone to one that is more than 3 ms away.
-    for round_trip_ms in [1, 2, 3] {
-        let result = connect_herd([Live; 5], round_trip_ms);
-        result.assert_distribution([1; 5]);
-        assert_eq!(result.handshake_count, CLIENT_COUNT);
+    for round_trip_ms in [1, 2, 3, 4, 15] {
+        for result in connect_herds([Live; 5], round_trip_ms) {
+            assert_eq!((result.client_counts, result.handshake_count), ([24; 5], CLIENT_COUNT));
+        }
     }
 }
 
 #[test]
-fn unreachable_zone_costs_no_handshake_and_delays_the_slowest_client_by_1_ms() {
+fn clients_of_one_manifest_choose_their_orders_at_random() {
+    let result = connect_clients((0..3_000).map(Harness::new), [Live; 5], 15);
+    assert!(result.client_counts.iter().all(|count| count.abs_diff(600) <= 60), "{result:?}");
+}
+
+#[test]
+fn unreachable_zone_costs_no_handshake_and_delays_the_slowest_client_by_less_than_1_ms() {
     for state in [DropsPackets, RefusesConnections] {
         for states in [[Live, Live, state, state, Live], [state, state, Live, Live, Live]] {
-            let result = connect_herd(states, 2);
-            result.assert_distribution(states.map(|state| usize::from(state == Live)));
-            assert_eq!(result.handshake_count, CLIENT_COUNT);
-            assert!(result.elapsed_ms_max <= 5, "{states:?}: {result:?}");
+            for result in connect_herds(states, 2) {
+                assert_eq!(result.client_counts, states.map(|it| if it == Live { 40 } else { 0 }));
+                assert_eq!(result.handshake_count, CLIENT_COUNT);
+                assert!(result.elapsed_ms_max <= 4, "{states:?}: {result:?}");
+            }
         }
     }
 }
 
 #[test]
 fn paused_zone_is_left_with_a_second_handshake() {
-    let result = connect_herd([Live, Live, Paused, Paused, Live], 2);
-    result.assert_distribution([1, 1, 0, 0, 1]);
-    assert!(
-        result.handshake_count < CLIENT_COUNT * 3 / 2 && result.elapsed_ms_max <= 15,
-        "{result:?}"
-    );
+    for result in connect_herds([Live, Live, Paused, Paused, Live], 2) {
+        assert_eq!(result.client_counts, [40, 40, 0, 0, 40]);
+        assert_eq!(result.handshake_count, CLIENT_COUNT * 7 / 5);
+        assert!(result.elapsed_ms_max <= 15, "{result:?}");
+    }
 }
 
 #[test]
 fn overload_causes_at_most_two_handshakes_for_each_client() {
-    assert!(connect_herd([Overloaded; 5], 2).handshake_count <= 2 * CLIENT_COUNT);
+    for result in connect_herds([Overloaded; 5], 2) {
+        assert_eq!(result.handshake_count, 2 * CLIENT_COUNT);
+    }
 }
 
 #[test]
 fn congestion_causes_two_connects_and_one_handshake_for_each_client() {
-    let result = connect_herd([DropsPackets, DropsPackets, Overloaded, Overloaded, Overloaded], 40);
-    result.assert_distribution([0, 0, 1, 1, 1]);
-    assert_eq!((result.connect_count, result.handshake_count), (2 * CLIENT_COUNT, CLIENT_COUNT));
+    for result in
+        connect_herds([DropsPackets, DropsPackets, Overloaded, Overloaded, Overloaded], 40)
+    {
+        assert_eq!(result.client_counts, [0, 0, 40, 40, 40]);
+        assert_eq!(
+            (result.connect_count, result.handshake_count),
+            (2 * CLIENT_COUNT, CLIENT_COUNT)
+        );
+    }
 }
 
 #[test]
 fn only_reachable_zone_is_found_wherever_it_is_in_the_order() {
     for (state, elapsed_ms_max) in [(DropsPackets, 300), (RefusesConnections, 10)] {
-        let result = connect_herd([state, state, state, state, Live], 2);
-        result.assert_distribution([0, 0, 0, 0, 1]);
-        assert!(result.elapsed_ms_max <= elapsed_ms_max, "{result:?}");
+        for result in connect_herds([state, state, state, state, Live], 2) {
+            assert_eq!(result.client_counts, [0, 0, 0, 0, CLIENT_COUNT]);
+            assert!(result.elapsed_ms_max <= elapsed_ms_max, "{result:?}");
+        }
     }
 }
 
 #[test]
-fn dropped_syn_is_followed_by_another_connect_before_tcp_would_resend_it() {
-    for seed in 0..100 {
-        let mut harness = create_harness(seed, [DropsPackets; 5], 2);
-        harness.start_head_call(0);
-        harness.advance_ms(100);
-        harness.states.fill(Live);
-        assert!(harness.wait_for_request() < 200);
+fn dropped_syn_is_repeated_before_tcp_would_resend_it() {
+    for result in connect_herds([BacklogFull; 5], 2) {
+        assert_eq!(result.client_counts, [24; 5]);
+        assert!(result.elapsed_ms_max < 300, "{result:?}");
     }
 }
 

@@ -27,7 +27,20 @@ pub(crate) fn get_zone(node: NodeId) -> &'static str {
     ["a", "a", "b", "b", "c"][(node.0 as usize - 1) % 5]
 }
 
-fn build_client_parts(window: u64) -> ClientParts {
+pub(crate) const ORDER_COUNT: usize = 120;
+
+/// Returns the permutation of five `ids` with this `index`, which is below [`ORDER_COUNT`].
+fn build_permutation(ids: impl Iterator<Item = u32>, mut index: usize) -> Vec<NodeId> {
+    let mut nodes = Vec::new();
+    for id in ids {
+        let length = nodes.len() + 1;
+        nodes.insert(length - 1 - index % length, NodeId(id));
+        index /= length;
+    }
+    nodes
+}
+
+fn build_client_parts(window: u64, order_index: usize) -> ClientParts {
     let build_member = |id| Member {
         id,
         public_key: derive_node_key(id).public_key(),
@@ -38,7 +51,7 @@ fn build_client_parts(window: u64) -> ClientParts {
     let cells = [(0b011, 1..=5), (0b100, 6..=10)].map(|(shards, ids)| Cell {
         epoch: Epoch(1),
         shards: ShardMask(shards),
-        members: ids.map(NodeId).map(build_member).collect(),
+        members: build_permutation(ids, order_index).into_iter().map(build_member).collect(),
         replacements: Vec::new(),
     });
     let root_key = derive_node_key(NodeId(0));
@@ -62,6 +75,8 @@ pub(crate) enum NodeState {
     FailsHandshakes,
     /// Completes TCP connects, but no handshake.
     Paused,
+    /// Drops every SYN during the first 100 ms.
+    BacklogFull,
     /// Takes 300 ms for a handshake.
     Overloaded,
     /// Takes 3 s for a connect, and as long for a handshake.
@@ -81,6 +96,8 @@ pub(crate) struct Received {
     pub(crate) id: u64,
     pub(crate) request: Request,
     pub(crate) schedule: Schedule,
+    /// The time from the creation of the client until this request.
+    pub(crate) elapsed_time: Duration,
 }
 
 impl Received {
@@ -121,6 +138,7 @@ pub(crate) struct Harness {
     /// Every socket, with its next event.
     sockets: BTreeMap<NodeId, Option<(Instant, SocketEvent)>>,
     has_input: bool,
+    started_at: Instant,
 }
 
 impl Harness {
@@ -129,11 +147,19 @@ impl Harness {
     }
 
     pub(crate) fn with_window(seed: u64, window: u64) -> Self {
+        Self::from_parts(seed, build_client_parts(window, 0))
+    }
+
+    /// One seed shuffles all manifests alike, so each `order_index` gives another order of connects.
+    pub(crate) fn with_member_order(seed: u64, order_index: usize) -> Self {
+        Self::from_parts(seed, build_client_parts(1_000, order_index))
+    }
+
+    fn from_parts(seed: u64, parts: ClientParts) -> Self {
         let runtime = Arc::new(VirtualRuntime::new(seed));
         let options =
             ClientOptions { timeout: Duration::from_millis(TIMEOUT_MS), coordinator: None };
-        let (client, engine) =
-            Client::with_runtime(build_client_parts(window), options, runtime.clone()).unwrap();
+        let (client, engine) = Client::with_runtime(parts, options, runtime.clone()).unwrap();
         Self {
             ledger: Ledger::new(client.manifest()),
             client,
@@ -145,6 +171,7 @@ impl Harness {
             handshake_count: 0,
             discovery_count: 0,
             engine,
+            started_at: runtime.get_time(),
             runtime,
             executor: Executor::default(),
             sockets: BTreeMap::new(),
@@ -271,6 +298,10 @@ impl Harness {
         (0..TIMEOUT_MS).find(has_request).expect("no request before the timeout")
     }
 
+    fn get_elapsed_time(&self) -> Duration {
+        self.runtime.get_time() - self.started_at
+    }
+
     /// Returns whether it has flushed the engine.
     fn handle_due_inputs(&mut self) -> bool {
         let now = self.runtime.get_time();
@@ -322,6 +353,7 @@ impl Harness {
         let round_trip = if get_zone(node) == "a" { Duration::ZERO } else { self.zone_round_trip };
         let (delay, event) = match (self.states[node.0 as usize - 1], success) {
             (DropsPackets, _) | (Paused, Handshake) => return None,
+            (BacklogFull, _) if self.get_elapsed_time().as_millis() < 100 => return None,
             (RefusesConnections, _) => (round_trip, Failed("connection refused")),
             (FailsHandshakes, Handshake) => (round_trip, Failed("invalid certificate")),
             (Overloaded, Handshake) => (Duration::from_millis(300), Handshake),
@@ -355,6 +387,7 @@ impl Harness {
                     id,
                     request,
                     schedule: schedule.unwrap(),
+                    elapsed_time: self.get_elapsed_time(),
                 });
             }
             Action::Close(node) => {
