@@ -37,8 +37,8 @@ fn assert_fast_herd(scenario: Scenario) -> Summary {
 }
 
 /// The herd and the fleet together exceed the capacity for about as long as their timeouts.
-fn assert_recovery_from_instant_herd(scenario: Scenario) -> Summary {
-    let summary = assert_recovery(scenario, build_config());
+fn assert_recovery_from_instant_herd(scenario: Scenario, config: Config) -> Summary {
+    let summary = assert_recovery(scenario, config);
     let Summary { restores, revocations, .. } = summary;
     assert!(
         restores.call_count == 188 && restores.failed_count < restores.call_count / 10,
@@ -114,17 +114,20 @@ fn fleet_reconnects_after_all_nodes_restart() {
 
 #[test]
 fn fleet_recovers_from_an_instant_herd() {
-    assert_recovery_from_instant_herd(Scenario::InstantHerd);
+    assert_recovery_from_instant_herd(Scenario::InstantHerd, build_config());
 }
 
 #[test]
 fn fleet_recovers_from_an_instant_herd_with_short_link_queues() {
-    assert!(assert_recovery_from_instant_herd(Scenario::ShortQueues).drop_count > 0);
+    let summary = assert_recovery_from_instant_herd(Scenario::ShortQueues, build_config());
+    assert!(summary.drop_count > 0);
 }
 
 #[test]
 fn fleet_recovers_from_an_instant_herd_with_small_packets() {
-    assert_recovery_from_instant_herd(Scenario::SmallPackets);
+    // At a third of the default rates, only 193 calls arrive in the period that must have over 200.
+    let config = Config { check_rate: 100_000, write_rate: 12_000, ..build_config() };
+    assert_recovery_from_instant_herd(Scenario::SmallPackets, config);
 }
 
 #[test]
