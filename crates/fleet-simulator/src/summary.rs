@@ -1,5 +1,6 @@
 //! The result of a run, and the conditions of a recovery.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::Serialize;
@@ -71,21 +72,12 @@ pub struct Summary {
 }
 
 fn count_unexplained_elections(plan: &Plan, recording: &Recording) -> u64 {
-    let (mut open_transfer_count, mut unexplained_count) = (0, 0);
-    for interval in split_period(recording.get_duration(), INTERVAL) {
-        // A node that has returned gets its leaderships back only once its peers find it stable.
-        if plan.list_faults().any(|(_, period)| period.end < interval.end) {
-            open_transfer_count += recording.sum_counter(Counter::Transfers, &interval);
-        }
-        let election_count = recording.sum_counter(Counter::Elections, &interval);
-        let transferred_count = election_count.min(open_transfer_count);
-        open_transfer_count -= transferred_count;
+    let is_unexplained = |interval: &Range<Duration>| {
         let mut causes = plan.list_fault_changes().chain([Duration::ZERO]);
-        if !causes.any(|time| time < interval.end && interval.start < time + ELECTION_PERIOD) {
-            unexplained_count += election_count - transferred_count;
-        }
-    }
-    unexplained_count
+        !causes.any(|time| time < interval.end && interval.start < time + ELECTION_PERIOD)
+    };
+    let intervals = split_period(recording.get_duration(), INTERVAL).filter(is_unexplained);
+    intervals.map(|interval| recording.sum_counter(Counter::Elections, &interval)).sum()
 }
 
 impl Summary {

@@ -18,7 +18,7 @@ fn assert_recovery(scenario: Scenario, config: Config) -> Summary {
     let plan = scenario.build_plan(config);
     let summary = Summary::new(&plan, &run_simulation(&plan));
     assert_eq!(summary.check_recovery(), Ok(()), "{plan:?} gave {summary:#?}");
-    assert!(summary.before.call_count > 100, "{summary:#?}");
+    assert!(summary.before.call_count > 200, "{summary:#?}");
     summary
 }
 
@@ -31,8 +31,10 @@ fn assert_recovery_without_failed_call(scenario: Scenario) -> Summary {
 }
 
 fn assert_fast_herd(scenario: Scenario) -> Summary {
-    let summary @ Summary { restores, .. } = assert_recovery_without_failed_call(scenario);
+    let summary @ Summary { restores, retry_percent, .. } =
+        assert_recovery_without_failed_call(scenario);
     assert!(restores.call_count > 0 && restores.p99_ms < 500.0, "{restores:?}");
+    assert!(retry_percent < 5.0, "retry_percent is {retry_percent}");
     summary
 }
 
