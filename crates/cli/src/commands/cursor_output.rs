@@ -1,8 +1,10 @@
 //! `--save` of `reconcile` and `changes`: a cursor is saved only after the output that it covers.
 //!
-//! A successful write proves only that the kernel holds the bytes. A pipe's reader can exit without
-//! reading them, and a power failure can keep the synced cursor and lose the unsynced output.
+//! A successful write proves only that the kernel holds the bytes. The reader of a pipe or socket
+//! can exit without reading them, and a power failure can keep the synced cursor and lose the
+//! unsynced output.
 
+use std::ffi::c_int;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -14,6 +16,9 @@ use anyhow::{Context, ensure};
 use freshledger_client::{SavedHeads, save_cursor};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::ioctl::{Getter, Opcode, ioctl};
+use rustix::net::sockopt::{socket_domain, socket_error, socket_type};
+use rustix::net::{AddressFamily, SocketType};
 
 /// Without it, a parent that reads the pipe only after this process exits would wait forever.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -35,22 +40,49 @@ fn confirm_output(is_written: bool) -> anyhow::Result<()> {
     io::stdout().flush()?;
     let output = File::from(io::stdout().as_fd().try_clone_to_owned()?);
     let file_type = output.metadata()?.file_type();
-    if file_type.is_file() {
-        output.sync_all().context("cannot sync standard output")?;
+    if file_type.is_file() || file_type.is_block_device() {
+        output.sync_all().context("cannot sync standard output")
     } else if file_type.is_fifo() {
-        wait_until_drained(&output, READER_TIMEOUT)?;
+        wait_until_drained(&output, |pipe| Ok(ioctl_fionread(pipe)?), READER_TIMEOUT)
+    } else if file_type.is_socket() {
+        confirm_socket_output(&output)
+    } else {
+        // A terminal shows what it accepts, and `/dev/null` is asked to discard it.
+        ensure!(!poll_hangup(&output)?, CLOSED_MESSAGE);
+        Ok(())
     }
-    Ok(())
 }
 
-/// Fails if the reader closes `pipe` with unread bytes in it, or reads none for `timeout`.
-fn wait_until_drained(pipe: &impl AsFd, timeout: Duration) -> anyhow::Result<()> {
-    let (mut unread_count, mut progress_time) = (ioctl_fionread(pipe)?, Instant::now());
-    while unread_count > 0 {
-        // With no requested event, the kernel reports only that the pipe has no reader.
-        let mut descriptors = [PollFd::new(pipe, PollFlags::empty())];
-        let is_closed = retry_on_intr(|| poll(&mut descriptors, Some(&POLL_INTERVAL)))? > 0;
-        if std::mem::replace(&mut unread_count, ioctl_fionread(pipe)?) != unread_count {
+fn confirm_socket_output(socket: &File) -> anyhow::Result<()> {
+    // TCP acknowledges bytes that the reader has not taken, and datagrams are discarded silently.
+    ensure!(
+        socket_domain(socket)? == AddressFamily::UNIX && socket_type(socket)? == SocketType::STREAM,
+        "standard output is a network or datagram socket, which does not show what was read; \
+         expected a file, a pipe, a Unix stream socket or a terminal"
+    );
+    wait_until_drained(socket, get_send_queue_size, READER_TIMEOUT)?;
+    // A reader that closes with unread bytes also empties the queue, but first sets `ECONNRESET`.
+    socket_error(socket)?.ok().context(CLOSED_MESSAGE)
+}
+
+/// Returns the memory of the buffers that the peer of a Unix `socket` has not read in full.
+#[expect(unsafe_code, reason = "rustix has no wrapper for SIOCOUTQ")]
+fn get_send_queue_size(socket: &File) -> io::Result<u64> {
+    // SAFETY: `SIOCOUTQ`, which equals `TIOCOUTQ`, writes one `int`.
+    let size = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, c_int>::new()) }?;
+    Ok(size.unsigned_abs().into())
+}
+
+/// Fails if the reader closes `output` with unread bytes in it, or reads none for `timeout`.
+fn wait_until_drained<T: AsFd>(
+    output: &T,
+    get_unread_size: impl Fn(&T) -> io::Result<u64>,
+    timeout: Duration,
+) -> anyhow::Result<()> {
+    let (mut unread_size, mut progress_time) = (get_unread_size(output)?, Instant::now());
+    while unread_size > 0 {
+        let is_closed = poll_hangup(output)?;
+        if std::mem::replace(&mut unread_size, get_unread_size(output)?) != unread_size {
             progress_time = Instant::now();
             continue;
         }
@@ -58,6 +90,13 @@ fn wait_until_drained(pipe: &impl AsFd, timeout: Duration) -> anyhow::Result<()>
         ensure!(progress_time.elapsed() < timeout, "standard output was not read for {timeout:?}");
     }
     Ok(())
+}
+
+/// Returns whether `output` has no reader, or loses it within [`POLL_INTERVAL`].
+fn poll_hangup(output: &impl AsFd) -> io::Result<bool> {
+    // With no requested event, the kernel reports only an error or a hangup.
+    let mut descriptors = [PollFd::new(output, PollFlags::empty())];
+    Ok(retry_on_intr(|| poll(&mut descriptors, Some(&POLL_INTERVAL)))? > 0)
 }
 
 #[cfg(test)]
@@ -69,12 +108,13 @@ mod tests {
     #[test]
     fn pipe_is_drained_only_by_a_read_of_every_byte() {
         let (mut reader, mut writer) = io::pipe().unwrap();
+        let get_unread_size = |pipe: &io::PipeWriter| Ok(ioctl_fionread(pipe)?);
         writer.write_all(b"ab").unwrap();
         reader.read_exact(&mut [0]).unwrap();
-        let error = wait_until_drained(&writer, Duration::ZERO).unwrap_err();
+        let error = wait_until_drained(&writer, get_unread_size, Duration::ZERO).unwrap_err();
         assert!(error.to_string().contains("was not read"));
         reader.read_exact(&mut [0]).unwrap();
         drop(reader);
-        wait_until_drained(&writer, Duration::ZERO).unwrap();
+        wait_until_drained(&writer, get_unread_size, Duration::ZERO).unwrap();
     }
 }

@@ -2,6 +2,10 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::path::Path;
 use std::process::Child;
 
 use freshledger_protocol::{LeafRead, NodeId};
@@ -66,6 +70,43 @@ fn consumer_that_exits_with_unread_output_gets_no_cursor() {
         consumer.join().unwrap();
         output.expect_error(2, "no cursor is saved: standard output closed early");
         assert!(!cluster.path().join("next").exists());
+    }
+}
+
+/// Node.js connects a child's standard output to a socket pair.
+#[test]
+fn cursor_is_saved_only_if_the_reader_of_a_socket_takes_every_byte() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a viewer; heads --save cursor; revoke a user:a");
+    cluster.write_file("ids", "a");
+    let next_path = cluster.path().join("next");
+    for command in ["changes", "reconcile ids", "reconcile ids --json"] {
+        let arguments = format!("{command} --since cursor --save next --timeout 2m");
+        let run_with_output = |output: OwnedFd| {
+            collect_output(build_command(cluster.path(), &arguments).stdout(output))
+        };
+
+        let (mut reader, writer) = UnixStream::pair().unwrap();
+        let consumer = std::thread::spawn(move || reader.read_exact(&mut [0]).unwrap());
+        run_with_output(writer.into()).expect_code(2);
+        consumer.join().unwrap();
+        assert!(!next_path.exists());
+
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let writer = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        run_with_output(writer.into()).expect_error(2, "no cursor is saved: standard output is a");
+        assert!(!next_path.exists());
+
+        let (reader, writer) = UnixStream::pair().unwrap();
+        let consumer = std::thread::spawn(move || std::io::read_to_string(reader).unwrap());
+        run_with_output(writer.into()).expect_code(0);
+        assert_eq!(consumer.join().unwrap().lines().count(), 1);
+        std::fs::remove_file(&next_path).unwrap();
+
+        for path in [&cluster.path().join("output"), Path::new("/dev/null")] {
+            run_with_output(File::create(path).unwrap().into()).expect_code(0);
+            std::fs::remove_file(&next_path).unwrap();
+        }
     }
 }
 
