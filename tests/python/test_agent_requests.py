@@ -62,7 +62,17 @@ def test_unsupported_header_is_refused_before_the_write(agent, document, header,
 
 @pytest.mark.parametrize(
     ("parameter", "expected_status"),
-    [('charset="UTF-8"', 200), ("charset=iso-8859-1", 415), ("version=2", 415)],
+    [
+        ('charset="UTF-8"', 200),
+        ("charset=utf8", 200),
+        ("Charset = 'UTF8';", 200),
+        ("charset=utf_8", 200),
+        ("charset=US-ASCII", 200),
+        ("charset=iso-8859-1", 415),
+        ("charset=utf-16", 415),
+        ("charset", 415),
+        ("version=2", 415),
+    ],
 )
 def test_only_media_type_parameter_is_utf8(agent, parameter, expected_status):
     headers = {"Content-Type": f"application/json; {parameter}"}

@@ -15,7 +15,8 @@ use crate::error::{ApiError, ErrorKind};
 const SINGLETON_HEADERS: [HeaderName; 3] = [AUTHORIZATION, CONTENT_TYPE, HOST];
 const UNSUPPORTED_HEADERS: [HeaderName; 4] =
     [IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, CONTENT_RANGE];
-const MEDIA_TYPE_PARAMETERS: [&str; 3] = ["", "charset=utf-8", "charset=\"utf-8\""];
+/// Names of UTF-8 and of its subset ASCII, without hyphens and underscores.
+const UTF8_CHARSETS: [&str; 3] = ["utf8", "usascii", "ascii"];
 
 pub(crate) fn validate_get(request: &Request<impl Body>) -> Result<(), ApiError> {
     validate_head(request)?;
@@ -64,5 +65,12 @@ fn is_json(headers: &HeaderMap) -> bool {
     let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok());
     let mut parts = value.unwrap_or_default().split(';').map(str::trim);
     parts.next().is_some_and(|media_type| media_type.eq_ignore_ascii_case("application/json"))
-        && parts.all(|part| MEDIA_TYPE_PARAMETERS.contains(&part.to_ascii_lowercase().as_str()))
+        && parts.all(|part| part.is_empty() || is_utf8_charset(part))
+}
+
+fn is_utf8_charset(parameter: &str) -> bool {
+    let parameter = parameter.to_ascii_lowercase();
+    let Some((name, value)) = parameter.split_once('=') else { return false };
+    let charset = value.trim().trim_matches(['"', '\'']).replace(['-', '_'], "");
+    name.trim() == "charset" && UTF8_CHARSETS.contains(&charset.as_str())
 }
