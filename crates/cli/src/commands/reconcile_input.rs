@@ -35,7 +35,7 @@ struct Alternative {
 enum Reading {
     /// The whole line as it is.
     Literal,
-    /// The whole line in the text format of PostgreSQL's `COPY`.
+    /// The line without its CSV quotes, or without the escapes of PostgreSQL's `COPY`.
     Unescaped,
     /// One of several fields.
     Field,
@@ -72,8 +72,9 @@ impl DocumentReader {
                     document.as_str()
                 ),
                 Reading::Unescaped if is_resolved => anyhow!(
-                    "line {line_number} names the document \"{document}\" if its backslashes are \
-                     escapes, and another one if not; write the id in double quotes, without escapes"
+                    "line {line_number} names the document \"{document}\" once its quotes or \
+                     escapes are removed, and another one as it is; write an id that has a quote \
+                     or backslash as a quoted CSV field, and any other id as it is"
                 ),
                 Reading::Literal | Reading::Unescaped => {
                     (batch[batch_index], resolved_index) = (document, Some(batch_index));
@@ -104,7 +105,7 @@ impl DocumentReader {
             };
             let is_delimiter = |it| SEPARATORS.contains(&it) || QUOTES.contains(&it);
             let has_fields = unquoted.is_none() && id.contains(is_delimiter);
-            let unescaped = Some(line).filter(|it| it.contains('\\')).and_then(remove_escapes);
+            let unescaped = unquoted.clone().or_else(|| remove_escapes(trimmed));
             if has_fields || id != line || unescaped.is_some() {
                 let fields = id
                     .split(is_delimiter)
@@ -127,7 +128,8 @@ impl DocumentReader {
 
 /// Returns the value of `line` if it is one field of `COPY` text that has an escape.
 fn remove_escapes(line: &str) -> Option<String> {
-    let [value] = decode_copy_text(line.trim_start_matches('\u{feff}'), '\t')?.try_into().ok()?;
+    let fields = line.contains('\\').then(|| decode_copy_text(line, '\t'))??;
+    let [value] = fields.try_into().ok()?;
     Some(value).filter(|value| value != line)
 }
 

@@ -167,10 +167,22 @@ fn reconcile_decodes_the_escapes_of_a_postgresql_export() {
     cluster.run_script(r"delete \x00ff5c; delete \\host\new");
     let expected = json!([r"\x00ff5c", r"\\host\new"]);
     assert_eq!(cluster.run_successfully("reconcile exports/documents.text")["deleted"], expected);
+    cluster.write_file("padded", cluster.read_file("exports/documents.text").replace('\n', " ,\n"));
+    assert_eq!(cluster.run_successfully("reconcile padded")["deleted"], expected);
     cluster.run_successfully(r"grant \\x00ff5c anyone viewer");
     let output = cluster.run_json("reconcile exports/documents.text");
-    output
-        .expect_error(2, r#"line 1 names the document "\x00ff5c" if its backslashes are escapes"#);
+    output.expect_error(2, r#"line 1 names the document "\x00ff5c" once its quotes or escapes"#);
     cluster.write_file("ids", [r#""\\x00ff5c""#, r"\x00ff5c", r"\\host\new"].join("\n"));
     assert_eq!(cluster.run_successfully("reconcile ids")["deleted"], expected);
+}
+
+#[test]
+fn reconcile_refuses_a_quoted_line_that_names_two_documents() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(r#"delete plan; grant "plan" anyone viewer"#);
+    cluster.write_file("ids", "\"plan\"\n");
+    cluster.run_json("reconcile ids").expect_error(2, r#"line 1 names the document "plan" once"#);
+    cluster.write_file("ids", "\"\"\"plan\"\"\"\nplan\n");
+    let result = cluster.run_successfully("reconcile ids");
+    assert_eq!([&result["deleted"], &result["unknown_count"]], [&json!(["plan"]), &json!(0)]);
 }
