@@ -82,6 +82,10 @@ impl CsvRecord {
         is_complete
     }
 
+    pub(super) fn count_fields(&self) -> usize {
+        self.field_ends.len()
+    }
+
     pub(super) fn list_fields(&self) -> Vec<Field<'_>> {
         let mut starts = (0, 0);
         let build_field = |&(end, raw_end): &(usize, usize)| {
@@ -93,7 +97,7 @@ impl CsvRecord {
             }
             // The parser reads `"a" b` as `a b`, and does not report it.
             let inner = raw.trim_ascii_end()[1..].strip_suffix('"');
-            if inner.is_some_and(|it| it.split("\"\"").all(|part| !part.contains('"'))) {
+            if inner.is_some_and(|it| !it.contains('"') || !it.replace("\"\"", "").contains('"')) {
                 let padding_bytes = raw.len() - raw.trim_ascii_end().len();
                 Field { text: &text[..text.len() - padding_bytes], quoting: Quoting::Quoted }
             } else {

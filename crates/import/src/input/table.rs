@@ -72,9 +72,7 @@ impl<'a> Table<'a> {
             if !is_text {
                 self.record.read_lines(lines)?;
             }
-            let is_one_line = lines.line_number == line_number;
-            let may_be_text =
-                self.rules.format.is_none() && is_one_line && lines.line.contains(['"', '\\']);
+            let may_be_text = lines.line_number == line_number && self.may_be_text();
             let line = lines.line.trim_start_matches('\u{feff}').trim_end_matches('\n');
             let separator = char::from(self.header.separator);
             let text =
@@ -93,6 +91,15 @@ impl<'a> Table<'a> {
         Ok(None)
     }
 
+    /// Returns whether the current record, of one line, must also be read as text.
+    fn may_be_text(&self) -> bool {
+        let Self { rules, header, record } = self;
+        // `COPY` separates with tabs by default. With another separator, a complete row is CSV.
+        rules.format.is_none()
+            && (header.separator == b'\t' || record.count_fields() != header.names.len())
+            && memchr::memchr2(b'"', b'\\', record.raw_text.as_bytes()).is_some()
+    }
+
     /// Reads the current record as CSV, and compares that with its `text_reading`.
     fn choose_reading<'b>(
         &'b self,
@@ -102,11 +109,9 @@ impl<'a> Table<'a> {
         let fields = self.record.list_fields();
         fields.iter().try_for_each(|field| self.require_no_enclosed_row(field))?;
         let csv_reading = self.read_fields(&fields, has_line_ending);
-        // `COPY` separates with tabs unless it is told otherwise, and CSV with the others.
         let is_tab = self.header.separator == b'\t';
         let is_complete = fields.len() == self.header.names.len();
-        let text_reading = text_reading.filter(|it| it.is_plausible_text());
-        match (csv_reading, text_reading.filter(|_| is_tab || !is_complete)) {
+        match (csv_reading, text_reading.filter(Reading::is_plausible_text)) {
             (Ok(Some(csv)), Some(text)) if csv != text => {
                 if is_tab && !self.rules.has_verbatim_ids && text.differs_only_in_bytea(&csv) {
                     return Ok(Some(text));
