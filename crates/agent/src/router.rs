@@ -8,7 +8,7 @@ use hyper::{Method, Request, StatusCode};
 
 use crate::caller::Caller;
 use crate::endpoints::writes::Writer;
-use crate::endpoints::{State, authzen, changes, checks, reads, restore, writes};
+use crate::endpoints::{State, authzen, changes, checks, reads, restore, revoke_all, writes};
 use crate::error::{ApiError, ErrorKind};
 use crate::request_body::receive_json;
 use crate::request_head::{validate_get, validate_post};
@@ -87,12 +87,14 @@ async fn route_request(
         "/v1/changes" => post!(changes::handle_changes),
         "/v1/grant" => post!(writes::handle_grant, writer),
         "/v1/revoke" => post!(writes::handle_revoke, writer),
+        "/v1/revoke-all" => post!(revoke_all::handle_revoke_all, writer),
         "/v1/trash" => post!(writes::handle_trash, writer),
         "/v1/untrash" => post!(writes::handle_untrash, writer),
         "/v1/delete" => post!(writes::handle_delete, writer),
         "/v1/delete-account" => post!(writes::handle_delete_account, writer),
         "/v1/group/add" => post!(writes::handle_group_add, writer),
         "/v1/group/remove" => post!(writes::handle_group_remove, writer),
+        "/v1/group/remove-all" => post!(revoke_all::handle_remove_all, writer),
         "/v1/write" => post!(writes::handle_write, writer),
         "/v1/writes" => post!(writes::handle_writes, writer),
         authzen::EVALUATION_PATH => post!(authzen::handle_evaluation),

@@ -51,4 +51,4 @@ pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, Sign
 pub use status::{
     NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
-pub use write::{DocumentChange, GroupChange, Write, WriteBody};
+pub use write::{DocumentChange, GroupChange, Write, WriteBody, WriteCondition};

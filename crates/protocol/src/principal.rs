@@ -43,9 +43,8 @@ impl Principal {
         })
     }
 
-    /// Fails for a link whose token is too short to be granted.
-    ///
-    /// The client applies this to every grant. Call it to refuse a batch before any of it is sent.
+    /// Fails for a link whose token is too short for a new grant. Such a link's existing grant can
+    /// still [change its role](crate::WriteBody::list_conditions).
     pub fn validate_grantee(&self) -> Result<(), InputError> {
         match self {
             Self::Link(link) if !link.is_listed() => link.validate_new_grant(),

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::WRITE_CHANGES_MAX;
 use crate::{
-    CredentialId, CredentialRole, Identifier, InputError, ObjectKey, Principal, RequestId, Role,
-    ShardId, Version,
+    CredentialId, CredentialRole, EntryPosition, Identifier, InputError, LinkHash, ObjectKey,
+    Principal, Read, RequestId, Role, ShardId, Version,
 };
 
 /// A write as a client sends it. A retry repeats it byte for byte.
@@ -75,7 +75,36 @@ pub enum GroupChange {
     Remove(Principal),
 }
 
+/// A grant that must exist when a write is applied, because the write may only change its role.
+#[derive(Debug, Clone)]
+pub struct WriteCondition {
+    /// The grantee, which was given by its hash or by a short token.
+    pub link: LinkHash,
+    /// The read that finds the grant.
+    pub read: Read,
+    /// The write's error if the read finds none.
+    pub error_if_absent: InputError,
+}
+
 impl WriteBody {
+    /// Lists the grants that this write requires. They follow from its changes, so no copy or part
+    /// of the write can lack them.
+    pub fn list_conditions(&self) -> impl Iterator<Item = WriteCondition> {
+        let changes = match self {
+            Self::Document { changes, .. } => &changes[..],
+            _ => &[],
+        };
+        changes.iter().filter_map(|change| {
+            let DocumentChange::Grant(grantee @ Principal::Link(link), _) = change else {
+                return None;
+            };
+            let error_if_absent = link.validate_new_grant().err()?;
+            let position = EntryPosition::for_principal(grantee);
+            let read = Read::Entry { object: self.compute_object_key(), position };
+            Some(WriteCondition { link: *link, read, error_if_absent })
+        })
+    }
+
     /// Returns the key of the written object.
     pub fn compute_object_key(&self) -> ObjectKey {
         match self {

@@ -22,7 +22,7 @@ use freshledger_protocol::{
     RequestId, Write, WriteBody, compute_expiry,
 };
 
-use crate::write_conditions::{ConditionProof, list_conditions};
+use crate::write_conditions::ConditionProof;
 use crate::{ProvenRead, WriteProof, WriteReceipt, WriteRequest};
 
 /// An attempt with an expiry lives this long plus about two round trips, and at most
@@ -141,7 +141,7 @@ impl PendingWrite {
     /// Lists the reads that must precede each attempt. Only a role change of a link that is given
     /// by its hash, or by a short token, has any.
     pub fn list_condition_reads(&self) -> impl Iterator<Item = Read> {
-        list_conditions(self.body()).map(|(read, _)| read)
+        self.body().list_conditions().map(|condition| condition.read)
     }
 
     /// Permits one attempt if `results` show that every grant which the write requires exists.

@@ -5,7 +5,7 @@
 //! after that head, then a revocation in between makes the write a widening of a key that was
 //! written since its base. Every replica rejects that, whatever the write's expiry.
 
-use freshledger_protocol::{DocumentChange, EntryPosition, InputError, Principal, Read, WriteBody};
+use freshledger_protocol::{InputError, WriteBody};
 
 use crate::ProvenRead;
 
@@ -16,7 +16,7 @@ pub(crate) struct ConditionProof {
 }
 
 impl ConditionProof {
-    /// Checks `results`, the answers to [`list_conditions`]. `fixed_base_size` is the caller's base.
+    /// Checks `results`, the answers to [`WriteBody::list_conditions`]. `fixed_base_size` is the caller's base.
     ///
     /// # Panics
     /// If `results` do not answer those reads in order.
@@ -25,11 +25,11 @@ impl ConditionProof {
         fixed_base_size: Option<u64>,
         results: &[ProvenRead],
     ) -> Result<Self, InputError> {
-        let reads = list_conditions(body).map(|(read, _)| read);
+        let reads = body.list_conditions().map(|condition| condition.read);
         assert!(results.iter().map(|result| *result.read()).eq(reads), "results must match reads");
-        for ((_, error_if_absent), result) in list_conditions(body).zip(results) {
+        for (condition, result) in body.list_conditions().zip(results) {
             if result.entries().is_empty() {
-                return Err(error_if_absent);
+                return Err(condition.error_if_absent);
             }
         }
         let base_size_max = results.iter().map(ProvenRead::size).min().unwrap_or(u64::MAX);
@@ -42,25 +42,11 @@ impl ConditionProof {
 
     /// Returns `None` if `body` has a condition.
     pub(crate) fn for_unconditional(body: &WriteBody) -> Option<Self> {
-        list_conditions(body).next().is_none().then_some(Self { base_size_max: u64::MAX })
+        body.list_conditions().next().is_none().then_some(Self { base_size_max: u64::MAX })
     }
 
     /// Returns the newest base, up to `size`, at which the replicas enforce the conditions.
     pub(crate) fn into_base_size(self, size: u64) -> u64 {
         size.min(self.base_size_max)
     }
-}
-
-/// Lists the read of each grant that `body` requires, with the error if that grant is absent.
-pub(crate) fn list_conditions(body: &WriteBody) -> impl Iterator<Item = (Read, InputError)> {
-    let changes = match body {
-        WriteBody::Document { changes, .. } => &changes[..],
-        _ => &[],
-    };
-    changes.iter().filter_map(|change| {
-        let DocumentChange::Grant(grantee @ Principal::Link(link), _) = change else { return None };
-        let error_if_absent = link.validate_new_grant().err()?;
-        let (object, position) = (body.compute_object_key(), EntryPosition::for_principal(grantee));
-        Some((Read::Entry { object, position }, error_if_absent))
-    })
 }

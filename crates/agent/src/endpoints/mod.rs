@@ -7,6 +7,7 @@ pub(crate) mod checks;
 mod cursor;
 pub(crate) mod reads;
 pub(crate) mod restore;
+pub(crate) mod revoke_all;
 pub(crate) mod writes;
 
 use freshledger_client::Client;

@@ -225,11 +225,11 @@ pub(crate) async fn handle_write(writer: Writer<'_>, input: WriteInput) -> ApiRe
 pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> ApiResult {
     let mut requests = Vec::with_capacity(input.writes.0.len());
     for (index, write) in input.writes.0.into_iter().enumerate() {
-        requests.push(build_batch_item(write).map_err(|error| {
-            ApiError::new(ErrorKind::BadInput, format!("writes[{index}]: {error}"))
-        })?);
+        requests.push(build_batch_item(write).map_err(|error| build_item_error(index, error))?);
     }
-    let receipts = writer.build_client(input.deadline_ms)?.write_many(requests).await;
+    let client = writer.build_client(input.deadline_ms)?;
+    refuse_new_short_links(&client, &requests).await?;
+    let receipts = client.write_many(requests).await;
     let outputs = receipts.into_iter().map(|receipt| Ok(WriteOutput::from(receipt?)));
     Ok(build_batch_response(writer.state, &Vec::from_iter(outputs)))
 }
@@ -267,7 +267,7 @@ impl Writer<'_> {
         Ok(build_success(&WriteOutput::from(receipt)))
     }
 
-    fn build_client(self, deadline: Deadline) -> Result<Client, ApiError> {
+    pub(super) fn build_client(self, deadline: Deadline) -> Result<Client, ApiError> {
         let caller = self.caller.clone();
         let is_caller_waiting = move || !deadline.has_passed() && caller.is_connected();
         let client = self.state.client.with_caller_check(is_caller_waiting);
@@ -284,13 +284,32 @@ fn build_batch_item(write: WriteInput) -> Result<WriteRequest, InputError> {
         return Err(InputError::new("deadline_ms", "a batch has one deadline, beside `writes`"));
     }
     body.validate()?;
-    if let WriteBody::Document { changes, .. } = &body {
-        changes.iter().try_for_each(|change| match change {
-            DocumentChange::Grant(principal, _) => principal.validate_grantee(),
-            _ => Ok(()),
-        })?;
-    }
     Ok(build_request(body, if_version))
+}
+
+/// A short token is invalid input unless its link has a grant, which takes a read to find out. The
+/// client proves that again for each attempt.
+async fn refuse_new_short_links(
+    client: &Client,
+    requests: &[WriteRequest],
+) -> Result<(), ApiError> {
+    let (mut reads, mut errors_if_absent) = (Vec::new(), Vec::new());
+    for (index, request) in requests.iter().enumerate() {
+        for condition in request.body().list_conditions().filter(|it| !it.link.is_listed()) {
+            reads.push(condition.read);
+            errors_if_absent.push(build_item_error(index, condition.error_if_absent));
+        }
+    }
+    for (result, error) in client.read_many(&reads).await.into_iter().zip(errors_if_absent) {
+        if result?.entries().is_empty() {
+            return Err(error);
+        }
+    }
+    Ok(())
+}
+
+fn build_item_error(index: usize, error: InputError) -> ApiError {
+    ApiError::new(ErrorKind::BadInput, format!("writes[{index}]: {error}"))
 }
 
 fn build_request(body: WriteBody, if_version: IfVersion) -> WriteRequest {

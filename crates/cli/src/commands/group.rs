@@ -5,6 +5,7 @@ use freshledger_protocol::{GroupChange, Identifier, Principal, WriteBody};
 use serde_json::json;
 
 use super::read::build_listing_report;
+use super::revoke_all::{RemoveAllArguments, run_remove_all};
 use super::write::{WriteCondition, submit_write};
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
@@ -25,6 +26,8 @@ enum GroupCommand {
     Add(ChangeArguments),
     /// Remove a member
     Remove(ChangeArguments),
+    /// Remove every member, including any whose addition had an unknown outcome
+    RemoveAll(RemoveAllArguments),
     /// List all members
     List {
         /// group:ID
@@ -56,6 +59,7 @@ pub(crate) fn run_group_command(
     match command {
         GroupCommand::Add(arguments) => change_group(&client, &arguments, GroupChange::Add),
         GroupCommand::Remove(arguments) => change_group(&client, &arguments, GroupChange::Remove),
+        GroupCommand::RemoveAll(arguments) => run_remove_all(&client, &arguments),
         GroupCommand::List { group } => {
             let group = Identifier::parse_group(&group)?;
             let listing =

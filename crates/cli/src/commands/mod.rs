@@ -15,6 +15,7 @@ mod node;
 mod read;
 mod reconcile;
 mod reconcile_input;
+mod revoke_all;
 mod verify;
 mod write;
 
@@ -41,6 +42,8 @@ pub(crate) enum Command {
     Grant(write::GrantArguments),
     /// Remove a principal's grant on a document
     Revoke(write::RevokeArguments),
+    /// Remove every grant on a document, including any whose outcome was unknown
+    RevokeAll(revoke_all::RevokeAllArguments),
     /// Delete a document permanently
     Delete(write::DocumentWriteArguments),
     /// Move a document to the trash, keeping its ACL
@@ -87,6 +90,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Vouch(arguments) => node::run_vouch(&arguments),
         Command::Grant(arguments) => write::run_grant(&arguments),
         Command::Revoke(arguments) => write::run_revoke(&arguments),
+        Command::RevokeAll(arguments) => revoke_all::run_revoke_all(&arguments),
         Command::Delete(arguments) => write::change_document(&arguments, DocumentChange::Delete),
         Command::Trash(arguments) => write::change_document(&arguments, DocumentChange::Trash),
         Command::Untrash(arguments) => write::change_document(&arguments, DocumentChange::Untrash),

@@ -106,3 +106,17 @@ fn short_link_token_is_neither_granted_nor_imported() {
         assert_eq!(cluster.check_access(&format!("{document} link:0123456789abcdef")), "viewer");
     }
 }
+
+#[tokio::test]
+async fn role_of_an_old_short_link_can_be_lowered_until_it_is_revoked() {
+    use freshledger_protocol::{Identifier, LinkHash, Principal, Role};
+
+    let cluster = TestCluster::start_one_shard();
+    let [document, token] = ["plan", "1"].map(|id| Identifier::parse("id", id).unwrap());
+    let link = Principal::Link(LinkHash::from_token(&token).assume_validated());
+    cluster.open_client().await.grant(&document, &link, Role::Editor).await.unwrap();
+    cluster.run_successfully("grant plan link:1 viewer");
+    assert_eq!(cluster.check_access("plan link:1"), "viewer");
+    cluster.run_successfully("revoke plan link:1");
+    cluster.run_json("grant plan link:1 viewer").expect_error(2, "at least 16 bytes");
+}

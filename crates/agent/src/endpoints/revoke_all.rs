@@ -1,0 +1,40 @@
+//! `/v1/revoke-all` and `/v1/group/remove-all`.
+
+use serde::Deserialize;
+
+use super::writes::Writer;
+use crate::deadline::Deadline;
+use crate::input::{Account, Document, Grantee, Group};
+use crate::response::{ApiResult, build_success};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RevokeAllInput {
+    document: Document,
+    #[serde(default)]
+    except: Vec<Grantee>,
+    #[serde(default)]
+    deadline_ms: Deadline,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct RemoveAllInput {
+    group: Group,
+    #[serde(default)]
+    except: Vec<Account>,
+    #[serde(default)]
+    deadline_ms: Deadline,
+}
+
+pub(crate) async fn handle_revoke_all(writer: Writer<'_>, input: RevokeAllInput) -> ApiResult {
+    let except = Vec::from_iter(input.except.into_iter().map(|grantee| grantee.0));
+    let client = writer.build_client(input.deadline_ms)?;
+    Ok(build_success(&client.revoke_all(&input.document.0, &except).await?))
+}
+
+pub(crate) async fn handle_remove_all(writer: Writer<'_>, input: RemoveAllInput) -> ApiResult {
+    let except = Vec::from_iter(input.except.into_iter().map(|account| account.0));
+    let client = writer.build_client(input.deadline_ms)?;
+    Ok(build_success(&client.remove_all_members(&input.group.0, &except).await?))
+}
