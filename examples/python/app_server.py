@@ -12,7 +12,7 @@ import uuid
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from ledger import Ledger, LedgerError
+from ledger import Ledger, LedgerError, RejectedError
 
 CHECK_BATCH_SIZE = 10_000
 RECONCILE_BATCH_SIZE = 50_000
@@ -99,22 +99,26 @@ class DocumentStore:
                     documents.append(document)
         return documents
 
-    def set_viewer(self, user: str, document: str, viewer: str, *, has_access: bool) -> None:
+    def add_viewer(self, user: str, document: str, viewer: str) -> None:
         # With `if_version`, the write fails if the document's ACL has changed since the check.
         # It does not cover a removal of `user` from a group, or the deletion of that account.
         version = self._require_role(user, document, "owner")
-        write = {"document": document, "principal": viewer, "if_version": version}
-        if has_access:
-            self._ledger.post("/v1/grant", **write, role="viewer")
-        else:
-            self._ledger.post("/v1/revoke", **write)
-        with self._database:
-            self._reload_shares(document)
+        self._write_acl("/v1/grant", document, principal=viewer, role="viewer", if_version=version)
+
+    def remove_viewer(self, user: str, document: str, viewer: str) -> None:
+        # A narrowing has no `if_version`, so that no other write to the document can make it fail.
+        self._require_role(user, document, "owner")
+        self._write_acl("/v1/revoke", document, principal=viewer)
+
+    def make_private(self, user: str, document: str) -> None:
+        # Revoking each entry of a listing would miss a grant that timed out and is still in flight.
+        self._require_role(user, document, "owner")
+        self._write_acl("/v1/revoke-all", document, **{"except": [user]})
 
     def delete_document(self, user: str, document: str) -> None:
-        version = self._require_role(user, document, "owner")
+        self._require_role(user, document, "owner")
         # The ledger comes first: after a crash between the two, the next start purges the content.
-        self._ledger.post("/v1/delete", document=document, if_version=version)
+        self._ledger.post("/v1/delete", document=document)
         with self._database:
             self._purge_document(document)
 
@@ -124,6 +128,11 @@ class DocumentStore:
         if result["decision"] != "allowed":
             raise AccessDeniedError(result["decision"])
         return int(result["version"])
+
+    def _write_acl(self, path: str, document: str, **fields: object) -> None:
+        self._ledger.post(path, document=document, **fields)
+        with self._database:
+            self._reload_shares(document)
 
     def _purge_document(self, document: str) -> None:
         self._database.execute("DELETE FROM documents WHERE id = ?", [document])
@@ -152,6 +161,8 @@ class RequestHandler(BaseHTTPRequestHandler):
             status, body = self.route_request()
         except AccessDeniedError as error:
             status, body = HTTPStatus.FORBIDDEN, str(error).encode()
+        except RejectedError:
+            status, body = HTTPStatus.CONFLICT, b"not applied: the document has changed"
         except LedgerError as error:
             self.log_error("%s", error)
             status, body = HTTPStatus.SERVICE_UNAVAILABLE, b"no verified answer"
@@ -178,8 +189,12 @@ class RequestHandler(BaseHTTPRequestHandler):
                 return (HTTPStatus.NOT_FOUND, b"") if content is None else (HTTPStatus.OK, content)
             case ["DELETE", "documents", document]:
                 self.store.delete_document(user, document)
-            case ["PUT" | "DELETE" as method, "documents", document, "viewers", viewer]:
-                self.store.set_viewer(user, document, f"user:{viewer}", has_access=method == "PUT")
+            case ["PUT", "documents", document, "viewers", viewer]:
+                self.store.add_viewer(user, document, f"user:{viewer}")
+            case ["DELETE", "documents", document, "viewers", viewer]:
+                self.store.remove_viewer(user, document, f"user:{viewer}")
+            case ["PUT", "documents", document, "private"]:
+                self.store.make_private(user, document)
             case _:
                 return HTTPStatus.NOT_FOUND, b""
         return HTTPStatus.OK, b""

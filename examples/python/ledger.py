@@ -11,6 +11,10 @@ class LedgerError(Exception):
     """There is no verified answer. Never treat this as permission."""
 
 
+class RejectedError(LedgerError):
+    """The ledger proved that the write had no effect."""
+
+
 class Ledger:
     def __init__(self, socket_path: str, timeout_seconds: float = 60) -> None:
         self._socket_path = socket_path
@@ -30,5 +34,6 @@ class Ledger:
         except (OSError, http.client.HTTPException) as error:
             raise LedgerError(f"no response from {self._socket_path}: {error}") from error
         if response.status != 200:
-            raise LedgerError(f"{path} returned status {response.status}: {body}")
+            error_type = RejectedError if response.status == 409 else LedgerError
+            raise error_type(f"{path} returned status {response.status}: {body}")
         return json.loads(body)

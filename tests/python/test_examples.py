@@ -8,12 +8,15 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import threading
 import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from local_agent import start_agent
+from local_agent import Agent, start_agent
 from local_cluster import REPOSITORY, start_cluster, start_process
 
 QUICKSTARTS: dict[str, tuple[str | Path, ...]] = {
@@ -84,6 +87,38 @@ def test_app_server_purges_a_deleted_account(agent, tmp_path, has_cursor):
         # This reloads the ACL, which still lists the deleted account.
         assert app.send_request("alice", "DELETE", f"{document}/viewers/bob") == (200, "")
         assert query_column(database_path, "SELECT principal FROM shares") == {"user:alice"}
+
+
+@contextlib.contextmanager
+def change_acl_continuously(agent: Agent, document: str) -> Iterator[None]:
+    is_stopped = threading.Event()
+
+    def change_acl(principal: str) -> None:
+        access = {"document": document, "principal": principal}
+        while not is_stopped.is_set():
+            agent.send_request("POST", "/v1/grant", access | {"role": "viewer"})
+            agent.send_request("POST", "/v1/revoke", access)
+
+    with ThreadPoolExecutor() as executor:
+        writers = [executor.submit(change_acl, f"user:writer-{index}") for index in range(4)]
+        try:
+            yield
+        finally:
+            is_stopped.set()
+    for writer in writers:
+        writer.result()
+
+
+def test_app_server_unshares_and_deletes_a_busy_document(agent: Agent, tmp_path: Path) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        document = app.create_shared_document("plan")
+        with change_acl_continuously(agent, document):
+            for path, method in [("viewers/bob", "DELETE")] * 20 + [("private", "PUT")]:
+                agent.post("/v1/grant", document=document, principal="user:bob", role="viewer")
+                assert app.send_request("bob", method, f"{document}/{path}") == (403, "denied")
+                assert app.send_request("alice", method, f"{document}/{path}") == (200, "")
+                assert app.send_request("bob", "GET", document) == (403, "denied")
+            assert app.send_request("alice", "DELETE", document) == (200, "")
 
 
 def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
