@@ -110,6 +110,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has repaired damaged data, so its disk may be failing."
 
+      - alert: FreshledgerClockSkewed
+        expr: freshledger_clock_skewed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from its peers' by more than 250 ms."
+
+      - alert: FreshledgerExpiriesSuspended
+        expr: freshledger_accepts_expiries == 0 and freshledger_clock_skewed == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot bound its cell's time, so grants to busy objects can time out."
+
       - alert: FreshledgerSegmentsMissing
         expr: |
           sum by (instance) (freshledger_missing_segments) > 0

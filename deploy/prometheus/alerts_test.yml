@@ -141,3 +141,26 @@ tests:
         exp_samples:
           - {labels: '{alertname="FreshledgerDiskLosingData"}', value: 1}
           - {labels: '{alertname="FreshledgerFilesDamaged"}', value: 1}
+
+  - name: the clock of node a is skewed, and later node b cannot bound the cell's time
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_clock_skewed{instance="a"}', values: 0x2 1x9 0x20}
+      - {series: 'freshledger_accepts_expiries{instance="a"}', values: 1x2 0x9 1x20}
+      - {series: 'freshledger_clock_skewed{instance="b"}', values: 0x30}
+      - {series: 'freshledger_accepts_expiries{instance="b"}', values: 1x14 0x15}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 3m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerClockSkewed"}', value: 1}
+      - expr: *firing
+        eval_time: 19m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerExpiriesSuspended"}', value: 1}

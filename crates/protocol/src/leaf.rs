@@ -27,7 +27,7 @@ pub enum Command {
 pub struct Leaf {
     /// The version of the rules that decided this leaf.
     pub format_version: FormatVersion,
-    /// The leader's Unix time in milliseconds. Only a write's expiry is compared with it.
+    /// The cell's Unix time in milliseconds, by its leader. Only a write's expiry is compared with it.
     pub timestamp_ms: u64,
     /// What happened.
     pub content: LeafContent,

@@ -49,6 +49,6 @@ pub use record::{Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Version};
 pub use replacement::Replacement;
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use status::{
-    NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
+    ClockStatus, NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
 pub use write::{DocumentChange, GroupChange, Write, WriteBody, WriteCondition};

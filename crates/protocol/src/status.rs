@@ -51,6 +51,17 @@ pub struct ReplicaStatus {
     pub unapplied_entry_count: u64,
 }
 
+/// How a node's clock compares with those of its cell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStatus {
+    /// By how much it is provably ahead of most members that answer; negative if it is behind.
+    pub offset_ms: i64,
+    /// Whether `offset_ms` exceeds [`CLOCK_ERROR_MAX`](crate::limits::CLOCK_ERROR_MAX).
+    pub is_skewed: bool,
+    /// Whether the node, as a leader, orders a widening write that relies on its expiry.
+    pub accepts_expiries: bool,
+}
+
 /// The status of one node.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct NodeStatus {
@@ -83,6 +94,8 @@ pub struct StatusDetails {
     pub format_version: Option<u8>,
     /// The newest format version that the node's program supports.
     pub supported_format_version: Option<u8>,
+    /// The comparison of its clock with its peers', from format version 3 on.
+    pub clock: Option<ClockStatus>,
 }
 
 impl StatusDetails {
@@ -92,6 +105,7 @@ impl StatusDetails {
             release: Some(RELEASE.to_owned()),
             format_version: Some(format_version.0),
             supported_format_version: Some(FormatVersion::NEWEST.0),
+            ..Self::default()
         }
     }
 
@@ -102,6 +116,7 @@ impl StatusDetails {
             release: Some("0.1.0".to_owned()),
             format_version: (newest_version == FormatVersion::V1).then_some(newest_version.0),
             supported_format_version: Some(newest_version.0),
+            ..Self::default()
         }
     }
 

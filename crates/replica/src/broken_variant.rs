@@ -63,6 +63,8 @@ define_variants! {
     KeepAnswersAcrossIncarnations,
     /// A widening write may follow a narrowing of another key of its object at any time.
     WritesNeverExpire,
+    /// A leader takes its own clock as the cell's time.
+    UncomparedClocks,
     /// A node that sees a higher incarnation of itself does not repeat gate 1.
     IgnoreHigherOwnIncarnation,
     /// A disk that is provably old does not count as damaged.

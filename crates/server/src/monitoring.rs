@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use freshledger_protocol::{NodeStatus, ReplicaState, ReplicaStatus};
+use freshledger_protocol::{ClockStatus, NodeStatus, ReplicaState, ReplicaStatus};
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
 use hyper::server::conn::http1;
@@ -86,6 +86,7 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     let registry = root.sub_registry_with_prefix("freshledger");
     context.metrics.clone().register_in(registry);
     register_status(registry, &status);
+    status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
     register_core_metrics(registry, &metrics);
     register_storage_metrics(registry, &context);
     register_load(registry, context.service.get_load());
@@ -141,6 +142,22 @@ fn register_status(registry: &mut Registry, status: &NodeStatus) {
         [
             ("incarnation", "The node's incarnation", status.incarnation),
             ("manifest_version", "Version of the newest manifest", status.manifest_version),
+        ],
+    );
+}
+
+fn register_clock(registry: &mut Registry, clock: ClockStatus) {
+    let offset = ConstGauge::new(clock.offset_ms as f64 / 1e3);
+    registry.register("clock_offset_seconds", "Proven lead over most members' clocks", offset);
+    register_gauges(
+        registry,
+        [
+            ("clock_skewed", "1 if that offset is outside the bound", clock.is_skewed.into()),
+            (
+                "accepts_expiries",
+                "1 if it can check a write's expiry",
+                clock.accepts_expiries.into(),
+            ),
         ],
     );
 }

@@ -131,6 +131,8 @@ pub enum Fault {
     DelayApplies(u32, Duration),
     /// Advances a node's monotonic clock, and sets its wall clock to this Unix time in milliseconds.
     JumpClock(u32, Duration, u64),
+    /// Steps a node's wall clock to this many milliseconds after the true time, and not below zero.
+    SetClockOffset(u32, i64),
     /// Makes a node's monotonic clock run this many times faster than true time.
     SetClockRate(u32, u32),
     /// Delays the parts for these shards of the requests of the client with this index, as if they

@@ -16,7 +16,7 @@ const FAULT_DURATION_MAX: Duration = Duration::from_millis(1_600);
 type Generator = fn(&mut World, u32);
 
 /// Each schedules one kind of fault around the given node.
-const GENERATORS: [Generator; 11] = [
+const GENERATORS: [Generator; 12] = [
     World::schedule_crash,
     World::schedule_crash_at_step,
     World::schedule_group_crash,
@@ -27,6 +27,7 @@ const GENERATORS: [Generator; 11] = [
     World::schedule_pause,
     World::schedule_slowdown,
     World::schedule_clock_fault,
+    World::schedule_clock_skew,
     World::schedule_minor_fault,
 ];
 
@@ -193,6 +194,17 @@ impl World {
             (self.random().random_range(0..1 << 42), self.random().random_range(1..8));
         self.schedule_start(Fault::JumpClock(node, jump, unix_ms));
         self.schedule_interval(Fault::SetClockRate(node, rate), Fault::SetClockRate(node, 1));
+    }
+
+    /// Offsets one clock or two, within the bound or beyond it.
+    fn schedule_clock_skew(&mut self, node: u32) {
+        let count = self.random().choose_from(&[1, 1, 2]);
+        for member in self.split_nodes(node, count).0 {
+            let offset_ms_max = self.random().choose_from(&[125, 250, 1_000, 5_000]);
+            let offset_ms = self.random().random_range(-offset_ms_max..=offset_ms_max);
+            let [start, end] = [offset_ms, 0].map(|it| Fault::SetClockOffset(member, it));
+            self.schedule_interval(start, end);
+        }
     }
 
     fn schedule_minor_fault(&mut self, node: u32) {

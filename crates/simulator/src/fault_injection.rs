@@ -1,5 +1,7 @@
 //! Applies faults to a world, and ends them.
 
+use std::time::Duration;
+
 use freshledger_protocol::{NodeId, ShardMask};
 
 use crate::event::HostEvent;
@@ -67,13 +69,14 @@ impl World {
             }
             Fault::DelaySyncs(node, delay) => hosts[node].machine.extra_sync_delay = delay,
             Fault::DelayApplies(node, delay) => hosts[node].machine.extra_apply_delay = delay,
-            Fault::JumpClock(node, jump, unix_ms) => {
-                environment.observer.deadlines.record_clock(environment.now, unix_ms);
-                hosts[node].machine.clock.jump_forward(environment.now, jump, unix_ms);
+            Fault::JumpClock(node, jump, unix_ms) => self.jump_clock(node, jump, unix_ms),
+            Fault::SetClockOffset(node, offset_ms) => {
+                let now_ms = environment.now.as_millis() as u64;
+                self.jump_clock(node, Duration::ZERO, now_ms.saturating_add_signed(offset_ms));
             }
             Fault::SetClockRate(node, rate) => {
-                environment.observer.deadlines.has_fast_clock |= rate > 1;
                 hosts[node].machine.clock.set_rate(environment.now, rate);
+                self.report_clocks();
             }
             Fault::HoldRequests(client, shards) => {
                 clients[client].hold_requests(environment, shards)
@@ -82,6 +85,17 @@ impl World {
             Fault::RestoreClient(client) => clients[client].restore_backup(environment),
         }
         Ok(())
+    }
+
+    fn jump_clock(&mut self, node: u32, jump: Duration, unix_ms: u64) {
+        self.hosts[node].machine.clock.jump_forward(self.environment.now, jump, unix_ms);
+        self.report_clocks();
+    }
+
+    fn report_clocks(&mut self) {
+        let now = self.environment.now;
+        let errors_ms = self.hosts.iter().map(|host| host.machine.clock.compute_error_ms(now));
+        self.environment.observer.deadlines.record_clocks(now, &Vec::from_iter(errors_ms));
     }
 
     /// Opens the links inside each of `groups`, and cuts all others.

@@ -1,9 +1,12 @@
 //! The state that all replicas of a node share.
 
-use freshledger_protocol::{Cell, FormatVersion, NodeId, PublicKey, SignedManifest, SigningKey};
+use freshledger_protocol::{
+    Cell, ClockStatus, FormatVersion, NodeId, PublicKey, SignedManifest, SigningKey,
+};
 use rand::rngs::StdRng;
 
 use super::Tuning;
+use super::clock::CellClock;
 use super::outbox::Outbox;
 use super::pacing::Pacer;
 use super::placement::FailureDetector;
@@ -19,7 +22,8 @@ pub struct ConsensusCounters {
     pub transfer_count: u64,
     /// Entries that this node appended as a leader.
     pub proposed_entry_count: u64,
-    /// Commands dropped because their queue was full or their shard had no leader.
+    /// Commands dropped because their queue was full, their shard had no leader, or the leader
+    /// could not check their expiry.
     pub dropped_command_count: u64,
     /// Snapshots that this node installed.
     pub snapshot_count: u64,
@@ -47,8 +51,28 @@ pub(super) struct Context {
     pub(super) outbox: Outbox,
     pub(super) pacer: Pacer,
     pub(super) detector: FailureDetector,
+    pub(super) clock: CellClock,
     pub(super) counters: ConsensusCounters,
     /// Bytes of the commands in all replicas' queues.
     pub(super) queued_bytes: u64,
     pub(super) is_stopping: bool,
+}
+
+impl Context {
+    /// Returns the result of the comparison of clocks, which needs format version 3.
+    pub(super) fn get_clock_status(&self) -> Option<ClockStatus> {
+        (self.format_version >= FormatVersion::V3).then(|| self.clock.get_status())
+    }
+
+    /// Must follow each change of `now` and each new sample.
+    pub(super) fn update_clock(&mut self) {
+        let was_skewed = self.clock.get_status().is_skewed;
+        self.clock.update_estimate(self.node, &self.cell, &self.tuning, self.now);
+        let ClockStatus { offset_ms, is_skewed, .. } = self.clock.get_status();
+        match (was_skewed, is_skewed) {
+            (false, true) => tracing::warn!(offset_ms, "the clock is skewed against its peers"),
+            (true, false) => tracing::info!(offset_ms, "the clock is no longer provably skewed"),
+            _ => {}
+        }
+    }
 }

@@ -7,8 +7,10 @@ use freshledger_protocol::{
     Epoch, FormatVersion, ShardId, ShardMask, Signature, SignedManifest, SignedSizes, decode,
 };
 
+use super::clock::ClockReading;
 use super::error::FrameError;
 use super::incarnation::IncarnationVector;
+use super::member_report::MemberReport;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
 use crate::RaftPosition;
@@ -40,6 +42,9 @@ pub(super) enum PeerMessage {
     EpochStatement(ShardId, Signature),
     /// Sent only once format version 2 is active.
     SizeReport(Box<SizeReport>),
+    /// Accompanies each ping once format version 3 is active.
+    ReportRequest(ClockReading),
+    Report(MemberReport),
 }
 
 impl PeerMessage {
@@ -123,6 +128,8 @@ impl Frame {
                 | PeerMessage::Pong { .. }
                 | PeerMessage::RecoveryRequest(_)
                 | PeerMessage::SizeReport(_)
+                | PeerMessage::ReportRequest(_)
+                | PeerMessage::Report(_)
                 | PeerMessage::Manifest(_) => {}
             }
         }

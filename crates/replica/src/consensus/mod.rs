@@ -3,6 +3,7 @@
 //! Inputs only change memory. [`Consensus::flush`] turns everything since the previous flush into
 //! one WAL record and one frame for each peer. `docs/recovery.md` states the rules.
 
+mod clock;
 mod configuration;
 mod context;
 mod error;
@@ -12,6 +13,7 @@ mod gate1;
 mod incarnation;
 mod lease;
 mod log;
+mod member_report;
 mod membership;
 mod outbox;
 mod pacing;
@@ -89,6 +91,7 @@ impl Consensus {
     /// Advances the clock. Call it before each batch of inputs and at [`Self::next_deadline`].
     pub fn handle_time(&mut self, now: Time) {
         self.context.now = now;
+        self.context.update_clock();
         if now.monotonic < self.next_tick_time {
             return;
         }
@@ -105,6 +108,7 @@ impl Consensus {
             self.broadcast(&PeerMessage::Ping { tick });
             self.context.detector.start_round_trip(tick, now.monotonic);
             self.record_lease_ping();
+            self.request_reports();
             self.announce_support();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
@@ -168,6 +172,8 @@ impl Consensus {
                     context.detector.finish_round_trip(tick, context.now.monotonic);
                     self.record_lease_pong(from, tick, eligible_shards);
                 }
+                PeerMessage::ReportRequest(reading) => self.answer_report_request(from, reading),
+                PeerMessage::Report(report) => self.handle_member_report(from, report),
                 PeerMessage::RecoveryRequest(nonce) => self.answer_recovery_request(from, nonce),
                 PeerMessage::RecoveryAnswer(nonce, reports) => {
                     self.handle_recovery_answer(from, nonce, reports);
@@ -361,7 +367,10 @@ impl Consensus {
                 .iter()
                 .map(|replica| replica.build_status(self.is_active(replica.shard())))
                 .collect(),
-            details: StatusDetails::new(self.format_version()),
+            details: StatusDetails {
+                clock: self.context.get_clock_status(),
+                ..StatusDetails::new(self.format_version())
+            },
         }
     }
 

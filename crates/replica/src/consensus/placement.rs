@@ -1,11 +1,14 @@
-//! Where leaders belong: a fixed order of succession for each shard, and the health of peers.
+//! Where leaders belong: a fixed order of succession for each shard, each node's fitness to
+//! lead, and the health of peers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_protocol::limits::CELL_SIZE;
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::{Cell, NodeId, ShardId, ShardMask};
 
+use super::context::Context;
 use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
 
 /// A peer counts as down if it has answered no ping of the last this many ticks.
@@ -14,6 +17,41 @@ const PONG_TIMEOUT_TICKS: u64 = ELECTION_TICKS - 2;
 const SILENCE_TICKS: u64 = 2 * HEARTBEAT_TICKS;
 /// A peer receives leaderships only after it has been up this long, in case it is flapping.
 const STABLE_TICKS: u64 = 4 * ELECTION_TICKS;
+/// A peer counts as unfit for this many ticks after it last reported so, in case it is flapping.
+const UNFIT_TICKS: u64 = 6 * ELECTION_TICKS;
+
+/// Why a node should lead no shard. It hands its shards to fit peers, and campaigns after them.
+/// While no peer is fit, it keeps leading.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum UnfitReason {
+    /// Its clock is outside the bound.
+    ClockSkew,
+}
+
+/// What a node reports about its ability to lead any shard. It is separate from a pong's
+/// `eligible_shards`, whose absence means a lag and so limits the leader's appends.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Fitness {
+    /// Whether a majority of the members answers it. Otherwise it would lose an election.
+    has_majority: bool,
+    unfit_reason: Option<UnfitReason>,
+}
+
+impl Context {
+    /// Decides whether this node is unfit to lead.
+    pub(super) fn find_unfit_reason(&self) -> Option<UnfitReason> {
+        self.clock.get_status().is_skewed.then_some(UnfitReason::ClockSkew)
+    }
+
+    pub(super) fn assess_fitness(&self) -> Fitness {
+        let members = self.cell.members.iter().map(|member| member.id);
+        let reachable = members.filter(|&id| id == self.node || self.detector.is_up(id, self.tick));
+        Fitness {
+            has_majority: reachable.count() >= QUORUM,
+            unfit_reason: self.find_unfit_reason(),
+        }
+    }
+}
 
 /// Returns the cell's members in the order in which they should lead `shard`.
 ///
@@ -36,6 +74,9 @@ struct PeerHealth {
     lagging_shards: ShardMask,
     /// When `lagging_shards` was last not empty.
     lag_tick: Option<u64>,
+    /// As last reported. Below format version 3 it is always `true`.
+    has_majority: bool,
+    unfit_until_tick: u64,
 }
 
 impl Default for PeerHealth {
@@ -47,6 +88,8 @@ impl Default for PeerHealth {
             eligible_shards: ShardMask::EMPTY,
             lagging_shards: ShardMask::EMPTY,
             lag_tick: None,
+            has_majority: true,
+            unfit_until_tick: 0,
         }
     }
 }
@@ -80,6 +123,14 @@ impl FailureDetector {
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
         health.eligible_shards = shards;
+    }
+
+    pub(super) fn record_fitness(&mut self, peer: NodeId, fitness: Fitness, tick: u64) {
+        let health = self.peers.entry(peer).or_default();
+        health.has_majority = fitness.has_majority;
+        if fitness.unfit_reason.is_some() {
+            health.unfit_until_tick = tick + UNFIT_TICKS;
+        }
     }
 
     pub(super) fn start_round_trip(&mut self, ping_tick: u64, now: Duration) {
@@ -116,6 +167,16 @@ impl FailureDetector {
 
     pub(super) fn can_lead(&self, peer: NodeId, shard: ShardId, tick: u64) -> bool {
         self.is_up(peer, tick) && self.get_health(peer).eligible_shards.contains(shard)
+    }
+
+    /// Returns whether `peer` is up and can win an election.
+    pub(super) fn has_majority(&self, peer: NodeId, tick: u64) -> bool {
+        self.is_up(peer, tick) && self.get_health(peer).has_majority
+    }
+
+    /// Returns whether `peer` has a majority, and has not reported an [`UnfitReason`] recently.
+    pub(super) fn is_fit(&self, peer: NodeId, tick: u64) -> bool {
+        self.has_majority(peer, tick) && tick >= self.get_health(peer).unfit_until_tick
     }
 
     pub(super) fn is_lagging(&self, peer: NodeId, shard: ShardId, tick: u64) -> bool {

@@ -120,6 +120,7 @@ impl Startup {
             outbox: Default::default(),
             pacer: Default::default(),
             detector: Default::default(),
+            clock: Default::default(),
             counters: Default::default(),
             queued_bytes: 0,
             is_stopping: false,

@@ -56,6 +56,8 @@ impl Consensus {
             tracing::info!(format_version = version.0, "activated a newer format version");
             self.context.format_version = version;
             self.is_node_state_dirty = true;
+            // A leader appends nothing until it has read its peers' clocks.
+            self.request_reports();
         }
     }
 }

@@ -110,7 +110,12 @@ impl ShardRuntime {
             let append_leaf = |leaf: &[u8], _| self.log.append(Bytes::copy_from_slice(leaf));
             let mut applied =
                 self.state_machine.apply(&entry, append_leaf).expect("the state is in memory");
-            environment.observer.record_apply(machine.node, &applied, self.log.leaves())?;
+            environment.observer.record_apply(
+                machine.node,
+                &applied,
+                self.log.leaves(),
+                environment.now,
+            )?;
             if BrokenVariant::AcknowledgeAtRaftCommit.is_enabled() {
                 for leaf_index in applied.results.iter().filter_map(|result| result.leaf_index) {
                     environment.observer.record_acknowledgement(self.config.shard, leaf_index);

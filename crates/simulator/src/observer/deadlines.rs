@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use freshledger_protocol::limits::CLOCK_ERROR_MAX;
+use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{FormatVersion, Leaf, ObjectKey, RequestId, Write};
 
 use super::reference::Effect;
@@ -17,10 +17,12 @@ pub(crate) struct Deadlines {
     calls: BTreeMap<RequestId, (Range<Duration>, bool)>,
     /// The latest start of a logged narrowing of each object.
     narrowing_starts: BTreeMap<ObjectKey, Duration>,
-    /// Whether a clock was set back by more than the property assumes.
-    has_slow_clock: bool,
-    /// Whether a clock may be ahead of another by more than that. It extends only a relative expiry.
-    pub(crate) has_fast_clock: bool,
+    /// The smallest and the largest error that any clock has had.
+    error_range_ms: (i64, i64),
+    /// Whether a majority of the clocks is wrong, so that no comparison reveals the true time.
+    has_wrong_majority: bool,
+    /// The last instant at which the clocks were beyond the bound, and the nodes could not detect it.
+    undetectable_at: Option<Duration>,
 }
 
 impl Deadlines {
@@ -33,10 +35,29 @@ impl Deadlines {
         self.calls.insert(request_id, (call, is_expiry_relative));
     }
 
-    /// Notes that a clock was set to `unix_ms` at the true time `now`.
-    pub(crate) fn record_clock(&mut self, now: Duration, unix_ms: u64) {
-        self.has_slow_clock |= now.saturating_sub(Duration::from_millis(unix_ms)) > CLOCK_ERROR_MAX;
-        self.has_fast_clock |= Duration::from_millis(unix_ms) > now;
+    /// Notes that the hosts' clocks have `errors_ms` from the true time `now` on.
+    pub(crate) fn record_clocks(&mut self, now: Duration, errors_ms: &[i64]) {
+        self.track_undetectable_skew(now, false);
+        for &error_ms in errors_ms {
+            let (lowest_ms, highest_ms) = self.error_range_ms;
+            self.error_range_ms = (lowest_ms.min(error_ms), highest_ms.max(error_ms));
+        }
+        let is_wrong =
+            |error_ms: &&i64| Duration::from_millis(error_ms.unsigned_abs()) > CLOCK_ERROR_MAX / 2;
+        self.has_wrong_majority = errors_ms.iter().filter(is_wrong).count() >= QUORUM;
+    }
+
+    /// Notes that `leaf` exists at the true time `now`. Clients may derive expiries from it.
+    pub(super) fn record_leaf(&mut self, now: Duration, leaf: &Leaf) {
+        // A simulated cell upgrades from version 1 directly to a version that compares clocks.
+        self.track_undetectable_skew(now, leaf.format_version == FormatVersion::V1);
+    }
+
+    fn track_undetectable_skew(&mut self, now: Duration, is_uncompared: bool) {
+        let spread = Duration::from_millis(self.error_range_ms.0.abs_diff(self.error_range_ms.1));
+        if spread > CLOCK_ERROR_MAX && (is_uncompared || self.has_wrong_majority) {
+            self.undetectable_at = Some(now);
+        }
     }
 
     /// Checks the next `write` that takes effect in its shard's log.
@@ -48,11 +69,12 @@ impl Deadlines {
     ) -> Result<(), Violation> {
         let (call, is_expiry_relative) = &self.calls[&write.request_id];
         let narrowing_start = self.narrowing_starts.entry(effect.object_key).or_default();
-        let is_extended = *is_expiry_relative
-            && self.has_fast_clock
+        // The leaf from which a relative expiry derives is at most a lifetime older than the call.
+        let sample_age_ms = if *is_expiry_relative { WRITE_LIFETIME_MS_MAX } else { 0 };
+        let sampled_at = call.start.saturating_sub(Duration::from_millis(sample_age_ms));
+        let is_extended = self.undetectable_at >= Some(sampled_at)
             && write.request_id.is_unexpired_at(leaf.timestamp_ms);
-        let is_covered =
-            effect.is_widening && leaf.format_version >= FormatVersion::V2 && !self.has_slow_clock;
+        let is_covered = effect.is_widening && leaf.format_version >= FormatVersion::V2;
         check_property!(
             WriteDeadline,
             !is_covered || is_extended || *narrowing_start <= call.end,

@@ -15,6 +15,8 @@ mod writes;
 
 use std::collections::BTreeMap;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
@@ -123,6 +125,7 @@ impl Observer {
         node: NodeId,
         applied: &AppliedEntry,
         leaves: &[Bytes],
+        now: Duration,
     ) -> Result<(), Violation> {
         let version = &applied.version;
         let history = &mut self.shards[version.head.shard.index()];
@@ -133,6 +136,7 @@ impl Observer {
         let mut logged_count = 0;
         for bytes in &leaves[history.leaves.len()..] {
             let leaf: Leaf = decode(bytes).expect("the state machine encoded the leaf");
+            self.deadlines.record_leaf(now, &leaf);
             if let LeafContent::Write { write, outcome, .. } = &leaf.content {
                 self.writes.record_leaf(write, *outcome)?;
                 let is_stale = *outcome == Outcome::Rejected(Rejection::StaleBase);

@@ -133,6 +133,17 @@ fn a_write_that_never_expires_follows_a_later_narrowing() {
 }
 
 #[test]
+fn uncompared_clocks_let_a_late_grant_follow_a_narrowing() {
+    let (variant, expected) = (BrokenVariant::UncomparedClocks, Property::WriteDeadline);
+    for script in [
+        an_expired_grant_is_rejected_whenever_the_leaders_clock_is_set_back,
+        a_rejection_by_a_fast_leader_does_not_extend_the_reissue,
+    ] {
+        assert_violation(variant, expected, script);
+    }
+}
+
+#[test]
 fn keeping_answers_across_incarnations_loses_a_revocation() {
     let script = a_slow_cold_start_does_not_mix_answers_from_before_and_after_a_wipe;
     assert_violation(BrokenVariant::KeepAnswersAcrossIncarnations, Property::Durability, script);

@@ -126,6 +126,23 @@ fn an_expired_grant_is_rejected_by_a_leader_whose_clock_is_slow_by_the_bound() -
     assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)
 }
 
+#[test]
+pub(crate) fn an_expired_grant_is_rejected_whenever_the_leaders_clock_is_set_back() -> ScriptResult
+{
+    for offset_ms in [-200, -300, -3_000] {
+        for is_step_late in [false, true] {
+            let mut world = start_with_grant(Config::default())?;
+            world.run_for(Duration::from_secs(3))?;
+            world
+                .inject_fault(Fault::SetClockOffset(1, if is_step_late { 0 } else { offset_ms }))?;
+            revoke_after_public_grant_expires(&mut world)?;
+            world.inject_fault(Fault::SetClockOffset(1, offset_ms))?;
+            assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)?;
+        }
+    }
+    Ok(())
+}
+
 /// Starts a grant to `anyone` in the paused node 5. Its client has a receipt from 400 ms ago.
 fn start_awaited_grant(world: &mut World) -> ScriptResult<CallId> {
     world.complete_call(WRITER, &[5], build_unrelated_write())?;
@@ -198,15 +215,27 @@ fn an_unexpired_grant_follows_the_revocation_of_another_principal() -> ScriptRes
 
 #[test]
 fn a_reissued_grant_does_not_follow_a_revocation_after_its_call() -> ScriptResult {
+    delay_reissued_grant(0)
+}
+
+#[test]
+pub(crate) fn a_rejection_by_a_fast_leader_does_not_extend_the_reissue() -> ScriptResult {
+    [200, 300, 3_000].into_iter().try_for_each(delay_reissued_grant)
+}
+
+/// The leader's clock is `offset_ms` ahead only while it rejects the first attempt.
+fn delay_reissued_grant(offset_ms: i64) -> ScriptResult {
     let get_count = |world: &World, counter| world.collect_statistics().get_count(counter);
     let mut world = start_with_grant(Config::default())?;
     connect_client(&mut world, WRITER, &[5])?;
     complete_change(&mut world, &[1], build_revocation())?;
     // The revocation rejects the first attempt. The client's reissue stays in the paused node 5.
+    world.inject_fault(Fault::SetClockOffset(1, offset_ms))?;
     let answer_count = get_count(&world, Counter::Answer);
     let grant = build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor));
     let grant = world.start_call(WRITER, &[5], grant, Duration::from_secs(1));
     world.wait_until("the rejection", |world| get_count(world, Counter::Answer) > answer_count)?;
+    world.inject_fault(Fault::SetClockOffset(1, 0))?;
     world.inject_fault(Fault::Pause(5))?;
     assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
     world.run_for(Duration::from_millis(1))?;

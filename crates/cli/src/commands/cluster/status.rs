@@ -1,8 +1,8 @@
 //! The text and the exit code of `cluster status`.
 
-use freshledger_cluster::{CellReport, ClusterStatus, NodeReport};
-use freshledger_protocol::StatusDetails;
-use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_cluster::{CellReport, ClusterStatus, NodeReport, NodeState};
+use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
+use freshledger_protocol::{ClockStatus, StatusDetails};
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};
@@ -27,7 +27,8 @@ fn format_status(status: &ClusterStatus) -> String {
         "NODE\tCELL\tZONE\tADDRESS\tPID\tRELEASE\tFORMAT\tLEADERS\tSTATE\t",
         node_rows,
     );
-    let cells: Vec<_> = status.cells.iter().map(describe_cell).collect();
+    let clocks = status.nodes.iter().filter_map(describe_clock);
+    let cells: Vec<_> = clocks.chain(status.cells.iter().map(describe_cell)).collect();
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
     format!(
@@ -46,6 +47,24 @@ fn format_versions(details: &StatusDetails) -> String {
     };
     let active = details.format_version.map_or("?".to_owned(), format_value);
     format!("{}\t{active} of {supported}", release.escape_debug())
+}
+
+/// Returns a line for a node whose clock is skewed, or that is active and cannot check expiries.
+fn describe_clock(node: &NodeReport) -> Option<String> {
+    let ClockStatus { offset_ms, is_skewed, accepts_expiries } = node.details.clock?;
+    let problem = if is_skewed {
+        let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
+        format!(
+            "its clock is {} ms {direction} its peers', and the limit is {} ms; it hands over its shards",
+            offset_ms.unsigned_abs(),
+            CLOCK_ERROR_MAX.as_millis()
+        )
+    } else if !accepts_expiries && node.state == NodeState::Active {
+        "it cannot bound the cell's time, so it orders no grant that relies on an expiry".to_owned()
+    } else {
+        return None;
+    };
+    Some(format!("node {}: {problem}", node.id))
 }
 
 fn describe_cell(report: &CellReport) -> String {

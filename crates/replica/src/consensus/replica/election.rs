@@ -139,10 +139,7 @@ impl Replica {
         if elapsed_ticks < ELECTION_TICKS {
             return;
         }
-        let rank = list_succession(&context.cell, self.shard())
-            .take_while(|&node| node != context.node)
-            .filter(|&node| context.detector.is_up(node, context.tick))
-            .count() as u64;
+        let rank = self.compute_campaign_rank(context);
         if elapsed_ticks < ELECTION_TICKS + rank * RANK_TICKS + self.timers.backoff_ticks {
             return;
         }
@@ -157,6 +154,18 @@ impl Replica {
         self.step_local(MessageType::MsgHup, context.node);
         // A pre-vote disturbs nobody, so it is repeated sooner than an election.
         self.raft.election_elapsed = (ELECTION_TICKS / 2) as usize;
+    }
+
+    /// Counts the peers that should campaign before this replica. Fit nodes precede unfit ones.
+    fn compute_campaign_rank(&self, context: &Context) -> u64 {
+        let (detector, tick) = (&context.detector, context.tick);
+        let list_nodes = || list_succession(&context.cell, self.shard());
+        let predecessors = list_nodes().take_while(|&node| node != context.node);
+        let peer_count = match context.find_unfit_reason() {
+            None => predecessors.filter(|&node| detector.is_fit(node, tick)).count(),
+            Some(_) => CELL_SIZE + predecessors.filter(|&node| detector.is_up(node, tick)).count(),
+        };
+        peer_count as u64
     }
 
     fn tick_leader(&mut self, context: &mut Context) {
@@ -182,7 +191,7 @@ impl Replica {
     }
 
     /// Transfers to the first node of the succession once it is current, or to any current peer if
-    /// this node cannot continue. Returns whether a transfer is in progress.
+    /// this node is unfit or cannot continue. Returns whether a transfer is in progress.
     ///
     /// While that node is down, the winner of the failover keeps the shard whatever its rank: a
     /// transfer between survivors would interrupt writes a second time, during the reconnections.
@@ -194,7 +203,9 @@ impl Replica {
         let is_urgent = context.is_retired
             || !self.can_campaign(context)
             || self.timers.backlog_ticks > LAGGING_SUCCESSOR_DELAY_TICKS;
-        let must_transfer = is_urgent || self.timers.backlog_ticks > BACKLOG_TICKS_MAX;
+        let must_transfer = is_urgent
+            || self.timers.backlog_ticks > BACKLOG_TICKS_MAX
+            || context.find_unfit_reason().is_some();
         let is_current = |node: NodeId| {
             self.raft.prs().get(node.0.into()).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate
@@ -206,7 +217,10 @@ impl Replica {
             .take(if must_transfer { CELL_SIZE } else { 1 })
             .filter(|&node| context.detector.can_lead(node, shard, tick) && is_current(node))
             .filter(|&node| is_urgent || !context.detector.has_lagged_within(node, lag_ticks, tick))
-            .find(|&node| must_transfer || context.detector.is_stable(node, tick));
+            .filter(|&node| must_transfer || context.detector.is_stable(node, tick))
+            .filter(|&node| context.detector.has_majority(node, tick))
+            .min_by_key(|&node| !context.detector.is_fit(node, tick))
+            .filter(|&node| is_urgent || context.detector.is_fit(node, tick));
         if let Some(successor) = successor {
             context.counters.transfer_count += 1;
             self.timers.transfer_deadline_tick = tick + ELECTION_TICKS;

@@ -1,6 +1,6 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
-use freshledger_protocol::{Command, Epoch, FormatVersion, encode};
+use freshledger_protocol::{Command, Epoch, FormatVersion, decode, encode};
 
 use super::Replica;
 use crate::EntryData;
@@ -53,6 +53,7 @@ impl Replica {
 
     fn admit_append(&self, context: &mut Context) -> bool {
         self.raft.lead_transferee.is_none()
+            && (context.get_clock_status().is_none() || context.clock.get_timestamp().is_some())
             && self.raft.raft_log.last_index() - self.commit_index() < UNCOMMITTED_ENTRIES_MAX
             && !self.is_backlogged(context)
             && self.limiter.get_credit_bytes() > 0
@@ -79,11 +80,21 @@ impl Replica {
         mut commands: Vec<Vec<u8>>,
         epoch: Option<Epoch>,
     ) {
+        let timestamp_ms = context.clock.get_timestamp().unwrap_or(context.now.unix_ms);
+        if context.get_clock_status().is_some_and(|status| !status.accepts_expiries) {
+            // Its coordinator proposes such a write again: to the next leader, or once it has expired.
+            let dropped =
+                commands.extract_if(.., |command| relies_on_expiry(command, timestamp_ms));
+            context.counters.dropped_command_count += dropped.count() as u64;
+            if commands.is_empty() && epoch.is_none() {
+                return;
+            }
+        }
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
         if context.format_version > FormatVersion::V1 {
             commands.insert(0, encode(&Command::Upgrade(context.format_version)));
         }
-        let data = encode(&EntryData { timestamp_ms: context.now.unix_ms, commands }).into();
+        let data = encode(&EntryData { timestamp_ms, commands }).into();
         let entry = LogEntry { term: self.raft.term, epoch, data };
         let index = self.raft.raft_log.last_index() + 1;
         let is_appended = self.raft.append_entry(&mut [entry.into_raft(index)]);
@@ -92,4 +103,10 @@ impl Replica {
         self.timers.backlog_ticks = 0;
         context.counters.proposed_entry_count += 1;
     }
+}
+
+/// Returns whether `timestamp_ms` would let `command` widen an object after a narrowing of it.
+fn relies_on_expiry(command: &[u8], timestamp_ms: u64) -> bool {
+    matches!(decode(command), Ok(Command::Write(_, write))
+        if write.request_id.is_unexpired_at(timestamp_ms) && !write.body.is_only_narrowing())
 }

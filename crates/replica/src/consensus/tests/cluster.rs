@@ -16,6 +16,7 @@ pub(super) const NODES: [u32; 5] = [1, 2, 3, 4, 5];
 pub(super) const SHARD: ShardId = ShardId(0);
 /// The one-way latency, and the resolution of the clock.
 const STEP_MS: u64 = 5;
+const START_UNIX_MS: u64 = 1_800_000_000_000;
 
 /// What the network does with a message.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -33,6 +34,8 @@ pub(super) struct Cluster {
     manifest: SignedManifest,
     tuning: Tuning,
     pub(super) now_ms: u64,
+    /// The error of each node's wall clock.
+    pub(super) clock_offsets_ms: [i64; 5],
     start_count: u8,
     router: Router,
     in_flight: Vec<(u32, u32, Frame)>,
@@ -84,6 +87,7 @@ impl Cluster {
             manifest: Signed::new(manifest, &derive_key(0)),
             tuning,
             now_ms: 0,
+            clock_offsets_ms: [0; 5],
             start_count: 0,
             router: Box::new(|_, _, _| Route::Deliver),
             in_flight: Vec::new(),
@@ -139,7 +143,7 @@ impl Cluster {
             manifest: self.manifest.clone(),
             tuning: self.tuning,
             seed: [self.start_count; 32],
-            now: self.get_time(),
+            now: self.get_time(node),
             wal,
             next_wal_sequence: disk.records.back().map_or(1, |record| record.0 + 1),
             checkpoints: checkpoints
@@ -281,7 +285,7 @@ impl Cluster {
     }
 
     fn step_node(&mut self, node: u32, arrivals: Vec<(u32, u32, Frame)>) {
-        let now = self.get_time();
+        let now = self.get_time(node);
         self.host_mut(node).wal_bandwidth.add_credit(STEP_MS);
         self.host_mut(node).apply_bandwidth.add_credit(STEP_MS);
         let Some(driver) = &mut self.host_mut(node).driver else { return };
@@ -329,7 +333,13 @@ impl Cluster {
         }
     }
 
-    fn get_time(&self) -> Time {
-        Time { monotonic: Duration::from_millis(self.now_ms), unix_ms: self.now_ms }
+    pub(super) fn get_true_unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.now_ms
+    }
+
+    fn get_time(&self, node: u32) -> Time {
+        let offset_ms = self.clock_offsets_ms[node as usize - 1];
+        let unix_ms = self.get_true_unix_ms().saturating_add_signed(offset_ms);
+        Time { monotonic: Duration::from_millis(self.now_ms), unix_ms }
     }
 }

@@ -14,6 +14,8 @@ pub(super) struct Machine {
     pub(super) position: RaftPosition,
     pub(super) commands: Vec<Vec<u8>>,
     pub(super) format_version: FormatVersion,
+    /// The timestamp of the newest entry.
+    pub(super) timestamp_ms: u64,
 }
 
 impl Machine {
@@ -35,7 +37,9 @@ impl Machine {
         if entry.data.is_empty() {
             return;
         }
-        for command in decode::<EntryData>(&entry.data).unwrap().commands {
+        let EntryData { timestamp_ms, commands } = decode(&entry.data).unwrap();
+        self.timestamp_ms = timestamp_ms;
+        for command in commands {
             match decode(&command) {
                 Ok(Command::Upgrade(version)) => self.format_version = version,
                 _ => self.commands.push(command),

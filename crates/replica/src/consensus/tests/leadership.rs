@@ -147,3 +147,16 @@ fn a_successor_without_a_majority_defers_the_next_successor_only_once() {
     cluster.set_filter(|from, to, _| !matches!((from, to), (2, 4 | 5) | (4 | 5, 2)));
     assert!(cluster.wait_until(|cluster| cluster.is_leader(3)) <= 750);
 }
+
+#[test]
+fn no_transfer_goes_to_a_node_that_cannot_reach_a_majority() {
+    let mut cluster = Cluster::start();
+    cluster.kill_nodes(&[4, 5]);
+    cluster.set_filter(|from, to, _| ![(1, 2), (2, 1)].contains(&(from, to)));
+    cluster.wait_until(|cluster| cluster.is_leader(3));
+    let term = cluster.get_term(3);
+    cluster.run_for_ms(10_000);
+    assert_eq!((cluster.driver(3).counters().transfer_count, cluster.get_term(3)), (0, term));
+    cluster.heal_network();
+    cluster.wait_until(|cluster| cluster.is_leader(1));
+}

@@ -1,6 +1,7 @@
 //! Scenario scripts on five drivers joined by an in-memory network, in virtual time.
 
 mod broken_variants;
+mod clocks;
 mod cluster;
 mod flow_control;
 mod formats;

@@ -1,0 +1,40 @@
+//! The report that each member sends to each peer once in a heartbeat interval, from version 3 on.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{FormatVersion, NodeId};
+
+use super::Consensus;
+use super::clock::ClockReading;
+use super::frame::PeerMessage;
+use super::placement::Fitness;
+
+/// A member's state at the instant at which it answers a [`PeerMessage::ReportRequest`].
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct MemberReport {
+    /// Echoes the request, so that the receiver can compute the round trip.
+    pub(super) requested_at: ClockReading,
+    /// The sender's wall clock.
+    pub(super) unix_ms: u64,
+    pub(super) fitness: Fitness,
+}
+
+impl Consensus {
+    pub(super) fn request_reports(&mut self) {
+        if self.format_version() >= FormatVersion::V3 {
+            self.broadcast(&PeerMessage::ReportRequest(self.context.now.into()));
+        }
+    }
+
+    pub(super) fn answer_report_request(&mut self, from: NodeId, requested_at: ClockReading) {
+        let (unix_ms, fitness) = (self.context.now.unix_ms, self.context.assess_fitness());
+        let report = MemberReport { requested_at, unix_ms, fitness };
+        self.context.outbox.send(from, PeerMessage::Report(report));
+    }
+
+    pub(super) fn handle_member_report(&mut self, from: NodeId, report: MemberReport) {
+        let context = &mut self.context;
+        context.detector.record_fitness(from, report.fitness, context.tick);
+        context.clock.record_sample(from, report.requested_at, report.unix_ms, context.now);
+        context.update_clock();
+    }
+}
