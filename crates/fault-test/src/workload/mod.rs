@@ -104,8 +104,7 @@ async fn offer_load(
         for _ in list_due_calls(rates.restore_rate) {
             let (client, checks) =
                 pool.prepare_restore(SmallRng::from_rng(rng), RESTORE_CHECK_COUNT, rng.random());
-            let Some(shard_guards) = pool.shard_locks.try_admit_call(Call::FetchHeads, false)
-            else {
+            let Some(shard_guards) = pool.shard_locks.try_admit_call(Call::FetchHeads) else {
                 continue;
             };
             tasks.spawn(async move {

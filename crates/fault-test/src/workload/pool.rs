@@ -92,8 +92,7 @@ impl ClientPool {
 
     async fn execute_on_any_client(&self, call: Call, rng: &mut SmallRng) -> Option<Reply> {
         let pooled = Arc::clone(self.clients.read().choose(rng)?);
-        let _shard_guards =
-            self.shard_locks.try_admit_call(call, pooled.client.coordinator.is_some())?;
+        let _shard_guards = self.shard_locks.try_admit_call(call)?;
         let _permit = pooled.permits.try_acquire().ok()?;
         Some(Box::pin(pooled.client.execute_call(call)).await)
     }

@@ -27,15 +27,9 @@ impl ShardLocks {
     }
 
     /// Returns the guards for `call`, or `None` if it may use a quiet shard and must be skipped.
-    ///
-    /// Unless it `is_pinned`, a client may use any shard: it compares nodes by fetching random heads.
-    pub(super) fn try_admit_call(
-        &self,
-        call: Call,
-        is_pinned: bool,
-    ) -> Option<Vec<OwnedRwLockReadGuard<()>>> {
+    pub(super) fn try_admit_call(&self, call: Call) -> Option<Vec<OwnedRwLockReadGuard<()>>> {
         let acquire_guard = |lock: &Arc<RwLock<()>>| Arc::clone(lock).try_read_owned().ok();
-        let Some(object) = call.get_object().filter(|_| is_pinned) else {
+        let Some(object) = call.get_object() else {
             return Some(vec![acquire_guard(&self.any_shard_lock)?]);
         };
         let mut objects = vec![object];
