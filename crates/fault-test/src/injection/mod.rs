@@ -3,6 +3,7 @@
 mod disk_damage;
 mod disk_shim;
 mod duplicate_process;
+mod frame_tampering;
 mod network;
 mod raw_connection;
 mod tampering;
@@ -10,9 +11,10 @@ mod tampering;
 pub(crate) use disk_damage::{Damage, Disk};
 pub(crate) use disk_shim::{DiskMode, DiskShim};
 pub(crate) use duplicate_process::{DuplicateProcess, InitialState};
+pub(crate) use frame_tampering::{FrameTampering, RestoreTampering};
 pub(crate) use network::{Link, Network};
 pub(crate) use raw_connection::RawConnection;
-pub(crate) use tampering::{Tampering, TamperingProxy};
+pub(crate) use tampering::{Encoding, Tampering, TamperingProxy};
 
 use freshledger_cluster::ClusterDirectory;
 use freshledger_protocol::NodeId;

@@ -6,8 +6,8 @@ use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
 };
-use freshledger_protocol::{NodeId, NodeStatus};
-use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
+use freshledger_protocol::{Greeting, NodeId, NodeStatus};
+use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream, read_greeting};
 use tokio::io::{ReadHalf, WriteHalf, split};
 use tokio::net::TcpStream;
 
@@ -25,10 +25,19 @@ impl RawConnection {
 
     /// Connects to `node`, and presents the credential in `parts`.
     pub(crate) async fn connect(parts: &ClientParts, node: NodeId) -> anyhow::Result<Self> {
-        let manifest = parts.heads.manifest();
-        let member = manifest.members().find(|member| member.id == node);
-        let address = &member.with_context(|| format!("node {node} is not a member"))?.address;
-        Self::connect_to_address(parts, node, address).await
+        Self::connect_to_address(parts, node, find_address(parts, node)?).await
+    }
+
+    /// Like [`Self::connect`], and also returns the node's greeting.
+    pub(super) async fn connect_with_greeting(
+        parts: &ClientParts,
+        node: NodeId,
+    ) -> anyhow::Result<(Self, Greeting)> {
+        let stream = TcpStream::connect(find_address(parts, node)?).await?;
+        let tls = ClientTls::new(parts.heads.manifest().root_key()).with_greeting();
+        let mut stream = tls.connect(stream, Some(node)).await?;
+        let greeting = read_greeting(&mut stream).await?.unwrap_or_default();
+        Ok((Self::send_hello(stream, parts).await?, greeting))
     }
 
     /// Like [`Self::connect`], for a process of `node` that listens on `address`.
@@ -40,6 +49,10 @@ impl RawConnection {
         let stream = TcpStream::connect(address).await?;
         let stream =
             ClientTls::new(parts.heads.manifest().root_key()).connect(stream, Some(node)).await?;
+        Self::send_hello(stream, parts).await
+    }
+
+    async fn send_hello(stream: TlsStream, parts: &ClientParts) -> anyhow::Result<Self> {
         let mut connection = Self::new(stream);
         let hello = Hello { wire_version: WIRE_VERSION, credential: parts.credential.clone() };
         connection.writer.send_message(&hello).await?;
@@ -56,4 +69,9 @@ impl RawConnection {
             frame => bail!("expected a status, received {frame:?}"),
         }
     }
+}
+
+fn find_address(parts: &ClientParts, node: NodeId) -> anyhow::Result<&str> {
+    let member = parts.heads.manifest().members().find(|member| member.id == node);
+    Ok(&member.with_context(|| format!("node {node} is not a member"))?.address)
 }

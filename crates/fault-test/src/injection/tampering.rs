@@ -6,18 +6,19 @@ use std::time::Duration;
 
 use freshledger_client::{ClientParts, SavedHeads, TrustedManifest};
 use freshledger_cluster::ClusterDirectory;
-use freshledger_protocol::compact::ResponseDecoder;
+use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Hello, Refusal, Request, RequestFrame, Response,
     ResponseFrame,
 };
-use freshledger_protocol::{Manifest, NodeId, Read, ShardId, ShardMask, Signed};
+use freshledger_protocol::{Greeting, Manifest, NodeId, Read, ShardId, ShardMask, Signed};
 use freshledger_transport::{NodeTls, PrivateKey, TextFile};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
-use super::{RawConnection, load_node_tls};
+use super::frame_tampering::OldMessages;
+use super::{FrameTampering, RawConnection, RestoreTampering, load_node_tls};
 
 const DELAY_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -48,6 +49,22 @@ pub(crate) enum Tampering {
         /// The number of such parts that pass first.
         part_index: u8,
     },
+    /// Alters one compact frame. Needs [`Encoding::Verbatim`].
+    Frame(FrameTampering),
+    /// Alters the greeting, the hints or the follow-up responses. Needs [`Encoding::Verbatim`].
+    Restore(RestoreTampering),
+}
+
+/// The form in which the proxy sends the node's responses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Encoding {
+    /// Borsh, without a credit or a greeting.
+    Borsh,
+    /// The compact encoding against the proxy's own state, without a greeting.
+    Compact,
+    /// The node's bytes and its greeting. They depend on every earlier frame, so only
+    /// [`Tampering::Frame`] and [`Tampering::Restore`] alter them.
+    Verbatim,
 }
 
 /// For each answered shard, its reads and its number of writes.
@@ -57,6 +74,7 @@ type ResponseKey = Vec<(ShardId, Vec<Read>, usize)>;
 struct State {
     tampering: Option<Tampering>,
     old_responses: HashMap<ResponseKey, CertifiedResponse>,
+    old_messages: OldMessages,
     held_requests: Vec<RequestFrame>,
     tampered_count: usize,
     /// The parts of requests that [`Tampering::DelayShard`] let pass, and that have no answer yet.
@@ -76,6 +94,7 @@ impl TamperingProxy {
         cluster: &ClusterDirectory,
         parts: ClientParts,
         node: NodeId,
+        encoding: Encoding,
     ) -> anyhow::Result<Self> {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         // Addresses are signed, so the clients get a manifest that differs in this one.
@@ -89,7 +108,7 @@ impl TamperingProxy {
         let client_parts = ClientParts { heads: SavedHeads::new(manifest, []), ..parts.clone() };
         let state = Arc::<Mutex<State>>::default();
         let tls = load_node_tls(cluster, node)?;
-        let relay = Arc::new(Relay { state: Arc::clone(&state), tls, parts, node });
+        let relay = Arc::new(Relay { state: Arc::clone(&state), tls, parts, node, encoding });
         let task = tokio::spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((stream, _)) = listener.accept().await {
@@ -130,6 +149,7 @@ struct Relay {
     tls: NodeTls,
     parts: ClientParts,
     node: NodeId,
+    encoding: Encoding,
 }
 
 impl Relay {
@@ -148,12 +168,18 @@ impl Relay {
     }
 
     async fn relay_connection(self: Arc<Self>, stream: TcpStream) -> anyhow::Result<()> {
-        let mut client = RawConnection::new(self.tls.accept_client(stream).await?);
+        let (mut node, greeting) =
+            RawConnection::connect_with_greeting(&self.parts, self.node).await?;
+        let get_greeting = || match self.encoding {
+            Encoding::Verbatim => self.state.lock().alter_greeting(greeting),
+            Encoding::Borsh | Encoding::Compact => Greeting::default(),
+        };
+        let stream = self.tls.accept_client_with_greeting(stream, get_greeting).await?;
+        let mut client = RawConnection::new(stream);
         client.reader.read_message::<Hello>().await?;
-        let mut node = RawConnection::connect(&self.parts, self.node).await?;
         let mut request_keys = HashMap::new();
         let mut delayed_frames = Vec::new();
-        let mut decoder = ResponseDecoder::default();
+        let (mut decoder, mut encoder) = (ResponseDecoder::default(), ResponseEncoder::default());
         loop {
             tokio::select! {
                 () = tokio::time::sleep(DELAY_POLL_INTERVAL), if !delayed_frames.is_empty() => {
@@ -175,18 +201,38 @@ impl Relay {
                 }
                 frame = node.reader.read_frame() => {
                     let Some(payload) = frame? else { return Ok(()) };
-                    let ResponseFrame { id, response, .. } = decoder.decode_frame(payload)?;
+                    let frame = decoder.decode_frame(payload)?;
                     // The client does not know the id of a duplicate.
-                    let Some(key) = request_keys.get(&id) else { continue };
-                    let response = match response {
-                        Response::Certified(it) => self.state.lock().alter_response(key.clone(), it),
-                        response => Some(response),
-                    };
-                    let Some(response) = response else { continue };
-                    client.writer.send_message(&ResponseFrame { id, response, credit: None }).await?;
+                    let Some(key) = request_keys.get(&frame.id) else { continue };
+                    if let Some(payload) = self.build_payload(key, payload, frame, &mut encoder) {
+                        client.writer.queue_frame(&payload);
+                        client.writer.flush().await?;
+                    }
                 }
             }
         }
+    }
+
+    /// Returns what the client receives for the node's `payload`, which decodes to `frame`.
+    fn build_payload(
+        &self,
+        key: &ResponseKey,
+        payload: &[u8],
+        frame: ResponseFrame,
+        encoder: &mut ResponseEncoder,
+    ) -> Option<Vec<u8>> {
+        let mut state = self.state.lock();
+        // The encoder uses Borsh for a frame without a credit.
+        let credit = match self.encoding {
+            Encoding::Verbatim => return Some(state.alter_payload(payload, &frame)),
+            Encoding::Compact => frame.credit,
+            Encoding::Borsh => None,
+        };
+        let response = match frame.response {
+            Response::Certified(response) => state.alter_response(key.clone(), response)?,
+            response => response,
+        };
+        Some(encoder.encode_frame(&ResponseFrame { id: frame.id, response, credit }))
     }
 }
 
@@ -200,6 +246,31 @@ fn has_writes(key: &ResponseKey) -> bool {
 }
 
 impl State {
+    fn alter_greeting(&mut self, greeting: Greeting) -> Greeting {
+        let Some(Tampering::Restore(tampering)) = self.tampering else {
+            self.old_messages.record_greeting(&greeting);
+            return greeting;
+        };
+        let altered = tampering.alter_greeting(&greeting, &self.old_messages);
+        self.tampered_count += usize::from(altered.is_some());
+        altered.unwrap_or(greeting)
+    }
+
+    fn alter_payload(&mut self, payload: &[u8], frame: &ResponseFrame) -> Vec<u8> {
+        let altered = match self.tampering {
+            Some(Tampering::Frame(tampering)) => tampering
+                .alter_frame(payload, frame, &self.old_messages)
+                .inspect(|_| self.tampering = None),
+            Some(Tampering::Restore(tampering)) => tampering.alter_frame(frame, &self.old_messages),
+            _ => {
+                self.old_messages.record_frame(payload, frame);
+                None
+            }
+        };
+        self.tampered_count += usize::from(altered.is_some());
+        altered.unwrap_or_else(|| payload.to_vec())
+    }
+
     /// Removes the part that [`Tampering::DelayShard`] delays from `frame`, and returns it as a
     /// request with the same id and nonce.
     fn split_delayed_part(&mut self, frame: &mut RequestFrame) -> Option<RequestFrame> {
@@ -255,7 +326,11 @@ impl State {
         match self.tampering.filter(|_| !is_bare_head) {
             None
             | Some(
-                Tampering::DuplicateRequest | Tampering::HoldWrites | Tampering::DelayShard { .. },
+                Tampering::DuplicateRequest
+                | Tampering::HoldWrites
+                | Tampering::DelayShard { .. }
+                | Tampering::Frame(_)
+                | Tampering::Restore(_),
             ) => {
                 return Some(Response::Certified(fresh));
             }

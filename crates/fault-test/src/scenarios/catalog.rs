@@ -3,9 +3,10 @@
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
 use super::{
-    check_races, disk, duplicate, freshness, late_writes, load, mixed, network, process, proxy,
+    altered_frames, check_races, disk, duplicate, freshness, late_writes, load, mixed, network,
+    process, proxy,
 };
-use crate::injection::{Damage, DiskMode};
+use crate::injection::{Damage, DiskMode, Encoding};
 
 /// A fault with its expectations. Each begins on a healthy cluster under load.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -94,6 +95,12 @@ pub enum Scenario {
     LateWidening,
     /// Deliver a reissued grant just after its deadline and a narrowing
     LateReissue,
+    /// Replay, splice and forge responses in the compact encoding
+    ForgedCompactResponses,
+    /// Flip, truncate, extend, replay and omit a node's compact frames
+    AlteredCompactFrames,
+    /// Alter the greetings, hints and follow-up responses of restores
+    AlteredRestores,
 }
 
 impl Scenario {
@@ -128,7 +135,12 @@ impl Scenario {
             Self::OneWayPartition => network::partition_one_way(harness),
             Self::LaggingReplica => network::delay_replica(harness),
             Self::DelayedGrant => proxy::delay_grant(harness),
-            Self::TamperingProxy => proxy::tamper_with_responses(harness),
+            Self::TamperingProxy => proxy::tamper_with_responses(harness, Encoding::Borsh),
+            Self::ForgedCompactResponses => {
+                proxy::tamper_with_responses(harness, Encoding::Compact)
+            }
+            Self::AlteredCompactFrames => altered_frames::tamper_with_compact_frames(harness),
+            Self::AlteredRestores => altered_frames::tamper_with_restores(harness),
             Self::Herd => load::start_herd(harness),
             Self::HerdInElection => load::disconnect_herd(harness),
             Self::HerdLagPause => load::combine_herd_lag_and_pause(harness),

@@ -25,7 +25,7 @@ const DELAYED_READ_COUNT: u8 = 2;
 const TENANT_SEARCH_COUNT_MAX: usize = 1_000;
 
 /// Writes to the document, the user's account and the first group of one tenant.
-type Writes = &'static [(Kind, Change)];
+pub(super) type Writes = &'static [(Kind, Change)];
 
 /// The user's account is deleted, and only then would the user get access.
 pub(super) fn delete_account_during_check(harness: &mut Harness) -> Result<()> {
@@ -101,7 +101,7 @@ fn run_delayed_check(
     result
 }
 
-fn apply_writes(harness: &Harness, document: ObjectId, writes: Writes) -> Result<()> {
+pub(super) fn apply_writes(harness: &Harness, document: ObjectId, writes: Writes) -> Result<()> {
     writes.iter().try_for_each(|&(kind, change)| {
         let object = document.to_sibling(kind, 0);
         match kind {
@@ -114,7 +114,7 @@ fn apply_writes(harness: &Harness, document: ObjectId, writes: Writes) -> Result
 
 /// Returns a document that shares no shard with its account or groups, whose account shares none
 /// with the first group. With fewer than three shards, it returns any document.
-fn allocate_document_on_separate_shard(harness: &mut Harness) -> ObjectId {
+pub(super) fn allocate_document_on_separate_shard(harness: &mut Harness) -> ObjectId {
     for _ in 0..TENANT_SEARCH_COUNT_MAX {
         let document = harness.allocate_document();
         let [document_shard, account_shard, group_shard] = [Document, Account, Group]

@@ -11,7 +11,7 @@ use freshledger_protocol::{Leaf, LeafContent, NodeId, Outcome, Rejection, decode
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use super::probes::{ALLOWED, DENIED, GRANT, REVOCATION, USER_SLOT};
 use crate::history::{Call, Effect, Reply};
-use crate::injection::{RawConnection, Tampering, TamperingProxy};
+use crate::injection::{Encoding, RawConnection, Tampering, TamperingProxy};
 use crate::model::WriteCall;
 use crate::workload::RecordingClient;
 
@@ -26,11 +26,27 @@ pub(super) struct ProxiedClient {
 
 impl ProxiedClient {
     pub(super) fn start(harness: &Harness, node: NodeId) -> Result<Self> {
-        let proxy = TamperingProxy::start(&harness.cluster, harness.parts.clone(), node);
+        Self::start_with_encoding(harness, node, Encoding::Borsh)
+    }
+
+    pub(super) fn start_with_encoding(
+        harness: &Harness,
+        node: NodeId,
+        encoding: Encoding,
+    ) -> Result<Self> {
+        let proxy = TamperingProxy::start(&harness.cluster, harness.parts.clone(), node, encoding);
         let proxy = harness.runtime.block_on(proxy)?;
+        Ok(Self { client: Self::create_client(harness, &proxy, node), proxy })
+    }
+
+    /// Creates a client without heads that is pinned to `proxy`, which relays to `node`.
+    pub(super) fn create_client(
+        harness: &Harness,
+        proxy: &TamperingProxy,
+        node: NodeId,
+    ) -> RecordingClient {
         let options = ClientOptions { coordinator: Some(node), ..ClientOptions::default() };
-        let client = RecordingClient::new(&harness.recorder, proxy.client_parts.clone(), options);
-        Ok(Self { proxy, client })
+        RecordingClient::new(&harness.recorder, proxy.client_parts.clone(), options)
     }
 
     /// Repeats `call` until the proxy has tampered with it, and returns that attempt's reply.
@@ -47,7 +63,7 @@ impl ProxiedClient {
 }
 
 /// For each way of tampering: the proxy sees a grant and an allow, and tampers after a revocation.
-pub(super) fn tamper_with_responses(harness: &mut Harness) -> Result<()> {
+pub(super) fn tamper_with_responses(harness: &mut Harness, encoding: Encoding) -> Result<()> {
     for (tampering, alters_reads) in [
         (Tampering::ReplayResponse, true),
         (Tampering::SpliceAnswers, true),
@@ -59,7 +75,7 @@ pub(super) fn tamper_with_responses(harness: &mut Harness) -> Result<()> {
         (Tampering::DuplicateRequest, false),
     ] {
         let (document, node) = (harness.allocate_document(), harness.shuffle_members()[0]);
-        let proxied = ProxiedClient::start(harness, node)?;
+        let proxied = ProxiedClient::start_with_encoding(harness, node, encoding)?;
         let build_write = |change| Call::Write(WriteCall::new(document, change));
         let run_calls = || {
             harness.execute_until_answered(&proxied.client, build_write(GRANT))?;

@@ -86,8 +86,13 @@ impl RecordingClient {
         reply
     }
 
-    /// Fetches all heads and checks each document for its slot. Returns whether all were answered.
+    /// Returns whether all calls of [`Self::execute_restore`] were answered.
     pub(crate) async fn restore_working_set(&self, checks: &[(ObjectId, u8)]) -> bool {
+        self.execute_restore(checks).await.iter().all(Reply::is_answer)
+    }
+
+    /// Checks each document for its slot and fetches all heads. Returns the replies in that order.
+    pub(crate) async fn execute_restore(&self, checks: &[(ObjectId, u8)]) -> Vec<Reply> {
         let namespace = self.recorder.header.namespace;
         let build_check = |&(document, slot): &(ObjectId, u8)| {
             (namespace.build_identifier(document), namespace.build_principal(document, slot))
@@ -100,14 +105,15 @@ impl RecordingClient {
         let heads_id = self.recorder.allocate_operation_id();
         let heads = restored.heads.map(|heads| self.record_heads(heads_id, &heads));
         let calls = calls.map(|call| (self.recorder.allocate_operation_id(), call));
-        let mut is_complete = true;
+        let mut replies = Vec::new();
         for ((id, call), result) in
             calls.zip(results).chain([((heads_id, Call::FetchHeads), heads)])
         {
-            is_complete &= result.is_ok();
-            self.record_operation(id, start_ns, call, result.unwrap_or_else(convert_error));
+            let reply = result.unwrap_or_else(convert_error);
+            self.record_operation(id, start_ns, call, reply.clone());
+            replies.push(reply);
         }
-        is_complete
+        replies
     }
 
     /// Records the signers of `heads`, which the operation `id` fetched, and returns its reply.
