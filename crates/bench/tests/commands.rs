@@ -184,12 +184,18 @@ fn parts_load_run_and_merge() {
 }
 
 #[test]
-fn peer_runs_the_same_calls_or_names_the_missing_program() {
+fn missing_peer_program_is_named() {
+    let directory = TempDir::new().unwrap();
+    let mut command = build_command(&directory, "checks --peer etcd --rate 400 --duration 1s");
+    let output = command.env("PATH", directory.path()).output().unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("needs `etcd` on PATH"), "{output:?}");
+}
+
+#[test]
+#[ignore = "needs etcd on PATH"]
+fn peer_runs_the_same_calls() {
     let arguments = "checks --peer etcd --rate 400 --batch 4 --duration 1s --write-rate 200";
-    if Command::new("etcd").arg("--version").output().is_err() {
-        assert!(get_error(&TempDir::new().unwrap(), arguments).contains("needs `etcd` on PATH"));
-        return;
-    }
     let report = run_local(arguments);
     assert!(report["peer"]["system"].as_str().unwrap().starts_with("etcd 3."));
     for figures in [&report, &report["peer"]] {

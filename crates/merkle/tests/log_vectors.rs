@@ -37,10 +37,7 @@ fn check_vectors(
     inapplicable_valid_names: &[&str],
     verify: impl Fn(&Value) -> Option<Result<(), ProofError>>,
 ) {
-    let Some(directory) = std::env::var_os(DIRECTORY_VARIABLE) else {
-        eprintln!("skipped the {kind} vectors: {DIRECTORY_VARIABLE} is not set");
-        return;
-    };
+    let directory = std::env::var(DIRECTORY_VARIABLE).expect(DIRECTORY_VARIABLE);
     let mut checked_count = 0;
     for path in list_files(&Path::new(&directory).join(kind)) {
         let vector: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
@@ -59,6 +56,7 @@ fn check_vectors(
 }
 
 #[test]
+#[ignore = "needs the vectors that FRESHLEDGER_RFC6962_VECTORS names"]
 fn inclusion_vectors_pass() {
     check_vectors("inclusion", &[], |vector| {
         Some(verify_inclusion(
@@ -72,6 +70,7 @@ fn inclusion_vectors_pass() {
 }
 
 #[test]
+#[ignore = "needs the vectors that FRESHLEDGER_RFC6962_VECTORS names"]
 fn consistency_vectors_pass() {
     check_vectors("consistency", &["sizes-are-equal-one-and-proof-is-empty.json"], |vector| {
         Some(verify_consistency(

@@ -131,11 +131,9 @@ fn configured_endpoint_overrides_the_environment() {
 }
 
 #[test]
+#[ignore = "needs the weed program that FRESHLEDGER_SEAWEEDFS names"]
 fn segments_survive_a_round_trip_through_s3() {
-    let Some(program) = std::env::var_os(PROGRAM_VARIABLE) else {
-        eprintln!("skipped the S3 test: {PROGRAM_VARIABLE} is not set");
-        return;
-    };
+    let program = std::env::var_os(PROGRAM_VARIABLE).expect(PROGRAM_VARIABLE);
     let server_directory = tempfile::tempdir().unwrap();
     let server = Server::start(&program, server_directory.path());
     let fixture = create_s3_fixture(server.s3_port);
