@@ -127,9 +127,10 @@ fn a_write_that_never_expires_follows_a_later_narrowing() {
     let (variant, expected) = (BrokenVariant::WritesNeverExpire, Property::WriteDeadline);
     let script = an_expired_grant_does_not_follow_the_revocation_of_another_principal;
     assert_violation(variant, expected, script);
-    // Most seeds end earlier, at an expired write whose call is still in progress.
-    let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
-    assert!((0..1_000).any(is_found));
+    // An expired write whose call is still in progress violates only `LateWrite`, and ends its seed.
+    let mut violated =
+        (0..1_000).filter_map(|seed| run_with_variant(variant, || run_seed(seed, false)));
+    assert_eq!(violated.find(|property| *property != Property::LateWrite), Some(expected));
 }
 
 #[test]
