@@ -24,6 +24,8 @@ pub(super) struct Coordinator {
     started_at: Duration,
     /// The least time from `started_at` to the next round.
     spacing: Duration,
+    /// The round trips that the last finished round took.
+    trip_count: u32,
     /// Floors that were not reached within `lag_timeout`. Their shards are refused until they are.
     overdue_floors: BTreeMap<ShardId, CommittedHead>,
 }
@@ -35,6 +37,7 @@ impl Coordinator {
             rounds: Vec::new(),
             started_at: Duration::ZERO,
             spacing: Duration::ZERO,
+            trip_count: 1,
             overdue_floors: BTreeMap::new(),
         }
     }
@@ -86,6 +89,7 @@ impl Coordinator {
             round.advance(context, raft, requests, earlier_rounds);
         }
         for round in self.rounds.extract_if(.., |round| round.is_finished(context)) {
+            self.trip_count = round.count_trips();
             round.requeue_waiters(requests);
         }
         if self.find_start_time(context, requests).is_some_and(|time| time <= context.now) {
@@ -141,18 +145,20 @@ impl Coordinator {
         }
         context.metrics.round_count += 1;
         context.metrics.nonce_count += batch.len() as u64;
-        (self.started_at, self.spacing) = (context.now, compute_spacing(context, &batch));
+        self.started_at = context.now;
+        self.spacing = compute_spacing(context, &batch, self.trip_count);
         let salt = hash_leaf(&encode(&("round salt", self.seed, context.metrics.round_count)));
         self.rounds.push(Round::start(context, raft, batch, salt));
     }
 }
 
 /// Returns the least time from the round of `batch` to the next. One client never waits for it.
-fn compute_spacing(context: &Context, batch: &[QueuedRequest]) -> Duration {
+fn compute_spacing(context: &Context, batch: &[QueuedRequest], trip_count: u32) -> Duration {
     let answer_count: usize = batch.iter().map(|request| request.shards.len()).sum();
     let spacing = context.tuning.round_spacing_unit * answer_count.isqrt() as u32;
-    // A longer spacing would dominate the latency, and leave cores idle under closed-loop clients.
-    let spacing = spacing.min(context.reply_delay());
+    // A spacing longer than a round would dominate the latency, and leave cores idle under
+    // closed-loop clients.
+    let spacing = spacing.min(context.reply_delay() * trip_count);
     if batch.len() == 1 || spacing < ROUND_SPACING_MIN {
         return Duration::ZERO;
     }

@@ -87,6 +87,11 @@ impl Round {
         self.pending_shards.contains(shard).then(|| self.attempts[0].head(shard).head.size)
     }
 
+    /// Returns the number of proposals so far. Each takes one round trip.
+    pub(super) fn count_trips(&self) -> u32 {
+        self.attempts.len() as u32
+    }
+
     pub(super) fn is_awaiting_replies(&self) -> bool {
         self.replied_at.is_none()
     }

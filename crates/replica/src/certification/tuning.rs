@@ -8,7 +8,7 @@ pub struct CertificationTuning {
     /// After a round of several nonces and `n` shard answers, the next round starts no sooner than
     /// `sqrt(n)` times this. At `r` answers a second the spacing settles at `r * unit²`.
     pub round_spacing_unit: Duration,
-    /// Upper bound of that spacing. The recent delay of replies also bounds it.
+    /// Upper bound of that spacing. The duration of a recent round also bounds it.
     pub round_spacing_max: Duration,
     /// Spacing of rounds while an earlier round waits for its first replies.
     pub pipeline_spacing: Duration,
