@@ -127,6 +127,40 @@ mod tests {
     }
 
     #[test]
+    fn size_recovers_from_a_rise_in_latency_or_loss_that_the_window_does_not_cause() {
+        for measure in [|_| (30, true), |_| (300, false)] {
+            let mut window = Window::new(WINDOW_MAX_DEFAULT);
+            (0..100).for_each(|_| window.adapt_size(false, false, Duration::from_millis(10)));
+            run_overload(&mut window, measure);
+            assert_eq!(run_overload(&mut window, measure).0 << 10, WINDOW_MAX_DEFAULT);
+        }
+    }
+
+    #[test]
+    fn overload_that_starts_with_timeouts_keeps_the_least_size() {
+        let (_, max) = run_overload(&mut Window::new(WINDOW_MAX_DEFAULT), |_| (500, false));
+        assert_eq!(max << 10, WINDOW_MIN);
+    }
+
+    #[test]
+    fn requests_that_never_wait_do_not_grow_it() {
+        let mut window = Window::new(WINDOW_MAX_DEFAULT);
+        for _ in 0..1_000 {
+            window.record_latency(Duration::ZERO);
+            window.adapt_size(false, false, Duration::ZERO);
+        }
+        assert_eq!(window.size, WINDOW_INITIAL);
+    }
+
+    #[test]
+    fn congestion_leaves_a_positive_size_within_every_configured_maximum() {
+        for size_max in [1, 2, 15, 17, 100, 1_000].map(|kib| kib << 10) {
+            let (min, max) = run_overload(&mut Window::new(size_max), |kib| (200 * kib, true));
+            assert!(min > 0 && max << 10 <= size_max, "{min} to {max} KiB of {size_max} bytes");
+        }
+    }
+
+    #[test]
     fn next_overload_starts_with_the_initial_size() {
         for measure in [|_| (1, false), |kib| (kib, false)] {
             let mut window = Window::new(WINDOW_MAX_DEFAULT);

@@ -2,6 +2,7 @@
 
 mod admission;
 mod answers;
+mod batches;
 mod follow_ups;
 mod harness;
 mod random;
