@@ -201,10 +201,11 @@ impl Pool {
     }
 
     /// Returns the node whose connection stays when another one opens: the newest of the best.
+    /// Of two expired connections, the one with an unanswered request stays.
     fn find_best_node(&self, now: Instant) -> Option<NodeId> {
         let connections = self.connections.iter().rev().filter(|connection| !connection.is_down);
         connections
-            .min_by_key(|connection| connection.rank_defects(now))
+            .min_by_key(|it| (it.rank_defects(now), now >= it.expires_at && it.silence.is_none()))
             .map(|connection| connection.node)
     }
 
@@ -330,6 +331,14 @@ impl Pool {
         }
         let has_defect =
             |connection: &Connection| connection.rank_defects(context.now) != Default::default();
+        // An expired connection first becomes the spare, so that its requests end before it closes.
+        if let [first, spare] = &self.connections[..]
+            && context.now >= first.expires_at
+            && !has_defect(spare)
+        {
+            self.connections.swap(0, 1);
+            return self.postpone_maintenance(context);
+        }
         if self.connections.len() < CONNECTION_COUNT_MAX || self.connections.iter().any(has_defect)
         {
             self.request_connection(context);

@@ -8,6 +8,7 @@ mod harness;
 mod heads;
 #[path = "../mock/ledger.rs"]
 mod ledger;
+mod node_changes;
 mod restores;
 mod revoke_all;
 mod runtime;
