@@ -105,7 +105,7 @@ def test_unknown_target_is_reported(agent, document):
         ("/v1/group/list", {"group": member["group"]}, "unknown_group"),
         ("/v1/grant", access | {"role": "viewer"}, "unknown_document"),
         ("/v1/acl", {"document": document}, "known"),
-        ("/v1/revoke", access | {"principal": "user:ann "}, "unknown_grant"),
+        ("/v1/revoke", access | {"principal": "user:Ann"}, "unknown_grant"),
         ("/v1/revoke", access, "known"),
         ("/v1/group/add", member, "unknown_group"),
         ("/v1/group/remove", member | {"principal": "user:bob"}, "unknown_member"),
