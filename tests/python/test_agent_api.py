@@ -96,6 +96,24 @@ def test_new_link_grant_needs_a_token_of_16_bytes(agent, document):
     agent.post("/v1/grant", document=document, principal=short_link + "t", role="viewer")
 
 
+def test_narrowing_that_stray_characters_would_make_miss_is_refused(agent, document):
+    user = f"user:{document}"
+    agent.post("/v1/grant", document=document, principal=user, role="viewer")
+    for path, fields in [
+        ("/v1/revoke", {"document": document, "principal": f"{user} "}),
+        ("/v1/trash", {"document": f"{document}\u200b"}),
+        ("/v1/delete-account", {"principal": f"{user} "}),
+    ]:
+        assert "nothing was written" in agent.post(path, 400, **fields)["message"]
+    writes = [{"kind": "delete_account", "account": f"{user}{stray}"} for stray in ("\xa0", "-2")]
+    refused, saved = agent.post("/v1/writes", 400, writes=writes)["results"]
+    assert (refused["error"], saved["changed"]) == ("bad_input", True)
+
+    assert agent.post("/v1/writes", writes=writes, exact_ids=True)["results"][0]["changed"]
+    assert agent.post("/v1/delete-account", principal=f"{user} ", exact_ids=True)["changed"]
+    assert agent.get_decision(document, user) == "allowed"
+
+
 def test_unknown_target_is_reported(agent, document):
     access = {"document": document, "principal": "user:ann"}
     member = {"group": f"group:{document}", "principal": "user:ann"}

@@ -72,7 +72,7 @@ async fn route_request(
             $handler($context, input).await
         }};
     }
-    let writer = Writer { state, caller };
+    let writer = Writer { state, caller, has_exact_ids: false };
     match request.uri().path() {
         "/v1/check" => post!(checks::handle_check),
         "/v1/checks" => post!(checks::handle_checks),

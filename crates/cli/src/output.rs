@@ -4,8 +4,7 @@ use std::io::{self, ErrorKind, Write};
 
 use anyhow::Context;
 use freshledger_client::TargetStatus;
-use freshledger_import::is_invisible;
-use freshledger_protocol::Version;
+use freshledger_protocol::{Version, is_invisible};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tabwriter::TabWriter;

@@ -5,7 +5,7 @@
 
 use std::fmt::Display;
 
-use freshledger_import::{is_invisible, is_normalized};
+use freshledger_protocol::{is_invisible, is_normalized};
 
 /// Formats `id` as one word of Bash or Zsh, in which every character is visible.
 pub(crate) fn quote_id(id: impl Display) -> String {

@@ -37,6 +37,7 @@ pub struct Client {
     class: Class,
     caller_check: Option<Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
+    has_exact_ids: bool,
 }
 
 impl Client {
@@ -105,6 +106,7 @@ impl Client {
             class: Class::Read,
             caller_check: None,
             has_first_attempt_expiry: false,
+            has_exact_ids: false,
         }
     }
 
@@ -143,6 +145,15 @@ impl Client {
     /// `journal/one-request-writes.md` measures the gain: 1.03 requests for each write instead of 1.24.
     pub fn with_first_attempt_expiry(&self) -> Self {
         Self { has_first_attempt_expiry: true, ..self.clone() }
+    }
+
+    /// Returns a clone that sends every narrowing as given.
+    ///
+    /// By default, one whose id has outer whitespace or invisible characters fails with
+    /// [`Error::InvalidInput`] if it would miss the target that the id resembles. An account with
+    /// such an id can be deleted only with this clone, because the ledger has no list of accounts.
+    pub fn with_exact_ids(&self) -> Self {
+        Self { has_exact_ids: true, ..self.clone() }
     }
 
     /// Returns a clone whose calls are background work, which yields to interactive calls.
@@ -199,6 +210,10 @@ impl Client {
 
     pub(crate) fn has_first_attempt_expiry(&self) -> bool {
         self.has_first_attempt_expiry
+    }
+
+    pub(crate) fn has_exact_ids(&self) -> bool {
+        self.has_exact_ids
     }
 
     pub(crate) fn get_caller_check(&self) -> Option<&CallerCheck> {

@@ -5,7 +5,6 @@
 //! state is involved, so neither the machine nor the file's name or other rows matter.
 //! Memory is bounded: rows and log changes spill to temporary files under `TMPDIR`.
 
-mod characters;
 mod error;
 mod history;
 mod input;
@@ -23,7 +22,6 @@ use freshledger_client::{Client, SavedHeads};
 use freshledger_protocol::ShardId;
 use tokio::task::{JoinSet, spawn_blocking};
 
-pub use crate::characters::{is_invisible, is_normalized};
 pub use crate::error::ImportError;
 pub use crate::input::{
     IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,

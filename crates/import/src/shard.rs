@@ -54,7 +54,8 @@ impl ShardClient for Client {
             let reissue_id = compute_reissue_id(&write);
             WriteRequest::from(write).with_reissue_id(reissue_id)
         });
-        self.with_bulk_priority().write_many(requests.collect()).await
+        // The parser has refused damaged ids, unless the caller allowed them.
+        self.with_bulk_priority().with_exact_ids().write_many(requests.collect()).await
     }
 }
 

@@ -4,9 +4,10 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
+use unicode_normalization::UnicodeNormalization;
 
-use crate::InputError;
 use crate::limits::IDENTIFIER_BYTES_MAX;
+use crate::{InputError, is_invisible, is_normalized};
 
 /// A case-sensitive id: 1 to 256 bytes of UTF-8 without control characters.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize)]
@@ -35,6 +36,18 @@ impl Identifier {
             Some(id) => Self::parse("group", id),
             None => Err(InputError::new("group", "expected group:ID")),
         }
+    }
+
+    /// Returns the id as a reader sees it: without outer whitespace and invisible characters, with
+    /// ordinary spaces, and in Unicode NFC. Returns `None` if that is the same id, or no valid one.
+    pub fn remove_stray_characters(&self) -> Option<Self> {
+        let text = self.as_str();
+        if text.trim() == text && !text.contains(is_invisible) && is_normalized(text) {
+            return None;
+        }
+        let characters = text.chars().map(|it| if it.is_whitespace() { ' ' } else { it });
+        let visible: String = characters.filter(|it| !is_invisible(*it)).nfc().collect();
+        Self::parse("identifier", visible.trim()).ok()
     }
 
     /// Returns the id's text.

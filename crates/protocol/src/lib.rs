@@ -5,6 +5,7 @@
 #![forbid(unsafe_code)]
 
 mod certificate;
+mod characters;
 pub mod compact;
 mod credential;
 mod encoding;
@@ -30,6 +31,7 @@ pub mod wire;
 mod write;
 
 pub use certificate::{Certificate, NodeSignature, RoundStatement};
+pub use characters::{is_invisible, is_normalized};
 pub use credential::{Credential, CredentialRole, SignedCredential};
 pub use encoding::{DecodeError, decode, encode};
 pub use error::InputError;

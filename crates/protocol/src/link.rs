@@ -21,6 +21,8 @@ pub struct LinkHash {
     hash: Hash,
     #[borsh(skip)]
     token_length: TokenLength,
+    #[borsh(skip)]
+    has_stray_characters: bool,
 }
 
 /// How a token's length compares with [`LINK_TOKEN_BYTES_MIN`].
@@ -35,16 +37,17 @@ enum TokenLength {
 impl LinkHash {
     /// Hashes `token`.
     pub fn from_token(token: &Identifier) -> Self {
+        let has_stray_characters = token.remove_stray_characters().is_some();
         let token = token.as_str();
         let hash = Sha256::new_with_prefix(LINK_DOMAIN).chain_update(token).finalize().into();
         let is_short = token.len() < LINK_TOKEN_BYTES_MIN;
         let token_length = if is_short { TokenLength::TooShort } else { TokenLength::Sufficient };
-        Self { hash, token_length }
+        Self { hash, token_length, has_stray_characters }
     }
 
     /// Wraps a `hash` whose token is not known, as in a listing. It cannot receive a new grant.
     pub fn from_listed(hash: Hash) -> Self {
-        Self { hash, token_length: TokenLength::Unknown }
+        Self { hash, token_length: TokenLength::Unknown, has_stray_characters: false }
     }
 
     /// States that this link passed [`Self::validate_new_grant`] before the caller encoded it.
@@ -61,6 +64,11 @@ impl LinkHash {
     /// Returns whether the link was given by its hash, and not by its token.
     pub fn is_listed(&self) -> bool {
         self.token_length == TokenLength::Unknown
+    }
+
+    /// Returns whether the link was given by a token that [`Identifier::remove_stray_characters`] changes.
+    pub fn has_stray_characters(&self) -> bool {
+        self.has_stray_characters
     }
 
     /// Fails unless the link was given by a token of at least [`LINK_TOKEN_BYTES_MIN`] bytes.

@@ -53,6 +53,8 @@ pub(crate) struct StatusInput {
 pub(crate) struct AccountInput {
     principal: Account,
     #[serde(default)]
+    exact_ids: bool,
+    #[serde(default)]
     if_version: IfVersion,
     #[serde(default)]
     deadline_ms: Deadline,
@@ -121,6 +123,8 @@ pub(crate) enum GroupAction {
 #[serde(deny_unknown_fields)]
 pub(crate) struct WritesInput {
     writes: Batch<WriteInput>,
+    #[serde(default)]
+    exact_ids: bool,
     #[serde(default)]
     deadline_ms: Deadline,
 }
@@ -204,6 +208,7 @@ pub(crate) async fn handle_delete(writer: Writer<'_>, input: StatusInput) -> Api
 }
 
 pub(crate) async fn handle_delete_account(writer: Writer<'_>, input: AccountInput) -> ApiResult {
+    let writer = Writer { has_exact_ids: input.exact_ids, ..writer };
     let body = WriteBody::DeleteAccount(input.principal.0);
     writer.send_write(body, input.if_version, input.deadline_ms).await
 }
@@ -223,6 +228,7 @@ pub(crate) async fn handle_write(writer: Writer<'_>, input: WriteInput) -> ApiRe
 
 /// Validates every write before it sends any, so that invalid input changes nothing.
 pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> ApiResult {
+    let writer = Writer { has_exact_ids: input.exact_ids, ..writer };
     let mut requests = Vec::with_capacity(input.writes.0.len());
     for (index, write) in input.writes.0.into_iter().enumerate() {
         requests.push(build_batch_item(write).map_err(|error| build_item_error(index, error))?);
@@ -239,6 +245,7 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
 pub(crate) struct Writer<'a> {
     pub(crate) state: &'a State,
     pub(crate) caller: &'a Caller,
+    pub(crate) has_exact_ids: bool,
 }
 
 impl Writer<'_> {
@@ -271,6 +278,7 @@ impl Writer<'_> {
         let caller = self.caller.clone();
         let is_caller_waiting = move || !deadline.has_passed() && caller.is_connected();
         let client = self.state.client.with_caller_check(is_caller_waiting);
+        let client = if self.has_exact_ids { client.with_exact_ids() } else { client };
         Ok(match deadline.to_instant()? {
             Some(instant) => client.with_deadline(instant),
             None => client,

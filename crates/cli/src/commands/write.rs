@@ -55,6 +55,9 @@ pub(crate) struct WriteCondition {
     /// Write only if the object has this version; `none` means that it was never changed
     #[arg(long, value_name = "VERSION")]
     if_version: Option<ExpectedVersion>,
+    /// Narrow an id with outer whitespace or invisible characters even if the ledger does not know it
+    #[arg(long)]
+    exact_ids: bool,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -106,7 +109,10 @@ pub(crate) fn submit_write(
         request = request.if_version(version);
     }
     let Receipt { shard, leaf_index, size, is_changed, target } =
-        client.run_operation(async |client| Ok(client.write(request).await?))?;
+        client.run_operation(async |client| {
+            let client = if condition.exact_ids { client.with_exact_ids() } else { client.clone() };
+            Ok(client.write(request).await?)
+        })?;
     let text = if is_changed {
         format!("saved (shard {shard}, version {leaf_index})")
     } else {

@@ -120,3 +120,55 @@ async fn role_of_an_old_short_link_can_be_lowered_until_it_is_revoked() {
     cluster.run_successfully("revoke plan link:1");
     cluster.run_json("grant plan link:1 viewer").expect_error(2, "at least 16 bytes");
 }
+
+/// Runs the words of `template`, with `stray` in place of each `#`.
+fn run_with_stray(cluster: &TestCluster, template: &str, stray: &str) -> crate::support::Output {
+    let words = template.split(' ').map(|word| word.replace('#', stray));
+    collect_output(build_command(cluster.path(), "--json").args(words).args(["--timeout", "2m"]))
+}
+
+#[test]
+fn narrowing_is_refused_if_stray_characters_would_make_it_miss() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant plan user:3 owner; group add group:staff user:3");
+    cluster.run_script("grant plan link:0123456789abcdef viewer; grant plan user:zo\u{eb} viewer");
+    let narrowings = [
+        "revoke plan user:3#",
+        "revoke plan link:0123456789abcdef#",
+        "revoke plan# user:3",
+        "group remove group:staff user:3#",
+        "group remove group:staff# user:3",
+        "trash #plan",
+        "delete plan#",
+        "delete-account user:3#",
+    ];
+    for stray in [" ", "\u{a0}", "\u{200b}", "\u{feff} "] {
+        for template in narrowings {
+            let output =
+                run_with_stray(&cluster, template, stray).expect_error(2, "nothing was written");
+            assert!(!output.stderr.contains("0123456789abcdef"), "{output:?}");
+        }
+    }
+    cluster.run_json("revoke plan user:zoe\u{308}").expect_error(2, "nothing was written");
+    assert_eq!(cluster.run_successfully("heads")["heads"][0]["size"], 4);
+}
+
+#[test]
+fn id_with_stray_characters_remains_revocable() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant plan user:3 owner; group add group:staff user:3");
+    for template in [
+        "grant plan user:3# viewer",
+        "revoke plan user:3#",
+        "grant plan link:0123456789abcdef# viewer",
+        "revoke plan link:0123456789abcdef#",
+        "group add group:staff user:3#",
+        "group remove group:staff user:3#",
+        "grant plan# user:3 viewer",
+        "delete plan#",
+        "delete-account user:3# --exact-ids",
+    ] {
+        assert_eq!(run_with_stray(&cluster, template, " ").expect_json(0)["changed"], true);
+    }
+    assert_eq!(cluster.check_access("plan user:3"), "owner");
+}

@@ -9,6 +9,7 @@ mod proofs;
 mod reads;
 mod restore;
 mod revoke_all;
+mod stray_ids;
 mod target;
 mod write_conditions;
 mod write_pipeline;

@@ -15,6 +15,7 @@ use futures_util::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::stray_ids::{StrayId, list_stray_ids};
 use super::write_conditions::ConditionResults;
 use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
 use crate::backoff::Backoff;
@@ -38,6 +39,7 @@ pub(super) struct WritePipeline<'a> {
     pub(super) context: CallContext<'a>,
     caller_check: Option<&'a CallerCheck>,
     has_first_attempt_expiry: bool,
+    has_exact_ids: bool,
 }
 
 impl<'a> WritePipeline<'a> {
@@ -46,11 +48,16 @@ impl<'a> WritePipeline<'a> {
             context: client.begin_call(),
             caller_check: client.get_caller_check(),
             has_first_attempt_expiry: client.has_first_attempt_expiry(),
+            has_exact_ids: client.has_exact_ids(),
         }
     }
 
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
+        if let Some(stray_ids) = self.find_stray_ids(&request) {
+            // Boxed, so that this rare path does not enlarge the future of every write.
+            Box::pin(self.context.check_stray_ids(stray_ids)).await?;
+        }
         unwrap_single(self.write_to_shard(shard, [PendingWrite::new(0, request)].into()).await).1
     }
 
@@ -60,8 +67,14 @@ impl<'a> WritePipeline<'a> {
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
         let mut queues: BTreeMap<ShardId, VecDeque<PendingWrite>> = BTreeMap::new();
+        let checks = requests.iter().enumerate().filter_map(|(index, request)| {
+            let check = self.context.check_stray_ids(self.find_stray_ids(request)?);
+            Some(async move { Some((index, check.await.err()?)) })
+        });
+        let mut errors =
+            BTreeMap::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
         for (index, request) in requests.into_iter().enumerate() {
-            match self.validate_write(&request) {
+            match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
                 Ok(shard) => {
                     queues.entry(shard).or_default().push_back(PendingWrite::new(index, request))
                 }
@@ -73,6 +86,10 @@ impl<'a> WritePipeline<'a> {
             results[index] = Some(result);
         }
         unwrap_results(results)
+    }
+
+    fn find_stray_ids(self, request: &WriteRequest) -> Option<Vec<StrayId>> {
+        (!self.has_exact_ids).then(|| list_stray_ids(request.body())).filter(|ids| !ids.is_empty())
     }
 
     fn validate_write(self, request: &WriteRequest) -> Result<ShardId, Error> {

@@ -4,9 +4,8 @@
 
 use std::sync::LazyLock;
 
+use freshledger_protocol::{is_invisible, is_normalized};
 use regex::RegexSet;
-
-use crate::characters::{is_invisible, is_normalized};
 
 /// Spreadsheets keep this many significant digits of a number, and replace the rest with zeros.
 const SPREADSHEET_DIGITS_MAX: usize = 15;
