@@ -42,7 +42,18 @@ impl ShardReplay<'_> {
         let sealed_count = self.target.size / SEGMENT_LEAF_COUNT;
         let end = segments.last().map_or(0, |newest| newest.saturating_add(1)).min(sealed_count);
         let start_size = self.archive_position.frontier.size();
-        for segment in start_size / SEGMENT_LEAF_COUNT..end {
+        let verified_count = start_size / SEGMENT_LEAF_COUNT;
+        if let Some(segment) = (0..verified_count).find(|segment| !segments.contains(segment)) {
+            return Err(ShardError::Finding(Finding {
+                shard: self.target.shard,
+                index: segment * SEGMENT_LEAF_COUNT,
+                kind: FindingKind::Dropped,
+                message: format!(
+                    "archived segment {segment} is missing; an earlier audit verified it"
+                ),
+            }));
+        }
+        for segment in verified_count..end {
             let scanned = self.replay_segment(&archive, segment)?;
             let frontier = self.extend_frontier(&scanned.leaf_hashes);
             if scanned.corruption.is_some() || !self.is_certified(&frontier)? {

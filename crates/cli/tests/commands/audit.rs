@@ -88,6 +88,11 @@ fn audit_names_the_tampered_leaf_of_an_archive() {
     assert_eq!(count_audited_leaves(&cluster, &command), [136_000, 131_072]);
     assert_eq!(count_audited_leaves(&cluster, &resumed_command), [0, 131_072]);
     assert_eq!(count_audited_leaves(&cluster, &resumed_command), [0, 0]);
+    for (path, index) in [(second_path, 65_536), (first_path, 0)] {
+        fs::remove_file(path).unwrap();
+        let finding = expect_finding(cluster.run_json(&resumed_command));
+        assert_eq!(finding, json!(["dropped", 0, index]));
+    }
     cluster.run_json("audit --archive missing").expect_error(2, "cannot open the archive");
 }
 
