@@ -15,7 +15,11 @@ a copy of a stopped cluster it started nodes in the original's runtime directori
 The third option remains for nodes that record no owner, if the copy holds their lock file. With five nodes of 0.1.0
 running, the new `cluster up`, `cluster down` and `node` refused the copy. Not detected: a copy of a 0.1.0 cluster that is
 stopped or was copied before its first start, and any copy after a reboot. The first directory to start then becomes the
-original. Client commands accept a copy's configuration, because restoring a client's files elsewhere is the main use case.
+original.
+
+Clients at first accepted a copy's configuration, because restoring a client's files elsewhere is the main use case. So a test
+on a copy wrote to the original. `ClientConfig::load` now applies the same record, but only to a file inside a cluster directory
+whose nodes are on loopback. A path recorded in `client.toml` was not built: it would refuse every app server.
 
 ## Hosts
 

@@ -7,6 +7,8 @@ use freshledger_protocol::{NodeId, PublicKey};
 use freshledger_transport::{FileError, read_text_file};
 use serde::{Deserialize, Serialize};
 
+use crate::cluster_copy::require_original_config;
+
 /// The contents of `client.toml`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -26,12 +28,16 @@ pub struct ClientConfig {
 
 impl ClientConfig {
     /// Reads the file at `path`. Relative paths in it resolve against its directory.
+    ///
+    /// It refuses a file in a copy of a local cluster's directory, which would reach the original.
     pub fn load(path: impl AsRef<Path>) -> Result<Self, FileError> {
         let path = path.as_ref();
         let mut config =
             Self::parse(&read_text_file(path)?).map_err(|reason| FileError::new(path, reason))?;
         let absolute = std::path::absolute(path).map_err(|error| FileError::new(path, error))?;
         let directory = absolute.parent().expect("a file has a parent directory");
+        require_original_config(directory, &config.root_key)
+            .map_err(|error| FileError::new(path, error))?;
         for file in [&mut config.credential_file, &mut config.manifest_file, &mut config.head_file]
         {
             *file = directory.join(&*file);

@@ -7,6 +7,7 @@ mod api;
 mod backoff;
 mod call;
 mod client;
+pub mod cluster_copy;
 mod config;
 pub mod engine;
 mod error;

@@ -4,6 +4,8 @@ use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 
 use freshledger_client::TrustedManifest;
+use freshledger_client::cluster_copy::NODE_CONFIG_FILE;
+pub(crate) use freshledger_client::cluster_copy::{NODES_DIRECTORY, RECORD_FILE};
 use freshledger_protocol::{InputError, Manifest, Member, NodeId, PublicKey, SignedManifest};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{FileError, PrivateKey, TextFile};
@@ -13,10 +15,8 @@ use crate::error::WithPath;
 use crate::files::{read_toml, write_toml};
 use crate::{ClusterError, CredentialRecord};
 
-pub(crate) const RECORD_FILE: &str = "cluster.toml";
 pub(crate) const ROOT_KEY_FILE: &str = "root.key";
 pub(crate) const MANIFEST_FILE: &str = "manifest";
-pub(crate) const NODES_DIRECTORY: &str = "nodes";
 pub(crate) const CLIENTS_DIRECTORY: &str = "clients";
 pub(crate) const CLIENT_CONFIG_FILE: &str = "client.toml";
 pub(crate) const READER_CONFIG_FILE: &str = "reader.toml";
@@ -104,7 +104,7 @@ impl ClusterDirectory {
 
     /// Returns the path of the configuration of `node`.
     pub fn node_config_path(&self, node: NodeId) -> PathBuf {
-        self.node_directory(node).join("node.toml")
+        self.node_directory(node).join(NODE_CONFIG_FILE)
     }
 
     /// Returns the file that receives the output of `node` when this crate starts it.

@@ -28,11 +28,8 @@ pub enum ClusterError {
     NotInitialized { path: PathBuf },
     #[error("another command is changing the cluster in {path:?}")]
     Locked { path: PathBuf },
-    #[error(
-        "{path:?} is a copy of {original:?}, and shares its addresses and runtime directories; use \
-         the original, or stop it and move it away"
-    )]
-    CopiedDirectory { path: PathBuf, original: PathBuf },
+    #[error(transparent)]
+    CopiedDirectory(#[from] freshledger_client::cluster_copy::CopiedDirectory),
     #[error(
         "the directory was moved while node {node} ran from {old_path:?}; move it back, or run \
          `cluster down` first"

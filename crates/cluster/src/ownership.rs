@@ -1,18 +1,17 @@
 //! Keeps a copy of a directory away from the original's processes and runtime directories.
 //!
-//! A copy has the original's keys, addresses and runtime directories, so none of its own files can
-//! tell the two apart. Instead, a node locks its runtime directory, and records in it the directory
-//! that it runs from: the owner. An owner that no longer exists was moved, and passes on its claim.
+//! A node locks its runtime directory and records its owner there; see
+//! [`freshledger_client::cluster_copy`].
 
-use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::Write;
 use std::net::TcpStream;
-use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::os::unix::ffi::OsStrExt;
 use std::time::Duration;
 
+use freshledger_client::cluster_copy::{
+    OWNER_FILE, is_same_directory, read_owner, require_original,
+};
 use freshledger_protocol::NodeId;
 use freshledger_server::{LOCK_TIMEOUT, NodeConfig};
 
@@ -23,7 +22,6 @@ use crate::process::{NodeProcess, get_node_directory};
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError};
 
-const OWNER_FILE: &str = "owner";
 /// A loopback connection takes this long only if the listener's backlog is full.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -34,7 +32,7 @@ pub(crate) fn claim_runtime_directory(config: &NodeConfig) -> Result<File, Clust
     let lock = lock_runtime_directory(config)?;
     let directory = get_node_directory(config);
     let directory = directory.canonicalize().with_path(directory)?;
-    match read_owner(config) {
+    match read_owner(path) {
         Some(owner) if owner == directory => return Ok(lock),
         Some(owner) => require_original(&directory, &owner)?,
         // A node of version 0.1.0 neither locks nor records, but its ports show that it runs.
@@ -62,38 +60,13 @@ fn lock_runtime_directory(config: &NodeConfig) -> Result<File, ClusterError> {
     }
 }
 
-fn read_owner(config: &NodeConfig) -> Option<PathBuf> {
-    let bytes = fs::read(config.runtime_directory.join(OWNER_FILE)).ok()?;
-    Some(OsString::from_vec(bytes).into())
-}
-
-/// Fails if `node_directory` and `owner` are in two cluster directories. A node's directory that is
-/// copied by itself is a deployment.
-fn require_original(node_directory: &Path, owner: &Path) -> Result<(), ClusterError> {
-    let clusters = [node_directory, owner]
-        .map(|path| path.ancestors().nth(2).filter(|path| ClusterDirectory::is_initialized(path)));
-    match clusters {
-        [Some(path), Some(original)] if !is_same_directory(path, original) => {
-            Err(ClusterError::CopiedDirectory { path: path.into(), original: original.into() })
-        }
-        _ => Ok(()),
-    }
-}
-
-/// Compares inodes, because a bind mount gives one directory two canonical paths.
-fn is_same_directory(left: &Path, right: &Path) -> bool {
-    let [left, right] = [left, right]
-        .map(|path| path.metadata().ok().map(|metadata| (metadata.dev(), metadata.ino())));
-    left.is_some() && left == right
-}
-
 impl ClusterDirectory {
     /// Fails if a member's process or runtime directory belongs to another cluster directory.
     pub(crate) fn require_not_copied(&self) -> Result<(), ClusterError> {
         let mut listening_nodes = Vec::new();
         for (node, config) in self.load_local_configs()? {
             let directory = self.node_directory(node);
-            let is_deployed = match read_owner(&config) {
+            let is_deployed = match read_owner(&config.runtime_directory) {
                 None => !self.has_hosted_node(node),
                 Some(owner) if is_same_directory(&owner, &directory) => false,
                 Some(owner) => {
@@ -128,7 +101,7 @@ impl ClusterDirectory {
         for (node, config) in self.load_local_configs()? {
             // A node records the owner before it takes the lock that gives its pid.
             if self.find_pid(node)?.is_some()
-                && let Some(owner) = read_owner(&config)
+                && let Some(owner) = read_owner(&config.runtime_directory)
                 && !is_same_directory(&owner, &self.node_directory(node))
             {
                 return Err(ClusterError::MovedDirectory { node, old_path: owner });

@@ -3,6 +3,7 @@
 use std::fs;
 use std::path::Path;
 
+use freshledger_client::ClientConfig;
 use freshledger_cluster::ClusterDirectory;
 use freshledger_protocol::NodeId;
 
@@ -91,4 +92,23 @@ fn directory_moved_under_its_nodes_is_refused_until_they_are_stopped() {
     assert_eq!(moved.start_all_nodes(cluster.launcher(), TIMEOUT).unwrap(), 5);
     run_command(&path, "cluster status --dir .").expect_code(0);
     run_command(&path, "check plan user:alice --timeout 2m").expect_code(0);
+}
+
+#[test]
+fn client_configuration_is_refused_in_a_copy_and_works_by_itself() {
+    let cluster = TestCluster::start_one_shard();
+    let copy = DirectoryCopy::new(&cluster);
+    for config in ["client.toml", "admin.toml", "clients/writer/client.toml"] {
+        let command = format!("grant plan user:alice editor --config {config}");
+        run_command(copy.0.path(), &command).expect_error(2, "is a copy of");
+    }
+    assert!(ClientConfig::load(copy.0.path().join("reader.toml")).is_err());
+    assert_eq!(cluster.check_access("plan user:alice"), "denied");
+
+    let app_directory = tempfile::tempdir().unwrap();
+    copy_directory(&copy.0.path().join("clients/writer"), app_directory.path());
+    run_command(app_directory.path(), "grant plan user:alice viewer --timeout 2m").expect_code(0);
+    fs::remove_dir_all(copy.0.path().join("nodes")).unwrap();
+    run_command(copy.0.path(), "grant plan user:alice editor --timeout 2m").expect_code(0);
+    assert_eq!(cluster.check_access("plan user:alice"), "editor");
 }
