@@ -24,6 +24,25 @@ unmounted mount point that `/etc/fstab` omits. The later mount hides its segment
 that. Refusing every empty directory that is not a mount would cover it, but would also stop archiving for each
 operator who has just created the directory, and for each upgraded cluster that has archived nothing yet.
 
+## Outdated copies
+
+An archive was copied to a new volume, which was mounted over the old directory and later unmounted. Both had one identity, so nodes
+archived below the mount point and removed their copies.
+
+| Option | Result |
+| --- | --- |
+| Require the shard's previous segment, without stored state | Not built. A wiped node backfills newest first, so the previous segment is missing, and its disk would fill. |
+| A counter object for each node | Not built. A partial copy can have the counter without the segments. |
+| A stored watermark for each shard, checked for that shard | Not enough. A shard that archived nothing on the new volume accepts the old directory. |
+| Check the watermarks of all shards | Not built. It takes up to 128 more requests for each removed file. |
+| Check the shard's watermark and the one raised last | Chosen. It takes at most 4 more requests. |
+
+A node must be able to replace a lost watermark segment, but that upload would make an outdated copy pass for every replica that
+shares it. So it waits until no other segment of the shard is missing.
+
+The check of `/etc/fstab` stays, because a node that has archived nothing has no watermark. systemd's `ReadWritePaths` binds a directory onto
+itself, which made an unmounted mount point look mounted. The check now reads `mountinfo` and ignores such binds.
+
 ## Overwrites
 
 | Option | Result |
@@ -35,6 +54,9 @@ operator who has just created the directory, and for each upgraded cluster that 
 
 An object of 3582383 has no index until a read or the scrub has verified it. If it is damaged before then, it counts as a
 conflict. Nodes of 3582383 that share the archive still overwrite.
+
+Some S3 stores accept `If-None-Match` and ignore it. A node now writes a probe object twice, and expects a refusal. Only the check at a
+start stops the node: a store that changes later would otherwise stop all five at once.
 
 ## Environment
 

@@ -47,6 +47,27 @@ pub enum StorageError {
         /// The node's copy.
         local_path: PathBuf,
     },
+    /// The archive lacks a segment that the node archived, so it may be an outdated copy.
+    #[error(
+        "the archive lacks {path:?}, which this node archived, so it may be an outdated copy; mount \
+         the current volume or copy the newer objects, or if they are lost, stop the node and \
+         delete {local_path:?}"
+    )]
+    OutdatedArchive {
+        /// The missing leaves.
+        path: PathBuf,
+        /// The node's watermarks.
+        local_path: PathBuf,
+    },
+    /// The archive's store lets concurrent uploads replace each other's objects.
+    #[error(
+        "the store of the archive {path:?} does not enforce If-None-Match, so an upload could \
+         overwrite a segment; use a store that supports conditional writes"
+    )]
+    UnconditionalArchive {
+        /// The archive's location.
+        path: PathBuf,
+    },
     /// An archived segment may be the only copy of another history, so it is not overwritten.
     #[error(
         "{path:?} may belong to another history of the log; to archive this node's segment, move it \

@@ -83,6 +83,21 @@ fn run_with_client<T>(cluster: &TestCluster, operation: impl AsyncFnOnce(Client)
     })
 }
 
+/// Adds [`SEALING_ROW_COUNT`] leaves without reading an earlier one.
+pub(crate) fn fill_segment(cluster: &TestCluster) {
+    run_with_client(cluster, async |client| {
+        // Few documents keep the state small, so that a snapshot is much shorter than a backfill.
+        let client = &client;
+        let workers = (0..500).map(|worker| async move {
+            let document = Identifier::parse("document", format!("d{worker}")).unwrap();
+            for _ in 0..SEALING_ROW_COUNT / 500 {
+                client.revoke(&document, &Principal::Anyone).await.unwrap();
+            }
+        });
+        join_all(workers).await;
+    });
+}
+
 #[test]
 fn wiped_node_refills_its_archive_and_proves_a_head_from_an_archived_segment() {
     let cluster =
@@ -170,17 +185,7 @@ fn node_stops_and_recovers_after_its_directory_is_restored_while_it_is_paused() 
 fn consecutive_wipes_of_active_nodes_lose_no_log_segment() {
     // The rate limit keeps a backfill in progress while the next nodes are wiped.
     let cluster = start_cluster("transfer_mib_per_second = 1");
-    run_with_client(&cluster, async |client| {
-        // Few documents keep the state small, so that a snapshot is much shorter than a backfill.
-        let client = &client;
-        let workers = (0..500).map(|worker| async move {
-            let document = Identifier::parse("document", format!("d{worker}")).unwrap();
-            for _ in 0..SEALING_ROW_COUNT / 500 {
-                client.revoke(&document, &Principal::Anyone).await.unwrap();
-            }
-        });
-        join_all(workers).await;
-    });
+    fill_segment(&cluster);
     let get_segment_path =
         |node| get_data_directory(&cluster, NodeId(node)).join("shards/00/log/000000000000.leaves");
     let expected = fs::read(get_segment_path(NODE.0)).unwrap();

@@ -23,8 +23,8 @@ mod transfer;
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -54,6 +54,8 @@ const SNAPSHOT_COUNT_MAX: usize = 8;
 /// Transfer connections that are served at a time: twice what four peers open together.
 const SERVED_CONNECTION_COUNT_MAX: usize = 80;
 const RUNTIME_THREAD_COUNT: usize = 2;
+/// How long a start waits for the archive, which may hang.
+const FIRST_ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The inputs of [`Shards::open`].
 pub(crate) struct ShardsConfig<'a> {
@@ -160,6 +162,12 @@ impl Shards {
             threads: Vec::new(),
             runtime,
         };
+        let (sender, first_check) = mpsc::sync_channel(0);
+        shards.spawn_thread("archive-check", |context| {
+            segment_maintenance::run_archive_check(context, sender)
+        })?;
+        first_check.recv_timeout(FIRST_ARCHIVE_CHECK_TIMEOUT).unwrap_or(Ok(()))?;
+        drop(first_check);
         for _ in 0..settings.get_apply_thread_count() {
             let pool = shards.pool.clone();
             shards.spawn_thread("apply", move |context| {
@@ -173,7 +181,6 @@ impl Shards {
         shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
         shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         shards.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
-        shards.spawn_thread("archive-check", segment_maintenance::run_archive_check)?;
         Ok((shards, versions))
     }
 

@@ -13,7 +13,7 @@ pub(super) struct MountTables {
 impl MountTables {
     /// Reads the host's tables. A host that lacks either one has no missing volume.
     pub(super) fn load() -> Self {
-        let tables = fs::read("/etc/fstab").ok().zip(fs::read("/proc/self/mounts").ok());
+        let tables = fs::read("/etc/fstab").ok().zip(fs::read("/proc/self/mountinfo").ok());
         let (configured, current) = tables.unwrap_or_default();
         Self::parse(&String::from_utf8_lossy(&configured), &String::from_utf8_lossy(&current))
     }
@@ -21,7 +21,7 @@ impl MountTables {
     fn parse(configured_table: &str, current_table: &str) -> Self {
         Self {
             configured_mount_points: parse_mount_points(configured_table),
-            current_mount_points: parse_mount_points(current_table),
+            current_mount_points: parse_volume_mount_points(current_table),
         }
     }
 
@@ -42,7 +42,51 @@ impl MountTables {
 fn parse_mount_points(table: &str) -> Vec<PathBuf> {
     let entries = table.lines().filter(|line| !line.trim_start().starts_with('#'));
     let fields = entries.filter_map(|line| line.split_ascii_whitespace().nth(1));
-    fields.map(|field| field.replace(r"\040", " ").replace(r"\011", "\t").into()).collect()
+    fields.map(parse_path).collect()
+}
+
+/// Returns the mount points of `table`, which has the format of proc_pid_mountinfo(5). It omits each
+/// directory that is bound onto itself, as systemd's `ReadWritePaths` does with an unmounted one.
+fn parse_volume_mount_points(table: &str) -> Vec<PathBuf> {
+    let mounts = Vec::from_iter(table.lines().filter_map(Mount::parse));
+    let is_volume = |mount: &&Mount| {
+        let parent = mounts.iter().find(|parent| parent.id == mount.parent_id);
+        parent.is_none_or(|parent| !mount.is_self_bind(parent))
+    };
+    mounts.iter().filter(is_volume).map(|mount| mount.mount_point.clone()).collect()
+}
+
+struct Mount<'a> {
+    id: &'a str,
+    parent_id: &'a str,
+    device: &'a str,
+    /// The directory of `device` that appears at `mount_point`.
+    root: PathBuf,
+    mount_point: PathBuf,
+}
+
+impl<'a> Mount<'a> {
+    fn parse(line: &'a str) -> Option<Self> {
+        let [id, parent_id, device, root, mount_point] =
+            *Vec::from_iter(line.split(' ')).first_chunk()?;
+        Some(Self {
+            id,
+            parent_id,
+            device,
+            root: parse_path(root),
+            mount_point: parse_path(mount_point),
+        })
+    }
+
+    fn is_self_bind(&self, parent: &Self) -> bool {
+        let relative_path = self.mount_point.strip_prefix(&parent.mount_point);
+        self.device == parent.device
+            && relative_path.is_ok_and(|path| parent.root.join(path) == self.root)
+    }
+}
+
+fn parse_path(field: &str) -> PathBuf {
+    field.replace(r"\040", " ").replace(r"\011", "\t").into()
 }
 
 /// Resolves the symbolic links in the longest existing prefix of `path`.
@@ -67,13 +111,29 @@ mod tests {
         symlink(mount_point.join("existing"), root.join("link")).unwrap();
         let entry = format!("/dev/sdb {}/archive\\040volume/ ext4 nofail 0 2\n", root.display());
         let unmounted = MountTables::parse(&format!("/dev/sda / ext4\n\n{entry}"), "");
+        let mount = format!("2 1 8:16 / {}/archive\\040volume rw\n", root.display());
         for name in ["archive volume", "archive volume/existing", "archive volume/a/b", "link/a"] {
             let path = root.join(name);
             assert_eq!(unmounted.find_missing_volume(&path), Some(mount_point.clone()), "{name}");
-            assert_eq!(MountTables::parse(&entry, &entry).find_missing_volume(&path), None);
+            assert_eq!(MountTables::parse(&entry, &mount).find_missing_volume(&path), None);
             let commented = MountTables::parse(&format!(" #{entry}"), "");
             assert_eq!(commented.find_missing_volume(&path), None);
         }
         assert_eq!(unmounted.find_missing_volume(&root.join("archive volume 2")), None);
+    }
+
+    #[test]
+    fn directory_that_is_bound_onto_itself_is_no_volume() {
+        let find_missing_volume = |mounts: &str| {
+            let mounts = format!("1 0 8:0 /subvolume / ro\n{mounts}");
+            MountTables::parse("/dev/sdb /volume ext4", &mounts)
+                .find_missing_volume("/volume/a".as_ref())
+        };
+        assert_eq!(
+            find_missing_volume("2 1 8:0 /subvolume/volume /volume rw"),
+            Some("/volume".into())
+        );
+        assert_eq!(find_missing_volume("2 1 8:0 /other /volume rw"), None);
+        assert_eq!(find_missing_volume("2 1 8:16 / /volume ro\n3 2 8:16 / /volume rw"), None);
     }
 }

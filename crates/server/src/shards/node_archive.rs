@@ -3,8 +3,6 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::{fs, io};
 
 use freshledger_protocol::ShardId;
@@ -12,6 +10,7 @@ use freshledger_storage::StorageError;
 use freshledger_storage::archive::{Archive, ArchiveIdentity};
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::list_archived_segments;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use super::mount_tables::MountTables;
@@ -20,6 +19,17 @@ use super::{ArchiveSettings, ShardsConfig};
 
 const DEFAULT_DIRECTORY: &str = "archive";
 const IDENTITY_FILE: &str = "archive-identity";
+const WATERMARKS_FILE: &str = "archive-watermarks";
+
+/// What the archive's location held at the last check that it answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ArchiveState {
+    Current,
+    /// It has the expected identity, but lacks the segment that the node archived last.
+    Outdated,
+    /// It lacks the expected identity.
+    Replaced,
+}
 
 #[derive(Debug, thiserror::Error)]
 enum CheckError {
@@ -44,8 +54,7 @@ pub(super) struct NodeArchive {
     directory: Option<PathBuf>,
     /// The shards that may have archived segments before archives had identities.
     archived_shards: Vec<ShardId>,
-    /// Whether the location was last seen without the expected identity. An outage changes nothing.
-    is_replaced: AtomicBool,
+    state: Mutex<ArchiveState>,
 }
 
 impl NodeArchive {
@@ -63,6 +72,7 @@ impl NodeArchive {
         let identity = ArchiveIdentity::open(
             unchecked_objects.clone(),
             config.data_directory.join(IDENTITY_FILE),
+            config.data_directory.join(WATERMARKS_FILE),
         )?;
         let objects = identity.get_archive();
         Ok(Self {
@@ -71,7 +81,7 @@ impl NodeArchive {
             unchecked_objects,
             directory,
             archived_shards: Vec::new(),
-            is_replaced: false.into(),
+            state: Mutex::new(ArchiveState::Current),
         })
     }
 
@@ -89,34 +99,48 @@ impl NodeArchive {
                 }
             }
         }
-        // A start never waits for S3.
-        if self.directory.is_some() {
-            self.check_identity();
-        }
         Ok(())
     }
 
-    pub(super) fn is_replaced(&self) -> bool {
-        self.is_replaced.load(Relaxed)
+    pub(super) fn get_state(&self) -> ArchiveState {
+        *self.state.lock()
     }
 
-    /// Checks the archive's identity, or creates its first one. A failure is logged and counted.
-    pub(super) fn check_identity(&self) {
-        let result = match self.identity.check_archive() {
+    pub(super) fn is_replaced(&self) -> bool {
+        self.get_state() == ArchiveState::Replaced
+    }
+
+    /// Checks the archive, or creates its first identity. A failure is logged and counted, and is
+    /// returned only if the store has no conditional writes.
+    pub(super) fn check_archive(&self) -> Result<(), StorageError> {
+        let Err(error) = self.verify_archive() else {
+            *self.state.lock() = ArchiveState::Current;
+            return Ok(());
+        };
+        tracing::error!(%error, "cannot use the archive, so no segment leaves the local disk");
+        self.objects.record_error();
+        *self.state.lock() = match error {
+            CheckError::Storage(error @ StorageError::UnconditionalArchive { .. }) => {
+                return Err(error);
+            }
+            CheckError::Storage(StorageError::Io { .. }) => return Ok(()),
+            CheckError::Storage(StorageError::OutdatedArchive { .. }) => ArchiveState::Outdated,
+            _ => ArchiveState::Replaced,
+        };
+        Ok(())
+    }
+
+    fn verify_archive(&self) -> Result<(), CheckError> {
+        match self.identity.check_archive() {
             Err(error @ StorageError::MissingArchiveIdentity { .. })
                 if !self.identity.is_known() =>
             {
-                self.initialize_archive(error)
+                self.initialize_archive(error)?
             }
-            result => result.map_err(CheckError::from),
-        };
-        if !matches!(result, Err(CheckError::Storage(StorageError::Io { .. }))) {
-            self.is_replaced.store(result.is_err(), Relaxed);
+            result => result?,
         }
-        if let Err(error) = result {
-            tracing::error!(%error, "cannot use the archive, so no segment leaves the local disk");
-            self.objects.record_error();
-        }
+        self.identity.check_conditional_writes()?;
+        Ok(self.identity.check_watermarks(None)?)
     }
 
     /// Fails with `refusal` if the location lacks what this node has archived.

@@ -36,9 +36,10 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
             query_at: now,
         })
         .collect();
-    let (mut previous_peers, mut was_archive_replaced) = (Vec::new(), false);
+    let (mut previous_peers, mut previous_archive_state) =
+        (Vec::new(), context.archive.get_state());
     loop {
-        let is_archive_replaced = context.archive.is_replaced();
+        let archive_state = context.archive.get_state();
         let peers = context.peers.list_peers();
         // An unreachable peer costs one timeout for each pass, not one for each shard.
         let mut reachable_peers = peers.iter().copied().collect();
@@ -47,13 +48,13 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
                 // A member may have confirmed after it was retired.
                 check.shard.inventory.lock().clear_confirmations();
             }
-            if is_archive_replaced != was_archive_replaced {
+            if archive_state != previous_archive_state {
                 check.list_at = Instant::now();
             }
             check.find_missing_segments();
             check.confirm_segments(&mut reachable_peers);
         }
-        (previous_peers, was_archive_replaced) = (peers, is_archive_replaced);
+        (previous_peers, previous_archive_state) = (peers, archive_state);
         context.sleep(POLL_INTERVAL)?;
     }
 }

@@ -1,6 +1,7 @@
 //! Background work on log segments: backfill, repair, archiving and the scrub.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{SendError, SyncSender};
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::read_frontier;
@@ -40,10 +41,18 @@ pub(super) fn run_maintenance(context: &StorageContext) -> Result<(), Cancelled>
     }
 }
 
-pub(super) fn run_archive_check(context: &StorageContext) -> Result<(), Cancelled> {
+/// Sends the result of the first check to the start, or stops the node if that no longer waits.
+pub(super) fn run_archive_check(
+    context: &StorageContext,
+    first_result: SyncSender<Result<(), StorageError>>,
+) -> Result<(), Cancelled> {
+    if let Err(SendError(Err(error))) = first_result.send(context.archive.check_archive()) {
+        context.report_failure(error.into());
+    }
     loop {
-        context.archive.check_identity();
         context.sleep(ARCHIVE_CHECK_INTERVAL)?;
+        // Uploads refuse such a store by themselves, and it must not stop all running nodes at once.
+        let _ = context.archive.check_archive();
     }
 }
 

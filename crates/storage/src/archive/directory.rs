@@ -50,6 +50,10 @@ impl Store for DirectoryStore {
         directories.try_for_each(|directory| File::open(directory)?.sync_all())
     }
 
+    fn probe_conditional_writes(&self, _: &ObjectPath) -> io::Result<bool> {
+        Ok(true)
+    }
+
     fn list_object_names(&self, prefix: &ObjectPath) -> io::Result<Vec<String>> {
         match fs::read_dir(self.root.join(prefix.as_ref())) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),

@@ -11,11 +11,15 @@ use parking_lot::Mutex;
 
 use super::Archive;
 use super::store::WriteMode;
+use super::watermarks::Watermarks;
 use crate::StorageError;
+use crate::error::WithPath;
 use crate::file::FileFormat;
+use crate::log::get_leaves_name;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGARCH", version: 2 };
 const OBJECT_NAME: &str = "identity";
+const PROBE_OBJECT_NAME: &str = "conditional-write-probe";
 
 type ArchiveId = [u8; 16];
 
@@ -27,11 +31,17 @@ pub struct ArchiveIdentity {
     local_path: PathBuf,
     /// The contents of `local_path`, or `None` until the node has seen an identity.
     expected_id: Mutex<Option<ArchiveId>>,
+    pub(super) watermarks: Watermarks,
 }
 
 impl ArchiveIdentity {
-    /// Loads the node's copy of the identity from `local_path`, without contacting `archive`.
-    pub fn open(archive: Archive, local_path: PathBuf) -> Result<Arc<Self>, StorageError> {
+    /// Loads the node's copy of the identity from `local_path`, and its watermarks from
+    /// `watermarks_path`, without contacting `archive`.
+    pub fn open(
+        archive: Archive,
+        local_path: PathBuf,
+        watermarks_path: PathBuf,
+    ) -> Result<Arc<Self>, StorageError> {
         let expected_id = match FORMAT.read_record(&local_path) {
             Err(error @ StorageError::Corrupt { .. }) => {
                 tracing::warn!(%error, "the node will copy the identity from its archive");
@@ -39,7 +49,8 @@ impl ArchiveIdentity {
             }
             result => result?,
         };
-        Ok(Arc::new(Self { archive, local_path, expected_id: Mutex::new(expected_id) }))
+        let watermarks = Watermarks::open(watermarks_path)?;
+        Ok(Arc::new(Self { archive, local_path, expected_id: Mutex::new(expected_id), watermarks }))
     }
 
     /// Returns the archive, with operations that check this identity.
@@ -55,6 +66,7 @@ impl ArchiveIdentity {
     /// Gives the archive an identity, unless it has one or the node knows one.
     pub fn initialize_archive(&self) -> Result<(), StorageError> {
         if !self.is_known() {
+            self.check_conditional_writes()?;
             let bytes = FORMAT.encode_record(&rand::random::<ArchiveId>());
             self.archive.write_object(OBJECT_NAME, &mut &bytes[..], WriteMode::Create)?;
         }
@@ -77,6 +89,31 @@ impl ArchiveIdentity {
                 let id = FORMAT.decode_record(&bytes, &path)?;
                 FORMAT.write_record(&local_path, &id)?;
                 *expected_id = Some(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails if the store replaces an existing object in a conditional write.
+    pub fn check_conditional_writes(&self) -> Result<(), StorageError> {
+        let Archive { resources, location, .. } = &self.archive;
+        let path = self.archive.get_object_path(PROBE_OBJECT_NAME);
+        if resources.store.probe_conditional_writes(&path).with_path(location)? {
+            return Ok(());
+        }
+        Err(StorageError::UnconditionalArchive { path: location.clone() })
+    }
+
+    /// Fails unless the archive holds the segment that the node archived last, and the newest one
+    /// that it archived of `shard`.
+    pub fn check_watermarks(&self, shard: Option<u8>) -> Result<(), StorageError> {
+        let latest = self.watermarks.get_latest();
+        let own = shard.and_then(|shard| Some((shard, self.watermarks.get_segment(shard)?)));
+        for (shard, segment) in own.filter(|_| own != latest).into_iter().chain(latest) {
+            let (archive, name) = (self.archive.join_shard(shard), get_leaves_name(segment));
+            if archive.find_object(&name)?.is_none() {
+                let (path, local_path) = (archive.get_location(&name), self.watermarks.get_path());
+                return Err(StorageError::OutdatedArchive { path, local_path });
             }
         }
         Ok(())

@@ -6,6 +6,7 @@ mod identity;
 mod s3;
 mod s3_options;
 mod store;
+mod watermarks;
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, ErrorKind, Read};
@@ -49,6 +50,8 @@ pub struct Archive {
     location: PathBuf,
     /// `None` for a user that is not a node, such as an auditor.
     identity: Option<Arc<ArchiveIdentity>>,
+    /// The shard whose part this is.
+    shard: Option<u8>,
 }
 
 /// What all prefixes of one archive share.
@@ -89,7 +92,7 @@ impl Archive {
             read_permits: Semaphore::new(READ_COUNT_MAX),
             error_count: AtomicU64::new(0),
         });
-        Self { resources, prefix, location: location.to_owned(), identity: None }
+        Self { resources, prefix, location: location.to_owned(), identity: None, shard: None }
     }
 
     /// Returns the archive under the additional path component `name`.
@@ -108,7 +111,7 @@ impl Archive {
 
     /// Returns one shard's part of a cluster's archive.
     pub fn join_shard(&self, shard: u8) -> Self {
-        self.join(&format!("{shard:02}"))
+        Self { shard: Some(shard), ..self.join(&format!("{shard:02}")) }
     }
 
     /// Returns the archive's directory or URL.
@@ -136,6 +139,23 @@ impl Archive {
 
     pub(crate) fn check_identity(&self) -> Result<(), StorageError> {
         self.identity.as_ref().map_or(Ok(()), |identity| identity.check_archive())
+    }
+
+    /// Fails unless this is the node's archive, and not an outdated copy of it.
+    pub(crate) fn check_current(&self) -> Result<(), StorageError> {
+        self.check_identity()?;
+        self.identity.as_ref().map_or(Ok(()), |identity| identity.check_watermarks(self.shard))
+    }
+
+    /// Returns the newest segment of this shard for which the node relies on the archive.
+    pub(crate) fn get_watermark(&self) -> Option<u64> {
+        self.identity.as_ref()?.watermarks.get_segment(self.shard?)
+    }
+
+    /// Records that the node relies on the archive for `segment` of this shard.
+    pub(crate) fn raise_watermark(&self, segment: u64) -> Result<(), StorageError> {
+        let target = self.identity.as_ref().zip(self.shard);
+        target.map_or(Ok(()), |(identity, shard)| identity.watermarks.raise_segment(shard, segment))
     }
 
     /// Admits a read for a client or a peer, or returns `None` if too many stay in progress.
@@ -179,6 +199,7 @@ impl Archive {
         mode: WriteMode,
     ) -> Result<(), StorageError> {
         self.check_identity()?;
+        self.identity.as_deref().map_or(Ok(()), ArchiveIdentity::check_conditional_writes)?;
         match self.resources.store.write_object(&self.get_object_path(name), source, mode) {
             Err(error) if mode == WriteMode::Create && error.kind() == ErrorKind::AlreadyExists => {
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -29,6 +29,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
 pub(super) struct S3Store {
     client: Arc<dyn ObjectStore>,
     runtime: Handle,
+    /// Set once the store has refused a conditional write of an existing object.
+    conditional_write_refusal: OnceLock<()>,
 }
 
 impl S3Store {
@@ -53,7 +55,8 @@ impl S3Store {
             builder = builder.with_config(key, value);
         }
         let client = Arc::new(builder.with_bucket_name(bucket).build()?);
-        Ok((Self { client, runtime }, ObjectPath::parse(prefix).map_err(io::Error::other)?))
+        let store = Self { client, runtime, conditional_write_refusal: OnceLock::new() };
+        Ok((store, ObjectPath::parse(prefix).map_err(io::Error::other)?))
     }
 
     fn upload_parts(&self, path: &ObjectPath, mut source: impl Read) -> io::Result<()> {
@@ -103,6 +106,24 @@ impl Store for S3Store {
             Err(object_store::Error::AlreadyExists { .. }) => Err(ErrorKind::AlreadyExists.into()),
             result => Ok(result.map(drop)?),
         }
+    }
+
+    fn probe_conditional_writes(&self, path: &ObjectPath) -> io::Result<bool> {
+        // The first write creates the object, unless an earlier probe did.
+        for _ in 0..2 {
+            if self.conditional_write_refusal.get().is_some() {
+                break;
+            }
+            let write = self.client.put_opts(path, "probe".into(), PutMode::Create.into());
+            match self.runtime.block_on(write) {
+                Err(object_store::Error::AlreadyExists { .. }) => {
+                    self.conditional_write_refusal.get_or_init(|| ());
+                }
+                Err(object_store::Error::NotImplemented { .. }) => break,
+                result => drop(result?),
+            }
+        }
+        Ok(self.conditional_write_refusal.get().is_some())
     }
 
     fn list_object_names(&self, prefix: &ObjectPath) -> io::Result<Vec<String>> {

@@ -30,5 +30,8 @@ pub(super) trait Store: std::fmt::Debug + Send + Sync {
         mode: WriteMode,
     ) -> io::Result<()>;
 
+    /// Returns whether the store enforces [`WriteMode::Create`]. It may write an object at `path`.
+    fn probe_conditional_writes(&self, path: &ObjectPath) -> io::Result<bool>;
+
     fn list_object_names(&self, prefix: &ObjectPath) -> io::Result<Vec<String>>;
 }

@@ -27,6 +27,7 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use parking_lot::{Mutex, RwLock};
 
+pub(crate) use self::archived::get_leaves_name;
 pub use self::archived::{list_archived_segments, scan_archived_segment};
 use self::file_cache::{FileCache, ReadMode};
 use self::format::{FileKind, TileEncoder, scan_leaves};

@@ -36,13 +36,18 @@ impl Log {
     pub fn apply_retention(&self, retention: &Retention) -> Result<u64, StorageError> {
         let first_required_segment =
             retention.first_required_index.min(self.size()) / SEGMENT_LEAF_COUNT;
-        let (mut local_bytes, mut removed_count) = (0, 0);
+        self.repair_watermark_segment()?;
+        let (mut local_bytes, mut removed_count, mut excess_segments) = (0, 0, Vec::new());
         for segment in self.list_local_segments(FileKind::Leaves)?.into_iter().rev() {
             let path = self.get_path(FileKind::Leaves, segment);
             local_bytes += fs::metadata(&path).with_path(&path)?.len();
             if segment < first_required_segment && local_bytes > retention.local_leaves_bytes_max {
-                removed_count += u64::from(self.archive_and_remove(FileKind::Leaves, segment)?);
+                excess_segments.push(segment);
             }
+        }
+        // Oldest first, so that a copy of the archive with the watermark has all earlier segments.
+        for segment in excess_segments.into_iter().rev() {
+            removed_count += u64::from(self.archive_and_remove(FileKind::Leaves, segment)?);
         }
         for segment in self.list_local_segments(FileKind::Hashes)? {
             if segment < first_required_segment
@@ -82,6 +87,14 @@ impl Log {
                 || archived.as_ref().is_ok_and(|archived| !archived.contains(segment))
         };
         let segments = (0..sealed_count).filter(is_missing).collect();
+        // A node also relies on segments that another replica or an earlier release archived.
+        let is_only_archived = |segment: &u64| {
+            local.binary_search(segment).is_err()
+                && archived.as_ref().is_ok_and(|archived| archived.contains(segment))
+        };
+        if let Some(segment) = (0..sealed_count).rfind(is_only_archived) {
+            self.shared.archive.raise_watermark(segment)?;
+        }
         Ok(MissingSegments { segments, is_complete: is_complete.get() })
     }
 
@@ -114,7 +127,8 @@ impl Log {
         let _guard = self.shared.restore_lock.lock();
         remove_file_if_present(&self.get_path(kind, segment))?;
         self.shared.files.evict_segment(segment);
-        Ok(true)
+        // After the removal, which frees the space for this write on a full disk.
+        self.shared.archive.raise_watermark(segment).map(|()| true)
     }
 
     fn list_local_segments(&self, kind: FileKind) -> Result<Vec<u64>, StorageError> {

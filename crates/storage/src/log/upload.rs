@@ -5,17 +5,39 @@
 //! uploader creates it first, with a conditional write, and writes leaves only if the stored index
 //! is its own. So all uploaders that write one name write the same bytes, even if they race.
 
-use super::Log;
 use super::block_index::{INDEX_PREFIX, encode_index, get_index_name};
 use super::format::{FileKind, TileEncoder};
 use super::repair::open_for_scan;
+use super::{Log, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 
 impl Log {
-    /// Succeeds only if the archive with the expected identity holds a verified copy of `segment`.
+    /// Succeeds only if the node's current archive holds a verified copy of `segment`.
     pub(super) fn archive_segment(&self, segment: u64) -> Result<(), StorageError> {
+        self.shared.archive.check_current()?;
+        self.upload_segment(segment)?;
+        self.shared.archive.check_current()
+    }
+
+    /// Uploads the segment of the watermark again if the archive has lost it, but only once every
+    /// other segment is local or in that archive too. Otherwise it would validate an outdated copy.
+    pub(super) fn repair_watermark_segment(&self) -> Result<(), StorageError> {
         let archive = &self.shared.archive;
-        archive.check_identity()?;
+        if let Some(segment) = archive.get_watermark()
+            && segment < self.size() / SEGMENT_LEAF_COUNT
+            && self.get_path(FileKind::Leaves, segment).exists()
+            && archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none()
+            && let missing = self.find_missing_segments(u64::MAX)?
+            && missing.is_complete
+            && missing.segments.is_empty()
+        {
+            self.upload_segment(segment)?;
+        }
+        Ok(())
+    }
+
+    fn upload_segment(&self, segment: u64) -> Result<(), StorageError> {
+        let archive = &self.shared.archive;
         if archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none() {
             self.create_archived_leaves(segment)?;
         } else {
@@ -24,7 +46,7 @@ impl Log {
                 result => self.repair_archived_index(&result?),
             }
         }
-        archive.check_identity()
+        Ok(())
     }
 
     fn create_archived_leaves(&self, segment: u64) -> Result<(), StorageError> {

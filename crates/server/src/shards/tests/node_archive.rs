@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::PathBuf;
 
+use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::ClusterId;
 use freshledger_storage::StorageError;
-use freshledger_storage::log::Retention;
+use freshledger_storage::file::FileFormat;
+use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
 
 use super::harness::*;
 use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
@@ -51,6 +53,14 @@ impl Volume {
 
 fn wait_until_archived(disk: &Disk) {
     wait_until(|| !disk.get_path(FIRST_LEAVES_FILE).exists());
+}
+
+/// No checkpoint covers these leaves, so the node's own retention leaves them alone.
+fn append_segments(node: &TestNode, segment_count: u64) {
+    let log = node.shards.get_log(SHARD);
+    for _ in 0..segment_count * SEGMENT_LEAF_COUNT {
+        log.append("leaf".into(), hash_leaf(b"leaf")).unwrap();
+    }
 }
 
 fn apply_retention(node: &TestNode) -> Result<u64, StorageError> {
@@ -112,6 +122,49 @@ fn other_archive_at_the_location_is_refused_and_a_moved_archive_is_accepted() {
     let node = disk.start_node(0);
     assert_eq!(apply_retention(&node).unwrap(), 1);
     assert!(node.is_log_complete() && node.shards.count_archive_errors() == 0);
+}
+
+#[test]
+fn outdated_copy_is_refused_for_a_shard_that_archived_nothing() {
+    let volume = Volume::create_mounted();
+    let mut disk = volume.create_disk("");
+    disk.manifest.shard_count = 2;
+    drop(disk.start_node(0));
+    // Shard 1 has archived its segment 0, which this copy of the archive lacks.
+    let format = FileFormat { magic: *b"FLDGAWMK", version: 3 };
+    format.write_record(&disk.get_path("../../archive-watermarks"), &vec![(1u8, 0u64)]).unwrap();
+    let node = disk.start_node(0);
+    append_segments(&node, 1);
+    assert!(matches!(apply_retention(&node), Err(StorageError::OutdatedArchive { .. })));
+    assert!(disk.get_path(FIRST_LEAVES_FILE).exists());
+
+    let shard_directory = volume.get_identity_path().with_file_name("01");
+    fs::create_dir(&shard_directory).unwrap();
+    fs::write(shard_directory.join("000000000000.leaves"), "").unwrap();
+    assert_eq!(apply_retention(&node).unwrap(), 2);
+}
+
+#[test]
+fn watermark_is_uploaded_again_only_if_no_other_segment_is_missing() {
+    let volume = Volume::create_mounted();
+    let disk = volume.create_disk("");
+    let node = disk.start_node(0);
+    append_segments(&node, 2);
+    let names = ["000000000000.leaves", "000000000001.leaves"];
+    let local_paths = names.map(|name| disk.get_path("log").join(name));
+    let archived_paths =
+        names.map(|name| volume.get_identity_path().with_file_name("00").join(name));
+    assert_eq!(apply_retention(&node).unwrap(), 4);
+    let hidden_path = volume.0.path().join("hidden");
+    fs::rename(&archived_paths[0], &hidden_path).unwrap();
+    fs::rename(&archived_paths[1], &local_paths[1]).unwrap();
+    node.shards.get_log(SHARD).scrub_segment(1, 0).unwrap();
+    assert!(matches!(apply_retention(&node), Err(StorageError::OutdatedArchive { .. })));
+    assert!(!archived_paths[1].exists());
+
+    fs::rename(&hidden_path, &archived_paths[0]).unwrap();
+    apply_retention(&node).unwrap();
+    assert!(archived_paths[1].exists() && !local_paths[1].exists());
 }
 
 #[test]
