@@ -3,16 +3,18 @@
 mod backend;
 mod connection;
 mod credentials;
+mod segment_counts;
 
 use std::sync::Arc;
 use std::time::Instant;
 
 use freshledger_protocol::PublicKey;
-use freshledger_service::{SERVICE_TICK_INTERVAL, SegmentCounts};
+use freshledger_service::SERVICE_TICK_INTERVAL;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use self::credentials::Credentials;
+use self::segment_counts::read_segment_counts;
 use crate::context::NodeContext;
 use crate::listener::accept_connection;
 
@@ -47,13 +49,12 @@ pub(crate) async fn accept_clients(
 
 /// Passes the time, and the TCP counters of this network namespace, to the service.
 pub(crate) async fn tick_service(context: Arc<NodeContext>) {
+    if let Err(error) = read_segment_counts() {
+        tracing::warn!(%error, "cannot read the TCP counters, so the window ignores packet loss");
+    }
     loop {
         tokio::time::sleep(SERVICE_TICK_INTERVAL).await;
-        let counts = procfs::net::snmp().map(|snmp| SegmentCounts {
-            sent_count: snmp.tcp_out_segs,
-            retransmitted_count: snmp.tcp_retrans_segs,
-        });
-        context.service.handle_tick(Instant::now(), counts.unwrap_or_default());
+        context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());
         context.deliver_notifications();
     }
 }
