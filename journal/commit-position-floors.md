@@ -28,7 +28,7 @@ Signing each new head in the background was rejected without being built: it sho
 too low, and does not remove it. Both weaker designs are in `experiments/signed-floors-and-closed-rounds.patch`.
 
 The unit test of one second of the instant herd now counts 22,905 signatures for nine coordinators, against 13,473 before.
-That misses the goal of 20,000, and the test's bound was raised to 23,000.
+That misses the goal of 20,000, and the test's bound was raised to 23,000. [It was restored later](weakened-tests.md#the-herds-signatures).
 
 ## Other paths from a coordinator to a floor
 

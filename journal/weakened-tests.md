@@ -1,0 +1,65 @@
+# Tests that were weakened or deleted
+
+## Problem
+
+A review found a fleet test that had lost its assertion when it failed. So a model compared every test of `3582383`, and of
+each of the 112 commits up to `dddd2cd`, with the tests of `dddd2cd`.
+
+A script listed the test names that disappeared in each commit: 73, while the total rose from 706 to 1,027. A second one printed
+each hunk of a test, checker, fuzz target, alert test or CI script that removed an assertion, a number or a comparison, and each
+added `continue`, early return or filter. The messages of the simulator's property checks were compared too. An input that became
+easier without any of these signs would be missed. The fleet simulator, the connector and fairness tests and the simulator's
+exemption for clocks were reviewed separately.
+
+## Restored
+
+| Commit | Change | What it hid | What stands now |
+| --- | --- | --- | --- |
+| `7a2b763` | The virtual herd's bound rose from 20,000 to 23,000 signatures. | Most rounds now took two trips, but their spacing was still bounded by one. | 20,000, after the fix below. |
+| `d66ffd9` | With `WritesNeverExpire`, any violation could precede the expected `WriteDeadline`. | Nothing was found. The exact oracle of `ae42979` reports most such writes earlier, as `LateWrite`. | The first violation other than `LateWrite` must be `WriteDeadline`. |
+| `23f7e68` | While a shard was quiet, the fault test skipped every call of its unpinned clients, on all shards. | Nothing was found. Their probes, the reason for it, ended with `2f23906`. | They skip only calls on that shard, as pinned clients do. |
+| `0c3dc6f`, `a297f1b` | The tampering proxy sent an empty greeting and only Borsh frames. | No real client met an altered compact frame, greeting, hint or follow-up. No wrong answer was found. | Three [scenarios](../docs/fault-test.md#the-check). Two were run against a broken client, and failed: without the greeting's signature check, and without the check for trailing bytes. |
+| `c89ae8d` | `move_to_a_faster_coordinator_repeats_no_request` was deleted. | The rotation closed the connection in use, and repeated its requests. | An expired connection first becomes the spare: `rotation_to_another_node_repeats_no_request`. |
+| `c89ae8d` | The test of leaving an unreachable node in 110 ms gave way to one that waits 500 ms. | Nothing, if the node's peers report it. Otherwise see the next table. | `first_request_leaves_a_node_that_is_down_within_110_ms` |
+| `2f23906` | `dropped_segments_count_as_retransmissions` was deleted, and the new source of the counts had no test. | On Linux 7.3 `procfs` fails on `/proc/net/snmp`, and the error was discarded. The window saw no loss. | The node parses the TCP lines itself, and logs a failure. A test reads the running kernel's count of sent segments. None drops a real one. |
+| `2f23906` | Tests of an oversized request, the cost of large writes and whole batches were deleted. | Nothing. | `crates/service/tests/session/batches.rs` |
+| `2f23906` | Three tests of the window were deleted: no growth without a queue, a start with timeouts, tiny maximums. One got easier inputs: 200 ms for 300, and loss at 10 ms for 30. | The window recovers from the old inputs too, and is allowed 50 s for it. Loss at 20 ms of delay now shrinks it first. | Four tests in `window.rs`. |
+| before `3582383` | The RFC 6962, S3 and etcd tests passed without their data or program. | A run that tested nothing looked like a success. | They are ignored with a reason, fail without their requirement, and run in `.ci/run`. |
+
+## Deleted with a behavior that users need
+
+`c89ae8d` deleted these with the hedges and probes. Each was rewritten for the engine's harness, and **failed** on the client of
+`dddd2cd`. They need a client that leaves a slow node, so they are not in the repository as of this entry.
+
+| Test | Old limit | Result |
+| --- | --- | --- |
+| `running_client_finds_the_fastest_coordinator` | leaves the slow node | It stays for all 30 s on a node that answers after 300 ms. |
+| `late_read_leaves_a_responsive_node_only_when_a_later_request_overtakes_it` | 15 ms after it is overtaken | With notices, the read stays for all 3 s. |
+| `first_request_leaves_an_unreachable_node_without_the_slow_delay` | 110 ms | 1,497 ms, if only this client's link fails. |
+
+## Changed with the design, and left
+
+| Commit | Change | Why it stays |
+| --- | --- | --- |
+| `7a2b763` | Five tests of closed rounds and signed floors were deleted. | R1 and R3 forbid both designs, which are now broken variants that must fail. |
+| `23f7e68` | Calls on a quiet shard, and restores, are skipped. | A certificate would acknowledge the write that the scenario needs unacknowledged. Only scenarios that this commit added do so. |
+| `5b2b815` | An allow's account need not be active at the reported version, and the step limit counts one more kind of change. | R4 is still checked in full. [The entry](grant-indexes.md) gives both reasons. |
+| `8ba654f`, `0c3dc6f` | Checks fell from 4 in 5 of the simulator's reads to 3 in 8, and the observer sees a check's decision instead of its reads. | Restores, which check every document, and plain reads took their share. Every property check has a successor. |
+| `0c3dc6f` | The count of 12 messages for an entry excludes size reports. | The test also requires that a report causes no frame. |
+| `2e7d4c1` | The credits of all connections rose from 2 windows to 8. | The assertions are still equalities. |
+| `28c533a` | An unwritable manifest file no longer fails a flush. | The head file holds the manifest too. |
+| `2f23906`, `c89ae8d`, `2d14254` | The other tests of hedges, the client's throttle and the node's budgets were deleted. A job now leaves an overloaded node after five retries, even if that node answers others. | Their mechanisms are gone. The tests of credits and admission cover class shares, cancellation, stalled shards and the pacing of bulk work. |
+
+The other deleted names were renamed, moved, replaced by a test of a stricter rule, or removed with their code.
+
+## The herd's signatures
+
+One second of one coordinator's share of the instant herd, in virtual time, with a zone down and a round trip of 2 ms:
+
+| Upper bound of the spacing, besides 3 ms | Signatures of nine coordinators | p50 | p99 |
+| --- | --- | --- | --- |
+| the reply delay | 22,905 | 4.85 ms | 5.85 ms |
+| **the reply delay times the last round's trips** | 15,300 | 5.35 ms | 6.85 ms |
+
+The bound exists so that the wait for a round does not exceed the round itself, and that still holds. It changes nothing for a
+lone client, after a round of one trip, or at a load whose spacing is below one round trip. It was not measured on real processes.
