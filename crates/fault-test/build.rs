@@ -1,15 +1,15 @@
-//! Compiles the library that injects disk faults into a test cluster's nodes.
+//! Compiles the library that injects disk and clock faults into a test cluster's nodes.
 
 use std::env;
 use std::path::PathBuf;
 
-const SOURCE_PATH: &str = "src/injection/disk_shim.c";
+const SOURCE_PATHS: [&str; 2] = ["src/injection/disk_shim.c", "src/injection/clock_shim.c"];
 
 fn main() {
-    println!("cargo::rerun-if-changed={SOURCE_PATH}");
+    SOURCE_PATHS.iter().for_each(|path| println!("cargo::rerun-if-changed={path}"));
     let output_directory = PathBuf::from(env::var_os("OUT_DIR").expect("cargo sets OUT_DIR"));
     let mut command = cc::Build::new().get_compiler().to_command();
-    command.args(["-shared", "-pthread", SOURCE_PATH, "-o"]);
+    command.args(SOURCE_PATHS).args(["-shared", "-pthread", "-ldl", "-o"]);
     let status = command.arg(output_directory.join("disk_shim.so")).status();
     assert!(status.as_ref().is_ok_and(|it| it.success()), "{command:?} failed: {status:?}");
 }

@@ -91,4 +91,6 @@ define_scenario_tests! {
     resumed_coordinator_never_makes_a_narrowed_document_public: PausedCoordinator,
     no_kind_of_expired_widening_follows_a_narrowing: LateWidening,
     reissued_grant_expires_at_the_deadline_of_its_call: LateReissue,
+    skewed_leader_extends_no_reissued_grant: SkewedReissue,
+    only_a_clock_beyond_the_bound_is_reported_and_loses_its_shards: SkewedClock,
 }

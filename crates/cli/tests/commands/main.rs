@@ -4,6 +4,7 @@ mod archive;
 mod audit;
 mod changes;
 mod client;
+mod clocks;
 mod cluster;
 mod copied_directory;
 mod credentials;

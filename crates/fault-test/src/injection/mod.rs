@@ -1,5 +1,6 @@
 //! The mechanisms of faults. They need no privileges, and act only on the test's own cluster.
 
+mod clock_shim;
 mod disk_damage;
 mod disk_shim;
 mod duplicate_process;
@@ -8,6 +9,7 @@ mod network;
 mod raw_connection;
 mod tampering;
 
+pub(crate) use clock_shim::ClockShim;
 pub(crate) use disk_damage::{Damage, Disk};
 pub(crate) use disk_shim::{DiskMode, DiskShim};
 pub(crate) use duplicate_process::{DuplicateProcess, InitialState};

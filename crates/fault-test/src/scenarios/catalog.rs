@@ -3,8 +3,8 @@
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
 use super::{
-    altered_frames, check_races, disk, duplicate, freshness, late_writes, load, mixed, network,
-    process, proxy,
+    altered_frames, check_races, clocks, disk, duplicate, freshness, late_writes, load, mixed,
+    network, process, proxy,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -95,6 +95,10 @@ pub enum Scenario {
     LateWidening,
     /// Deliver a reissued grant just after its deadline and a narrowing
     LateReissue,
+    /// The same, with a leader whose clock is stepped by 200 ms or by 3 s, in each direction
+    SkewedReissue,
+    /// Step one clock by 200 ms and then by 2 s, with five nodes up and with three
+    SkewedClock,
     /// Replay, splice and forge responses in the compact encoding
     ForgedCompactResponses,
     /// Flip, truncate, extend, replay and omit a node's compact frames
@@ -158,7 +162,9 @@ impl Scenario {
             Self::RevocationDuringCheck => check_races::revoke_during_check(harness),
             Self::PausedCoordinator => late_writes::pause_coordinator_with_grant(harness),
             Self::LateWidening => late_writes::deliver_widenings_after_restart(harness),
-            Self::LateReissue => late_writes::delay_reissued_grant(harness),
+            Self::LateReissue => late_writes::delay_reissued_grant(harness, [0, 0]),
+            Self::SkewedReissue => clocks::skew_leader_of_late_grant(harness),
+            Self::SkewedClock => clocks::skew_one_clock(harness),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A five-node cluster whose processes, disks and links a scenario can fail.
+//! A five-node cluster whose processes, disks, clocks and links a scenario can fail.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -19,7 +19,7 @@ use tokio::runtime::Runtime;
 
 use super::RunOptions;
 use crate::history::{Condition, Effect, Event};
-use crate::injection::{Damage, Disk, DiskMode, DiskShim, Network};
+use crate::injection::{ClockShim, Damage, Disk, DiskMode, DiskShim, Network};
 use crate::workload::{ClientPool, FIRST_RESERVED_TENANT, QuietShard, Recorder, load_client_parts};
 
 /// Bounds every wait for progress. Only a defect or a badly overloaded machine reaches it.
@@ -31,6 +31,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 struct Host {
     disk: Disk,
     shim: DiskShim,
+    clock: ClockShim,
     runtime_directory: PathBuf,
 }
 
@@ -101,10 +102,13 @@ impl Harness {
             let config = self.cluster.load_node_config(node)?;
             // The cluster removes every path that begins like a runtime directory.
             let shim_directory = config.runtime_directory.with_extension("shim");
-            let shim = DiskShim::create(shim_directory, &config.data_directory)?;
+            let shim = DiskShim::create(shim_directory.clone(), &config.data_directory)?;
+            let clock = ClockShim::create(shim_directory.join("clock"))?;
             let disk = Disk::new(config.data_directory)?;
-            self.hosts
-                .insert(node, Host { disk, shim, runtime_directory: config.runtime_directory });
+            self.hosts.insert(
+                node,
+                Host { disk, shim, clock, runtime_directory: config.runtime_directory },
+            );
         }
         Ok(())
     }
@@ -152,8 +156,11 @@ impl Harness {
         for node in nodes {
             if self.running_nodes.insert(*node) {
                 self.log_action(&format!("start {node:?}"))?;
-                let (shim, launcher) = (&self.hosts[node].shim, self.cluster.launcher());
-                self.cluster.start_nodes(&[*node], launcher, |it| shim.configure_command(it))?;
+                let Host { shim, clock, .. } = &self.hosts[node];
+                self.cluster.start_nodes(&[*node], self.cluster.launcher(), |command| {
+                    shim.configure_command(command);
+                    clock.configure_command(command);
+                })?;
             }
         }
         Ok(())
@@ -226,6 +233,11 @@ impl Harness {
         Ok(nodes.iter().try_for_each(|node| self.hosts[node].shim.set_mode(mode))?)
     }
 
+    pub(super) fn set_clock_offset(&self, nodes: &[NodeId], offset_ms: i64) -> Result<()> {
+        self.log_action(&format!("clock offset {offset_ms} ms on {nodes:?}"))?;
+        Ok(nodes.iter().try_for_each(|node| self.hosts[node].clock.set_offset(offset_ms))?)
+    }
+
     /// Waits until `exit_count` of `nodes` have no process.
     pub(super) fn wait_until_exited(&self, nodes: &[NodeId], exit_count: usize) -> Result<()> {
         wait_until(&format!("{exit_count} of {nodes:?} exit"), || {
@@ -235,7 +247,7 @@ impl Harness {
         })
     }
 
-    /// Heals all links and disks, and resumes or starts every member.
+    /// Heals all links, disks and clocks, and resumes or starts every member.
     pub(super) fn end_faults(&mut self) -> Result<()> {
         let nodes = self.list_members();
         self.log_action("heal")?;
@@ -243,6 +255,7 @@ impl Harness {
         self.network.heal_links();
         self.quiet_shard = None;
         self.set_disk_mode(&nodes, DiskMode::Healthy)?;
+        self.set_clock_offset(&nodes, 0)?;
         self.resume_nodes(&nodes).context("a node exited by itself")?;
         self.start_nodes(&nodes)
     }

@@ -86,17 +86,22 @@ pub(super) fn deliver_widenings_after_restart(harness: &mut Harness) -> Result<(
 
 /// A grant is rejected and reissued with an expiry. A proxy delays that second copy until just after
 /// a narrowing that began at the call's deadline.
-pub(super) fn delay_reissued_grant(harness: &mut Harness) -> Result<()> {
+///
+/// The leader's clock has `offsets_ms[0]` during the call, and `offsets_ms[1]` at the delivery.
+pub(super) fn delay_reissued_grant(harness: &mut Harness, offsets_ms: [i64; 2]) -> Result<()> {
     let (document, nodes) = (harness.create_granted_document()?, harness.shuffle_members());
+    let leader = harness.list_members_from_leader(document)?[0];
     let ProxiedClient { proxy, client } = ProxiedClient::start(harness, nodes[0])?;
     // The client reuses this size as the base of the first copy, which the revocation makes stale.
     harness.fetch_size(&client, document)?;
     harness.write_change(None, document, Change::Revoke(OTHER_SLOT))?;
     let shard = harness.compute_shard(document);
     proxy.set_tampering(Some(Tampering::DelayShard { shard, part_index: 1 }));
+    harness.set_clock_offset(&[leader], offsets_ms[0])?;
     let call = Call::Write(WriteCall::new(document, PUBLIC_GRANT));
     let reply = harness.runtime.block_on(client.with_timeout(PROBE_TIMEOUT).execute_call(call));
     harness.write_change(None, document, REVOCATION)?;
+    harness.set_clock_offset(&[leader], offsets_ms[1])?;
     proxy.set_tampering(None);
     harness.log_action(&format!("release the reissued grant after {reply:?}"))?;
     // This write follows the grant on the same connection.

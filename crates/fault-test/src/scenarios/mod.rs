@@ -3,6 +3,7 @@
 mod altered_frames;
 mod catalog;
 mod check_races;
+mod clocks;
 mod disk;
 mod duplicate;
 mod freshness;
