@@ -132,7 +132,12 @@ impl NodeReport {
         format!("node {} is {}{detail}", self.id, self.state)
     }
 
-    fn apply_status(&mut self, status: NodeStatus) {
+    fn apply_status(&mut self, mut status: NodeStatus, manifest: &Manifest) {
+        // A node that has missed a replacement names the retired node until a member informs it.
+        let is_member = |node: &NodeId| manifest.find_node_cell(*node).is_some();
+        if status.manifest_version <= manifest.version && status.waiting_for.iter().any(is_member) {
+            status.waiting_for.retain(is_member);
+        }
         self.state = match status.replicas.iter().map(|replica| replica.state).min() {
             None | Some(ReplicaState::Waiting) => NodeState::Waiting,
             Some(ReplicaState::Recovering) => NodeState::Recovering,
@@ -231,7 +236,7 @@ impl ClusterDirectory {
         let queried = reports.iter_mut().filter(|report| report.state != NodeState::Paused);
         for (report, response) in queried.zip(responses) {
             match response {
-                Ok(status) => report.apply_status(status),
+                Ok(status) => report.apply_status(status, manifest),
                 _ if report.state == NodeState::Stopped => {}
                 Err(error) => report.detail = Some(error.to_string()),
             }

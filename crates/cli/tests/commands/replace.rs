@@ -207,3 +207,16 @@ fn successor_cannot_give_a_real_host_a_majority() {
     replace_node(1).expect_error(3, "0 of the cell's other nodes are active");
     assert!(!path.join("nodes/6").exists() && !path.join("manifest.next").exists());
 }
+
+#[test]
+fn status_of_a_node_that_missed_a_replacement_does_not_name_the_retired_node() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.kill_node(NodeId(2)).unwrap();
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    cluster.simulate_power_loss();
+    cluster.start_node(NodeId(2)).unwrap();
+    let get_awaited_nodes = || cluster.read_status()["nodes"][0]["waiting_for"].clone();
+    wait_until(|| get_awaited_nodes() != json!([]));
+    assert_eq!(get_awaited_nodes(), json!([3, 4, 5]));
+    cluster.start_stopped_nodes().unwrap();
+}
