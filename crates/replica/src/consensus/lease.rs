@@ -112,3 +112,18 @@ impl Consensus {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replica_that_always_trails_renews_its_lease_from_the_size_that_it_has_reached() {
+        let mut lease = ShardLease::default();
+        let expiries = [10, 11, 12, 13, 14].map(|size| {
+            lease.record_size(size, Duration::from_secs(size), size - 2);
+            lease.expiry.as_secs()
+        });
+        assert_eq!(expiries, [0, 0, 10, 10, 12]);
+    }
+}

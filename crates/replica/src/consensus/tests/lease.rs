@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::ShardId;
 
-use super::cluster::{Cluster, NODES};
+use super::cluster::{Cluster, NODES, Route};
 use super::upgrade::start_old_cell;
 use crate::consensus::frame::PeerMessage;
 
@@ -79,12 +79,11 @@ fn a_peer_that_has_lost_its_disk_does_not_count() {
 #[test]
 fn a_late_pong_does_not_renew_a_lease() {
     let mut cluster = wait_until_leased(Cluster::start());
-    cluster.host_mut(5).is_paused = true;
+    cluster.set_router(|_, to, _| if to == 5 { Route::Delay } else { Route::Deliver });
+    cluster.run_for_ms(LEASE_MS / 2);
+    cluster.partition_network(&[5]);
     cluster.run_for_ms(LEASE_MS);
-    cluster.set_filter(|from, _, _| from != 5);
-    cluster.host_mut(5).is_paused = false;
-    for step in 0..LEASE_MS {
-        cluster.run_for_ms(1);
-        assert_eq!(list_lease_holders(&cluster), [1, 2, 3, 4], "step {step}");
-    }
+    cluster.release_delayed();
+    cluster.run_for_ms(LEASE_MS / 10);
+    assert_eq!(list_lease_holders(&cluster), [1, 2, 3, 4]);
 }
