@@ -1,8 +1,9 @@
 //! Widening writes that reach the log after a narrowing of another key of their object.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use freshledger_client::{Client, ClientOptions, Error};
+use freshledger_client::{Client, ClientOptions};
 use freshledger_protocol::{Identifier, NodeId, Principal, Role};
 use futures_util::future::join_all;
 use serde_json::json;
@@ -10,8 +11,8 @@ use tokio::task::JoinSet;
 
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
-/// Leaves a grant to `anyone` in a paused coordinator until its call has timed out and the
-/// document's ACL was emptied.
+/// Leaves a grant to `anyone` in a paused coordinator until its call was canceled and the
+/// document's ACL was emptied. The request's timeout has not passed, so the grant reaches the log.
 pub(crate) async fn assert_expired_grant_is_rejected(cluster: &TestCluster) {
     let document = Identifier::parse("document", "late").unwrap();
     let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(NodeId(3)) };
@@ -21,11 +22,18 @@ pub(crate) async fn assert_expired_grant_is_rejected(cluster: &TestCluster) {
     let receipt = loop {
         let receipt = client.grant(&document, &alice, Role::Owner).await.unwrap();
         cluster.pause_node(NodeId(3)).unwrap();
-        let writer = client.with_timeout(Duration::from_millis(500));
-        match writer.grant(&document, &Principal::Anyone, Role::Viewer).await.unwrap_err() {
-            Error::OutcomeUnknown(_) => break receipt,
-            _ => cluster.resume_node(NodeId(3)).unwrap(),
+        let (has_base, request_count) =
+            (Arc::new(OnceLock::new()), client.statistics().request_count);
+        let writer = client.with_caller_check({
+            let has_base = Arc::clone(&has_base);
+            move || *has_base.get_or_init(|| true)
+        });
+        let grant = writer.grant(&document, &Principal::Anyone, Role::Viewer);
+        tokio::time::timeout(Duration::from_millis(500), grant).await.unwrap_err();
+        if has_base.get().is_some() && client.statistics().request_count > request_count {
+            break receipt;
         }
+        cluster.resume_node(NodeId(3)).unwrap();
     };
     cluster.run_successfully("revoke late user:alice --node 1");
     let fetch_size = || {
