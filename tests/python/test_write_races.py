@@ -1,9 +1,8 @@
 """A write takes effect only under the conditions that its caller saw, through the agent and CLI."""
 
-import contextlib
 import itertools
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -23,10 +22,8 @@ def pausable_cluster() -> Iterator[Cluster]:
         yield running
 
 
-@contextlib.contextmanager
-def pause_coordinator(cluster: Cluster) -> Iterator[None]:
-    with pause_nodes([node for node in cluster.list_nodes() if node["id"] == PAUSED_NODE_ID]):
-        yield
+def list_coordinator(cluster: Cluster) -> list[Any]:
+    return [node for node in cluster.list_nodes() if node["id"] == PAUSED_NODE_ID]
 
 
 def list_principals(listing: Any) -> list[str]:
@@ -55,7 +52,7 @@ def test_reissue_after_a_slow_attempt_expires_within_400_ms(pausable_cluster: Cl
         start_agent(cluster.config_path, "--node", PAUSED_NODE_ID) as agent,
         ThreadPoolExecutor() as executor,
     ):
-        nodes = [node for node in cluster.list_nodes() if node["id"] == PAUSED_NODE_ID]
+        nodes = list_coordinator(cluster)
 
         def check_reissue() -> bool:
             name = next(names)
@@ -77,35 +74,55 @@ def test_reissue_after_a_slow_attempt_expires_within_400_ms(pausable_cluster: Cl
         wait_until(check_reissue, timeout_seconds=300)
 
 
+def delay_public_grant(
+    cluster: Cluster, agent: Agent, document: str, run_during_pause: Callable[[], object]
+) -> None:
+    """Leave a grant to `anyone` in the paused coordinator of `agent` until it has timed out."""
+
+    def has_unknown_outcome() -> bool:
+        agent.post("/v1/grant", document=document, principal="user:ann", role="owner")
+        with pause_nodes(list_coordinator(cluster)):
+            fields = {"document": document, "principal": "anyone", "role": "viewer"}
+            deadline = {"deadline_ms": time.time_ns() // 1_000_000 + 500}
+            reply = agent.send_request("POST", "/v1/grant", fields | deadline)
+            run_during_pause()
+        return isinstance(reply.body, dict) and reply.body["error"] == "outcome_unknown"
+
+    wait_until(has_unknown_outcome, timeout_seconds=300)
+
+
+def list_after_delayed_grant(agent: Agent, document: str) -> list[str]:
+    # This write goes through the resumed coordinator after the grant, and narrows nothing.
+    agent.post("/v1/grant", document=document, principal="user:ann", role="owner")
+    return list_principals(agent.post("/v1/acl", document=document))
+
+
 @pytest.mark.parametrize("is_resumed_first", [True, False])
 def test_revoke_all_covers_a_grant_in_a_paused_coordinator(
     pausable_cluster: Cluster, document: str, is_resumed_first: bool
 ) -> None:
-    cluster = pausable_cluster
-    with start_agent(cluster.config_path, "--node", PAUSED_NODE_ID) as agent:
+    def revoke_all() -> None:
+        summary = pausable_cluster.run_client("revoke-all", document, "--except", "user:ann")
+        assert summary["kept"] == ["user:ann"]
 
-        def revoke_all() -> None:
-            summary = cluster.run_client("revoke-all", document, "--except", "user:ann")
-            assert summary["kept"] == ["user:ann"]
+    with start_agent(pausable_cluster.config_path, "--node", PAUSED_NODE_ID) as agent:
+        if is_resumed_first:
+            delay_public_grant(pausable_cluster, agent, document, lambda: None)
+            revoke_all()
+        else:
+            delay_public_grant(pausable_cluster, agent, document, revoke_all)
+        assert list_after_delayed_grant(agent, document) == ["user:ann"]
 
-        def revoke_after_unknown_outcome() -> bool:
-            agent.post("/v1/grant", document=document, principal="user:ann", role="owner")
-            with pause_coordinator(cluster):
-                deadline_ms = time.time_ns() // 1_000_000 + 500
-                fields = {"document": document, "principal": "anyone", "role": "viewer"}
-                reply = agent.send_request(
-                    "POST", "/v1/grant", fields | {"deadline_ms": deadline_ms}
-                )
-                if not is_resumed_first:
-                    revoke_all()
-            if is_resumed_first:
-                revoke_all()
-            return isinstance(reply.body, dict) and reply.body["error"] == "outcome_unknown"
 
-        wait_until(revoke_after_unknown_outcome, timeout_seconds=300)
-        # This write goes through the resumed coordinator, after the grant.
-        agent.post("/v1/grant", document=document, principal="user:ann", role="owner")
-        assert list_principals(agent.post("/v1/acl", document=document)) == ["user:ann"]
+def test_resumed_coordinator_does_not_add_a_timed_out_grant_after_a_listing(
+    pausable_cluster: Cluster, document: str
+) -> None:
+    def check_listing() -> None:
+        assert list_principals(pausable_cluster.run_client("acl", document)) == ["user:ann"]
+
+    with start_agent(pausable_cluster.config_path, "--node", PAUSED_NODE_ID) as agent:
+        delay_public_grant(pausable_cluster, agent, document, check_listing)
+        assert list_after_delayed_grant(agent, document) == ["user:ann"]
 
 
 def test_revoke_all_keeps_only_the_exceptions(agent: Agent, document: str) -> None:

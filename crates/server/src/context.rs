@@ -20,6 +20,7 @@ pub(crate) struct NodeContext {
     pub(crate) tls: NodeTls,
     /// As of the core's last flush.
     pub(crate) greeting: Mutex<Greeting>,
+    pub(crate) pauses: Mutex<crate::clients::PauseDetector>,
     /// When each shard's lease ends, by shard index and as of that flush.
     pub(crate) lease_expiries: Mutex<[Option<Instant>; u64::BITS as usize]>,
     pub(crate) core: CoreHandle,

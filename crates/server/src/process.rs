@@ -181,6 +181,7 @@ fn open_context(
         manifests: Arc::clone(&dialer.manifests),
         tls: dialer.tls.clone(),
         greeting: Default::default(),
+        pauses: Default::default(),
         lease_expiries: [None; _].into(),
         core: core.clone(),
         shards,

@@ -82,6 +82,10 @@ impl Work {
         shards.iter().map(|shard| &shard.request)
     }
 
+    pub(crate) fn may_widen(&self) -> bool {
+        self.list_writes().any(|write| !write.body.is_only_narrowing())
+    }
+
     fn list_writes(&self) -> impl Iterator<Item = &Write> {
         self.list_shard_requests().flat_map(|request| &request.writes)
     }
@@ -121,7 +125,6 @@ impl Work {
     pub(crate) fn classify(&self, stated: Option<Class>, role: CredentialRole) -> Class {
         let has_read =
             |request: &ShardRequest| !request.reads.is_empty() || request.leaf_read.is_some();
-        let is_narrowing = || self.list_writes().all(|write| write.body.is_only_narrowing());
         match (self, stated) {
             (Self::Query(query), _)
                 if role >= CredentialRole::Writer
@@ -134,7 +137,7 @@ impl Work {
             _ if role < CredentialRole::Writer || self.list_shard_requests().any(has_read) => {
                 Class::Read
             }
-            (_, None | Some(Class::Narrowing)) if is_narrowing() => Class::Narrowing,
+            (_, None | Some(Class::Narrowing)) if !self.may_widen() => Class::Narrowing,
             _ => Class::Write,
         }
     }

@@ -30,6 +30,10 @@ pub(super) struct NodeBackend {
 }
 
 impl Backend for NodeBackend {
+    fn find_pause(&self, now: Instant) -> Option<Duration> {
+        self.context.pauses.lock().find_pause(now)
+    }
+
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal> {
         let manifest = self.context.manifests.get_newest();
         if version < manifest.contents.version {

@@ -3,6 +3,7 @@
 mod backend;
 mod connection;
 mod credentials;
+mod pauses;
 mod segment_counts;
 
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use self::credentials::Credentials;
+pub(crate) use self::pauses::PauseDetector;
 use self::segment_counts::read_segment_counts;
 use crate::context::NodeContext;
 use crate::listener::accept_connection;
@@ -54,6 +56,7 @@ pub(crate) async fn tick_service(context: Arc<NodeContext>) {
     }
     loop {
         tokio::time::sleep(SERVICE_TICK_INTERVAL).await;
+        context.pauses.lock().handle_tick(Instant::now());
         context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());
         context.deliver_notifications();
     }

@@ -32,6 +32,12 @@ const OVERLOADED: Refusal =
 
 /// What a session reads from its node. No method blocks.
 pub trait Backend {
+    /// Returns the duration of a pause of the process in which a request that is read at `now` may
+    /// have arrived. It only restricts which late writes reach the log, so no promise depends on it.
+    fn find_pause(&self, _now: Instant) -> Option<Duration> {
+        None
+    }
+
     /// Refuses a request under the manifest of `version` if the node holds a newer one.
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
     /// Refuses the connection's credential if it is below `role`, or known to be revoked.
@@ -187,6 +193,13 @@ impl<Address: Clone> Session<Address> {
         let result = work.and_then(|work| {
             backend.authorize(work.find_required_role())?;
             work.validate(&self.service)?;
+            // Its caller may have given up and listed the object. One that still waits retries.
+            if let Some(Schedule { timeout_ms, .. }) = schedule
+                && work.may_widen()
+                && backend.find_pause(now) >= Some(Duration::from_millis(timeout_ms.into()))
+            {
+                return Err(Refusal::Lagging);
+            }
             self.queue_request(now, backend, id, work, schedule, frame_bytes)
         });
         if let Err(refusal) = result {
