@@ -13,8 +13,8 @@ see only the hash, and `Principal` dropped the token while parsing, so no later 
 
 A grant to `link:sha256:HEX` would bypass the rule: list a weak link, then grant it elsewhere. Refusing every such grant
 would stop an operator from lowering the role of a listed link. So the client first proves that the document has that
-grant. Only these writes pay the extra read. The read and the write are not atomic: a revocation between them is
-overwritten, as by any grant that is concurrent with it. An import refuses all hashes, since it must refuse before its
+grant. Only these writes pay the extra read. At first a revocation between the read and the write was
+overwritten, which was [a fault](write-conditions.md). An import refuses all hashes, since it must refuse before its
 first write and does not change grants that others made.
 
 Length is not entropy: sixteen equal bytes pass. No estimate of entropy was tried.
