@@ -128,7 +128,8 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
             let (kept, revoked): (Vec<_>, Vec<_>) =
                 principals.partition(|principal| self.except.contains(principal));
             let bodies = revoked.chunks(WRITE_CHANGES_MAX).map(&self.build_body);
-            let results = self.pipeline.write_many(bodies.map(Into::into).collect()).await;
+            let requests = bodies.map(Into::into).collect();
+            let results = self.pipeline.with_exact_ids().write_many(requests).await;
             results.into_iter().try_for_each(|result| result.map(drop))?;
             summary.revoked_count += revoked.len() as u64;
             summary.kept.extend(kept);

@@ -52,6 +52,11 @@ impl<'a> WritePipeline<'a> {
         }
     }
 
+    /// Returns a pipeline for ids that come from the ledger, and so cannot be mistyped.
+    pub(super) fn with_exact_ids(self) -> Self {
+        Self { has_exact_ids: true, ..self }
+    }
+
     pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
         if let Some(stray_ids) = self.find_stray_ids(&request) {

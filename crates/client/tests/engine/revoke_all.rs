@@ -131,3 +131,18 @@ fn excepted_member_is_kept_even_if_it_has_the_name_of_the_fence() {
     let expected = RevocationSummary { revoked_count: 1, kept, target: TargetStatus::Known };
     assert_eq!(result.take(), Some(Ok(expected)));
 }
+
+#[test]
+fn each_listing_follows_a_fence_and_no_listed_id_is_read_again() {
+    let mut harness = Harness::new(0);
+    let changes = vec![DocumentChange::Grant("user:padded ".parse().unwrap(), Role::Viewer)];
+    harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
+    let result = start_revoke_all(&mut harness);
+    let mut requests = harness.answer_requests();
+    harness.advance_ms(VALIDITY_MS);
+    requests.extend(harness.answer_requests());
+    let count_writes = |request: &Received| request.list_shard_requests()[0].writes.len();
+    // The base; a fence, a listing and a revocation; a fence and a listing.
+    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 1, 0]);
+    assert_eq!(result.take().unwrap().unwrap().revoked_count, 1);
+}
