@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::import::count_leaves;
 use crate::support::{TestCluster, build_command, collect_output, copy_directory};
 
-/// The tables of `fixtures/postgresql/export.sql`, as document, principal and role.
+/// The tables of `tests/postgresql/export.sql`, as document, principal and role.
 const GRANTS: [[&str; 3]; 8] = [
     ["salaries", "user:ceo", "owner"],
     ["lunch", "anyone", "editor"],
@@ -23,7 +23,7 @@ const BACKSLASH_GRANTS: [[&str; 3]; 2] =
 
 fn start_with_exports() -> TestCluster {
     let cluster = TestCluster::start_one_shard();
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/postgresql");
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/postgresql");
     copy_directory(&source, &cluster.path().join("exports"));
     cluster
 }
