@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{CredentialRole, ShardId};
+use freshledger_protocol::{CredentialRole, ShardId, ShardMask};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::prove_shard;
 use freshledger_service::{Answer, AnswerJob, Backend, Query};
@@ -18,6 +18,7 @@ use crate::costs;
 /// The node as one run of one session sees it.
 pub(super) struct MeteredBackend<'a> {
     storage: &'a Storage,
+    leased_shards: ShardMask,
     path_padding_bytes: usize,
     pub(super) cpu_time: Cell<Duration>,
     /// The padding of the proofs that are not yet in a frame.
@@ -25,8 +26,18 @@ pub(super) struct MeteredBackend<'a> {
 }
 
 impl<'a> MeteredBackend<'a> {
-    pub(super) fn new(storage: &'a Storage, path_padding_bytes: usize) -> Self {
-        Self { storage, path_padding_bytes, cpu_time: Cell::default(), padding_bytes: Cell::new(0) }
+    pub(super) fn new(
+        storage: &'a Storage,
+        leased_shards: ShardMask,
+        path_padding_bytes: usize,
+    ) -> Self {
+        Self {
+            storage,
+            leased_shards,
+            path_padding_bytes,
+            cpu_time: Cell::default(),
+            padding_bytes: Cell::new(0),
+        }
     }
 
     pub(super) fn add_cpu_time(&self, cpu_time: Duration) {
@@ -57,7 +68,7 @@ impl Backend for MeteredBackend<'_> {
     /// The hints of one shard's few documents count as one proof.
     fn find_applied_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
         self.add_cpu_time(costs::PROOF);
-        Some(self.storage.shards[&shard].get_version())
+        self.leased_shards.contains(shard).then(|| self.storage.shards[&shard].get_version())
     }
 
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {

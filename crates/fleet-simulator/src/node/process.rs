@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_service::{
     Completion, SERVICE_TICK_INTERVAL, Service, ServiceConfig, WINDOW_MAX_DEFAULT,
 };
@@ -22,6 +22,8 @@ pub(super) struct Process {
     service: Arc<Service<ConnectionId>>,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     run_queue: RunQueue<ConnectionId, Timer>,
+    /// As of the core's last batch.
+    leased_shards: ShardMask,
     path_padding_bytes: usize,
 }
 
@@ -44,6 +46,7 @@ impl Process {
             service: Arc::new(service.with_window_divisor(machine.config.scale as usize)),
             connections: BTreeMap::new(),
             run_queue: RunQueue::new(Timer::RunSession),
+            leased_shards: ShardMask::EMPTY,
             path_padding_bytes: deployment.dataset.path_padding_bytes,
         }
     }
@@ -107,6 +110,8 @@ impl Process {
         for (id, completion) in std::mem::take(&mut self.core.completions) {
             self.queue_completion(machine, id, completion);
         }
+        let has_lease = |shard: &_| machine.now < self.core.node.get_lease_expiry(*shard);
+        self.leased_shards = storage.shards.keys().copied().filter(has_lease).collect();
         self.service.handle_peer_round_trip(self.core.node.get_peer_round_trip());
         if let Some(silent_peers) = self.core.poll_silent_peers() {
             self.service.handle_silent_peers(to_instant(machine.now), silent_peers);
@@ -115,7 +120,7 @@ impl Process {
 
     fn run_session(&mut self, machine: &mut NodeMachine, storage: &Storage) {
         let id = self.run_queue.start_task();
-        let backend = MeteredBackend::new(storage, self.path_padding_bytes);
+        let backend = MeteredBackend::new(storage, self.leased_shards, self.path_padding_bytes);
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.run_session(machine, &mut self.core, &backend);
             if connection.must_close {
