@@ -1,8 +1,7 @@
 //! The node's one queue: requests wait here for the window, weighted by class.
 //!
-//! Within a class the earliest deadline goes first, so the later steps of a call overtake new calls.
+//! A [`FairQueue`] orders the requests of each class.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
@@ -11,6 +10,7 @@ use freshledger_replica::RequestHandle;
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Reservation};
+use crate::fair_queue::{FairQueue, WaitingRequest};
 use crate::tuning::{CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX};
 use crate::window::{SegmentCounts, Window};
 
@@ -35,11 +35,8 @@ pub struct Load {
     pub response_bytes: usize,
 }
 
-/// The cost of each waiting request and its session's `Address`, by the end of its wait.
-type Queue<Address> = BTreeMap<(Instant, RequestHandle), (usize, Address)>;
-
 struct State<Address> {
-    queues: PerClass<Queue<Address>>,
+    queues: PerClass<FairQueue<Address>>,
     /// Whether a request has waited since the last tick.
     was_full: bool,
 }
@@ -89,24 +86,30 @@ impl<Address> Admission<Address> {
             && self.response_bytes.has_capacity(class, MEMORY_BYTES_MAX)
     }
 
-    /// Returns the request's part of the window, or queues it until `expires_at`.
+    /// The working set of one restore may exceed the window, and must not stop the rest of a herd.
+    fn reserve_window(&self, class: Class, cost: usize) -> Reservation {
+        let cost_max = if class == Class::Restore { self.get_window_size() / 2 } else { cost };
+        self.in_progress.reserve(class, cost.min(cost_max))
+    }
+
+    /// Returns the part of the window for `request`, or queues it until it expires.
     pub(crate) fn admit_request(
         &self,
-        handle: RequestHandle,
-        (class, cost): (Class, usize),
-        expires_at: Instant,
+        class: Class,
+        request: WaitingRequest,
+        finish_time: &mut u64,
         get_address: impl FnOnce() -> Address,
     ) -> Option<Reservation> {
         if self.waiting_count.load(Ordering::SeqCst) > 0 || !self.has_capacity(class) {
             let mut state = self.state.lock();
             if !state.queues[class].is_empty() || !self.has_capacity(class) {
-                state.queues[class].insert((expires_at, handle), (cost, get_address()));
+                state.queues[class].push_request(request, finish_time, get_address());
                 state.was_full = true;
                 self.waiting_count.fetch_add(1, Ordering::SeqCst);
                 return None;
             }
         }
-        Some(self.in_progress.reserve(class, cost))
+        Some(self.reserve_window(class, request.cost))
     }
 
     /// Returns an expired request, or else the next one that the window admits.
@@ -115,18 +118,24 @@ impl<Address> Admission<Address> {
             return None;
         }
         let queues = &mut self.state.lock().queues;
-        let find_expiry = |class: Class| queues[class].first_key_value().map(|(key, _)| key.0);
-        let waiting = Class::ALL.into_iter().filter(|class| !queues[*class].is_empty());
-        let class =
-            waiting.clone().find(|class| find_expiry(*class) <= Some(now)).or_else(|| {
-                let admissible = waiting.filter(|class| self.has_capacity(*class));
-                admissible
-                    .min_by_key(|class| self.in_progress.get_usage(*class) / CLASS_WEIGHTS[*class])
-            })?;
-        let ((expires_at, handle), (cost, address)) = queues[class].pop_first()?;
+        let (address, decision) = match queues.0.iter_mut().find_map(|it| it.pop_expired(now)) {
+            Some((request, address)) => {
+                (address, Decision { handle: request.handle, window: None })
+            }
+            None => {
+                let class = (Class::ALL.into_iter())
+                    .filter(|class| !queues[*class].is_empty() && self.has_capacity(*class))
+                    .min_by_key(|class| {
+                        self.in_progress.get_usage(*class) / CLASS_WEIGHTS[*class]
+                    })?;
+                let (request, address) =
+                    queues[class].pop_next(self.connections.get_usage(class))?;
+                let window = Some(self.reserve_window(class, request.cost));
+                (address, Decision { handle: request.handle, window })
+            }
+        };
         self.waiting_count.fetch_sub(1, Ordering::SeqCst);
-        let window = (now < expires_at).then(|| self.in_progress.reserve(class, cost));
-        Some((address, Decision { handle, window }))
+        Some((address, decision))
     }
 
     /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
@@ -189,7 +198,8 @@ mod tests {
             let admit_request = |_| {
                 self.request_count += 1;
                 let handle = RequestHandle(self.request_count);
-                self.admission.admit_request(handle, (class, COST), expires_at, || class)
+                let request = WaitingRequest { handle, cost: COST, backlog_cost: 0, expires_at };
+                self.admission.admit_request(class, request, &mut 0, || class)
             };
             (0..count).filter_map(admit_request).collect()
         }

@@ -7,6 +7,7 @@
 mod admission;
 mod answer_queue;
 mod budget;
+mod fair_queue;
 mod member_watch;
 mod request;
 mod service;

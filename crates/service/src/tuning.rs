@@ -34,6 +34,11 @@ pub(crate) const CREDIT_WINDOW_COUNT: usize = 8;
 /// A connection with twice this waiting ignores its credit, and is refused.
 pub(crate) const CREDIT_MAX: usize = WINDOW_MAX_DEFAULT / 2;
 
+/// A request behind more waiting cost of its own connection yields to the other connections.
+pub(crate) const ELIGIBLE_BACKLOG_MAX: u64 = 16 << 10;
+/// One in this many admissions goes to the oldest request, whatever its timeout. With one in two, the
+/// median restore of a simulated instant herd takes a quarter longer.
+pub(crate) const ARRIVAL_ORDER_INTERVAL: u64 = 8;
 /// A request waits at most this long, whatever its timeout.
 pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A client of wire version 1 states no timeout, and repeats a request elsewhere after about 2 s.

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::schedule::Class;
+use freshledger_protocol::schedule::{Class, IDLE_DURATION};
 use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_replica::RequestHandle;
 
@@ -26,6 +26,13 @@ impl<Address: Clone> Session<Address> {
         state
             .sent_credit
             .is_none_or(|sent| credit < sent / 2 && state.waiting_cost >= credit as usize)
+    }
+
+    /// Returns whether a request that arrives `now` gets a notice at once, because the client cannot
+    /// know that the connection still works.
+    pub(super) fn needs_acknowledgement(&self, now: Instant) -> bool {
+        (self.has_new_watch || now >= self.silent_since + IDLE_DURATION)
+            && self.service.members.lock().has_quorum
     }
 
     pub(super) fn grant_credit(&mut self, now: Instant, class: Class) -> u32 {

@@ -20,6 +20,7 @@ use self::watch::Watch;
 use crate::admission::Decision;
 use crate::answer_queue::{Answer, AnswerJob, AnswerQueue, BatchId};
 use crate::budget::Reservation;
+use crate::fair_queue::WaitingRequest;
 use crate::request::{Query, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::tuning::{
@@ -96,6 +97,8 @@ struct ClassState {
     request_count: usize,
     waiting_cost: usize,
     stalled_cost: usize,
+    /// The virtual time of the fair queue at which the waiting requests end.
+    finish_time: u64,
     /// Counts the connection while `request_count` is not 0.
     connection: Option<Reservation>,
     sent_credit: Option<u32>,
@@ -118,6 +121,8 @@ pub struct Session<Address: Clone> {
     /// The admitted follow-ups that may have shards without a certificate.
     follow_ups: Vec<RequestHandle>,
     watch: Option<Watch>,
+    /// Whether no request has been queued since `watch` began.
+    has_new_watch: bool,
     responses: VecDeque<ResponseFrame>,
     actions: VecDeque<Action>,
     /// The window and the memory of the responses that the socket has not accepted, and their age.
@@ -148,6 +153,7 @@ impl<Address: Clone> Session<Address> {
             retained_versions: VecDeque::new(),
             follow_ups: Vec::new(),
             watch: None,
+            has_new_watch: false,
             responses: VecDeque::new(),
             actions: VecDeque::new(),
             unflushed: Vec::new(),
@@ -228,12 +234,15 @@ impl<Address: Clone> Session<Address> {
         {
             return Err(Refusal::NoQuorum);
         }
+        let needs_acknowledgement = self.needs_acknowledgement(now);
+        self.has_new_watch = false;
         if self.requests.is_empty() {
             (self.silent_since, self.tick_at) = (now, now + SESSION_TICK_INTERVAL);
         }
         let (handle, cost) = (RequestHandle(self.service.generate_id()), work.estimate_cost());
         let state = &mut self.classes[class];
         state.request_count += 1;
+        let backlog_cost = state.waiting_cost;
         state.waiting_cost += cost;
         state.connection.get_or_insert_with(|| admission.connections.reserve(class, 1));
         self.interactive_at = if class == Class::Bulk { self.interactive_at } else { Some(now) };
@@ -255,12 +264,14 @@ impl<Address: Clone> Session<Address> {
             _memory: admission.request_bytes.reserve(class, REQUEST_COST + 2 * frame_bytes),
         };
         self.requests.insert(handle, request);
-        match admission
-            .admit_request(handle, (class, cost), now + wait_timeout, || self.address.clone())
-        {
-            Some(window) => self.start_request(now, backend, handle, window),
-            None if self.needs_early_notice(now, class) => self.queue_notice(now, handle),
-            None => {}
+        let waiting = WaitingRequest { handle, cost, backlog_cost, expires_at: now + wait_timeout };
+        let window = admission
+            .admit_request(class, waiting, &mut state.finish_time, || self.address.clone());
+        if needs_acknowledgement || (window.is_none() && self.needs_early_notice(now, class)) {
+            self.queue_notice(now, handle);
+        }
+        if let Some(window) = window {
+            self.start_request(now, backend, handle, window);
         }
         Ok(())
     }

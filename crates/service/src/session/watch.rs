@@ -27,6 +27,7 @@ impl<Address: Clone> Session<Address> {
         members.add_watcher(member, self.connection_id, self.address.clone());
         drop(members);
         self.watch = Some(Watch { id, member, is_reported_down: false });
+        self.has_new_watch = true;
         self.report_member();
     }
 

@@ -3,7 +3,7 @@
 use freshledger_protocol::DocumentChange::{Trash, Untrash};
 use freshledger_protocol::schedule::{Class, SILENCE_MAX, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, Response, ShardRequest};
-use freshledger_protocol::{CredentialRole, ShardMask, encode};
+use freshledger_protocol::{CredentialRole, NodeId, ShardMask, encode};
 
 use crate::harness::*;
 
@@ -184,4 +184,21 @@ fn clients_that_ignore_their_credit_take_bounded_memory_and_delay_no_revocation(
     assert_eq!(harness.count_actions()[0], 1);
     (0..12).for_each(|index| harness.close_connection(index));
     harness.assert_idle();
+}
+
+#[test]
+fn first_request_after_a_watch_or_an_idle_period_gets_a_notice_at_once() {
+    let mut harness = Harness::new(1);
+    for (idle_ms, is_watch_sent, expected_count) in
+        [(0, false, 0), (3_999, false, 0), (4_000, false, 1), (0, true, 1), (0, false, 0)]
+    {
+        harness.advance_ms(idle_ms);
+        if is_watch_sent {
+            harness.send_request(0, Request::WatchMember(NodeId(2)), None);
+        }
+        harness.connections[0].frames.clear();
+        harness.send_reads(0, 1);
+        assert_eq!(harness.connections[0].frames.len(), expected_count, "after {idle_ms} ms");
+        harness.complete_action(0, 0, Some(1));
+    }
 }
