@@ -14,10 +14,17 @@ fn rotation_to_another_node_repeats_no_request() {
         harness.advance_ms(idle_ms);
         let mut nodes = BTreeSet::new();
         let mut previous = (harness.start_head_call(0), harness.take_request());
+        if idle_ms > 0 {
+            harness.send_response(&previous.1, Response::Pending, None);
+        }
         // One request is unanswered at every instant of these 30 minutes.
         for _ in 0..3_600 {
             harness.advance_ms(500);
             let next = (harness.start_head_call(0), harness.take_request());
+            if next.1.node != previous.1.node {
+                // A node acknowledges the first request after a watch at once.
+                harness.send_response(&next.1, Response::Pending, None);
+            }
             let (result, request) = std::mem::replace(&mut previous, next);
             harness.send_answer(&request);
             assert_eq!(result.take(), Some(Ok(0)));
