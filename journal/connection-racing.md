@@ -1,6 +1,6 @@
 # Connection racing
 
-The race remains, but its delays and its third connect are replaced: see [failover](failover.md).
+The race remains, with other delays and without the overlapped handshake: see [failover](failover.md) and [the restored tests](restored-load-tests.md).
 
 A restoring client must reach one node of each cell while a zone may drop every packet. A whole herd starts in one zone, so "the first node to answer" is the same two nodes for all of it.
 

@@ -17,8 +17,8 @@ like a failure, and 12,000 such clients [overload the cell](fleet-simulation.md#
 A failed coordinator costs a simulated check 66 ms, or 132 ms in the first seconds, before the spare exists. If both nodes are isolated, it costs 1.7 s.
 On machines, five headline runs had no retry at all, and a pause of 2 s moved about 750 of 1.1 million requests.
 
-The [connect race](connection-racing.md) stays, with two zones and one delay that scales with the connect time. It spreads a herd evenly only while zones are at most 3 ms apart.
-At 15 ms, 77% of the clients take their own zone, against 40% before.
+The [connect race](connection-racing.md) stays, with two zones and one delay that scales with the connect time. At first it spread a herd evenly only while zones were at most 3 ms apart:
+at 15 ms, 77% of the clients took their own zone. [The third connect has returned](restored-load-tests.md).
 
 ## Failures
 

@@ -21,7 +21,7 @@ Most runs predate the last commits before the patches' base, so a repeated run g
 | Scaling only the window's maximum | An overload began with eight times the window, and its goodput was less than half. `Service::with_window_divisor` scales all of it. |
 
 A first rule counted every election later than 4 s after a fault. That included the planned return of leaderships to a restarted node, which a
-congestion can postpone. Such transfers now count as explained.
+congestion can postpone. Such transfers counted as explained for one release, which [hid a defect](restored-load-tests.md).
 
 ## The collapse of 3582383
 

@@ -66,6 +66,11 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.frame_bytes_max = frame_bytes_max;
     }
 
+    /// Returns the received bytes that [`Self::read_frame`] has not returned yet.
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.buffer.len() - self.offset
+    }
+
     /// Returns the next payload, or `None` if the stream ended between frames.
     pub async fn read_frame(&mut self) -> Result<Option<&[u8]>, FrameError> {
         loop {

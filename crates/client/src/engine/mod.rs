@@ -4,6 +4,7 @@
 //! does. `docs/load-control.md` describes the design.
 
 mod cell;
+mod connection;
 mod connector;
 mod context;
 mod delivery;
@@ -174,6 +175,12 @@ impl Engine {
             connection.record_response(context.now, is_notice, cell.requests.has_request(node));
         }
         unverified
+    }
+
+    /// Notes that further bytes of an incomplete frame have arrived, so `node` is not silent.
+    pub fn handle_partial_frame(&mut self, node: NodeId) {
+        let connections = self.cells.iter_mut().filter_map(|cell| cell.pool.find_connection(node));
+        connections.for_each(|connection| connection.record_partial_frame(self.context.now));
     }
 
     /// Takes the next verified result of [`Self::handle_frame`].

@@ -6,75 +6,17 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::compact::ResponseDecoder;
-use freshledger_protocol::schedule::SILENCE_MAX;
-use freshledger_protocol::wire::{Request, RequestFrame};
-use freshledger_protocol::{Member, NodeId, ShardId, ShardMask, encode};
+use freshledger_protocol::{Member, NodeId, ShardId, ShardMask};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use super::connection::Connection;
 use super::connector::Connector;
 use super::context::{Action, Context};
 use super::tuning::{
-    BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_LIFETIME,
+    BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
     MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
-
-const CONNECTION_COUNT_MAX: usize = 2;
-
-pub(super) struct Connection {
-    node: NodeId,
-    expires_at: Instant,
-    suspicion_delay: Duration,
-    silence_timeout: Duration,
-    /// Since when a frame is due, and whether the last one was a notice.
-    silence: Option<(Instant, bool)>,
-    /// Whether the spare's node reports this one as down.
-    is_down: bool,
-    refused_shards: ShardMask,
-    refused_at: Option<Instant>,
-    /// Whether a refusal makes it the spare, until it is replaced. One period of lag does not.
-    is_unreliable: bool,
-    /// The id of this connection's `WatchMember` request, and that member.
-    watch: Option<(u64, NodeId)>,
-    pub(super) decoder: ResponseDecoder,
-}
-
-impl Connection {
-    pub(super) fn record_request(&mut self, now: Instant) {
-        self.silence.get_or_insert((now, false));
-    }
-
-    pub(super) fn record_response(
-        &mut self,
-        now: Instant,
-        is_notice: bool,
-        has_unanswered_request: bool,
-    ) {
-        self.silence = has_unanswered_request.then_some((now, is_notice));
-    }
-
-    fn watch_member(&mut self, context: &mut Context, member: NodeId) {
-        if self.watch.is_none_or(|(_, watched)| watched != member) {
-            let id = context.generate_request_id();
-            self.watch = Some((id, member));
-            let frame = encode(&RequestFrame::new(id, Request::WatchMember(member)));
-            context.actions.push_back(Action::Send(self.node, frame));
-        }
-    }
-
-    /// Returns from when the node's silence suggests that it has failed.
-    fn find_suspicion_time(&self) -> Option<Instant> {
-        let (since, has_notice) = self.silence?;
-        let promised_delay = if has_notice { SILENCE_MAX } else { Duration::ZERO };
-        Some(since + promised_delay + self.suspicion_delay)
-    }
-
-    /// The higher, the sooner the connection is replaced.
-    fn rank_defects(&self, now: Instant) -> (bool, bool, bool) {
-        (self.is_down, self.refused_at.is_some(), now >= self.expires_at)
-    }
-}
 
 pub(super) struct Pool {
     /// The members that the client may use. New connections try them in this order.
@@ -163,20 +105,7 @@ impl Pool {
             .map(|connection| connection.node)
             .filter(|node| Some(*node) != kept_node)
             .collect();
-        let extra_delay = CONNECT_TIME_FACTOR * connect_time.min(CONNECT_BACKOFF.maximum);
-        self.connections.push(Connection {
-            node,
-            expires_at: now + CONNECTION_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5)),
-            suspicion_delay: SUSPICION_DELAY + extra_delay,
-            silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
-            silence: None,
-            is_down: false,
-            refused_shards: ShardMask::EMPTY,
-            refused_at: None,
-            is_unreliable: false,
-            watch: None,
-            decoder: ResponseDecoder::default(),
-        });
+        self.connections.push(Connection::new(context, node, connect_time));
         self.members.sort_by_key(|member| member.id == node);
         if now >= self.connect_at + MAINTENANCE_DELAY_MAX {
             self.recent_connection_count = 0;
@@ -205,7 +134,9 @@ impl Pool {
     fn find_best_node(&self, now: Instant) -> Option<NodeId> {
         let connections = self.connections.iter().rev().filter(|connection| !connection.is_down);
         connections
-            .min_by_key(|it| (it.rank_defects(now), now >= it.expires_at && it.silence.is_none()))
+            .min_by_key(|it| {
+                (it.rank_defects(now), now >= it.expires_at && !it.is_awaiting_frame())
+            })
             .map(|connection| connection.node)
     }
 
@@ -248,8 +179,7 @@ impl Pool {
         is_down: bool,
     ) {
         if let Some(connection) = self.find_connection(node) {
-            connection.is_down = is_down;
-            connection.silence.take_if(|_| is_down);
+            connection.record_state(is_down);
         }
         self.postpone_maintenance(context);
     }
@@ -387,23 +317,17 @@ impl Pool {
     /// Returns a node that has been silent for so long that its connection must be closed.
     pub(super) fn find_silent_node(&mut self, context: &mut Context) -> Option<NodeId> {
         for index in 0..self.connections.len() {
-            let Connection { node, silence: Some((since, _)), silence_timeout, .. } =
-                self.connections[index]
-            else {
-                continue;
-            };
+            let connection = &self.connections[index];
+            let (node, suspicion_time) = (connection.node, connection.find_suspicion_time());
             let has_alternative =
                 self.connections.iter().any(|other| other.node != node && !other.is_down);
-            let suspicion_time = self.connections[index].find_suspicion_time();
+            let doubling_count =
+                if has_alternative { self.silent_connection_count } else { u32::MAX };
+            let closing_time = connection.find_closing_time(doubling_count);
             if !has_alternative && suspicion_time.is_some_and(|time| context.has_reached(time)) {
                 self.request_connection(context);
             }
-            let doubling_count =
-                if has_alternative { self.silent_connection_count } else { u32::MAX };
-            let timeout = silence_timeout
-                .saturating_mul(2u32.saturating_pow(doubling_count))
-                .min(SILENCE_BACKOFF.maximum);
-            if context.has_reached(since + timeout) {
+            if closing_time.is_some_and(|time| context.has_reached(time)) {
                 self.silent_connection_count += 1;
                 self.silent_node = Some(node);
                 return Some(node);

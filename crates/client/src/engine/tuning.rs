@@ -24,6 +24,8 @@ pub(super) const RETRY_BACKOFF: Backoff = Backoff::from_millis(2, 200);
 /// Retries on a node that asks for a later attempt, before the job moves to another node.
 pub(super) const SAME_NODE_RETRIES_MAX: u32 = 5;
 
+/// A cell's connections: one in use, and its spare.
+pub(super) const CONNECTION_COUNT_MAX: usize = 2;
 /// A node that has sent nothing for this long after a request may have failed. The client then opens
 /// its spare connection at once, whose node knows.
 pub(super) const SUSPICION_DELAY: Duration = Duration::from_millis(100);

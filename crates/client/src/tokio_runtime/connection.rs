@@ -78,6 +78,11 @@ impl Connection {
         Ok(())
     }
 
+    /// Returns the bytes that have arrived of the next frames.
+    pub(crate) fn count_buffered_bytes(&self) -> usize {
+        self.reader.count_buffered_bytes()
+    }
+
     pub(crate) fn poll_frame(
         &mut self,
         context: &mut Context<'_>,

@@ -188,10 +188,14 @@ impl Driver {
                 }
             }
             Socket::Open(connection) => {
+                let buffered_bytes = connection.count_buffered_bytes();
                 while let Poll::Ready(payload) = connection.poll_frame(context)? {
                     if let Some(response) = self.engine.handle_frame(node, payload) {
                         self.verifications.add_response(response, payload.len());
                     }
+                }
+                if connection.count_buffered_bytes() > buffered_bytes {
+                    self.engine.handle_partial_frame(node);
                 }
             }
         }

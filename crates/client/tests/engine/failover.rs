@@ -176,6 +176,57 @@ fn silent_cell_holds_one_copy_of_a_request_and_gets_retries_ever_more_slowly() {
     assert!(harness.handshake_count <= 8, "{} handshakes", harness.handshake_count);
 }
 
+/// Returns the milliseconds until a call is answered, after a NAT has dropped all open connections.
+fn run_call_after_nat_reset(mut harness: Harness) -> u64 {
+    let (result, handshake_count) = (harness.start_head_call(0), harness.handshake_count);
+    let mut elapsed_ms = 0;
+    while harness.handshake_count == handshake_count {
+        harness.advance_ms(1);
+        elapsed_ms += 1;
+    }
+    let dropped = harness.requests.iter().map(|request| request.node).collect::<Vec<_>>();
+    assert!(dropped.is_empty(), "a request still waits on the dropped connection to {dropped:?}");
+    elapsed_ms += harness.wait_for_request();
+    harness.answer_requests();
+    assert_eq!(result.take(), Some(Ok(0)));
+    elapsed_ms
+}
+
+#[test]
+fn call_waits_only_for_acknowledgements_after_a_nat_drops_both_connections() {
+    for (idle_ms, elapsed_ms_max) in [(5_000, 205), (0, 1_605)] {
+        for seed in 0..20 {
+            let (mut harness, ..) = Harness::with_spare(seed);
+            harness.advance_ms(idle_ms);
+            let elapsed_ms = run_call_after_nat_reset(harness);
+            assert!(elapsed_ms <= elapsed_ms_max, "{elapsed_ms} ms after {idle_ms} idle ms");
+        }
+    }
+}
+
+#[test]
+fn acknowledged_request_stays_on_its_idle_connection() {
+    let (mut harness, ..) = Harness::with_spare(0);
+    harness.advance_ms(60_000);
+    let (result, request) = (harness.start_head_call(0), harness.take_request());
+    harness.send_response(&request, Response::Pending, None);
+    harness.advance_ms(900);
+    harness.send_answer(&request);
+    assert_eq!((result.take(), harness.client.statistics().retry_count), (Some(Ok(0)), 0));
+}
+
+#[test]
+fn response_that_is_still_arriving_is_not_discarded() {
+    let (mut harness, node, _) = Harness::with_spare(0);
+    let (result, request) = (harness.start_head_call(0), harness.take_request());
+    for _ in 0..40 {
+        harness.advance_ms(500);
+        harness.engine.handle_partial_frame(node);
+    }
+    harness.send_answer(&request);
+    assert_eq!((result.take(), harness.client.statistics().retry_count), (Some(Ok(0)), 0));
+}
+
 #[test]
 fn false_report_does_not_stop_a_client_whose_other_nodes_are_unreachable() {
     let (mut harness, node, spare) = Harness::with_spare(0);

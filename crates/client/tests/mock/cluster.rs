@@ -20,6 +20,7 @@ use freshledger_transport::{
     TlsIdentity,
 };
 use parking_lot::Mutex;
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -125,6 +126,18 @@ impl Cluster {
     pub(crate) async fn retire_addresses(&mut self) {
         for listener in self.replace_addresses().await {
             tokio::spawn(async move { while listener.accept().await.is_ok() {} });
+        }
+    }
+
+    /// Gives new clients a manifest whose addresses relay 1 KiB from the nodes in each `interval`.
+    pub(crate) async fn throttle_responses(&mut self, interval: Duration) {
+        let members = self.manifest.cells[0].members.clone();
+        for (listener, member) in self.replace_addresses().await.into_iter().zip(members) {
+            tokio::spawn(async move {
+                while let Ok((client, _)) = listener.accept().await {
+                    tokio::spawn(relay_slowly(client, member.address.clone(), interval));
+                }
+            });
         }
     }
 
@@ -253,6 +266,22 @@ impl Server {
                 }
             }
         }
+    }
+}
+
+async fn relay_slowly(mut client: TcpStream, address: String, interval: Duration) -> Option<()> {
+    let mut node = TcpStream::connect(address).await.ok()?;
+    let ((mut from_client, mut to_client), (mut from_node, mut to_node)) =
+        (client.split(), node.split());
+    let relay_responses = async {
+        while tokio::io::copy(&mut (&mut from_node).take(1_024), &mut to_client).await.ok()? > 0 {
+            tokio::time::sleep(interval).await;
+        }
+        Some(())
+    };
+    tokio::select! {
+        _ = tokio::io::copy(&mut from_client, &mut to_node) => None,
+        result = relay_responses => result,
     }
 }
 

@@ -216,3 +216,20 @@ async fn client_adopts_a_retirement_that_another_process_stored_in_the_head_file
     client.flush().await.unwrap();
     assert_eq!(client.manifest().find_node_cell(NodeId(1)), None);
 }
+
+#[tokio::test]
+async fn response_that_arrives_slower_than_the_silence_timeout_is_received() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.throttle_responses(Duration::from_millis(10)).await;
+    // Over 10 s on this link, and the longest silence timeout is 8 s.
+    let reason = "x".repeat(1 << 20);
+    let mut refusal = Some(Refusal::Invalid(reason));
+    cluster.set_handler(move |exchange| match refusal.take() {
+        Some(refusal) => exchange.send_refusal(refusal),
+        None => exchange.send_answer(),
+    });
+    let client = cluster.create_pinned_client();
+    check_access(&client).await.unwrap();
+    let statistics = client.statistics();
+    assert!(statistics.response_bytes > 1 << 20 && statistics.hedge_count == 0, "{statistics:?}");
+}

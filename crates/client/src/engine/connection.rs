@@ -1,0 +1,134 @@
+//! The state of one open connection, and the timeouts of its node's silence.
+
+use std::time::{Duration, Instant};
+
+use freshledger_protocol::compact::ResponseDecoder;
+use freshledger_protocol::schedule::{IDLE_DURATION, SILENCE_MAX};
+use freshledger_protocol::wire::{Request, RequestFrame};
+use freshledger_protocol::{NodeId, ShardMask, encode};
+use rand::RngExt;
+
+use super::context::{Action, Context};
+use super::tuning::{
+    CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
+    SILENCE_BACKOFF, SUSPICION_DELAY,
+};
+
+/// The frame that a node owes its client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum DueFrame {
+    /// The notice that a node sends at once on an idle connection.
+    Acknowledgement,
+    Response,
+    /// Any frame after a notice or a part of a frame, which may take [`SILENCE_MAX`].
+    Progress,
+}
+
+pub(super) struct Connection {
+    pub(super) node: NodeId,
+    pub(super) expires_at: Instant,
+    suspicion_delay: Duration,
+    silence_timeout: Duration,
+    /// Since when a frame is due.
+    silence: Option<(Instant, DueFrame)>,
+    /// From when the node acknowledges the next request at once.
+    idle_at: Instant,
+    /// Whether the spare's node reports this one as down.
+    pub(super) is_down: bool,
+    pub(super) refused_shards: ShardMask,
+    pub(super) refused_at: Option<Instant>,
+    /// Whether a refusal makes it the spare, until it is replaced. One period of lag does not.
+    pub(super) is_unreliable: bool,
+    /// The id of this connection's `WatchMember` request, and that member.
+    pub(super) watch: Option<(u64, NodeId)>,
+    pub(super) decoder: ResponseDecoder,
+}
+
+/// The node's measurement of an idle period begins a little later on a new connection.
+const IDLE_DELAY: Duration = IDLE_DURATION.saturating_add(SILENCE_MAX);
+
+impl Connection {
+    /// Creates the connection to `node`, whose connect and handshake took `connect_time`.
+    pub(super) fn new(context: &mut Context, node: NodeId, connect_time: Duration) -> Self {
+        let extra_delay = CONNECT_TIME_FACTOR * connect_time.min(CONNECT_BACKOFF.maximum);
+        let lifetime = CONNECTION_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5));
+        Self {
+            node,
+            expires_at: context.now + lifetime,
+            suspicion_delay: SUSPICION_DELAY + extra_delay,
+            silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
+            silence: None,
+            idle_at: context.now + IDLE_DELAY,
+            is_down: false,
+            refused_shards: ShardMask::EMPTY,
+            refused_at: None,
+            is_unreliable: false,
+            watch: None,
+            decoder: ResponseDecoder::default(),
+        }
+    }
+
+    pub(super) fn record_request(&mut self, now: Instant) {
+        let is_idle = now >= std::mem::replace(&mut self.idle_at, now + IDLE_DELAY);
+        let due_frame = if is_idle { DueFrame::Acknowledgement } else { DueFrame::Response };
+        self.silence.get_or_insert((now, due_frame));
+    }
+
+    pub(super) fn record_response(
+        &mut self,
+        now: Instant,
+        is_notice: bool,
+        has_unanswered_request: bool,
+    ) {
+        let due_frame = if is_notice { DueFrame::Progress } else { DueFrame::Response };
+        self.silence = has_unanswered_request.then_some((now, due_frame));
+        self.idle_at = now + IDLE_DELAY;
+    }
+
+    pub(super) fn record_partial_frame(&mut self, now: Instant) {
+        self.record_response(now, true, self.silence.is_some());
+    }
+
+    /// Takes a report of the other connection's node about this one's.
+    pub(super) fn record_state(&mut self, is_down: bool) {
+        self.is_down = is_down;
+        self.silence.take_if(|_| is_down);
+    }
+
+    pub(super) fn watch_member(&mut self, context: &mut Context, member: NodeId) {
+        if self.watch.is_none_or(|(_, watched)| watched != member) {
+            let id = context.generate_request_id();
+            (self.watch, self.idle_at) = (Some((id, member)), context.now);
+            let frame = encode(&RequestFrame::new(id, Request::WatchMember(member)));
+            context.actions.push_back(Action::Send(self.node, frame));
+        }
+    }
+
+    pub(super) fn is_awaiting_frame(&self) -> bool {
+        self.silence.is_some()
+    }
+
+    /// Returns from when the node's silence suggests that it has failed.
+    pub(super) fn find_suspicion_time(&self) -> Option<Instant> {
+        let (since, due_frame) = self.silence?;
+        let promised_delay =
+            if due_frame == DueFrame::Progress { SILENCE_MAX } else { Duration::ZERO };
+        Some(since + promised_delay + self.suspicion_delay)
+    }
+
+    /// Returns when the node's silence closes the connection, after `doubling_count` others were closed.
+    pub(super) fn find_closing_time(&self, doubling_count: u32) -> Option<Instant> {
+        let (since, due_frame) = self.silence?;
+        // A NAT drops all existing connections at once. If new ones are silent too, the cell has failed.
+        if due_frame == DueFrame::Acknowledgement && doubling_count < CONNECTION_COUNT_MAX as u32 {
+            return self.find_suspicion_time();
+        }
+        let timeout = self.silence_timeout.saturating_mul(2u32.saturating_pow(doubling_count));
+        Some(since + timeout.min(SILENCE_BACKOFF.maximum))
+    }
+
+    /// The higher, the sooner the connection is replaced.
+    pub(super) fn rank_defects(&self, now: Instant) -> (bool, bool, bool) {
+        (self.is_down, self.refused_at.is_some(), now >= self.expires_at)
+    }
+}
