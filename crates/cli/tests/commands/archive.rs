@@ -9,10 +9,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use freshledger_cluster::InitOptions;
 use freshledger_protocol::NodeId;
+use rustix::fs::{CWD, Mode, mkfifoat};
 
 use crate::raw_connection::fetch_node_metric;
-use crate::storage::{fill_segment, get_data_directory, import_documents, start_cluster};
-use crate::support::{TestCluster, copy_directory, wait_until};
+use crate::storage::{
+    fill_segment, get_archived_path, get_data_directory, import_documents, start_cluster,
+};
+use crate::support::{TestCluster, compile_library, copy_directory, wait_until};
 
 const NODES: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 
@@ -98,4 +101,41 @@ fn store_that_ignores_conditional_writes_is_refused_at_start() {
     wait_until(|| cluster.find_pid(NODES[0]).unwrap().is_none());
     cluster.run_command("node --config nodes/1/node.toml").expect_error(3, "If-None-Match");
     cluster.run_successfully("grant plan user:alice editor");
+}
+
+#[test]
+fn node_starts_while_its_archive_directory_hangs() {
+    let cluster = start_cluster("");
+    cluster.run_successfully("grant plan user:alice editor");
+    let identity_path =
+        get_archived_path(&cluster, NODES[0]).ancestors().nth(2).unwrap().join("identity");
+    wait_until(|| identity_path.exists());
+    cluster.stop_node(NODES[0]).unwrap();
+    fs::remove_file(&identity_path).unwrap();
+    // Opening a named pipe without a writer blocks, like a read from a hung mount.
+    mkfifoat(CWD, &identity_path, Mode::RWXU).unwrap();
+    cluster.start_node(NODES[0]).unwrap();
+    assert_eq!(cluster.check_access("plan user:alice --node 1"), "editor");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn clock_that_is_40_days_ahead_removes_no_hashes() {
+    let (cluster, node) = (start_cluster("local_leaves_mib = 0"), NODES[1]);
+    let library_path = compile_library(&cluster, "shifted_clock");
+    fill_segment(&cluster);
+    wait_until(|| !has_local_segment(&cluster, node, 0));
+    cluster.stop_node(node).unwrap();
+    let shift_clock = |command: &mut std::process::Command| {
+        command
+            .env("LD_PRELOAD", &library_path)
+            .env("CLOCK_SHIFT_SECONDS", (40 * 86_400).to_string());
+    };
+    cluster.start_nodes(&[node], cluster.launcher(), shift_clock).unwrap();
+    fill_segment(&cluster);
+    // The node's first retention pass has ended before the one that removes these leaves.
+    let log_directory = get_data_directory(&cluster, node).join("shards/00/log");
+    wait_until(|| log_directory.join("000000000002.leaves").exists());
+    wait_until(|| !has_local_segment(&cluster, node, 1));
+    assert!(log_directory.join("000000000000.hashes").exists());
 }

@@ -6,10 +6,8 @@ use std::process::Command;
 use freshledger_cluster::PortReservation;
 
 use crate::support::{
-    TIMEOUT, TestCluster, build_command, collect_output, list_field, run_command,
+    TIMEOUT, TestCluster, build_command, collect_output, compile_library, list_field, run_command,
 };
-
-const LIBRARY_SOURCE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/slow_lookup.c");
 
 fn create_cluster_with_names() -> TestCluster {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::new(15).unwrap());
@@ -26,9 +24,7 @@ fn create_cluster_with_names() -> TestCluster {
 #[test]
 fn nodes_and_commands_work_with_default_timeouts_when_every_lookup_takes_five_seconds() {
     let cluster = create_cluster_with_names();
-    let library_path = cluster.path().join("slow_lookup.so");
-    let arguments = ["-shared", "-fPIC", LIBRARY_SOURCE, "-ldl", "-o"];
-    collect_output(Command::new("cc").args(arguments).arg(&library_path)).expect_code(0);
+    let library_path = compile_library(&cluster, "slow_lookup");
     let preload_library = |command: &mut Command| _ = command.env("LD_PRELOAD", &library_path);
     let build_preloaded_command = |arguments| {
         let mut command = build_command(cluster.path(), arguments);

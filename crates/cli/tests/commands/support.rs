@@ -75,6 +75,15 @@ pub(crate) fn copy_directory(source: &Path, destination: &Path) {
     assert!(Command::new("cp").arg("-a").args([source, destination]).status().unwrap().success());
 }
 
+/// Compiles `NAME.c` of this directory for `LD_PRELOAD`, and returns the library's path.
+pub(crate) fn compile_library(cluster: &TestCluster, name: &str) -> std::path::PathBuf {
+    let source_path = format!("{}/tests/commands/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library_path = cluster.path().join(format!("{name}.so"));
+    let arguments = ["-shared", "-fPIC", &source_path, "-ldl", "-o"];
+    collect_output(Command::new("cc").args(arguments).arg(&library_path)).expect_code(0);
+    library_path
+}
+
 pub(crate) fn list_field<'a>(items: &'a Value, field: &str) -> Vec<&'a Value> {
     items.as_array().unwrap().iter().map(|item| &item[field]).collect()
 }

@@ -13,6 +13,7 @@ use super::cancelled::Cancelled;
 use super::damage::DamageSet;
 use super::node_archive::NodeArchive;
 use super::rate_limit::RateLimit;
+use super::retention_clock::RetentionClock;
 use super::shard::Shard;
 use super::transfer::PinnedVersions;
 use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
@@ -37,6 +38,7 @@ pub(super) struct StorageContext {
     /// In ascending order of id.
     pub(super) shards: Vec<Shard>,
     pub(super) archive: NodeArchive,
+    pub(super) retention_clock: RetentionClock,
     pub(super) damage: DamageSet,
     pub(super) settings: StorageSettings,
     pub(super) cache: Arc<PageCache>,

@@ -14,6 +14,7 @@ mod node_archive;
 mod page_scrub;
 mod rate_limit;
 mod replication_check;
+mod retention_clock;
 mod segment_maintenance;
 mod settings;
 mod shard;
@@ -43,6 +44,7 @@ pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
 use self::node_archive::NodeArchive;
 use self::rate_limit::RateLimit;
+use self::retention_clock::RetentionClock;
 use self::settings::convert_mib_to_bytes;
 pub use self::settings::{ArchiveSettings, StorageSettings};
 use self::transfer::SnapshotRequest;
@@ -136,6 +138,7 @@ impl Shards {
         let shards = shard::open_shards(&config, &archive.objects, &cache)?;
         archive.attach_shards(&config, &shards)?;
         let context = StorageContext {
+            retention_clock: RetentionClock::open(config.data_directory, &shards)?,
             shards,
             archive,
             damage: Default::default(),
@@ -177,6 +180,7 @@ impl Shards {
         }
         shards.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
         shards.spawn_thread("replication", replication_check::run_replication_check)?;
+        shards.spawn_thread("retention-clock", retention_clock::run_retention_clock)?;
         shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
         shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;

@@ -185,7 +185,8 @@ impl<'a> Maintenance<'a> {
             local_leaves_bytes_max: convert_mib_to_bytes(settings.local_leaves_mib)
                 / shards.len() as u64,
             first_required_index,
-            horizon_unix_seconds: settings.compute_horizon_unix_seconds(),
+            horizon_unix_seconds: (self.context.retention_clock.read_earliest_seconds())
+                .saturating_sub(settings.get_horizon_seconds()),
         };
         match self.shard.log.apply_retention(&retention) {
             Ok(removed_count) => _ = counters.archived_file_count.fetch_add(removed_count, Relaxed),

@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use super::retention_clock::read_system_seconds;
 
 const APPLY_THREAD_COUNT_DEFAULT_MAX: usize = 8;
 const SECONDS_PER_DAY: u32 = 24 * 60 * 60;
@@ -91,10 +93,14 @@ impl StorageSettings {
             .map_or(core_count.min(APPLY_THREAD_COUNT_DEFAULT_MAX), NonZeroUsize::get)
     }
 
-    /// Returns the Unix time at which the backup horizon begins now.
+    pub(super) fn get_horizon_seconds(&self) -> u64 {
+        u64::from(self.backup_horizon_days) * u64::from(SECONDS_PER_DAY)
+    }
+
+    /// Returns the Unix time at which the backup horizon begins by the system clock. It decides
+    /// which hashes are fetched, never which are removed.
     pub(super) fn compute_horizon_unix_seconds(&self) -> u64 {
-        let horizon_seconds = u64::from(self.backup_horizon_days) * u64::from(SECONDS_PER_DAY);
-        UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().saturating_sub(horizon_seconds)
+        read_system_seconds().saturating_sub(self.get_horizon_seconds())
     }
 }
 

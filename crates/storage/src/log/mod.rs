@@ -21,6 +21,8 @@ mod writer;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
@@ -68,6 +70,7 @@ struct Shared {
     /// Held while segment files are restored or removed.
     restore_lock: Mutex<()>,
     files: FileCache,
+    seal_time_min: AtomicU64,
     damaged_segments: Mutex<std::collections::BTreeSet<u64>>,
 }
 
@@ -120,6 +123,7 @@ impl Log {
             synced_segment_count: Mutex::new(sealed_count),
             restore_lock: Mutex::default(),
             files: FileCache::default(),
+            seal_time_min: AtomicU64::new(0),
             damaged_segments: Mutex::default(),
         };
         Ok(Self { shared: Arc::new(shared) })
@@ -158,7 +162,8 @@ impl Log {
             drop(memory);
             return writer.flush_if_due();
         }
-        let sealed_unix_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let system_seconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        let sealed_unix_seconds = system_seconds.max(self.shared.seal_time_min.load(Relaxed));
         memory
             .sealed
             .push(&SealedSegment { root: writer.encoder.frontier.root(), sealed_unix_seconds });
@@ -169,6 +174,12 @@ impl Log {
         appender.unsynced_files.extend([full.leaves_file, full.hashes_file]);
         appender.is_directory_synced = false;
         Ok(())
+    }
+
+    /// Gives later seals at least the time `unix_seconds`, so that a system clock that is behind does
+    /// not make new segments look old.
+    pub fn set_seal_time_min(&self, unix_seconds: u64) {
+        self.shared.seal_time_min.store(unix_seconds, Relaxed);
     }
 
     /// Makes every leaf appended before the call durable. Appends continue during the fsyncs.

@@ -105,3 +105,14 @@ fn longer_horizon_brings_hashes_back_and_a_lost_object_is_noticed() {
     fs::remove_file(fixture.get_archived_path(1)).unwrap();
     assert_eq!(log.find_missing_segments(0).unwrap().segments, [1]);
 }
+
+#[test]
+fn segment_that_is_sealed_while_the_system_clock_is_behind_keeps_its_hashes() {
+    let fixture = Fixture::new();
+    let (log, true_unix_seconds) = (fixture.create_log(SEGMENT_LEAF_COUNT), 1 << 40);
+    log.set_seal_time_min(true_unix_seconds);
+    append_until(&log, SIZE);
+    let retention = Retention { horizon_unix_seconds: true_unix_seconds, ..MINIMAL_RETENTION };
+    log.apply_retention(&retention).unwrap();
+    assert!(!fixture.get_path(0, "hashes").exists() && fixture.get_path(1, "hashes").exists());
+}
