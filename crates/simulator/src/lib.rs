@@ -6,6 +6,7 @@
 //! seed; scripted tests call the same methods directly. See `docs/simulator.md`.
 
 mod application;
+mod clock_race;
 mod config;
 mod deployment;
 mod environment;

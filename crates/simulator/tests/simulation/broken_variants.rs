@@ -166,6 +166,7 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (BrokenVariant::NoRecoveryTarget.into(), Property::Agreement),
         (BrokenVariant::KeepRoundsAcrossIncarnations.into(), Property::Freshness),
         (BrokenVariant::SignedFloors.into(), Property::MajorityApplied),
+        (BrokenVariant::UncomparedClocks.into(), Property::WriteDeadline),
         (BrokenVariant::ClosedRounds.into(), Property::SignerIndependence),
         (Variant::from(UnvalidatedAccount), Property::AtomicAllow),
         (UnverifiedSizes.into(), Property::AtomicAllow),
