@@ -32,12 +32,14 @@ mod violation;
 pub mod virtual_client;
 pub mod workload;
 mod world;
+mod write_races;
 
 pub use application::{Call, CallResult};
 pub use config::Config;
 pub use event::CallId;
 pub use fault::{CoordinatorFault, CrashKind, DiskFault, Fault, LinkState, StorageStep};
 pub use membership::FIRST_MEMBERSHIP_SEED;
+pub use observer::CANCELLATION_DELAY_MAX;
 pub use random_run::run_seed;
 pub use statistics::{Counter, Statistics};
 #[cfg(feature = "broken-variants")]

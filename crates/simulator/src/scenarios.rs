@@ -18,14 +18,14 @@ use crate::{
 };
 
 /// The time limit of each call or wait in a scenario.
-const STEP_TIMEOUT: Duration = Duration::from_millis(400);
+pub(crate) const STEP_TIMEOUT: Duration = Duration::from_millis(400);
 /// Outlasts the writes that race with the check.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const COORDINATOR_FAULT_DURATION: Duration = Duration::from_secs(1);
 
-type Scenario = fn(&mut World, &mut Random) -> Result<(), Violation>;
+pub(crate) type Scenario = fn(&mut World, &mut Random) -> Result<(), Violation>;
 
-const SCENARIOS: [Scenario; 5] = [
+pub(crate) const SCENARIOS: [Scenario; 5] = [
     read_after_unacknowledged_write,
     start_coordinator_fault,
     switch_host,
@@ -42,10 +42,10 @@ pub(crate) struct ScenarioGenerator {
 }
 
 impl ScenarioGenerator {
-    pub(crate) fn new(seed: u64) -> Self {
-        let mut random = Random::new(!seed);
+    pub(crate) fn new(seed: u64, catalog: &[Scenario]) -> Self {
+        let mut random = Random::new(seed);
         let scenario_count = random.random_range(0..=2);
-        let scenarios = (0..scenario_count).map(|_| random.choose_from(&SCENARIOS)).collect();
+        let scenarios = (0..scenario_count).map(|_| random.choose_from(catalog)).collect();
         Self { probability: random.choose_from(&[0.03, 0.15]), scenarios, random }
     }
 
@@ -181,7 +181,7 @@ fn race_account_deletion(world: &mut World, random: &mut Random) -> Result<(), V
 }
 
 /// Returns whether `body` got an outcome in two attempts. The first may have an outdated base.
-fn run_write(world: &mut World, body: &WriteBody) -> Result<bool, Violation> {
+pub(crate) fn run_write(world: &mut World, body: &WriteBody) -> Result<bool, Violation> {
     for _ in 0..2 {
         if run_call(world, 0, &world.list_nodes(), Call::Write(vec![body.clone()]))?
             != CallResult::Unknown
@@ -192,7 +192,7 @@ fn run_write(world: &mut World, body: &WriteBody) -> Result<bool, Violation> {
     Ok(false)
 }
 
-fn run_call(
+pub(crate) fn run_call(
     world: &mut World,
     client: usize,
     coordinators: &[u32],

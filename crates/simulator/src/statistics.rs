@@ -84,6 +84,16 @@ pub enum Counter {
     StaleBaseWrite,
     /// A write was outside its window.
     ExpiredWrite,
+    /// A write that names a link by its listed hash took effect.
+    RoleChange,
+    /// Such a write was refused, because the link had no grant.
+    RefusedRoleChange,
+    /// A call in progress was canceled.
+    CanceledCall,
+    /// A grant was canceled while its reissue was delayed.
+    CanceledReissue,
+    /// A call revoked all grants of a document.
+    RevokeAll,
     /// A client rejected a replayed response.
     RejectedReplay,
     /// A node refused shards of a request.

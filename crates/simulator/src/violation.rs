@@ -28,6 +28,13 @@ pub enum Property {
     LateWrite,
     /// R7: no widening write follows a narrowing of its object that began after its deadline.
     WriteDeadline,
+    /// A grant that names a link by its listed hash changes a role, and never creates a grant.
+    RoleChange,
+    /// No widening write follows a narrowing that began after its call returned, or later than
+    /// [`CANCELLATION_DELAY_MAX`](crate::CANCELLATION_DELAY_MAX) after its call was canceled.
+    AbandonedWrite,
+    /// A revocation of all grants leaves no grant of a call that had ended before it began.
+    RevokeAll,
     /// A term has one leader, and all replicas apply the same entries with the same results.
     Agreement,
     /// An unaltered response verifies.

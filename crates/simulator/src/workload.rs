@@ -1,8 +1,8 @@
 //! The objects that clients work on, and random calls to them. They are few, so that calls conflict.
 
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, Identifier, ObjectKey, Principal, Read, Role,
-    ShardId, WriteBody,
+    DocumentChange, EntryPosition, GroupChange, Identifier, LinkHash, ObjectKey, Principal, Read,
+    Role, ShardId, WriteBody,
 };
 use rand::RngExt;
 
@@ -25,6 +25,25 @@ pub fn build_user(user: u32) -> Principal {
 /// Returns the group with this number.
 pub fn build_group(group: u32) -> Principal {
     Principal::Group(build_identifier(group))
+}
+
+fn compute_link_hash() -> LinkHash {
+    LinkHash::from_token(&Identifier::parse("token", "0123456789abcdef").expect("it is valid"))
+}
+
+/// Returns the only link, named by its token.
+pub fn build_link() -> Principal {
+    Principal::Link(compute_link_hash())
+}
+
+/// Returns that link as a listing names it. A grant to it may only change its role.
+pub fn build_listed_link() -> Principal {
+    Principal::Link(LinkHash::from_listed(*compute_link_hash().as_bytes()))
+}
+
+/// Returns a call that revokes all grants of the document with this number.
+pub fn build_revoke_all(document: u32) -> Call {
+    Call::RevokeAll(build_identifier(document))
 }
 
 /// Returns a write of one change to the document with this number.

@@ -141,6 +141,16 @@ impl World {
         self.clients[client].start_call(&mut self.environment, coordinators, call, timeout)
     }
 
+    /// Drops the future of `call`, unless it has ended. Its result is [`CallResult::Unknown`].
+    pub fn cancel_call(&mut self, call: CallId) -> Result<(), Violation> {
+        self.clients[call.client].cancel_call(&mut self.environment, call)
+    }
+
+    /// Returns the number of write attempts, including reissues, that `call` has sent.
+    pub fn count_attempts(&self, call: CallId) -> usize {
+        self.environment.observer.count_attempts(call)
+    }
+
     /// Returns the result of a call that has ended.
     pub fn get_result(&self, call: CallId) -> Option<&CallResult> {
         self.clients[call.client].get_result(call)

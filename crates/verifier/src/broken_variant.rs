@@ -19,6 +19,14 @@ pub enum BrokenVariant {
     UnconfirmedSizes,
     /// A grant's interval starts at its `added_index`, even if the document was untrashed later.
     IgnoredUntrash,
+    /// A write's conditions are checked only before its first attempt.
+    UncheckedReissue,
+    /// An attempt's lifetime grows with the previous attempt's latency, without a limit.
+    UnboundedAttemptLifetime,
+    /// A revocation of all grants only lists them and revokes each.
+    UnfencedRevokeAll,
+    /// It has no second pass for the unexpired attempts of canceled calls.
+    SinglePassRevokeAll,
 }
 
 #[cfg(feature = "broken-variants")]
@@ -34,6 +42,10 @@ impl BrokenVariant {
         Self::SelfSignedSizes,
         Self::UnconfirmedSizes,
         Self::IgnoredUntrash,
+        Self::UncheckedReissue,
+        Self::UnboundedAttemptLifetime,
+        Self::UnfencedRevokeAll,
+        Self::SinglePassRevokeAll,
     ];
 
     /// Returns the variant's identifier.
@@ -44,6 +56,10 @@ impl BrokenVariant {
             Self::SelfSignedSizes => "SelfSignedSizes",
             Self::UnconfirmedSizes => "UnconfirmedSizes",
             Self::IgnoredUntrash => "IgnoredUntrash",
+            Self::UncheckedReissue => "UncheckedReissue",
+            Self::UnboundedAttemptLifetime => "UnboundedAttemptLifetime",
+            Self::UnfencedRevokeAll => "UnfencedRevokeAll",
+            Self::SinglePassRevokeAll => "SinglePassRevokeAll",
         }
     }
 

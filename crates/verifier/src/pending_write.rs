@@ -23,7 +23,7 @@ use freshledger_protocol::{
 };
 
 use crate::write_conditions::ConditionProof;
-use crate::{ProvenRead, WriteProof, WriteReceipt, WriteRequest};
+use crate::{BrokenVariant, ProvenRead, WriteProof, WriteReceipt, WriteRequest};
 
 /// An attempt with an expiry lives this long plus about two round trips, and at most
 /// [`ATTEMPT_LIFETIME_MAX`]. Its caller may be canceled or killed long before the deadline.
@@ -47,6 +47,9 @@ impl TimeSample {
     /// sample has `age`. The leaf is at least that old, so the rest bounds the attempt's validity.
     fn compute_lifetime(&self, age: Duration) -> Duration {
         let latency = self.attempt.end - self.attempt.start;
+        if BrokenVariant::UnboundedAttemptLifetime.is_enabled() {
+            return age + LIFETIME_MIN + 2 * latency;
+        }
         age + ATTEMPT_LIFETIME_MAX.min(LIFETIME_MIN + 2 * latency)
     }
 }
@@ -149,6 +152,10 @@ impl PendingWrite {
     /// # Panics
     /// If `results` do not answer [`Self::list_condition_reads`] in order.
     pub fn prove_conditions(&mut self, results: &[ProvenRead]) -> Result<(), InputError> {
+        if BrokenVariant::UncheckedReissue.is_enabled() && self.rejection.is_some() {
+            self.condition_proof = Some(ConditionProof::UNLIMITED);
+            return Ok(());
+        }
         let fixed_base_size = self.request.identity.map(|(_, base_size)| base_size);
         self.condition_proof = Some(ConditionProof::new(self.body(), fixed_base_size, results)?);
         Ok(())

@@ -16,6 +16,9 @@ pub(crate) struct ConditionProof {
 }
 
 impl ConditionProof {
+    /// Permits any base.
+    pub(crate) const UNLIMITED: Self = Self { base_size_max: u64::MAX };
+
     /// Checks `results`, the answers to [`WriteBody::list_conditions`]. `fixed_base_size` is the caller's base.
     ///
     /// # Panics
@@ -42,7 +45,7 @@ impl ConditionProof {
 
     /// Returns `None` if `body` has a condition.
     pub(crate) fn for_unconditional(body: &WriteBody) -> Option<Self> {
-        body.list_conditions().next().is_none().then_some(Self { base_size_max: u64::MAX })
+        body.list_conditions().next().is_none().then_some(Self::UNLIMITED)
     }
 
     /// Returns the newest base, up to `size`, at which the replicas enforce the conditions.

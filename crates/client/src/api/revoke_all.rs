@@ -15,6 +15,7 @@ use freshledger_protocol::{
     DocumentChange, EntryPosition, GroupChange, Identifier, InputError, Principal, Read, Rejection,
     WriteBody,
 };
+use freshledger_verifier::BrokenVariant;
 use serde::Serialize;
 
 use super::write_pipeline::WritePipeline;
@@ -75,13 +76,21 @@ impl Client {
         let except = BTreeSet::from_iter(except);
         let fence = build_body(&[select_fence_principal(&except)]);
         let revocation = Revocation { pipeline, except, fence, build_body };
-        let target = match revocation.commit_fence().await?.target {
-            target @ (TargetStatus::UnknownDocument | TargetStatus::UnknownGroup) => target,
-            _ => TargetStatus::Known,
-        };
-        let mut summary = RevocationSummary { revoked_count: 0, kept: Vec::new(), target };
+        let mut summary =
+            RevocationSummary { revoked_count: 0, kept: Vec::new(), target: TargetStatus::Known };
+        if BrokenVariant::UnfencedRevokeAll.is_enabled() {
+            return revocation.revoke_listed_entries(&mut summary).await.map(|()| summary);
+        }
+        if let target @ (TargetStatus::UnknownDocument | TargetStatus::UnknownGroup) =
+            revocation.commit_fence().await?.target
+        {
+            summary.target = target;
+        }
         let passes = async {
             revocation.revoke_listed_entries(&mut summary).await?;
+            if BrokenVariant::SinglePassRevokeAll.is_enabled() {
+                return Ok(());
+            }
             if expired_at >= pipeline.context.deadline {
                 let reason = format!("expected more than {CANCELED_WRITE_VALIDITY_MAX:?}");
                 return Err(InputError::new("timeout", reason).into());

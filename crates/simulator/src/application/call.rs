@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use freshledger_client::{Client, Error, Receipt, Restored, WriteRequest};
 use freshledger_protocol::{
-    Identifier, Outcome, Principal, Read, RequestId, Write, WriteBody, compute_expiry,
+    DocumentChange, Identifier, Outcome, Principal, Read, RequestId, Write, WriteBody,
+    compute_expiry,
 };
 use freshledger_verifier::{CheckResult, Decision, ProvenRead, SavedHeads};
+use futures_util::future::AbortHandle;
 use rand::RngExt;
 
-use crate::Violation;
 use crate::environment::Environment;
-use crate::observer::{Observer, Timestamp};
+use crate::observer::{CallEnd, Observer, Timestamp};
 use crate::violation::{build_violation, check_property};
+use crate::{CallId, Violation};
 
 /// What an application asks of a client.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -33,6 +35,8 @@ pub enum Call {
     /// Independent writes that are never reissued. Their base is the client's newest head, however
     /// old, and they expire at the call's deadline.
     ExpiringWrite(Vec<WriteBody>),
+    /// [`Client::revoke_all`] of a document, without exceptions.
+    RevokeAll(Identifier),
 }
 
 impl Call {
@@ -44,12 +48,23 @@ impl Call {
             _ => &[],
         }
     }
+
+    /// Returns whether the client may send `body` for this call.
+    pub(super) fn may_send(&self, body: &WriteBody) -> bool {
+        match (self, body) {
+            (Self::RevokeAll(expected), WriteBody::Document { document, changes }) => {
+                document == expected
+                    && changes.iter().all(|change| matches!(change, DocumentChange::Revoke(_)))
+            }
+            _ => self.list_bodies().contains(body),
+        }
+    }
 }
 
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CallResult {
-    /// Every head or read is proven.
+    /// Every head or read is proven, or every grant is revoked.
     Proven,
     /// The check's decision.
     Decided(Decision),
@@ -57,6 +72,8 @@ pub enum CallResult {
     Restored(Vec<Decision>),
     /// The proven outcomes, in the call's order.
     Written(Vec<Outcome>),
+    /// A write named a link by its listed hash, and the link had no grant.
+    LinkNotFound,
     /// The call timed out or was abandoned.
     Unknown,
 }
@@ -68,6 +85,7 @@ pub(super) enum CallOutput {
     Restore(Vec<(Identifier, Principal)>, Restored),
     Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
     Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
+    RevokeAll(Identifier, Result<(), Error>),
 }
 
 /// A call in progress.
@@ -77,9 +95,21 @@ pub(super) struct LiveCall {
     pub(super) interval: Range<Duration>,
     pub(super) started_at: Timestamp,
     pub(super) process_id: u64,
+    pub(super) abort_handle: AbortHandle,
 }
 
 impl LiveCall {
+    /// Tells the observer that the call `id` has ended, and that its attempts stay valid for `delay`.
+    /// An expiry that the application chose stays valid until the deadline.
+    pub(super) fn record_end(&self, environment: &mut Environment, id: CallId, delay: Duration) {
+        let time = match self.call {
+            Call::ExpiringWrite(_) => self.interval.end,
+            _ => environment.now,
+        };
+        let valid_until = self.interval.end.min(time + delay);
+        environment.observer.record_call_end(id, CallEnd { time, valid_until });
+    }
+
     /// Returns the future that makes the call on `client`.
     pub(super) fn build_task(
         &self,
@@ -102,6 +132,10 @@ impl LiveCall {
                 Call::Read(reads) => {
                     let results = client.read_many(&reads).await;
                     CallOutput::Reads(reads, results)
+                }
+                Call::RevokeAll(document) => {
+                    let result = client.revoke_all(&document, &[]).await.map(drop);
+                    CallOutput::RevokeAll(document, result)
                 }
                 Call::AwaitedWrite(bodies) => {
                     let client = client.with_first_attempt_expiry();
@@ -159,7 +193,12 @@ impl LiveCall {
         let (started_at, mut errors) = (self.started_at, Vec::new());
         let mut call_result = CallResult::Proven;
         match output {
-            CallOutput::Heads(Err(error)) | CallOutput::Check(.., Err(error)) => errors.push(error),
+            CallOutput::Heads(Err(error))
+            | CallOutput::Check(.., Err(error))
+            | CallOutput::RevokeAll(_, Err(error)) => errors.push(error),
+            CallOutput::RevokeAll(document, Ok(())) => {
+                observer.check_revoke_all(&document, self.interval.start)?;
+            }
             CallOutput::Heads(Ok(heads)) => {
                 heads.heads().iter().try_for_each(|head| observer.check_head(started_at, head))?;
             }
@@ -188,10 +227,16 @@ impl LiveCall {
                 for (body, result) in bodies.iter().zip(results) {
                     match observer.check_write_result(self.process_id, started_at, body, &result)? {
                         Some(outcome) => outcomes.push(outcome),
+                        None if matches!(result, Err(Error::InvalidInput(_))) => {
+                            observer.check_missing_link(started_at, body)?;
+                            call_result = CallResult::LinkNotFound;
+                        }
                         None => errors.extend(result.err()),
                     }
                 }
-                call_result = CallResult::Written(outcomes);
+                if call_result != CallResult::LinkNotFound {
+                    call_result = CallResult::Written(outcomes);
+                }
             }
         }
         errors.iter().try_for_each(check_error)?;

@@ -64,7 +64,9 @@ impl Application {
 
     pub(crate) fn restore_backup(&mut self, environment: &mut Environment) {
         for process in self.processes.drain(..) {
-            self.results.extend(process.kill(environment).map(|call| (call, CallResult::Unknown)));
+            self.results.extend(
+                process.kill(environment).into_iter().map(|call| (call, CallResult::Unknown)),
+            );
         }
     }
 
@@ -97,6 +99,15 @@ impl Application {
         });
         self.processes[index].start_call(environment, id, call, timeout);
         id
+    }
+
+    pub(crate) fn cancel_call(
+        &mut self,
+        environment: &mut Environment,
+        id: CallId,
+    ) -> Result<(), Violation> {
+        let mut processes = self.processes.iter_mut();
+        processes.try_for_each(|process| process.cancel_call(environment, id, &mut self.results))
     }
 
     pub(crate) fn handle_event(

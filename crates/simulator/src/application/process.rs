@@ -10,22 +10,24 @@ use freshledger_protocol::wire::{
 };
 use freshledger_protocol::{NodeId, ShardId, decode};
 use freshledger_verifier::SavedHeads;
+use futures_util::future::{AbortHandle, Abortable, Aborted};
 use rand::RngExt;
 
 use super::call::{Call, CallOutput, CallResult, LiveCall};
 use super::sockets::Sockets;
 use crate::environment::Environment;
 use crate::event::{CallId, ClientAddress, ClientEvent, ClientMessage, Event, NodeMessage};
+use crate::observer::find_listed_link;
 use crate::violation::{build_violation, check_property};
 use crate::virtual_client::VirtualClient;
-use crate::{Counter, Violation};
+use crate::{CANCELLATION_DELAY_MAX, Counter, Violation};
 
 pub(super) struct ClientProcess {
     pub(super) address: ClientAddress,
     pub(super) sockets: Sockets,
     /// The client's trusted heads after its last frame.
     pub(super) heads: SavedHeads,
-    runtime: VirtualClient<(CallId, CallOutput)>,
+    runtime: VirtualClient<(CallId, Result<CallOutput, Aborted>)>,
     calls: BTreeMap<CallId, LiveCall>,
     /// The time of the earliest [`ClientEvent::Wake`]. Any other is ignored.
     wake_time: Duration,
@@ -74,9 +76,29 @@ impl ClientProcess {
     }
 
     /// Closes the connections, and returns the abandoned calls.
-    pub(super) fn kill(self, environment: &mut Environment) -> impl Iterator<Item = CallId> {
+    pub(super) fn kill(self, environment: &mut Environment) -> Vec<CallId> {
         self.sockets.close_all(environment);
-        self.calls.into_keys()
+        for (id, call) in &self.calls {
+            call.record_end(environment, *id, CANCELLATION_DELAY_MAX);
+        }
+        self.calls.into_keys().collect()
+    }
+
+    /// Drops the future of the call `id` at once, if it is in progress in this process.
+    pub(super) fn cancel_call(
+        &mut self,
+        environment: &mut Environment,
+        id: CallId,
+        results: &mut BTreeMap<CallId, CallResult>,
+    ) -> Result<(), Violation> {
+        let Some(call) = self.calls.remove(&id) else { return Ok(()) };
+        environment.trace_line(format_args!("{id:?} is canceled"));
+        environment.increment_counter(Counter::CanceledCall);
+        call.abort_handle.abort();
+        call.record_end(environment, id, CANCELLATION_DELAY_MAX);
+        results.insert(id, CallResult::Unknown);
+        self.wake_time = environment.now;
+        self.handle_event(environment, ClientEvent::Wake, results)
     }
 
     pub(super) fn start_call(
@@ -89,9 +111,11 @@ impl ClientProcess {
         let (now, process_id) = (environment.now, self.address.process_id);
         environment.trace_line(format_args!("{id:?} starts in process {process_id}: {call:?}"));
         let started_at = environment.observer.take_timestamp();
-        let call = LiveCall { call, interval: now..now + timeout, started_at, process_id };
+        let (abort_handle, registration) = AbortHandle::new_pair();
+        let interval = now..now + timeout;
+        let call = LiveCall { call, interval, started_at, process_id, abort_handle };
         let task = call.build_task(environment, &self.runtime.client);
-        self.runtime.spawn_task(async move { (id, task.await) });
+        self.runtime.spawn_task(async move { (id, Abortable::new(task, registration).await) });
         self.calls.insert(id, call);
         self.schedule_wake(environment, now);
     }
@@ -139,7 +163,9 @@ impl ClientProcess {
         }
         self.record_heads(environment)?;
         while let Some((id, output)) = self.runtime.poll_output() {
+            let Ok(output) = output else { continue };
             let call = self.calls.remove(&id).expect("a call ends once");
+            call.record_end(environment, id, Duration::ZERO);
             let result = call.check_output(&mut environment.observer, output)?;
             environment.trace_line(format_args!("{id:?} ends: {result:?}"));
             results.insert(id, result);
@@ -266,13 +292,21 @@ impl ClientProcess {
         observer.record_nonce(request.nonce)?;
         for write in request.shards.iter().flat_map(|request| &request.writes) {
             // A frame does not tell concurrent calls with equal bodies apart, so the widest interval counts.
-            let calls =
-                self.calls.values().filter(|live| live.call.list_bodies().contains(&write.body));
-            let interval = (calls.map(|call| call.interval.clone()))
+            let calls = self.calls.iter().filter(|(_, live)| live.call.may_send(&write.body));
+            let interval = (calls.clone().map(|(_, live)| live.interval.clone()))
                 .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
                 .ok_or_else(|| {
                     build_violation!(LateWrite, "{write:?} was sent outside its call")
                 })?;
+            let bodies = calls.clone().flat_map(|(_, live)| live.call.list_bodies());
+            let mut bodies = bodies.filter(|body| **body == write.body).peekable();
+            if bodies.peek().is_none() && !observer.is_attempt_known(write) {
+                // The client chooses the bodies of a `RevokeAll`.
+                observer.record_write_call(self.address.process_id, &write.body);
+            }
+            let is_role_change =
+                bodies.peek().is_some() && bodies.all(|body| find_listed_link(body).is_some());
+            observer.record_senders(write, calls.map(|(id, _)| *id).collect(), is_role_change);
             observer.record_write(self.address.process_id, write, interval, true);
         }
         Ok(())

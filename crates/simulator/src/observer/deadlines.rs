@@ -60,6 +60,22 @@ impl Deadlines {
         }
     }
 
+    /// Returns whether the format version and the clocks let R7 cover the `leaf` of `write`.
+    pub(super) fn is_covered(&self, write: &Write, leaf: &Leaf) -> bool {
+        let (call, is_expiry_relative) = &self.calls[&write.request_id];
+        // The leaf from which a relative expiry derives is at most a lifetime older than the call.
+        let sample_age_ms = if *is_expiry_relative { WRITE_LIFETIME_MS_MAX } else { 0 };
+        let sampled_at = call.start.saturating_sub(Duration::from_millis(sample_age_ms));
+        let is_extended = self.undetectable_at >= Some(sampled_at)
+            && write.request_id.is_unexpired_at(leaf.timestamp_ms);
+        leaf.format_version >= FormatVersion::V2 && !is_extended
+    }
+
+    /// Returns the latest start of a logged narrowing of `object_key`, or zero.
+    pub(super) fn get_narrowing_start(&self, object_key: &ObjectKey) -> Duration {
+        self.narrowing_starts.get(object_key).copied().unwrap_or_default()
+    }
+
     /// Checks the next `write` that takes effect in its shard's log.
     pub(super) fn check_write(
         &mut self,
@@ -67,17 +83,12 @@ impl Deadlines {
         effect: &Effect,
         leaf: &Leaf,
     ) -> Result<(), Violation> {
-        let (call, is_expiry_relative) = &self.calls[&write.request_id];
+        let is_covered = effect.is_widening && self.is_covered(write, leaf);
+        let (call, _) = &self.calls[&write.request_id];
         let narrowing_start = self.narrowing_starts.entry(effect.object_key).or_default();
-        // The leaf from which a relative expiry derives is at most a lifetime older than the call.
-        let sample_age_ms = if *is_expiry_relative { WRITE_LIFETIME_MS_MAX } else { 0 };
-        let sampled_at = call.start.saturating_sub(Duration::from_millis(sample_age_ms));
-        let is_extended = self.undetectable_at >= Some(sampled_at)
-            && write.request_id.is_unexpired_at(leaf.timestamp_ms);
-        let is_covered = effect.is_widening && leaf.format_version >= FormatVersion::V2;
         check_property!(
             WriteDeadline,
-            !is_covered || is_extended || *narrowing_start <= call.end,
+            !is_covered || *narrowing_start <= call.end,
             "{write:?} of the call at {call:?} follows a narrowing that began at {narrowing_start:?}"
         );
         if effect.is_narrowing {

@@ -161,7 +161,8 @@ impl ShardHistory {
         let previous = self.find_object(&write.body.compute_object_key(), index);
         let effect = previous.compute_effect(&write.body);
         let is_late = self.iter_effects(write.base_size..index).any(|other| {
-            (other.object_key, other.position) == (effect.object_key, effect.position)
+            other.object_key == effect.object_key
+                && other.positions.iter().any(|position| effect.positions.contains(position))
         });
         let is_rejected_as_expired =
             is_expired && self.is_narrowed_since(&effect.object_key, write.base_size);

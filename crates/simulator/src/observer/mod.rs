@@ -5,6 +5,7 @@
 //! The order respects real time if every head includes all heads accepted before its nonce was
 //! sent, and if no leaf exists before its write was issued.
 
+mod call_conditions;
 mod deadlines;
 mod decision;
 mod history;
@@ -27,6 +28,9 @@ use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
 use freshledger_verifier::ProvenRead;
 
+pub use self::call_conditions::CANCELLATION_DELAY_MAX;
+use self::call_conditions::CallConditions;
+pub(crate) use self::call_conditions::{CallEnd, find_listed_link};
 use self::deadlines::Deadlines;
 use self::history::{LoggedWrite, ShardHistory};
 use self::writes::Writes;
@@ -52,6 +56,7 @@ pub(crate) struct Observer {
     /// When a client sent each nonce.
     nonce_times: BTreeMap<[u8; 32], Timestamp>,
     writes: Writes,
+    conditions: CallConditions,
 }
 
 impl Observer {
@@ -66,6 +71,7 @@ impl Observer {
             leaders: BTreeMap::new(),
             nonce_times: BTreeMap::new(),
             writes: Writes::default(),
+            conditions: CallConditions::default(),
         }
     }
 
@@ -128,7 +134,8 @@ impl Observer {
         now: Duration,
     ) -> Result<(), Violation> {
         let version = &applied.version;
-        let history = &mut self.shards[version.head.shard.index()];
+        let shard = version.head.shard;
+        let history = &mut self.shards[shard.index()];
         let is_first = history.record_head(node, version)?;
         if !is_first {
             return Ok(());
@@ -143,6 +150,7 @@ impl Observer {
                 self.statistics.add_count(Counter::StaleBaseWrite, is_stale.into());
                 logged_count += 1;
                 if !matches!(outcome, Outcome::Rejected(_)) {
+                    let history = &self.shards[shard.index()];
                     let object =
                         history.find_object(&write.body.compute_object_key(), history.size());
                     self.deadlines.check_write(
@@ -152,7 +160,12 @@ impl Observer {
                     )?;
                 }
             }
-            history.append_leaf(leaf, version.position.index, self.window)?;
+            self.shards[shard.index()].append_leaf(
+                leaf.clone(),
+                version.position.index,
+                self.window,
+            )?;
+            self.check_conditions(shard, &leaf)?;
         }
         let expired_count =
             applied.results.iter().filter(|result| result.leaf_index.is_none()).count();

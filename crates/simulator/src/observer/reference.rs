@@ -14,12 +14,12 @@ pub(super) struct Object {
     pub(super) entries: BTreeMap<EntryPosition, (Principal, Option<Role>)>,
 }
 
-/// What a write of one change would do to its object.
+/// What a write would do to its object.
 #[derive(Debug, Clone)]
 pub(super) struct Effect {
     pub(super) object_key: ObjectKey,
-    /// The written record.
-    pub(super) position: EntryPosition,
+    /// The written records.
+    pub(super) positions: Vec<EntryPosition>,
     pub(super) is_widening: bool,
     /// Whether it lowers a role, or removes an entry or trashes, even if that changes nothing.
     pub(super) is_narrowing: bool,
@@ -31,7 +31,24 @@ impl Object {
         self.entries.values().find(|(holder, _)| holder == principal)
     }
 
+    /// Computes the effect of one change, or of several revocations.
     pub(super) fn compute_effect(&self, body: &WriteBody) -> Effect {
+        let WriteBody::Document { document, changes } = body else {
+            return self.compute_single_effect(body);
+        };
+        let build_body = |change: &DocumentChange| WriteBody::Document {
+            document: document.clone(),
+            changes: vec![change.clone()],
+        };
+        let first = self.compute_single_effect(&build_body(&changes[0]));
+        changes[1..].iter().fold(first, |effect, change| {
+            let next = effect.object.compute_single_effect(&build_body(change));
+            assert!(effect.is_narrowing && next.is_narrowing, "{body:?} must only revoke");
+            Effect { positions: [effect.positions, next.positions].concat(), ..next }
+        })
+    }
+
+    fn compute_single_effect(&self, body: &WriteBody) -> Effect {
         let mut object = self.clone();
         let (position, is_widening) = match body {
             WriteBody::Document { changes, .. } => match &changes[..] {
@@ -61,7 +78,7 @@ impl Object {
         };
         Effect {
             object_key: body.compute_object_key(),
-            position,
+            positions: vec![position],
             is_widening,
             is_narrowing,
             object,

@@ -5,7 +5,8 @@
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::{Property, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
-    IgnoredUntrash, SelfSignedSizes, UnvalidatedAccount, UnverifiedSizes,
+    IgnoredUntrash, SelfSignedSizes, SinglePassRevokeAll, UnboundedAttemptLifetime,
+    UncheckedReissue, UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
 };
 
 use crate::account_races::*;
@@ -15,6 +16,7 @@ use crate::late_writes::*;
 use crate::recovery_traces::*;
 use crate::restores::*;
 use crate::script::ScriptResult;
+use crate::write_races::*;
 
 fn run_with_variant<T>(
     variant: impl Into<Variant>,
@@ -145,6 +147,30 @@ fn uncompared_clocks_let_a_late_grant_follow_a_narrowing() {
 }
 
 #[test]
+fn an_unchecked_reissue_recreates_a_revoked_link() {
+    let script = a_role_change_by_hash_does_not_recreate_a_revoked_link;
+    assert_violation(UncheckedReissue, Property::RoleChange, script);
+}
+
+#[test]
+fn an_unbounded_lifetime_lets_a_canceled_grant_follow_a_later_narrowing() {
+    for script in [
+        a_canceled_reissue_expires_however_slow_its_first_attempt_was,
+        a_canceled_first_attempt_expires_however_slow_the_previous_write_was,
+    ] {
+        assert_violation(UnboundedAttemptLifetime, Property::AbandonedWrite, script);
+    }
+}
+
+#[test]
+fn revoke_all_without_its_fence_or_its_second_pass_leaves_a_late_grant() {
+    let script = a_grant_with_an_unknown_outcome_does_not_survive_revoke_all;
+    assert_violation(UnfencedRevokeAll, Property::RevokeAll, script);
+    let script = an_unexpired_reissue_of_a_canceled_grant_does_not_survive_revoke_all;
+    assert_violation(SinglePassRevokeAll, Property::RevokeAll, script);
+}
+
+#[test]
 fn keeping_answers_across_incarnations_loses_a_revocation() {
     let script = a_slow_cold_start_does_not_mix_answers_from_before_and_after_a_wipe;
     assert_violation(BrokenVariant::KeepAnswersAcrossIncarnations, Property::Durability, script);
@@ -172,6 +198,10 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (UnverifiedSizes.into(), Property::AtomicAllow),
         (SelfSignedSizes.into(), Property::AtomicAllow),
         (BrokenVariant::OwnSizesAsQuorumSizes.into(), Property::AtomicAllow),
+        (UncheckedReissue.into(), Property::RoleChange),
+        (UnboundedAttemptLifetime.into(), Property::AbandonedWrite),
+        (UnfencedRevokeAll.into(), Property::RevokeAll),
+        (SinglePassRevokeAll.into(), Property::RevokeAll),
     ] {
         let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
         assert!((0..1_000).any(is_found), "{variant:?}");

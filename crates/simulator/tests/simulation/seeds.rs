@@ -23,8 +23,10 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
         [Decision, ProvenRead, CrossedReply, Link, Failover, SpareWatch, MemberDownReport];
     let sessions = [Refusal, PendingNotice, QueuedRequest, DiskAnswer, BlockedSocket];
     let restores = [FollowUpAnswer, RefusedFollowUp, ForgedGreeting, ForgedResponse];
+    let races = [RoleChange, RefusedRoleChange, CanceledCall, CanceledReissue, RevokeAll];
     for counter in
-        [&faults[..], &recoveries, &writes, &scenarios, &clients, &sessions, &restores].concat()
+        [&faults[..], &recoveries, &writes, &races, &scenarios, &clients, &sessions, &restores]
+            .concat()
     {
         assert!(total.get_count(counter) >= 50, "too few of {counter:?}:\n{total}");
     }
