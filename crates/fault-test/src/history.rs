@@ -16,7 +16,7 @@ use crate::model::{ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
 
 /// The magic bytes and the format version.
-pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 1);
+pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 2);
 
 /// What a client was asked to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,6 +31,8 @@ pub enum Call {
     ReadHeader(ObjectId),
     /// A read of every shard's head.
     FetchHeads,
+    /// A revocation of all grants of a document.
+    RevokeAll(ObjectId),
 }
 
 impl Call {
@@ -39,6 +41,7 @@ impl Call {
             Self::Write(WriteCall { object, .. })
             | Self::Check(object, _)
             | Self::List(object)
+            | Self::RevokeAll(object)
             | Self::ReadHeader(object) => Some(object),
             Self::FetchHeads => None,
         }
@@ -67,6 +70,10 @@ pub enum Failure {
     Fork(Box<str>),
     /// A listing held an entry twice, or one that no operation wrote.
     UnexpectedEntry(Box<str>),
+    /// A write named the link by its listed hash, and the link had no grant.
+    LinkNotFound,
+    /// The caller dropped the call's future.
+    Canceled,
 }
 
 /// What a client returned.
@@ -98,6 +105,8 @@ pub enum Reply {
     Failed(Failure),
     /// The write may have been applied, or may be applied later.
     OutcomeUnknown(Failure),
+    /// Every grant was revoked.
+    RevokedAll,
 }
 
 impl Reply {
@@ -224,7 +233,7 @@ pub enum Event {
     WriteDeadline {
         /// The write.
         operation_id: u64,
-        /// A time at or after the deadline of its call.
+        /// A time at or after the deadline of its call, or the end of a canceled call's validity.
         deadline_ns: u64,
     },
 }

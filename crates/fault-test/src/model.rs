@@ -12,7 +12,9 @@ pub(crate) const GROUP_COUNT: u8 = 2;
 /// The slot of a tenant's group 0.
 pub const FIRST_GROUP_SLOT: u8 = ACCOUNT_COUNT;
 pub(crate) const ANYONE_SLOT: u8 = FIRST_GROUP_SLOT + GROUP_COUNT;
-pub(crate) const SLOT_COUNT: u8 = ANYONE_SLOT + 2;
+/// The slot of a tenant's link.
+pub const LINK_SLOT: u8 = ANYONE_SLOT + 1;
+pub(crate) const SLOT_COUNT: u8 = LINK_SLOT + 1;
 
 /// The kind of an object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -71,12 +73,25 @@ pub struct WriteCall {
     pub if_version: Option<Version>,
     /// If set, the write is sent with this base and never reissued.
     pub base_size: Option<u64>,
+    /// Whether the link is named by its listed hash, so that a grant may only change its role.
+    pub is_link_listed: bool,
 }
 
 impl WriteCall {
     /// Creates an unconditional write of one `change`.
     pub fn new(object: ObjectId, change: Change) -> Self {
-        Self { object, changes: (change, None), if_version: None, base_size: None }
+        Self {
+            object,
+            changes: (change, None),
+            if_version: None,
+            base_size: None,
+            is_link_listed: false,
+        }
+    }
+
+    /// Creates a change of the link's `role` that names the link by its listed hash.
+    pub fn for_listed_link(document: ObjectId, role: Role) -> Self {
+        Self { is_link_listed: true, ..Self::new(document, Change::Grant(LINK_SLOT, role)) }
     }
 
     pub(crate) fn iter_changes(&self) -> impl Iterator<Item = Change> + use<> {

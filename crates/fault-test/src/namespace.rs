@@ -12,7 +12,7 @@ use freshledger_protocol::{
 };
 
 use crate::model::{
-    ACCOUNT_COUNT, ANYONE_SLOT, Change, FIRST_GROUP_SLOT, Kind, ObjectId, WriteCall,
+    ACCOUNT_COUNT, ANYONE_SLOT, Change, FIRST_GROUP_SLOT, Kind, ObjectId, SLOT_COUNT, WriteCall,
 };
 
 /// A random prefix of all identifiers of one recording, which lets recordings share a cluster.
@@ -36,6 +36,11 @@ impl Namespace {
         }
     }
 
+    /// Returns the slot of `principal` in the tenant of `object`.
+    pub(crate) fn find_slot(self, object: ObjectId, principal: &Principal) -> Option<u8> {
+        (0..SLOT_COUNT).find(|slot| self.build_principal(object, *slot) == *principal)
+    }
+
     pub(crate) fn compute_key(self, object: ObjectId) -> ObjectKey {
         match object.kind {
             Kind::Document => ObjectKey::for_document(&self.build_identifier(object)),
@@ -52,7 +57,12 @@ impl Namespace {
     /// Returns the body that the operation `operation_id` sends for `call`.
     pub fn build_body(self, operation_id: u64, call: &WriteCall) -> WriteBody {
         let object = call.object;
-        let build_principal = |slot| self.build_principal(object, slot);
+        let build_principal = |slot| match self.build_principal(object, slot) {
+            Principal::Link(link) if call.is_link_listed => {
+                Principal::Link(LinkHash::from_listed(*link.as_bytes()))
+            }
+            principal => principal,
+        };
         let build_tag = || parse_identifier(format!("{:x}#{operation_id}", self.0));
         let tag = call.base_size.is_none().then(build_tag).map(Principal::Service).into_iter();
         match object.kind {

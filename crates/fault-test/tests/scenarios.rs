@@ -20,7 +20,7 @@ fn check_scenario(scenario: Scenario) {
         scenarios: vec![scenario],
         duration: (scenario == Scenario::Mixed).then_some(Duration::from_secs(6)),
         seed: 1,
-        rates: Rates { write_rate: 200, read_rate: 200, restore_rate: 4 },
+        rates: Rates { write_rate: 200, read_rate: 200, restore_rate: 4, race_rate: 10 },
         shards: SHARD_COUNT,
         herd_size: 100,
         window: WINDOW_DEFAULT,
@@ -93,4 +93,7 @@ define_scenario_tests! {
     reissued_grant_expires_at_the_deadline_of_its_call: LateReissue,
     skewed_leader_extends_no_reissued_grant: SkewedReissue,
     only_a_clock_beyond_the_bound_is_reported_and_loses_its_shards: SkewedClock,
+    role_change_by_hash_never_recreates_a_revoked_link: RoleChangeRace,
+    canceled_reissue_expires_however_slow_its_first_attempt_was: CanceledReissue,
+    late_grant_never_survives_a_revocation_of_all_grants: RevokeAllRace,
 }

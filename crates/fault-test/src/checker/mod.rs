@@ -7,6 +7,7 @@
 
 mod allows;
 mod availability;
+mod call_conditions;
 mod hashing;
 mod late_writes;
 mod positions;
@@ -102,6 +103,7 @@ pub fn check_history(
     shards.par_iter().for_each(|shard| {
         writes::check_writes(shard, history.header.window, &violations);
         late_writes::check_deadlines(history, shard, &violations);
+        call_conditions::check_conditions(shard, &violations);
         reads::check_reads(history, shard, &shards, &violations);
         allows::check_allows(history, shard, &shards, &violations);
     });

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::Context;
 use freshledger_protocol::{
-    EntryPosition, FormatVersion, Leaf, LeafContent, ObjectStatus, Outcome, Rejection, ShardId,
-    Version, Write, decode, encode,
+    DocumentChange, EntryPosition, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectStatus,
+    Outcome, Rejection, ShardId, Version, Write, WriteBody, decode, encode,
 };
 
 use super::hashing::{StateRecord, compute_state_root};
@@ -48,10 +48,46 @@ fn get_key_index(change: Change) -> usize {
     }
 }
 
+/// What a leaf's write does to the model.
+struct ObjectChanges {
+    object: ObjectId,
+    changes: Vec<Change>,
+    /// Whether it also revokes a principal that has no slot.
+    has_tag: bool,
+}
+
+impl ObjectChanges {
+    fn from_call(call: &WriteCall) -> Self {
+        let (changes, has_tag) = (call.iter_changes().collect(), call.base_size.is_none());
+        Self { object: call.object, changes, has_tag }
+    }
+
+    /// Converts a `write` of a [`Call::RevokeAll`] of one of `documents`, which only revokes.
+    fn from_revocations(
+        namespace: Namespace,
+        documents: &HashMap<ObjectKey, ObjectId>,
+        write: &Write,
+    ) -> Option<Self> {
+        let WriteBody::Document { changes, .. } = &write.body else { return None };
+        let object = *documents.get(&write.body.compute_object_key())?;
+        let slots = changes.iter().map(|change| match change {
+            DocumentChange::Revoke(principal) => Some(namespace.find_slot(object, principal)),
+            _ => None,
+        });
+        let slots = slots.collect::<Option<Vec<_>>>()?;
+        let changes = slots.iter().flatten().copied().map(Change::Revoke).collect();
+        Some(Self { object, changes, has_tag: slots.contains(&None) })
+    }
+
+    fn iter_changes(&self) -> impl Iterator<Item = Change> {
+        self.changes.iter().copied()
+    }
+}
+
 impl ObjectLog {
     /// Applies `call` as `leaf`, and returns the outcome that the rules demand.
-    fn apply_write(&mut self, leaf: &WriteLeaf, call: &WriteCall) -> Outcome {
-        let WriteLeaf { index, write: Write { base_size, .. }, .. } = *leaf;
+    fn apply_write(&mut self, leaf: &WriteLeaf, call: &ObjectChanges) -> Outcome {
+        let WriteLeaf { index, write: Write { base_size, if_version, .. }, .. } = *leaf;
         let is_narrowed = self.is_narrowed_since_base(leaf) && !leaf.is_unexpired();
         let (version, state) = self.changes.last().copied().unzip();
         let state = state.unwrap_or_default();
@@ -59,7 +95,7 @@ impl ObjectLog {
         if call.object.kind == Kind::Document && state.status == ObjectStatus::Deleted {
             return Outcome::Rejected(Rejection::DocumentDeleted);
         }
-        if call.if_version.is_some_and(|expected| expected != version) {
+        if if_version.is_some_and(|expected| expected != version) {
             return Outcome::Rejected(Rejection::VersionMismatch);
         }
         let is_late = |change| is_narrowed || self.written_sizes[get_key_index(change)] > base_size;
@@ -73,8 +109,7 @@ impl ObjectLog {
         if leaf.upgrade_index.is_some() && call.iter_changes().any(is_lowering) {
             (self.lowering_index, self.narrowed_size) = (Some(index), index + 1);
         }
-        // The tag of a write without a fixed base is a revocation.
-        if call.base_size.is_none() || call.iter_changes().any(is_removal) {
+        if call.has_tag || call.iter_changes().any(is_removal) {
             self.narrowed_size = index + 1;
         }
         let new_state = call.iter_changes().fold(state, ObjectState::apply_change);
@@ -193,6 +228,7 @@ impl Replay {
         let mut replay = Self::default();
         let mut has_foreign_write = false;
         let mut upgrade_index = None;
+        let revoked_documents = collect_revoked_documents(history);
         for (bytes, index) in log.leaves.iter().zip(0..) {
             let leaf: Leaf =
                 decode(bytes).with_context(|| format!("leaf {index} of shard {shard}"))?;
@@ -206,10 +242,6 @@ impl Replay {
             else {
                 continue;
             };
-            let Some(operation_id) = namespace.find_operation_id(&write) else {
-                has_foreign_write = true;
-                continue;
-            };
             let timestamp_ms = leaf.timestamp_ms;
             let leaf = WriteLeaf {
                 shard,
@@ -220,10 +252,17 @@ impl Replay {
                 outcome,
                 previous_leaf_index,
             };
+            let Some(operation_id) = namespace.find_operation_id(&leaf.write) else {
+                match ObjectChanges::from_revocations(namespace, &revoked_documents, &leaf.write) {
+                    Some(changes) => replay.apply_leaf(&changes, &leaf, violations),
+                    None => has_foreign_write = true,
+                }
+                continue;
+            };
             match find_sender(history, operation_id, &leaf) {
                 Some((operation, call)) => {
                     replay.check_identity(history, operation, &leaf, violations);
-                    replay.apply_leaf(call, &leaf, violations);
+                    replay.apply_leaf(&ObjectChanges::from_call(call), &leaf, violations);
                 }
                 None => violations
                     .add(Property::Linearizability, format_args!("no operation sent {leaf:?}")),
@@ -267,7 +306,7 @@ impl Replay {
         *earliest_time_ns = operation.start_ns.max(*earliest_time_ns);
     }
 
-    fn apply_leaf(&mut self, call: &WriteCall, leaf: &WriteLeaf, violations: &Violations) {
+    fn apply_leaf(&mut self, call: &ObjectChanges, leaf: &WriteLeaf, violations: &Violations) {
         let object = self.objects.entry(call.object).or_default();
         let previous_leaf_index = object.last_leaf_index;
         let outcome = object.apply_write(leaf, call);
@@ -319,6 +358,17 @@ impl Replay {
     pub(super) fn get_revision(&self, object: ObjectId, size: u64) -> Revision {
         self.iter_revisions(object, size).next().expect("every size has a revision")
     }
+}
+
+/// Returns the document of each [`Call::RevokeAll`]. The client chooses its writes, so they have no tag.
+fn collect_revoked_documents(history: &History) -> HashMap<ObjectKey, ObjectId> {
+    let documents = history.operations.iter().filter_map(|operation| match operation.call {
+        Call::RevokeAll(document) => {
+            Some((history.header.namespace.compute_key(document), document))
+        }
+        _ => None,
+    });
+    documents.collect()
 }
 
 /// Returns the operation `operation_id`, if it sent exactly the write in `leaf` to that shard.

@@ -32,6 +32,10 @@ pub enum Property {
     /// A widening write follows neither a change to its key since its base, nor a narrowing of its
     /// object that began after its deadline.
     R7,
+    /// A grant that names a link by its listed hash changes a role, and never creates a grant.
+    RoleChange,
+    /// A revocation of all grants leaves no grant of a call that had ended before it began.
+    RevokeAll,
     /// Every result equals that of one sequential execution that respects real time.
     Linearizability,
 }

@@ -38,7 +38,7 @@ impl Timeline {
                 Reply::Written { size, .. } | Reply::Read { size, .. } => *size,
                 Reply::Heads(heads) => heads[shard.index()].size,
                 Reply::Rejected(_) => replay.writes.get(&operation.id)?.last_index + 1,
-                Reply::Failed(_) | Reply::OutcomeUnknown(_) => return None,
+                Reply::Failed(_) | Reply::OutcomeUnknown(_) | Reply::RevokedAll => return None,
             };
             Some(Observation { time_ns: operation.end_ns, size, operation_id: Some(operation.id) })
         };

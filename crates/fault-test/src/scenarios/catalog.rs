@@ -4,7 +4,7 @@ use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
 use super::{
     altered_frames, check_races, clocks, disk, duplicate, freshness, late_writes, load, mixed,
-    network, process, proxy,
+    network, process, proxy, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -105,6 +105,12 @@ pub enum Scenario {
     AlteredCompactFrames,
     /// Alter the greetings, hints and follow-up responses of restores
     AlteredRestores,
+    /// Revoke a link between the read and the write of a role change by its hash
+    RoleChangeRace,
+    /// Cancel a grant during its reissue, and deliver that after a later narrowing
+    CanceledReissue,
+    /// Deliver a grant that has timed out at each step of a revocation of all grants
+    RevokeAllRace,
 }
 
 impl Scenario {
@@ -165,6 +171,9 @@ impl Scenario {
             Self::LateReissue => late_writes::delay_reissued_grant(harness, [0, 0]),
             Self::SkewedReissue => clocks::skew_leader_of_late_grant(harness),
             Self::SkewedClock => clocks::skew_one_clock(harness),
+            Self::RoleChangeRace => write_races::revoke_link_during_role_change(harness),
+            Self::CanceledReissue => write_races::cancel_reissued_grant(harness),
+            Self::RevokeAllRace => write_races::deliver_grant_during_revoke_all(harness),
         }
     }
 }

@@ -16,6 +16,7 @@ mod network;
 mod probes;
 mod process;
 mod proxy;
+mod write_races;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! A client that records each call and its reply.
 
+use std::future::pending;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,8 +15,11 @@ use freshledger_transport::TextFile;
 use super::Recorder;
 use super::signers::list_signed_heads;
 use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply};
-use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
+use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
+
+/// The documented time for which an attempt of a canceled call stays valid.
+pub(crate) const CANCELLATION_DELAY_MAX: Duration = Duration::from_millis(650);
 
 /// Reads the credential and manifest that the `client.toml` at `path` names, but not its heads.
 pub fn load_client_parts(path: &Path) -> anyhow::Result<ClientParts> {
@@ -65,13 +69,22 @@ impl RecordingClient {
     }
 
     pub(crate) async fn execute_call(&self, call: Call) -> Reply {
-        self.execute_operation(self.recorder.allocate_operation_id(), call).await
+        self.execute_until_canceled(call, pending::<()>()).await
+    }
+
+    /// Executes `call`, and drops the client's future if `cancellation` completes first.
+    pub(crate) async fn execute_until_canceled(
+        &self,
+        call: Call,
+        cancellation: impl Future,
+    ) -> Reply {
+        self.execute_operation(self.recorder.allocate_operation_id(), call, cancellation).await
     }
 
     /// Executes the only call of a new client, and records the signers of each head that it accepted.
     pub(crate) async fn execute_only_call(self, call: Call) -> Reply {
         let (id, old_heads) = (self.recorder.allocate_operation_id(), self.inner.trusted_heads());
-        let reply = self.execute_operation(id, call).await;
+        let reply = self.execute_operation(id, call, pending::<()>()).await;
         let new_heads = self.inner.trusted_heads();
         let mut heads = list_signed_heads(id, &new_heads);
         heads.retain(|head| new_heads.get_head(head.shard) != old_heads.get_head(head.shard));
@@ -79,9 +92,12 @@ impl RecordingClient {
         reply
     }
 
-    async fn execute_operation(&self, id: u64, call: Call) -> Reply {
+    async fn execute_operation(&self, id: u64, call: Call, cancellation: impl Future) -> Reply {
         let start_ns = self.recorder.read_clock_ns();
-        let reply = self.send_call(id, call).await.unwrap_or_else(convert_error);
+        let reply = tokio::select! {
+            result = self.send_call(id, call) => result.unwrap_or_else(convert_error),
+            _ = cancellation => Reply::OutcomeUnknown(Failure::Canceled),
+        };
         self.record_operation(id, start_ns, call, reply.clone());
         reply
     }
@@ -129,7 +145,10 @@ impl RecordingClient {
             // The client started its timeout at an unknown time between `start_ns` and `end_ns`.
             let timeout_ns = self.timeout.as_nanos() as u64;
             let is_timed_out = end_ns - start_ns >= timeout_ns;
-            let deadline_ns = if is_timed_out { end_ns } else { end_ns + timeout_ns };
+            let mut deadline_ns = if is_timed_out { end_ns } else { end_ns + timeout_ns };
+            if reply == Reply::OutcomeUnknown(Failure::Canceled) {
+                deadline_ns = end_ns + CANCELLATION_DELAY_MAX.as_nanos() as u64;
+            }
             self.recorder.record_event(Event::WriteDeadline { operation_id: id, deadline_ns });
         }
         let operation = Operation { id, client_id, coordinator, start_ns, end_ns, call, reply };
@@ -140,9 +159,19 @@ impl RecordingClient {
         let (client, namespace) = (&self.inner, self.recorder.header.namespace);
         Ok(match call {
             Call::Write(call) => {
-                let Receipt { leaf_index, size, is_changed, .. } =
-                    client.write(build_write_request(namespace, id, &call)).await?;
-                Reply::Written { leaf_index, size, is_changed }
+                match client.write(build_write_request(namespace, id, &call)).await {
+                    Err(Error::InvalidInput(_)) if call.is_link_listed => {
+                        Reply::Failed(Failure::LinkNotFound)
+                    }
+                    result => {
+                        let Receipt { leaf_index, size, is_changed, .. } = result?;
+                        Reply::Written { leaf_index, size, is_changed }
+                    }
+                }
+            }
+            Call::RevokeAll(document) => {
+                client.revoke_all(&namespace.build_identifier(document), &[]).await?;
+                Reply::RevokedAll
             }
             Call::Check(object, slot) => {
                 let principal = namespace.build_principal(object, slot);
@@ -192,8 +221,8 @@ fn convert_listing(namespace: Namespace, object: ObjectId, listing: &Listing) ->
     let mut state = ObjectState { status: listing.status, ..ObjectState::default() };
     let mut deleted_slots = 0;
     for entry in &listing.entries {
-        let slot = (0..SLOT_COUNT)
-            .find(|slot| namespace.build_principal(object, *slot) == entry.principal)
+        let slot = namespace
+            .find_slot(object, &entry.principal)
             .filter(|slot| state.get_role(*slot).is_none())
             .filter(|_| entry.role.is_none() == (object.kind == Kind::Group));
         let Some(slot) = slot else {

@@ -4,6 +4,7 @@ mod client;
 mod generator;
 mod pool;
 mod quiet_shard;
+mod races;
 mod recorder;
 mod sampler;
 mod signers;
@@ -18,8 +19,8 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
-pub(crate) use self::client::RecordingClient;
 pub use self::client::load_client_parts;
+pub(crate) use self::client::{CANCELLATION_DELAY_MAX, RecordingClient};
 pub(crate) use self::generator::FIRST_RESERVED_TENANT;
 pub use self::pool::ClientPool;
 pub(crate) use self::quiet_shard::QuietShard;
@@ -45,6 +46,9 @@ pub struct Rates {
     /// New clients each second that restore from old heads
     #[arg(long, default_value_t = 20)]
     pub restore_rate: u32,
+    /// New documents each second with a racing role change, an abandoned grant and a revocation of all grants
+    #[arg(long, default_value_t = 50)]
+    pub race_rate: u32,
 }
 
 /// A running workload.
@@ -76,6 +80,8 @@ async fn offer_load(
     mut stop_receiver: oneshot::Receiver<()>,
 ) {
     let rng = &mut SmallRng::seed_from_u64(seed);
+    // Separate, so that races only add to the calls of a seed.
+    let race_rng = &mut SmallRng::seed_from_u64(!seed);
     let mut tasks = JoinSet::new();
     let [mut ticks, mut backup_ticks] = [TICK_INTERVAL, BACKUP_INTERVAL].map(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -100,6 +106,10 @@ async fn offer_load(
         }
         for _ in list_due_calls(rates.read_rate) {
             tasks.spawn(Arc::clone(&pool).run_random_read(SmallRng::from_rng(rng)));
+        }
+        for race_index in list_due_calls(rates.race_rate) {
+            let rng = SmallRng::from_rng(race_rng);
+            tasks.spawn(races::run_race(Arc::clone(&pool), race_index as u32, rng));
         }
         for _ in list_due_calls(rates.restore_rate) {
             let (client, checks) =

@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedRwLockReadGuard, Semaphore};
 
 use super::generator::{Generator, build_read_back};
 use super::quiet_shard::ShardLocks;
@@ -22,8 +22,8 @@ const CLIENT_CALLS_MAX: usize = 2_048;
 const BACKUP_COUNT_MAX: usize = 256;
 
 #[derive(Debug)]
-struct PooledClient {
-    client: RecordingClient,
+pub(super) struct PooledClient {
+    pub(super) client: RecordingClient,
     permits: Semaphore,
 }
 
@@ -90,9 +90,19 @@ impl ClientPool {
         ClientParts { heads, ..self.parts.clone() }
     }
 
-    async fn execute_on_any_client(&self, call: Call, rng: &mut SmallRng) -> Option<Reply> {
+    /// Returns a random client with its shard guards for `call`, unless that may use a quiet shard.
+    pub(super) fn select_client(
+        &self,
+        call: Call,
+        rng: &mut SmallRng,
+    ) -> Option<(Arc<PooledClient>, Vec<OwnedRwLockReadGuard<()>>)> {
         let pooled = Arc::clone(self.clients.read().choose(rng)?);
-        let _shard_guards = self.shard_locks.try_admit_call(call)?;
+        let shard_guards = self.shard_locks.try_admit_call(call)?;
+        Some((pooled, shard_guards))
+    }
+
+    async fn execute_on_any_client(&self, call: Call, rng: &mut SmallRng) -> Option<Reply> {
+        let (pooled, _shard_guards) = self.select_client(call, rng)?;
         let _permit = pooled.permits.try_acquire().ok()?;
         Some(Box::pin(pooled.client.execute_call(call)).await)
     }

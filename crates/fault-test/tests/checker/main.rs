@@ -1,6 +1,7 @@
 //! The checker reports each planted defect, and accepts the nearest correct history.
 
 mod allows;
+mod call_conditions;
 mod late_writes;
 mod positions;
 mod script;
