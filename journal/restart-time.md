@@ -38,3 +38,32 @@ So the worst case missed 10 s on that machine. Its CPU time is 8 s on 8 idle cor
 shards rebuilds a third of the windows. Neither was measured, nor was a state large enough for 450,000
 reads, which would need about 100,000 reads/s from the disk. A lower limit would shorten the worst case
 and make a burst wait for checkpoints sooner.
+
+## Large writes and long histories
+
+The limits above counted bytes and leaves, so three costs still grew.
+
+**The window.** It is 131,072 leaves of any size, and a rebuild hashes every key in them.
+
+| Option | Result |
+| --- | --- |
+| Store it with every checkpoint | Not built. 64 windows of 7 MB every 30 s are 15 MB/s, also for small writes. |
+| Hash keys only for the newest leaves, whose keys fit | Not built. The request ids still need every leaf to be read. |
+| Store it after each 48 MiB of leaves within one window, with a key counted as 64 bytes | Chosen. Single changes never reach that. |
+
+The active segment had the same fault, so a start now takes all but its last 16 MiB from the stored hashes. Opening one shard after 32,000
+writes of 1,000 changes (319 MB of leaves, in the page cache), alternately, in a build at `opt-level = 1` and a load average of 40 to 60 on 32 cores:
+
+| Start | Runs, s |
+| --- | --- |
+| Without the stored window and hashes, as before | 20.9, 18.2, 18.7 |
+| With them | 0.55, 0.41, 0.48 |
+
+**The listing.** A replica listed its whole archive before it was active. Its watermark now records up to where the archive was complete,
+so a start makes a fixed number of requests for each shard. The listing moved to its own thread. A lost object therefore no longer
+delays `active`; it makes the replica `backfilling` once the listing has found it, as it always did in a running node.
+
+**The scrub.** It verified a hashes file by reading the segment from the archive, and read the whole archive on each replica, so the
+passes over local files grew apart without a bound. A hashes file is now verified against the segment's root by itself, and a pass reads a
+limited part of the archive. Dividing the archive among the members was not built: it is wrong for members with archives of their own.
+At full load an archive grows faster than the default limit reads it, so that part is a sample.

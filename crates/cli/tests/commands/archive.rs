@@ -1,16 +1,12 @@
 //! Archives that a node must not trust.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Read, Write};
-use std::net::{TcpListener, TcpStream};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use freshledger_cluster::InitOptions;
 use freshledger_protocol::NodeId;
 use rustix::fs::{CWD, Mode, mkfifoat};
 
+use crate::mock_s3::MockS3;
 use crate::raw_connection::fetch_node_metric;
 use crate::storage::{
     fill_segment, get_archived_path, get_data_directory, import_documents, start_cluster,
@@ -57,46 +53,23 @@ fn segments_stay_local_while_an_unmount_exposes_an_outdated_copy_of_the_archive(
     assert_eq!(report["archived_leaf_count"], 131_072);
 }
 
-/// Answers one request as an empty object store, which refuses each upload if `is_conditional`.
-fn answer_s3_request(mut stream: &TcpStream, is_conditional: bool) -> std::io::Result<()> {
-    let mut reader = BufReader::new(stream);
-    let lines = reader.by_ref().lines().map_while(Result::ok);
-    let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
-    let length = head.iter().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
-    std::io::copy(&mut reader.take(length.unwrap_or(0)), &mut std::io::sink())?;
-    let has_line = |prefix| head.iter().any(|line| line.starts_with(prefix));
-    let status = match has_line("PUT") {
-        true if is_conditional && has_line("if-none-match: *") => "412 Precondition Failed",
-        true => "200 OK",
-        false => "404 Not Found",
-    };
-    write!(stream, "HTTP/1.1 {status}\r\netag: 1\r\ncontent-length: 0\r\nconnection: close\r\n\r\n")
+#[test]
+fn restarted_node_becomes_active_without_a_listing_of_its_archive() {
+    let cluster = start_cluster(&format!("local_leaves_mib = 0\n{}", MockS3::start().1));
+    fill_segment(&cluster);
+    wait_until(|| !has_local_segment(&cluster, NODES[0], 0));
+    cluster.stop_node(NODES[0]).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    assert_eq!(fetch_node_metric(&cluster, NODES[0], "missing_segments"), Some(0));
 }
 
 #[test]
 fn store_that_ignores_conditional_writes_is_refused_at_start() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let settings = format!(
-        "[storage.archive.s3]\nurl = 's3://ledger/prefix'\n[storage.archive.s3.options]\n\
-         endpoint = 'http://{}'\nallow_http = 'true'\naccess_key_id = 'a'\nsecret_access_key = 'b'",
-        listener.local_addr().unwrap()
-    );
-    let is_conditional = Arc::new(AtomicBool::new(true));
-    let is_server_conditional = is_conditional.clone();
-    std::thread::spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let _ = answer_s3_request(&stream, is_server_conditional.load(Relaxed));
-        }
-    });
-    let settings = settings.parse().unwrap();
-    let cluster = TestCluster::start_with_options(InitOptions {
-        shard_count: 1,
-        settings,
-        ..InitOptions::default()
-    });
+    let (store, settings) = MockS3::start();
+    let cluster = start_cluster(&settings);
     cluster.stop_node(NODES[0]).unwrap();
 
-    is_conditional.store(false, Relaxed);
+    store.ignores_conditions.store(true, Relaxed);
     let _ = cluster.start_node(NODES[0]);
     wait_until(|| cluster.find_pid(NODES[0]).unwrap().is_none());
     cluster.run_command("node --config nodes/1/node.toml").expect_error(3, "If-None-Match");

@@ -13,6 +13,7 @@ mod import;
 mod import_formats;
 mod init;
 mod late_writes;
+mod mock_s3;
 mod name_lookup;
 mod node_process;
 mod proxy;

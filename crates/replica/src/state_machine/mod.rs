@@ -22,7 +22,8 @@ use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId, decode};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
 pub use replay::ReplayError;
-pub use restore::RestoreError;
+pub use restore::{RestoreError, WindowSnapshot};
+pub use window::KEY_COST_BYTES;
 use window::Window;
 
 use crate::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion, WriteResult};
@@ -107,6 +108,11 @@ impl StateMachine {
         &self.frontier
     }
 
+    /// Returns a running count of the keys in the executed writes, which measures their work.
+    pub fn get_key_count(&self) -> u64 {
+        self.window.get_key_count()
+    }
+
     /// Applies the next committed entry, and passes each new leaf's encoding and hash to
     /// `append_leaf`. A malformed or invalid command adds no leaf and has no result.
     ///
@@ -171,6 +177,7 @@ impl StateMachine {
         leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");
         let hash = log::hash_leaf(&self.leaf_bytes);
         self.window.record_format_version(self.frontier.size(), leaf.format_version);
+        self.window.record_leaf_bytes(self.leaf_bytes.len());
         self.frontier.append(hash);
         self.window.advance_size(self.frontier.size());
         Ok(Some(hash))

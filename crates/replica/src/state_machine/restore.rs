@@ -2,8 +2,10 @@
 
 use std::sync::Arc;
 
-use freshledger_merkle::log::{self, LeafReader, ReadError};
-use freshledger_protocol::{Leaf, LeafContent, decode};
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{self, Frontier, LeafReader, ReadError};
+use freshledger_protocol::{Head, Leaf, LeafContent, decode};
 
 use super::plan::Assignments;
 use super::window::Window;
@@ -26,7 +28,38 @@ pub enum RestoreError {
     MalformedLeaf(u64),
 }
 
+/// The duplicate window at one size of one log.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct WindowSnapshot {
+    size: u64,
+    log_root: Hash,
+    window: Vec<u8>,
+}
+
+impl WindowSnapshot {
+    /// Returns the window and its frontier, if it saves work for `head` of the log in `reader`.
+    fn load_window(
+        &self,
+        window_length: u64,
+        head: &Head,
+        reader: &(impl LeafReader + ?Sized),
+    ) -> Option<(Window, Frontier)> {
+        head.size.checked_sub(self.size).filter(|age| *age < window_length)?;
+        let frontier = log::read_frontier(reader, self.size).ok()?;
+        let window: Window = decode(&self.window).ok()?;
+        (frontier.root() == self.log_root && window.has_dimensions(window_length, self.size))
+            .then_some((window, frontier))
+    }
+}
+
 impl StateMachine {
+    /// Returns a snapshot for [`Self::restore_from_snapshot`] whenever large writes have made a
+    /// restore from the previous one, or from none, too slow.
+    pub fn take_window_snapshot(&mut self) -> Option<WindowSnapshot> {
+        let Head { size, log_root, .. } = self.version.head;
+        Some(WindowSnapshot { size, log_root, window: self.window.encode_if_due()? })
+    }
+
     /// Continues from `version`. Reads the last `config.window` leaves from `reader` to rebuild the
     /// duplicate window, and checks them against the head.
     pub fn restore(
@@ -34,9 +67,26 @@ impl StateMachine {
         version: Arc<ShardVersion>,
         reader: &(impl LeafReader + ?Sized),
     ) -> Result<Self, RestoreError> {
+        Self::restore_from_snapshot(config, version, None, reader)
+    }
+
+    /// Like [`Self::restore`], but reads only the leaves after `snapshot`, if that fits the log.
+    pub fn restore_from_snapshot(
+        config: StateMachineConfig,
+        version: Arc<ShardVersion>,
+        snapshot: Option<&WindowSnapshot>,
+        reader: &(impl LeafReader + ?Sized),
+    ) -> Result<Self, RestoreError> {
         let head = version.head;
-        let mut frontier = log::read_frontier(reader, head.size.saturating_sub(config.window))?;
-        let mut window = Window::new(config.window, frontier.size());
+        let (mut window, mut frontier) = match snapshot
+            .and_then(|snapshot| snapshot.load_window(config.window, &head, reader))
+        {
+            Some(loaded) => loaded,
+            None => {
+                let size = head.size.saturating_sub(config.window);
+                (Window::new(config.window, size), log::read_frontier(reader, size)?)
+            }
+        };
         while frontier.size() < head.size {
             let remaining_count = head.size - frontier.size();
             for bytes in reader.read_leaves(frontier.size(), remaining_count, READ_BYTES_MAX)? {
@@ -49,6 +99,7 @@ impl StateMachine {
                     let positions = assignments.list_positions(leaf.format_version);
                     window.record_write(index, write.request_id, outcome, &object, positions);
                 }
+                window.record_leaf_bytes(bytes.len());
                 frontier.append(log::hash_leaf(&bytes));
             }
         }

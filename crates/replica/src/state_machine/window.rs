@@ -1,10 +1,11 @@
 //! The duplicate window: the request ids, written keys and format version of the last `window` leaves.
 //!
-//! Every answer is a function of those leaves alone, so a checkpoint does not store the window.
+//! Every answer is a function of those leaves alone, so a stored window is only a shortcut.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{EntryPosition, FormatVersion, ObjectKey, Outcome, RequestId};
 use hashbrown::{DefaultHashBuilder, HashTable};
 
@@ -14,10 +15,17 @@ const KEYS_PER_LEAF_MAX: u64 = 4;
 /// The lower bound of the key capacity, so that a small window still holds many large writes.
 const KEY_CAPACITY_MIN: u64 = 65_536;
 
+/// Rebuilding a key takes about as long as reading and hashing this many bytes of leaves.
+pub const KEY_COST_BYTES: u64 = 64;
+/// Bounds the leaves that a restore reads after a snapshot. A whole window of single changes costs
+/// less, so only larger writes cause snapshots.
+const REBUILD_COST_MAX: u64 = 48 << 20;
+
 /// Stands for a state key. A collision can only reject a write, on all replicas alike, and the
 /// client reissues it.
 type Fingerprint = [u8; 8];
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct Window {
     window: u64,
     /// The size of the log.
@@ -30,6 +38,17 @@ pub(super) struct Window {
     format_version: FormatVersion,
     /// The leaves of the window have that version from this index on.
     upgrade_index: u64,
+    #[borsh(skip)]
+    work: Work,
+}
+
+/// What the recorded leaves cost. No answer depends on it.
+#[derive(Default)]
+struct Work {
+    key_count: u64,
+    /// The leaves since the last snapshot, or since a whole window passed without one being due.
+    recent_leaf_count: u64,
+    recent_cost_bytes: u64,
 }
 
 impl Window {
@@ -43,7 +62,34 @@ impl Window {
             keys_start_index: 0,
             format_version: FormatVersion::default(),
             upgrade_index: 0,
+            work: Work::default(),
         }
+    }
+
+    /// Returns whether this is a window of `window` leaves of a log of `size` leaves.
+    pub(super) fn has_dimensions(&self, window: u64, size: u64) -> bool {
+        (self.window, self.size) == (window, size)
+    }
+
+    pub(super) fn get_key_count(&self) -> u64 {
+        self.work.key_count
+    }
+
+    pub(super) fn record_leaf_bytes(&mut self, byte_count: usize) {
+        let Work { recent_leaf_count, recent_cost_bytes, .. } = &mut self.work;
+        *recent_leaf_count += 1;
+        *recent_cost_bytes += byte_count as u64;
+        if *recent_leaf_count >= self.window && *recent_cost_bytes < REBUILD_COST_MAX {
+            (*recent_leaf_count, *recent_cost_bytes) = (0, 0);
+        }
+    }
+
+    /// Returns the window's encoding, if rebuilding it from the leaves has become too costly.
+    pub(super) fn encode_if_due(&mut self) -> Option<Vec<u8>> {
+        (self.work.recent_cost_bytes >= REBUILD_COST_MAX).then(|| {
+            (self.work.recent_leaf_count, self.work.recent_cost_bytes) = (0, 0);
+            freshledger_protocol::encode(self)
+        })
     }
 
     pub(super) fn get_format_version(&self) -> FormatVersion {
@@ -98,6 +144,9 @@ impl Window {
     ) {
         self.advance_size(leaf_index + 1);
         self.requests.push_key(request_id, leaf_index);
+        let key_count = positions.size_hint().0 as u64;
+        self.work.key_count += key_count;
+        self.work.recent_cost_bytes += key_count * KEY_COST_BYTES;
         // If rejected writes counted, writers that reissue on one key could reject each other forever.
         if matches!(outcome, Outcome::Rejected(_)) {
             return;
@@ -175,6 +224,22 @@ impl<K: Copy + Eq + Hash> RecentKeys<K> {
         {
             self.pop_oldest(size);
         }
+    }
+}
+
+impl<K: BorshSerialize> BorshSerialize for RecentKeys<K> {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        self.queue.serialize(writer)
+    }
+}
+
+impl<K: BorshDeserialize + Copy + Eq + Hash> BorshDeserialize for RecentKeys<K> {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let mut keys = Self::new();
+        for (key, truncated_index) in Vec::<(K, u32)>::deserialize_reader(reader)? {
+            keys.push_key(key, truncated_index.into());
+        }
+        Ok(keys)
     }
 }
 

@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::{ShardId, ShardMask};
@@ -163,9 +162,11 @@ fn count_bytes(entries: &[CommittedEntry]) -> usize {
 fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
     let (mut applied, mut errors) = (Vec::new(), Vec::new());
     for (shard, entries) in batch.iter_mut() {
-        context.recently_applied_bytes.fetch_add(count_bytes(entries) as u64, Relaxed);
-        let result =
-            context.get_shard(*shard).apply_entries(&std::mem::take(entries), &mut applied);
+        let result = context.get_shard(*shard).apply_entries(
+            &std::mem::take(entries),
+            &mut applied,
+            &context.recently_applied_bytes,
+        );
         errors.extend(result.err().map(|error| (*shard, error)));
     }
     if !applied.is_empty() {

@@ -16,11 +16,13 @@ mod rate_limit;
 mod replication_check;
 mod retention_clock;
 mod segment_maintenance;
+mod segment_scrub;
 mod settings;
 mod shard;
 #[cfg(test)]
 mod tests;
 mod transfer;
+mod window_file;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -182,7 +184,8 @@ impl Shards {
         shards.spawn_thread("replication", replication_check::run_replication_check)?;
         shards.spawn_thread("retention-clock", retention_clock::run_retention_clock)?;
         shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
-        shards.spawn_thread("segment-scrub", segment_maintenance::run_scrub)?;
+        shards.spawn_thread("segment-scrub", segment_scrub::run_scrub)?;
+        shards.spawn_thread("archive-listing", segment_scrub::run_listing)?;
         shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         shards.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
         Ok((shards, versions))

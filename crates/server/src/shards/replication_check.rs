@@ -21,8 +21,6 @@ use super::shard::Shard;
 use super::transfer::{HeldSegments, PeerClient, TransferError};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// The search for missing segments lists the archive, so it is rare, except after a snapshot.
-const LISTING_INTERVAL: Duration = Duration::from_secs(600);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Cancelled> {
@@ -32,7 +30,7 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
             context,
             shard,
             listed_generation: 0,
-            list_at: now,
+            list_at: Some(now),
             query_at: now,
         })
         .collect();
@@ -49,7 +47,7 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
                 check.shard.inventory.lock().clear_confirmations();
             }
             if archive_state != previous_archive_state {
-                check.list_at = Instant::now();
+                check.list_at = Some(Instant::now());
             }
             check.find_missing_segments();
             check.confirm_segments(&mut reachable_peers);
@@ -63,7 +61,8 @@ struct ReplicationCheck<'a> {
     context: &'a StorageContext,
     shard: &'a Shard,
     listed_generation: u64,
-    list_at: Instant,
+    /// `None` after a complete listing. The scrub finds later losses.
+    list_at: Option<Instant>,
     query_at: Instant,
 }
 
@@ -73,11 +72,12 @@ impl ReplicationCheck<'_> {
         let damaged_segments = log.take_damaged_segments();
         inventory.lock().add_missing(damaged_segments);
         let generation = inventory.lock().get_generation();
-        if generation == self.listed_generation && Instant::now() < self.list_at {
+        if generation == self.listed_generation && self.list_at.is_none_or(|at| Instant::now() < at)
+        {
             return;
         }
         let missing = log
-            .find_missing_segments(self.context.settings.compute_horizon_unix_seconds())
+            .find_segments_never_stored(self.context.settings.compute_horizon_unix_seconds())
             .inspect_err(|error| tracing::warn!(shard = id.0, %error, "cannot list log segments"))
             .unwrap_or_default();
         inventory.lock().add_missing(missing.segments);
@@ -87,8 +87,7 @@ impl ReplicationCheck<'_> {
             inventory.lock().discard_listing();
         }
         self.listed_generation = generation;
-        self.list_at =
-            Instant::now() + if missing.is_complete { LISTING_INTERVAL } else { RETRY_DELAY };
+        self.list_at = (!missing.is_complete).then(|| Instant::now() + RETRY_DELAY);
     }
 
     fn confirm_segments(&mut self, reachable_peers: &mut BTreeSet<NodeId>) {

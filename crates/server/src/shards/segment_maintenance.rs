@@ -1,4 +1,4 @@
-//! Background work on log segments: backfill, repair, archiving and the scrub.
+//! Background work on log segments: backfill, repair and archiving.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{SendError, SyncSender};
@@ -53,41 +53,6 @@ pub(super) fn run_archive_check(
         context.sleep(ARCHIVE_CHECK_INTERVAL)?;
         // Uploads refuse such a store by themselves, and it must not stop all running nodes at once.
         let _ = context.archive.check_archive();
-    }
-}
-
-/// Verifies every segment, local or archived, newest first, and reports the damaged ones.
-pub(super) fn run_scrub(context: &StorageContext) -> Result<(), Cancelled> {
-    context.sleep(context.settings.get_first_scrub_delay())?;
-    loop {
-        let segment_counts: Vec<u64> = context
-            .shards
-            .iter()
-            .map(|shard| shard.log.size().div_ceil(SEGMENT_LEAF_COUNT))
-            .collect();
-        for age in 1..=segment_counts.iter().copied().max().unwrap_or(0) {
-            for (shard, segment_count) in context.shards.iter().zip(&segment_counts) {
-                if let Some(segment) = segment_count.checked_sub(age) {
-                    scrub_segment(context, shard, segment)?;
-                }
-            }
-        }
-        context.sleep(context.settings.get_scrub_interval())?;
-    }
-}
-
-fn scrub_segment(context: &StorageContext, shard: &Shard, segment: u64) -> Result<(), Cancelled> {
-    match shard.log.scrub_segment(segment, context.settings.compute_horizon_unix_seconds()) {
-        Ok(byte_count) => context.throttle_scrub(byte_count),
-        Err(error) => {
-            tracing::warn!(shard = shard.id.0, segment, %error, "cannot verify a log segment");
-            if matches!(error, StorageError::Corrupt { .. }) {
-                shard.log.report_damaged_segment(segment);
-            } else {
-                context.archive.objects.record_error();
-            }
-            context.sleep(POLL_INTERVAL)
-        }
     }
 }
 

@@ -32,6 +32,8 @@ pub struct StorageSettings {
     pub transfer_mib_per_second: NonZeroU32,
     /// The limit on data that the background scrub reads.
     pub scrub_mib_per_second: NonZeroU32,
+    /// The limit on archived segments that one pass of the scrub reads.
+    pub scrub_archive_mib: NonZeroU32,
     /// The pause between two passes of the scrub.
     pub scrub_interval_seconds: NonZeroU32,
     /// Where old segments go. The default is `archive` in the data directory.
@@ -65,6 +67,7 @@ impl Default for StorageSettings {
             backup_horizon_days: 35,
             transfer_mib_per_second: to_nonzero(128),
             scrub_mib_per_second: to_nonzero(16),
+            scrub_archive_mib: to_nonzero(16 << 10),
             scrub_interval_seconds: to_nonzero(SECONDS_PER_DAY),
             archive: None,
         }

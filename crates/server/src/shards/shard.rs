@@ -8,7 +8,9 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::state::drop_trees;
 use freshledger_protocol::{ShardId, ShardMask};
-use freshledger_replica::state_machine::{RestoreError, StateMachine, StateMachineConfig};
+use freshledger_replica::state_machine::{
+    KEY_COST_BYTES, RestoreError, StateMachine, StateMachineConfig,
+};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
@@ -19,6 +21,7 @@ use parking_lot::Mutex;
 
 use super::checkpoint_store::{CheckpointStore, ShardLocation};
 use super::inventory::Inventory;
+use super::window_file::WindowFile;
 use super::{ShardError, ShardsConfig};
 
 const SHARDS_DIRECTORY: &str = "shards";
@@ -41,13 +44,15 @@ pub(super) struct Shard {
     pub(super) store: Mutex<CheckpointStore>,
     pub(super) inventory: Mutex<Inventory>,
     config: StateMachineConfig,
+    window_file: WindowFile,
     /// `None` while the state is unreadable, or while a transfer replays leaves on it.
     machine: Mutex<Option<StateMachine>>,
     version: Mutex<Arc<ShardVersion>>,
     /// Replaced versions. Holding them until nobody else does keeps the work of freeing their pages
     /// and paths away from the core thread and from clients.
     retired_versions: Mutex<Vec<Arc<ShardVersion>>>,
-    /// The size of the entries that were applied after the last checkpoint began.
+    /// The size of the entries that were applied after the last checkpoint began. An entry of
+    /// many short changes counts for more than its length.
     unsaved_bytes: AtomicU64,
 }
 
@@ -116,9 +121,11 @@ impl Shard {
         let empty = StateMachine::new(config.clone());
         let (mut store, version) = CheckpointStore::open_or_create(&location, empty.version())?;
         let log = store.log.clone();
-        let machine = match StateMachine::restore(
+        let window_file = WindowFile::new(location.directory);
+        let mut machine = match StateMachine::restore_from_snapshot(
             config.clone(),
             Arc::new(version),
+            window_file.load_snapshot().as_ref(),
             &log.blocking_reader(),
         ) {
             Ok(machine) => machine,
@@ -128,7 +135,9 @@ impl Shard {
                 empty
             }
         };
+        machine.take_window_snapshot().inspect(|snapshot| window_file.save_snapshot(snapshot));
         Ok(Self {
+            window_file,
             id,
             log,
             store: Mutex::new(store),
@@ -166,11 +175,13 @@ impl Shard {
         self.config.window
     }
 
-    /// Adds the result of each entry to `applied`, up to the first error.
+    /// Adds the result of each entry to `applied`, up to the first error, and its size to
+    /// `node_bytes`.
     pub(super) fn apply_entries(
         &self,
         entries: &[CommittedEntry],
         applied: &mut Vec<AppliedEntry>,
+        node_bytes: &AtomicU64,
     ) -> Result<(), ApplyError> {
         let mut slot = self.machine.lock();
         if let Some(machine) = slot.as_mut() {
@@ -178,10 +189,18 @@ impl Shard {
         }
         for entry in entries {
             let machine = slot.as_mut().ok_or(ApplyError::StateLost)?;
-            let result = self.apply_entry(machine, entry).inspect_err(|_| *slot = None)?;
+            let previous_key_count = machine.get_key_count();
+            let result = self.apply_entry(machine, entry);
+            let key_bytes = (machine.get_key_count() - previous_key_count) * KEY_COST_BYTES;
+            let result = result.inspect_err(|_| *slot = None)?;
             self.publish_version(&result.version);
-            self.unsaved_bytes.fetch_add(entry.data.len() as u64, Relaxed);
+            for counter in [&self.unsaved_bytes, node_bytes] {
+                counter.fetch_add(key_bytes.max(entry.data.len() as u64), Relaxed);
+            }
             applied.push(result);
+        }
+        if let Some(snapshot) = slot.as_mut().and_then(StateMachine::take_window_snapshot) {
+            *self.window_file.pending.lock() = Some(snapshot);
         }
         Ok(())
     }
@@ -225,13 +244,18 @@ impl Shard {
     ) -> Result<bool, ShardError> {
         let mut store = self.store.lock();
         self.unsaved_bytes.store(0, Relaxed);
+        // Taken first, because a start cannot use a window that is newer than its checkpoint.
+        let window = self.window_file.pending.lock().take();
         let version = self.get_version();
-        if version.position == store.saved_position {
-            return Ok(false);
+        let is_new = version.position != store.saved_position;
+        if is_new {
+            store.save_version(&version)?;
         }
-        store.save_version(&version)?;
-        report(version.position);
-        Ok(true)
+        window.inspect(|window| self.window_file.save_snapshot(window));
+        if is_new {
+            report(version.position);
+        }
+        Ok(is_new)
     }
 
     /// Builds a state machine at `version`, whose duplicate window the log must hold.
@@ -239,7 +263,13 @@ impl Shard {
         &self,
         version: Arc<ShardVersion>,
     ) -> Result<StateMachine, RestoreError> {
-        StateMachine::restore(self.config.clone(), version, &self.log.blocking_reader())
+        let (snapshot, reader) = (self.window_file.load_snapshot(), self.log.blocking_reader());
+        StateMachine::restore_from_snapshot(
+            self.config.clone(),
+            version,
+            snapshot.as_ref(),
+            &reader,
+        )
     }
 
     /// Removes the state machine, until [`Self::install_machine`] or [`Self::reload_machine`].
@@ -255,11 +285,12 @@ impl Shard {
     /// Makes the version of `machine` the durable checkpoint, and then the shard's state.
     pub(super) fn install_machine(
         &self,
-        machine: StateMachine,
+        mut machine: StateMachine,
     ) -> Result<Arc<ShardVersion>, ShardError> {
         let version = machine.version().clone();
         let mut store = self.store.lock();
         store.save_version(&version)?;
+        *self.window_file.pending.lock() = machine.take_window_snapshot();
         // Under the lock, so that no checkpoint saves the previous version after this one.
         self.publish_version(&version);
         drop(store);

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::Archive;
 use super::store::WriteMode;
-use super::watermarks::Watermarks;
+use super::watermarks::{Watermark, Watermarks};
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::FileFormat;
@@ -108,8 +108,10 @@ impl ArchiveIdentity {
     /// that it archived of `shard`.
     pub fn check_watermarks(&self, shard: Option<u8>) -> Result<(), StorageError> {
         let latest = self.watermarks.get_latest();
-        let own = shard.and_then(|shard| Some((shard, self.watermarks.get_segment(shard)?)));
-        for (shard, segment) in own.filter(|_| own != latest).into_iter().chain(latest) {
+        let own = shard.and_then(|shard| self.watermarks.find_watermark(shard));
+        for Watermark { shard, segment, .. } in
+            own.filter(|_| own != latest).into_iter().chain(latest)
+        {
             let (archive, name) = (self.archive.join_shard(shard), get_leaves_name(segment));
             if archive.find_object(&name)?.is_none() {
                 let (path, local_path) = (archive.get_location(&name), self.watermarks.get_path());

@@ -29,6 +29,7 @@ use self::directory::DirectoryStore;
 pub use self::identity::ArchiveIdentity;
 use self::s3::S3Store;
 use self::store::{Store, WriteMode};
+use self::watermarks::Watermark;
 use crate::StorageError;
 use crate::error::WithPath;
 
@@ -148,14 +149,20 @@ impl Archive {
     }
 
     /// Returns the newest segment of this shard for which the node relies on the archive.
-    pub(crate) fn get_watermark(&self) -> Option<u64> {
-        self.identity.as_ref()?.watermarks.get_segment(self.shard?)
+    pub(crate) fn get_watermark(&self) -> Option<Watermark> {
+        self.identity.as_ref()?.watermarks.find_watermark(self.shard?)
     }
 
     /// Records that the node relies on the archive for `segment` of this shard.
-    pub(crate) fn raise_watermark(&self, segment: u64) -> Result<(), StorageError> {
+    pub(crate) fn raise_watermark(
+        &self,
+        segment: u64,
+        contiguous_count: Option<u64>,
+    ) -> Result<(), StorageError> {
         let target = self.identity.as_ref().zip(self.shard);
-        target.map_or(Ok(()), |(identity, shard)| identity.watermarks.raise_segment(shard, segment))
+        target.map_or(Ok(()), |(identity, shard)| {
+            identity.watermarks.raise_segment(shard, segment, contiguous_count)
+        })
     }
 
     /// Admits a read for a client or a peer, or returns `None` if too many stay in progress.

@@ -5,6 +5,7 @@
 
 use std::path::PathBuf;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
 use crate::StorageError;
@@ -12,11 +13,19 @@ use crate::file::FileFormat;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGAWMK", version: 3 };
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Watermark {
+    pub(super) shard: u8,
+    pub(crate) segment: u64,
+    /// The archive held every segment below this one, which spares a start the listing.
+    pub(crate) contiguous_count: u64,
+}
+
 #[derive(Debug)]
 pub(super) struct Watermarks {
     path: PathBuf,
-    /// Pairs of shard and segment, with the most recently raised one last.
-    entries: Mutex<Vec<(u8, u64)>>,
+    /// The most recently raised one is last.
+    entries: Mutex<Vec<Watermark>>,
 }
 
 impl Watermarks {
@@ -36,23 +45,35 @@ impl Watermarks {
         self.path.clone()
     }
 
-    pub(super) fn get_segment(&self, shard: u8) -> Option<u64> {
-        self.entries.lock().iter().find(|entry| entry.0 == shard).map(|entry| entry.1)
+    pub(super) fn find_watermark(&self, shard: u8) -> Option<Watermark> {
+        self.entries.lock().iter().find(|entry| entry.shard == shard).copied()
     }
 
-    /// Returns the shard and segment of the most recently raised watermark.
-    pub(super) fn get_latest(&self) -> Option<(u8, u64)> {
+    /// Returns the most recently raised watermark.
+    pub(super) fn get_latest(&self) -> Option<Watermark> {
         self.entries.lock().last().copied()
     }
 
-    /// Durably raises the watermark of `shard` to `segment`, unless it is at least that high.
-    pub(super) fn raise_segment(&self, shard: u8, segment: u64) -> Result<(), StorageError> {
+    /// Durably raises the watermark of `shard` to at least `segment`. `contiguous_count` is from a
+    /// listing; without one, the count grows if `segment` is the next one.
+    pub(super) fn raise_segment(
+        &self,
+        shard: u8,
+        segment: u64,
+        contiguous_count: Option<u64>,
+    ) -> Result<(), StorageError> {
         let mut entries = self.entries.lock();
-        if entries.iter().any(|entry| entry.0 == shard && entry.1 >= segment) {
-            return Ok(());
+        let index = entries.iter().position(|entry| entry.shard == shard);
+        let count = index.map_or(0, |index| entries[index].contiguous_count);
+        let contiguous_count = contiguous_count.unwrap_or(count + u64::from(segment == count));
+        match index.filter(|&index| entries[index].segment >= segment) {
+            Some(_) if contiguous_count == count => return Ok(()),
+            Some(index) => entries[index].contiguous_count = contiguous_count,
+            None => {
+                entries.retain(|entry| entry.shard != shard);
+                entries.push(Watermark { shard, segment, contiguous_count });
+            }
         }
-        entries.retain(|entry| entry.0 != shard);
-        entries.push((shard, segment));
         FORMAT.write_record(&self.path, &*entries)
     }
 }

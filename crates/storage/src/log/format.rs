@@ -161,6 +161,17 @@ impl Tile {
     }
 }
 
+/// Yields the tiles of tier 0 in the hashes file `bytes` of `segment`, up to the first invalid one.
+pub(super) fn list_leaf_tiles(bytes: &[u8], segment: u64) -> impl Iterator<Item = Tile> {
+    let tile_count = SEGMENT_LEAF_COUNT / TILE_WIDTH;
+    (segment * tile_count..(segment + 1) * tile_count).map_while(move |index| {
+        let read_at = |buffer: &mut [u8], offset| {
+            bytes.get(offset as usize..).unwrap_or_default().read_exact(buffer)
+        };
+        Tile::read(TileId { tier: 0, index }, read_at).ok()
+    })
+}
+
 /// Computes a segment's hashes file and root from its leaves.
 pub(super) struct TileEncoder {
     pub(super) segment: u64,
@@ -212,6 +223,18 @@ impl TileEncoder {
         });
         for tier in 0..(self.frontier.size().trailing_zeros() / TILE_HEIGHT) as usize {
             self.encode_tile(TileId { tier, index: leaf_index >> get_parent_level(tier) });
+        }
+    }
+
+    /// Appends the leaves of a stored tile of tier 0, as [`Self::append`] would.
+    pub(super) fn append_tile(&mut self, tile: &Tile, mut visit: impl FnMut(u32, &Hash)) {
+        // Only the offset at the end of a tile is stored, so the first leaf gets all its bytes.
+        let prefix_bytes = TILE_WIDTH * LENGTH_PREFIX_BYTES as u64;
+        let mut leaf_bytes =
+            tile.get_leaves_range().end.saturating_sub(self.leaves_bytes + prefix_bytes);
+        for index in 0..TILE_WIDTH {
+            let hash = tile.get_hash(Subtree { level: 0, index });
+            self.append(std::mem::take(&mut leaf_bytes) as usize, hash, &mut visit);
         }
     }
 

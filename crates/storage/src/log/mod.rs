@@ -5,12 +5,14 @@
 //! copy. Only committed leaves are appended, so stored leaves are never replaced by different ones.
 //! `docs/storage-formats.md` defines the formats.
 
+mod active_segment;
 mod archive_reader;
 mod archived;
 mod block_index;
 mod file_cache;
 mod format;
 mod memory;
+mod missing;
 mod reader;
 mod repair;
 mod retention;
@@ -29,13 +31,15 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use parking_lot::{Mutex, RwLock};
 
+use self::active_segment::load_active_segment;
 pub(crate) use self::archived::get_leaves_name;
 pub use self::archived::{list_archived_segments, scan_archived_segment};
 use self::file_cache::{FileCache, ReadMode};
-use self::format::{FileKind, TileEncoder, scan_leaves};
-use self::memory::{Memory, SealedSegments};
+use self::format::{FileKind, TileEncoder};
+use self::memory::Memory;
+pub use self::missing::MissingSegments;
 pub use self::reader::LogReader;
-pub use self::retention::{MissingSegments, Retention};
+pub use self::retention::Retention;
 pub use self::roots::SealedSegment;
 use self::writer::OutputFile;
 pub use self::writer::SegmentWriter;
@@ -247,30 +251,4 @@ impl Log {
     fn get_path(&self, kind: FileKind, segment: u64) -> PathBuf {
         kind.get_path(&self.shared.directory, segment)
     }
-}
-
-/// Reads the leaves between the end of `sealed` and `size`, and verifies the log's `root`.
-fn load_active_segment(
-    directory: &Path,
-    sealed: SealedSegments,
-    size: u64,
-    root: &Hash,
-) -> Result<(Memory, TileEncoder), StorageError> {
-    let (segment, leaf_count) = (size / SEGMENT_LEAF_COUNT, size % SEGMENT_LEAF_COUNT);
-    assert_eq!(sealed.count(), segment, "wrong number of sealed segments for size {size}");
-    let (mut memory, mut encoder) = (Memory::new(sealed), TileEncoder::new(segment));
-    if leaf_count > 0 {
-        let path = FileKind::Leaves.get_path(directory, segment);
-        scan_leaves(repair::open_for_scan(&path)?, &path, leaf_count, |leaf, leaf_hash| {
-            encoder.append(leaf.len(), leaf_hash, |level, hash| memory.push_hash(level, hash));
-            memory.push_leaf(Bytes::copy_from_slice(leaf), size - size % format::TILE_WIDTH);
-        })?;
-    }
-    if memory.sealed.compute_log_root(&encoder.frontier) != *root {
-        return Err(StorageError::corrupt(
-            directory,
-            format!("the log does not have the expected root at size {size}"),
-        ));
-    }
-    Ok((memory, encoder))
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use freshledger_merkle::Hash;
 
-use super::format::{FileKind, TileEncoder, scan_leaves};
+use super::format::{FileKind, TileEncoder, list_leaf_tiles, scan_leaves};
 use super::writer::repair_hashes_file;
 use super::{Log, SEGMENT_LEAF_COUNT, roots};
 use crate::StorageError;
@@ -29,7 +29,7 @@ impl Log {
     ) -> Result<u64, StorageError> {
         // Otherwise a repair would create files to which the appender does not write.
         self.restore_unlinked_files()?;
-        if !self.get_path(FileKind::Leaves, segment).exists() {
+        if !self.has_local_leaves(segment) {
             let encoder = self.verify_archived_leaves(segment)?;
             self.repair_archived_index(&encoder);
             if self.is_within_horizon(segment, horizon_unix_seconds) {
@@ -52,6 +52,28 @@ impl Log {
                 self.restore_segment(segment).map_err(|_| build_error(error))
             }
         }
+    }
+
+    /// Like [`Self::scrub_segment`], but reads the archive only to repair a local file.
+    pub fn scrub_local_files(
+        &self,
+        segment: u64,
+        horizon_unix_seconds: u64,
+    ) -> Result<u64, StorageError> {
+        let verified_bytes =
+            if self.has_local_leaves(segment) { None } else { self.verify_hashes(segment) };
+        verified_bytes.map_or_else(|| self.scrub_segment(segment, horizon_unix_seconds), Ok)
+    }
+
+    /// Returns the length of the hashes file of the sealed `segment`, if it is intact.
+    fn verify_hashes(&self, segment: u64) -> Option<u64> {
+        let path = self.get_path(FileKind::Hashes, segment);
+        evict_cached_pages(&path);
+        let (bytes, mut encoder) = (std::fs::read(path).ok()?, TileEncoder::new(segment));
+        list_leaf_tiles(&bytes, segment).for_each(|tile| encoder.append_tile(&tile, |_, _| {}));
+        let root = self.shared.memory.read().sealed.get(segment)?.root;
+        (encoder.frontier.root() == root && bytes.starts_with(&encoder.output))
+            .then_some(bytes.len() as u64)
     }
 
     /// Repairs the roots file from memory, and the active segment's files if they were removed or

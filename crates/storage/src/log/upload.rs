@@ -23,9 +23,9 @@ impl Log {
     /// other segment is local or in that archive too. Otherwise it would validate an outdated copy.
     pub(super) fn repair_watermark_segment(&self) -> Result<(), StorageError> {
         let archive = &self.shared.archive;
-        if let Some(segment) = archive.get_watermark()
+        if let Some(segment) = archive.get_watermark().map(|watermark| watermark.segment)
             && segment < self.size() / SEGMENT_LEAF_COUNT
-            && self.get_path(FileKind::Leaves, segment).exists()
+            && self.has_local_leaves(segment)
             && archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none()
             && let missing = self.find_missing_segments(u64::MAX)?
             && missing.is_complete

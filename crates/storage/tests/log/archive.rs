@@ -116,3 +116,18 @@ fn segment_that_is_sealed_while_the_system_clock_is_behind_keeps_its_hashes() {
     log.apply_retention(&retention).unwrap();
     assert!(!fixture.get_path(0, "hashes").exists() && fixture.get_path(1, "hashes").exists());
 }
+
+#[test]
+fn local_scrub_reads_the_archive_only_to_repair_hashes() {
+    let fixture = Fixture::new();
+    let (log, path) = (fixture.create_log(SIZE), fixture.get_path(0, "hashes"));
+    log.apply_retention(&Retention { horizon_unix_seconds: 0, ..MINIMAL_RETENTION }).unwrap();
+    let expected = fs::read(&path).unwrap();
+    for offset in [3, 20, expected.len() / 2, expected.len() - 1] {
+        flip_bit(&path, offset);
+        log.scrub_local_files(0, 0).unwrap();
+        assert!(fs::read(&path).unwrap() == expected, "offset {offset}");
+    }
+    fs::remove_file(fixture.get_archived_path(0)).unwrap();
+    assert_eq!(log.scrub_local_files(0, 0).unwrap(), expected.len() as u64);
+}

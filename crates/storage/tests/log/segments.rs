@@ -143,3 +143,25 @@ fn log_advances_over_a_gap_that_is_backfilled_later() {
     assert!(log.find_missing_segments(0).unwrap().segments.is_empty());
     assert_readable(&log.blocking_reader(), 0..SIZE);
 }
+
+#[test]
+fn open_reads_only_the_end_of_a_large_active_segment() {
+    let (fixture, size) = (Fixture::new(), 2 * SEGMENT_LEAF_COUNT - 7);
+    drop(fixture.create_log(size));
+    let (path, hashes_path) = (fixture.get_path(1, "leaves"), fixture.get_path(1, "hashes"));
+    let expected_hashes = fs::read(&hashes_path).unwrap();
+    flip_bit(&path, 26);
+    let log = fixture.open_log(size).unwrap();
+    assert!(fs::read(&hashes_path).unwrap() == expected_hashes);
+    assert!(is_unavailable(log.blocking_reader().read_leaves(SEGMENT_LEAF_COUNT, 16, usize::MAX)));
+    flip_bit(&path, 26);
+    append_until(&log, SIZE);
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+    log.scrub_segment(1, 0).unwrap();
+    drop(log);
+
+    flip_bit(&hashes_path, 20);
+    assert_readable(&fixture.open_log(size).unwrap().blocking_reader(), 0..size);
+    flip_bit(&path, 10 << 20);
+    assert!(is_corrupt(fixture.open_log(size)));
+}

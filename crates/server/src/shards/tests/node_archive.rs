@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::ClusterId;
@@ -132,7 +133,9 @@ fn outdated_copy_is_refused_for_a_shard_that_archived_nothing() {
     drop(disk.start_node(0));
     // Shard 1 has archived its segment 0, which this copy of the archive lacks.
     let format = FileFormat { magic: *b"FLDGAWMK", version: 3 };
-    format.write_record(&disk.get_path("../../archive-watermarks"), &vec![(1u8, 0u64)]).unwrap();
+    format
+        .write_record(&disk.get_path("../../archive-watermarks"), &vec![(1u8, 0u64, 1u64)])
+        .unwrap();
     let node = disk.start_node(0);
     append_segments(&node, 1);
     assert!(matches!(apply_retention(&node), Err(StorageError::OutdatedArchive { .. })));
@@ -165,6 +168,26 @@ fn watermark_is_uploaded_again_only_if_no_other_segment_is_missing() {
     fs::rename(&hidden_path, &archived_paths[0]).unwrap();
     apply_retention(&node).unwrap();
     assert!(archived_paths[1].exists() && !local_paths[1].exists());
+}
+
+#[test]
+fn scrub_pass_reads_a_limited_part_of_the_archive_and_the_next_one_continues() {
+    let volume = Volume::create_mounted();
+    let mut disk = volume.create_disk("");
+    disk.settings.backup_horizon_days = 0;
+    disk.settings.scrub_archive_mib = 1.try_into().unwrap();
+    disk.settings.scrub_interval_seconds = 2.try_into().unwrap();
+    let node = disk.start_node(0);
+    append_segments(&node, 8);
+    apply_retention(&node).unwrap();
+    // The scrub of an archived segment restores its index.
+    let index_directory = volume.get_identity_path().with_file_name("00/index");
+    fs::rename(&index_directory, volume.0.path().join("old")).unwrap();
+    let count_indexes = || index_directory.read_dir().map_or(0, Iterator::count);
+    let start = Instant::now();
+    wait_until(|| count_indexes() >= 8);
+    // A segment has half a MiB, so at least two pauses lie between the passes.
+    assert!(start.elapsed() >= Duration::from_secs(4));
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! Applying, checkpoints and restarts of one node.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshledger_protocol::{ClusterId, ShardId};
-use freshledger_replica::{CommittedEntry, RaftIndex, RaftPosition};
+use freshledger_replica::{CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 
 use super::harness::*;
 use crate::shards::{ShardError, ShardEvent};
@@ -150,4 +151,59 @@ fn rebuild_does_not_copy_an_installed_shard_again_after_a_restart() {
         node.shards.get_counters().transfer_received_bytes.load(Relaxed)
     });
     assert!(resumed_bytes < copied_bytes / 50, "{resumed_bytes} of {copied_bytes} bytes");
+}
+
+/// Returns an entry with one write of 1,000 grants to one document.
+fn make_large_entry(index: u64, request_number: u64, base_size: u64) -> CommittedEntry {
+    use freshledger_protocol::*;
+    let role = Role::ALL[request_number as usize % 2];
+    let build_user =
+        |number| Principal::User(Identifier::parse("user", format!("{number}")).unwrap());
+    let body = WriteBody::Document {
+        document: Identifier::parse("document", "large".to_owned()).unwrap(),
+        changes: (0..1000).map(|number| DocumentChange::Grant(build_user(number), role)).collect(),
+    };
+    let request_id = RequestId(u128::from(request_number).to_le_bytes());
+    let write = Write { request_id, base_size, if_version: None, body };
+    let commands = vec![encode(&Command::Write(CredentialId(1), write))];
+    let data = encode(&freshledger_replica::EntryData { timestamp_ms: index, commands }).into();
+    CommittedEntry { position: RaftPosition { term: 1, index: RaftIndex(index) }, data }
+}
+
+/// Applies `entries`, and returns the version after the last one.
+fn apply_entries(node: &TestNode, entries: Vec<CommittedEntry>) -> Arc<ShardVersion> {
+    let position = entries.last().unwrap().position;
+    node.shards.apply(SHARD, entries);
+    wait_until(|| node.shards.get_version(SHARD).position == position);
+    node.shards.get_version(SHARD)
+}
+
+#[test]
+fn restart_after_large_writes_reads_only_the_leaves_after_the_stored_window() {
+    let disk = Disk::new();
+    let node = disk.start_node(0);
+    let entries = (1..=800).map(|index| make_large_entry(index, index, index - 1));
+    let checkpoint = apply_entries(&node, entries.collect());
+    node.shards.request_checkpoints();
+    while !matches!(node.receive_event(), ShardEvent::CheckpointSaved(..)) {}
+    // Two duplicates, two writes from stale bases, and a current one.
+    let list_later_entries = || {
+        let writes = [(1, 0), (800, 799), (1001, 3), (1003, 799), (1005, 802)];
+        Vec::from_iter((801..).zip(writes).map(|(index, it)| make_large_entry(index, it.0, it.1)))
+    };
+    let expected = apply_entries(&node, list_later_entries()).head;
+    assert_eq!(expected.size, 803);
+    drop(node);
+
+    let node = disk.start_node(0);
+    // A log without its first leaves shows that the window does not come from them.
+    let leaves =
+        std::fs::File::options().write(true).open(disk.get_path("log/000000000000.leaves"));
+    std::os::unix::fs::FileExt::write_all_at(&leaves.unwrap(), &[0; 4096], 4096).unwrap();
+    let shard = node.shards.context.get_shard(SHARD);
+    assert_eq!(
+        shard.restore_machine(node.version.clone()).unwrap().version().head,
+        checkpoint.head
+    );
+    assert_eq!(apply_entries(&node, list_later_entries()).head, expected);
 }
