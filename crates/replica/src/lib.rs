@@ -16,7 +16,7 @@ mod version;
 pub use broken_variant::BrokenVariant;
 pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
 pub use node::{Node, NodeMetrics};
-pub use output::{CertifiedRound, CertifiedShards, Output};
+pub use output::{CertifiedRound, CertifiedShards, CoreTimes, Output};
 pub use version::{
     AppliedEntry, CommittedEntry, EntryData, RaftIndex, RaftPosition, ShardVersion, WriteResult,
 };

@@ -1,6 +1,7 @@
 //! Effects that a node asks its runtime to carry out.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::wire::Refusal;
@@ -88,4 +89,26 @@ pub struct CertifiedShards {
     pub versions: Vec<Arc<ShardVersion>>,
     /// The leaf index of each of the request's writes to these shards, in the request's order.
     pub write_leaf_indexes: Vec<Option<u64>>,
+    /// How long the request took.
+    pub times: CoreTimes,
+}
+
+/// The consecutive stages of a request in the core.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct CoreTimes {
+    /// Until this node had applied the request's writes.
+    pub commit: Duration,
+    /// The wait for the next round, with any earlier round that was abandoned.
+    pub batch: Duration,
+    /// Until a quorum had replied to the round's first proposal.
+    pub first_trip: Duration,
+    /// Until a quorum had applied and signed the same heads.
+    pub second_trip: Duration,
+}
+
+impl CoreTimes {
+    /// Returns the sum of the stages.
+    pub fn compute_total(self) -> Duration {
+        self.commit + self.batch + self.first_trip + self.second_trip
+    }
 }

@@ -1,7 +1,10 @@
 //! Metrics that the server's own threads update.
 
-use freshledger_protocol::schedule::PerClass;
+use std::time::Duration;
+
+use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_service::StageTimes;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -10,6 +13,10 @@ use prometheus_client::registry::Registry;
 
 /// One label. Values are constants, so no text from a client reaches a metric.
 type Label = [(&'static str, &'static str); 1];
+type LabelPair = [(&'static str, &'static str); 2];
+
+/// The label of each class, in the order of `Class::ALL`.
+const CLASS_LABELS: PerClass<&str> = PerClass(["narrowing", "write", "restore", "read", "bulk"]);
 
 /// Buckets double from about 0.1 ms to 12.8 s; 25 ms and 100 ms are among the bounds.
 fn build_latency_histogram() -> Histogram {
@@ -50,7 +57,11 @@ pub(crate) struct Metrics {
     pub(crate) connections: Gauge,
     pub(crate) refused_connections: Counter,
     /// The members of `request_seconds`.
-    pub(crate) class_request_seconds: PerClass<Histogram>,
+    class_request_seconds: PerClass<Histogram>,
+    /// The members of `stage_seconds`.
+    class_stage_seconds: PerClass<[Histogram; StageTimes::NAMES.len()]>,
+    pub(crate) accept_seconds: Histogram,
+    pub(crate) send_seconds: Histogram,
     pub(crate) wal_fsync_seconds: Histogram,
     pub(crate) wal_bytes: Gauge,
     pub(crate) disk_free_bytes: Gauge,
@@ -60,18 +71,26 @@ pub(crate) struct Metrics {
     response_bytes: Counter,
     refusals: Family<Label, Counter>,
     request_seconds: Family<Label, Histogram>,
+    stage_seconds: Family<LabelPair, Histogram>,
 }
 
 impl Metrics {
     pub(crate) fn new() -> Self {
         let request_seconds: Family<_, _> = Family::new_with_constructor(build_latency_histogram);
-        let labels = ["narrowing", "write", "restore", "read", "bulk"];
-        let histograms =
-            labels.map(|label| request_seconds.get_or_create_owned(&[("class", label)]));
+        let stage_seconds: Family<_, _> = Family::new_with_constructor(build_latency_histogram);
+        let get_request = |class| request_seconds.get_or_create_owned(&[("class", class)]);
+        let get_stages = |class| {
+            let get_stage =
+                |stage| stage_seconds.get_or_create_owned(&[("class", class), ("stage", stage)]);
+            StageTimes::NAMES.map(get_stage)
+        };
         Self {
             connections: Gauge::default(),
             refused_connections: Counter::default(),
-            class_request_seconds: PerClass(histograms),
+            class_request_seconds: PerClass(CLASS_LABELS.0.map(get_request)),
+            class_stage_seconds: PerClass(CLASS_LABELS.0.map(get_stages)),
+            accept_seconds: build_latency_histogram(),
+            send_seconds: build_latency_histogram(),
             wal_fsync_seconds: build_latency_histogram(),
             wal_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
@@ -81,6 +100,25 @@ impl Metrics {
             response_bytes: Counter::default(),
             refusals: build_refusal_counters(),
             request_seconds,
+            stage_seconds,
+        }
+    }
+
+    /// Records a request that took `latency`. Histograms cannot tell which stage made one request
+    /// slow, so the stages of a restore are also logged, at the level `debug`.
+    pub(crate) fn record_request(
+        &self,
+        class: Class,
+        latency: Duration,
+        stages: Option<StageTimes>,
+    ) {
+        self.class_request_seconds[class].observe(latency.as_secs_f64());
+        let Some(stages) = stages.map(StageTimes::to_array) else { return };
+        for (histogram, time) in self.class_stage_seconds[class].iter().zip(stages) {
+            histogram.observe(time.as_secs_f64());
+        }
+        if class == Class::Restore {
+            tracing::debug!(stage_micros = ?stages.map(|time| time.as_micros()), "answered a restore");
         }
     }
 
@@ -111,5 +149,8 @@ impl Metrics {
         registry.register("response_bytes", "Bytes sent to clients", self.response_bytes);
         registry.register("refusals", "Refusals sent to clients", self.refusals);
         registry.register("request_seconds", "From arrival to answer", self.request_seconds);
+        registry.register("stage_seconds", "A part of request_seconds", self.stage_seconds);
+        registry.register("accept_seconds", "From accept to the greeting", self.accept_seconds);
+        registry.register("send_seconds", "From a response to its write", self.send_seconds);
     }
 }

@@ -12,6 +12,7 @@ mod member_watch;
 mod request;
 mod service;
 mod session;
+mod stages;
 mod tuning;
 mod window;
 
@@ -20,5 +21,6 @@ pub use answer_queue::{Answer, AnswerJob, BatchId};
 pub use request::Query;
 pub use service::{Notification, Service, ServiceConfig};
 pub use session::{Action, Backend, Completion, Session};
+pub use stages::StageTimes;
 pub use tuning::{SERVICE_TICK_INTERVAL, WINDOW_MAX_DEFAULT};
 pub use window::SegmentCounts;

@@ -23,6 +23,8 @@ pub(super) struct QueuedRequest {
     pub(super) connection_id: u64,
     pub(super) nonce: Nonce,
     pub(super) shards: ShardMask,
+    pub(super) admitted_at: Duration,
+    pub(super) queued_at: Duration,
 }
 
 struct LiveRequest {
@@ -37,6 +39,8 @@ struct LiveRequest {
     decided_deadline: Duration,
     retry_deadline: Duration,
     admitted_at: Duration,
+    /// When shards of the request last joined the queue.
+    queued_at: Duration,
     /// The request's key in `Requests::timers`.
     timer: Duration,
 }
@@ -136,6 +140,7 @@ impl Requests {
             decided_deadline: Duration::MAX,
             retry_deadline: context.now + context.tuning.write_retry_timeout,
             admitted_at: context.now,
+            queued_at: context.now,
             timer: Duration::MAX,
         };
         assert!(self.live.insert(handle, Box::new(live)).is_none(), "{handle:?} is already live");
@@ -192,6 +197,7 @@ impl Requests {
         let live = self.live.get_mut(&handle).expect("the request is live");
         if live.undecided_counts.is_empty() || live.decided_deadline <= context.now {
             live.decided_deadline = Duration::MAX;
+            live.queued_at = context.now;
             let shards = std::mem::take(&mut live.decided_shards);
             self.enqueue_shards(handle, shards);
         }
@@ -277,8 +283,9 @@ impl Requests {
     pub(super) fn take_queue(&mut self) -> Vec<QueuedRequest> {
         self.has_queued_read = false;
         let queued = std::mem::take(&mut self.queue).into_iter().map(|(handle, shards)| {
-            let ClientRequest { connection_id, nonce, .. } = self.live[&handle].request;
-            QueuedRequest { handle, connection_id, nonce, shards }
+            let LiveRequest { ref request, admitted_at, queued_at, .. } = *self.live[&handle];
+            let ClientRequest { connection_id, nonce, .. } = *request;
+            QueuedRequest { handle, connection_id, nonce, shards, admitted_at, queued_at }
         });
         queued.collect()
     }

@@ -13,7 +13,7 @@ use super::fast_peers::PeerPair;
 use super::floors::PeerFloors;
 use super::message::{CommittedHead, Proposal, ProposalSignature, Reply};
 use super::requests::{QueuedRequest, Requests};
-use crate::{CertifiedShards, Output};
+use crate::{CertifiedShards, CoreTimes, Output};
 
 /// Proposals in one round. Four floors cause at most three; the rest is slack for forgotten floors.
 const ATTEMPT_COUNT_MAX: usize = 8;
@@ -286,6 +286,7 @@ impl Round {
         };
         let holding_rounds: Vec<&Round> =
             earlier_rounds.iter().filter(|round| round.hold_deadline.is_some()).collect();
+        let replied_at = self.replied_at.unwrap_or(context.now);
         for (waiter, nonce_index) in &mut self.waiters {
             let mut ready_shards = waiter.shards - uncertified_shards;
             if ready_shards.is_empty() || !(waiter.shards & expected_shards).is_empty() {
@@ -318,6 +319,12 @@ impl Round {
                     nonce_index: *nonce_index,
                     versions: attempt.collect_versions(shards),
                     write_leaf_indexes,
+                    times: CoreTimes {
+                        commit: waiter.queued_at - waiter.admitted_at,
+                        batch: self.started_at - waiter.queued_at,
+                        first_trip: replied_at - self.started_at,
+                        second_trip: context.now - replied_at,
+                    },
                 }));
             }
         }

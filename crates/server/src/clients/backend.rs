@@ -11,7 +11,7 @@ use freshledger_protocol::{Credential, CredentialRole, NodeStatus, ObjectKey, Sh
 use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::{ProveError, prove_shard};
-use freshledger_service::{Answer, AnswerJob, Backend, Query};
+use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
@@ -67,8 +67,8 @@ impl Backend for NodeBackend {
         is_authorized.then_some(version)
     }
 
-    fn record_latency(&self, class: Class, latency: Duration) {
-        self.context.metrics.class_request_seconds[class].observe(latency.as_secs_f64());
+    fn record_latency(&self, class: Class, latency: Duration, stages: Option<StageTimes>) {
+        self.context.metrics.record_request(class, latency, stages);
     }
 }
 

@@ -58,8 +58,11 @@ pub(super) async fn serve_connection(
     credentials: Arc<Credentials>,
     stream: TcpStream,
 ) -> io::Result<()> {
-    let handshake =
-        context.tls.accept_client_with_greeting(stream, || context.greeting.lock().clone());
+    let accepted_at = Instant::now();
+    let handshake = context.tls.accept_client_with_greeting(stream, || {
+        context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
+        context.greeting.lock().clone()
+    });
     // Boxed, so that an established connection does not keep the memory of its handshake.
     let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??;
     let (reader, writer) = tokio::io::split(stream);
@@ -149,7 +152,12 @@ impl SessionDriver<'_> {
         let was_full = self.is_blocked || writer.queued_bytes() >= WRITE_BYTES_MAX;
         self.is_blocked = pin!(writer.flush()).poll(context)?.is_pending();
         if !self.is_blocked {
-            self.session.handle_flushed();
+            let delay = self.session.handle_flushed().map(|since| since.elapsed());
+            self.backend
+                .context
+                .metrics
+                .send_seconds
+                .observe(delay.unwrap_or_default().as_secs_f64());
         }
         Ok(was_full && !self.is_blocked)
     }

@@ -12,6 +12,7 @@ use super::{Action, Backend, LiveRequest, OVERLOADED, Session, Stage};
 use crate::answer_queue::{Answer, AnswerJob, BatchId, count_bytes};
 use crate::request::{UncertifiedShard, Work};
 use crate::service::Notification;
+use crate::stages::StageTimes;
 
 /// An input of a [`Session`] that does not come from its socket, as a value that a driver can queue.
 pub enum Completion {
@@ -62,7 +63,7 @@ impl<Address: Clone> Session<Address> {
         certified: CertifiedShards,
         certified_at: Instant,
     ) {
-        let CertifiedShards { handle, round, nonce_index, versions, write_leaf_indexes } =
+        let CertifiedShards { handle, round, nonce_index, versions, write_leaf_indexes, times } =
             certified;
         let certified_shards: ShardMask =
             versions.iter().map(|version| version.head.shard).collect();
@@ -70,7 +71,7 @@ impl<Address: Clone> Session<Address> {
         if request.deadline.is_some_and(|deadline| now >= deadline) {
             return self.handle_refused(now, backend, handle, certified_shards, OVERLOADED);
         }
-        request.certified_at = certified_at;
+        (request.certified_at, request.core_times) = (certified_at, Some(times));
         let Work::Certified { nonce, ref mut shards, .. } = request.work else { return };
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
         let (mut jobs, mut overtaken) = (Vec::with_capacity(versions.len()), Vec::new());
@@ -161,13 +162,23 @@ impl<Address: Clone> Session<Address> {
         shards: ShardMask,
         response: Response,
     ) -> ResponseFrame {
-        let LiveRequest { id, class, received_at, certified_at, deadline, .. } =
-            self.requests[&handle];
+        let LiveRequest {
+            id,
+            class,
+            received_at,
+            admitted_at,
+            certified_at,
+            core_times,
+            deadline,
+            ..
+        } = self.requests[&handle];
         if matches!(response, Response::Certified(_)) {
             self.service.admission.record_latency(now - certified_at);
         }
         if self.release_shards(handle, shards) {
-            backend.record_latency(class, now - received_at);
+            let instants = [received_at, admitted_at, certified_at, now];
+            let stages = core_times.map(|times| StageTimes::new(instants, times));
+            backend.record_latency(class, now - received_at, stages);
         }
         ResponseFrame { id, response, credit: deadline.map(|_| self.grant_credit(now, class)) }
     }
@@ -181,7 +192,7 @@ impl<Address: Clone> Session<Address> {
             request.cost * remaining_shards.len() / request.unanswered_shards.len().max(1);
         match &mut request.stage {
             Stage::Waiting => state.waiting_cost -= request.cost - remaining_cost,
-            Stage::Admitted { window, .. } => window.shrink_to(remaining_cost),
+            Stage::Admitted { window } => window.shrink_to(remaining_cost),
             Stage::Stalled => state.stalled_cost -= request.cost - remaining_cost,
         }
         (request.unanswered_shards, request.cost) = (remaining_shards, remaining_cost);

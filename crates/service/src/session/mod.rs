@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask};
-use freshledger_replica::{ClientRequest, RequestHandle, ShardVersion};
+use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
 
 pub use self::completion::Completion;
 use self::follow_up::RetainedVersions;
@@ -23,6 +23,7 @@ use crate::budget::Reservation;
 use crate::fair_queue::WaitingRequest;
 use crate::request::{Query, Work, build_client_request};
 use crate::service::{Notification, Service};
+use crate::stages::StageTimes;
 use crate::tuning::{
     CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL, STALL_TIMEOUT,
     UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
@@ -50,8 +51,9 @@ pub trait Backend {
     fn find_applied_version(&self, _shard: ShardId) -> Option<Arc<ShardVersion>> {
         None
     }
-    /// Records the time from a request's arrival to its last response.
-    fn record_latency(&self, _class: Class, _latency: Duration) {}
+    /// Records the time from a request's arrival to its last response, and its parts if the request
+    /// was certified.
+    fn record_latency(&self, _class: Class, _latency: Duration, _stages: Option<StageTimes>) {}
 }
 
 /// An effect that a session asks its runtime to carry out.
@@ -71,7 +73,7 @@ pub enum Action {
 
 enum Stage {
     Waiting,
-    Admitted { at: Instant, window: Reservation },
+    Admitted { window: Reservation },
     Stalled,
 }
 
@@ -84,8 +86,10 @@ struct LiveRequest {
     unanswered_shards: ShardMask,
     cost: usize,
     received_at: Instant,
-    /// When the core last certified any of its shards.
+    admitted_at: Instant,
+    /// When the core last certified any of its shards, and how long that took.
     certified_at: Instant,
+    core_times: Option<CoreTimes>,
     /// `None` for a client of wire version 1, which understands neither credits nor notices.
     deadline: Option<Instant>,
     _memory: Reservation,
@@ -259,7 +263,9 @@ impl<Address: Clone> Session<Address> {
             stage: Stage::Waiting,
             cost,
             received_at: now,
+            admitted_at: now,
             certified_at: now,
+            core_times: None,
             deadline: timeout.map(|timeout| now + timeout),
             _memory: admission.request_bytes.reserve(class, REQUEST_COST + 2 * frame_bytes),
         };
@@ -285,7 +291,7 @@ impl<Address: Clone> Session<Address> {
     ) {
         let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
         self.classes[request.class].waiting_cost -= request.cost;
-        request.stage = Stage::Admitted { at: now, window };
+        (request.stage, request.admitted_at) = (Stage::Admitted { window }, now);
         self.queue_hints(now, backend, handle);
         self.submit_work(handle);
     }
@@ -336,10 +342,10 @@ impl<Address: Clone> Session<Address> {
         Some(frame)
     }
 
-    /// Notes that the socket has accepted every frame so far.
-    pub fn handle_flushed(&mut self) {
+    /// Notes that the socket has accepted every frame so far. Returns since when the oldest waited.
+    pub fn handle_flushed(&mut self) -> Option<Instant> {
         self.unflushed.clear();
-        self.unflushed_since = None;
+        self.unflushed_since.take()
     }
 
     /// Returns the next effect to carry out.
@@ -370,7 +376,7 @@ impl<Address: Clone> Session<Address> {
         let is_silent = now >= self.silent_since + STALL_TIMEOUT;
         for (&handle, request) in &mut self.requests {
             match request.stage {
-                Stage::Admitted { at, .. } if now >= at + STALL_TIMEOUT => {
+                Stage::Admitted { .. } if now >= request.admitted_at + STALL_TIMEOUT => {
                     request.stage = Stage::Stalled;
                     self.classes[request.class].stalled_cost += request.cost;
                 }

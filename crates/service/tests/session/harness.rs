@@ -301,5 +301,6 @@ fn certify_request(handle: RequestHandle, request: &ClientRequest, size: u64) ->
         nonce_index: 0,
         versions,
         write_leaf_indexes: vec![size.checked_sub(1); request.writes.len()],
+        times: Default::default(),
     }
 }
