@@ -230,4 +230,12 @@ impl RaftAccess for Consensus {
     fn send(&mut self, to: NodeId, message: CertificationMessage) {
         Consensus::send(self, to, message);
     }
+
+    fn find_sole_pair(&self) -> Option<[NodeId; 2]> {
+        Vec::from_iter(self.list_answering_peers()).try_into().ok()
+    }
+
+    fn can_exchange_floors(&self) -> bool {
+        self.format_version() >= FormatVersion::V3
+    }
 }

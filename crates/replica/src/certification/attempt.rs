@@ -6,7 +6,7 @@ use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::{Certificate, Hash, NodeSignature, ShardId, ShardMask};
 
 use super::context::{Context, RaftAccess};
-use super::fast_peers::PeerPair;
+use super::fast_peers::Recipients;
 use super::floors::PEER_QUORUM;
 use super::message::{CertificationMessage, CommittedHead, Proposal};
 use crate::{CertifiedRound, ShardVersion};
@@ -81,15 +81,30 @@ impl Attempt {
         self.applied_shards != previous_shards
     }
 
-    /// Sends the proposal to each peer that has not signed all of `pending_shards`.
-    /// `first_peers`, if given, excludes the others.
+    /// Returns whether fewer than [`PEER_QUORUM`] peers have signed any of `shards`.
+    pub(super) fn lacks_peer_signature(&self, shards: ShardMask) -> bool {
+        !(shards - self.peer_signed_shards).is_empty()
+    }
+
+    /// Sends the proposal to each of `recipients` that has not signed all of `pending_shards`.
     pub(super) fn send_proposal(
         &self,
         context: &Context,
         raft: &mut impl RaftAccess,
         pending_shards: ShardMask,
-        first_peers: Option<PeerPair>,
+        recipients: Recipients,
     ) {
+        let first_peers = match recipients {
+            Recipients::All => None,
+            Recipients::Pair(pair) => Some(pair),
+            Recipients::ExchangingPair([first, second]) => {
+                for (peer, partner) in [(first, second), (second, first)] {
+                    let proposal = self.proposal.clone();
+                    raft.send(peer, CertificationMessage::PairedProposal(proposal, partner));
+                }
+                return;
+            }
+        };
         for member_index in 0..raft.cell().members.len() {
             let peer = raft.cell().members[member_index].id;
             let has_signed = self.signatures.iter().any(|signature| {
@@ -109,12 +124,6 @@ impl Attempt {
             None => self.signatures.push(signature),
         }
         self.peer_signed_shards = find_signed_shards(self.shards, &self.signatures);
-    }
-
-    /// Returns the peers that have signed, if they are exactly two and certify every shard.
-    pub(super) fn find_signer_pair(&self) -> Option<PeerPair> {
-        let [first, second] = self.signatures[..] else { return None };
-        (self.certified_shards() == self.shards).then_some([first.node, second.node])
     }
 
     /// Returns whether the coordinator and the same two peers certify all of `shards`.

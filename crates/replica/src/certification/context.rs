@@ -9,7 +9,7 @@ use freshledger_protocol::{
     Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, Signature, SigningKey,
 };
 
-use super::fast_peers::FastPeers;
+use super::fast_peers::{FastPeers, PeerPair};
 use super::heads_tree_cache::HeadsTreeCache;
 use super::history::History;
 use super::message::{CommittedHead, Proposal};
@@ -26,6 +26,10 @@ pub(crate) trait RaftAccess {
     fn propose(&mut self, shard: ShardId, command: Vec<u8>);
     fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
     fn send(&mut self, to: NodeId, message: CertificationMessage);
+    /// Returns the peers that answer this node, if only two do.
+    fn find_sole_pair(&self) -> Option<PeerPair>;
+    /// Returns whether all peers can decode a paired proposal.
+    fn can_exchange_floors(&self) -> bool;
 
     /// Returns those of `shards` whose replica is not active.
     fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {

@@ -1,4 +1,4 @@
-//! Decides when a round asks only two peers first, which saves two of its five signatures.
+//! Decides which peers a round asks first, and whether they [exchange](super::exchange) floors.
 //!
 //! To the other peers that is the same as a delayed proposal, so no safety rule depends on it.
 
@@ -13,16 +13,30 @@ use super::floors::PEER_QUORUM;
 const SUCCESS_COUNT_MIN: u64 = 16;
 /// With longer gaps between rounds, the saved CPU is not worth the risk of a late answer.
 const ROUND_GAP_MAX: Duration = Duration::from_millis(5);
+/// An exchange costs every round half a trip, and saves a whole one if a floor is above the proposal.
+/// So it is used while that holds for at least half of the recent rounds.
+const RAISED_COUNT_MIN: u32 = u8::BITS / 2;
 
 pub(super) type PeerPair = [NodeId; PEER_QUORUM];
 
-/// A round succeeds if its first two replies sign all of its first proposal.
+/// The recipients of a round's first proposal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Recipients {
+    All,
+    /// This saves two of five signatures.
+    Pair(PeerPair),
+    ExchangingPair(PeerPair),
+}
+
+/// A round succeeds if the first two peers that reply can sign all of its shards.
 #[derive(Default)]
 pub(super) struct FastPeers {
-    /// The signers of the last round, if it succeeded.
+    /// Those two of the last round, if it succeeded.
     peers: Option<PeerPair>,
     success_count: u64,
     recorded_at: Duration,
+    /// A bit for each recent round in which one of their floors was above the first proposal.
+    raised_rounds: u8,
 }
 
 impl FastPeers {
@@ -32,12 +46,27 @@ impl FastPeers {
         (self.peers, self.recorded_at) = (signers, now);
     }
 
-    /// Returns the peers that a new round asks first, or `None` if it asks all.
-    pub(super) fn choose_peers(&self, now: Duration) -> Option<PeerPair> {
-        self.peers.filter(|_| {
+    pub(super) fn record_floors(&mut self, is_raised: bool) {
+        self.raised_rounds = self.raised_rounds << 1 | u8::from(is_raised);
+    }
+
+    /// Chooses the recipients of a new round. `sole_pair` holds the peers that answer, if only two do.
+    pub(super) fn choose_recipients(
+        &self,
+        now: Duration,
+        sole_pair: Option<PeerPair>,
+        can_exchange: bool,
+    ) -> Recipients {
+        let fast_pair = self.peers.filter(|_| {
             self.success_count > SUCCESS_COUNT_MIN
                 && !self.success_count.is_multiple_of(SUCCESS_COUNT_MIN)
                 && now <= self.recorded_at + ROUND_GAP_MAX
-        })
+        });
+        match sole_pair.or(fast_pair) {
+            Some(pair) if can_exchange && self.raised_rounds.count_ones() >= RAISED_COUNT_MIN => {
+                Recipients::ExchangingPair(pair)
+            }
+            _ => fast_pair.map_or(Recipients::All, Recipients::Pair),
+        }
     }
 }

@@ -43,6 +43,13 @@ impl PeerFloors {
         self.reports.len() >= PEER_QUORUM
     }
 
+    /// Returns the first [`PEER_QUORUM`] peers that replied, if both can soon sign all of `shards`.
+    pub(super) fn find_first_pair(&self, shards: ShardMask) -> Option<[NodeId; PEER_QUORUM]> {
+        let reports = self.reports.first_chunk::<PEER_QUORUM>()?;
+        (shards.iter().all(|shard| self.find_first_peers_floor(shard).is_some()))
+            .then(|| reports.each_ref().map(|report| report.peer))
+    }
+
     /// Iterates over the floors of `shard`, each with whether its replica is stalled.
     pub(super) fn iter(&self, shard: ShardId) -> impl Iterator<Item = (bool, &CommittedHead)> {
         self.reports.iter().filter_map(move |report| {

@@ -13,13 +13,19 @@ pub enum CertificationMessage {
     Proposal(Proposal),
     /// To the coordinator.
     Reply(Reply),
+    /// From the coordinator, under format version 3. The recipient sends [`Self::Floors`] to this
+    /// partner, and answers the proposal once it has raised it to the floors of both.
+    PairedProposal(Proposal, NodeId),
+    /// The sender's floors that are above the paired proposal with this `nonce_root`.
+    Floors(Hash, Vec<CommittedHead>),
 }
 
 impl CertificationMessage {
     /// Returns whether the message's heads are in strictly ascending order and in `cell_shards`.
     pub(super) fn is_well_formed(&self, cell_shards: ShardMask) -> bool {
         let heads = match self {
-            Self::Proposal(proposal) => &proposal.heads,
+            Self::Proposal(proposal) | Self::PairedProposal(proposal, _) => &proposal.heads,
+            Self::Floors(_, floors) => floors,
             Self::Reply(reply) => reply.floors.as_deref().unwrap_or_default(),
         };
         heads.is_sorted_by(|a, b| a.head.shard < b.head.shard)

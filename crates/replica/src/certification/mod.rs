@@ -13,6 +13,7 @@
 mod attempt;
 mod context;
 mod coordinator;
+mod exchange;
 mod fast_peers;
 mod floors;
 mod heads_tree_cache;
@@ -105,6 +106,24 @@ impl Certification {
         match message {
             CertificationMessage::Proposal(proposal) => {
                 self.signer.handle_proposal(&mut self.context, raft, from, proposal);
+            }
+            CertificationMessage::PairedProposal(proposal, partner) => {
+                self.signer.handle_paired_proposal(
+                    &mut self.context,
+                    raft,
+                    from,
+                    proposal,
+                    partner,
+                );
+            }
+            CertificationMessage::Floors(nonce_root, floors) => {
+                self.signer.handle_partner_floors(
+                    &mut self.context,
+                    raft,
+                    from,
+                    nonce_root,
+                    floors,
+                );
             }
             CertificationMessage::Reply(reply) => {
                 self.coordinator.handle_reply(&mut self.context, raft, from, reply);

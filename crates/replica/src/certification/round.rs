@@ -1,5 +1,6 @@
 //! One round at its coordinator: a closed batch of nonces, and the proposals made for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use freshledger_protocol::{Hash, NodeId, NodeSignature, ShardId, ShardMask};
 
 use super::attempt::Attempt;
 use super::context::{Context, RaftAccess};
-use super::fast_peers::PeerPair;
+use super::fast_peers::Recipients;
 use super::floors::PeerFloors;
 use super::message::{CommittedHead, Proposal, ProposalSignature, Reply};
 use super::requests::{QueuedRequest, Requests};
@@ -28,6 +29,10 @@ pub(super) struct Round {
     /// The first proposes the coordinator's floors.
     attempts: Vec<Attempt>,
     peer_floors: PeerFloors,
+    /// Each peer's last signature of other heads than the first proposal's, with their root.
+    /// Peers that [exchange](super::exchange)
+    /// floors sign the second proposal before the coordinator has made it.
+    last_signatures: BTreeMap<NodeId, (Hash, NodeSignature)>,
     started_at: Duration,
     /// When a quorum had replied.
     replied_at: Option<Duration>,
@@ -64,6 +69,7 @@ impl Round {
             pending_shards: ShardMask::EMPTY,
             attempts: Vec::new(),
             peer_floors: PeerFloors::default(),
+            last_signatures: BTreeMap::new(),
             started_at: context.now,
             replied_at: None,
             proposal_deadline,
@@ -75,10 +81,11 @@ impl Round {
         round.remove_finished_waiters();
         let floors = round.pending_shards.iter().map(|shard| *context.history(shard).newest());
         let floors = floors.collect();
-        let first_peers = context.fast_peers.choose_peers(context.now);
+        let (sole_pair, can_exchange) = (raft.find_sole_pair(), raft.can_exchange_floors());
+        let recipients = context.fast_peers.choose_recipients(context.now, sole_pair, can_exchange);
         let hedge_delay = context.reply_delay() * 2 + context.tuning.hedge_delay_min;
-        round.hedge_deadline = first_peers.map(|_| context.now + hedge_delay);
-        round.propose_heads(context, raft, floors, first_peers);
+        round.hedge_deadline = (recipients != Recipients::All).then(|| context.now + hedge_delay);
+        round.propose_heads(context, raft, floors, recipients);
         round
     }
 
@@ -122,19 +129,33 @@ impl Round {
             self.hedge_deadline = self.hedge_deadline.and(Some(context.now));
         }
         if let Some(ProposalSignature { heads_root, shard_mask, signature }) = reply.signature {
+            let signature = NodeSignature { node: from, shard_mask, signature };
             for attempt in self.attempts.iter_mut().filter(|a| a.heads_root == heads_root) {
-                attempt.add_signature(NodeSignature { node: from, shard_mask, signature });
+                attempt.add_signature(signature);
+            }
+            if heads_root != self.attempts[0].heads_root {
+                self.last_signatures.insert(from, (heads_root, signature));
             }
         }
         if self.replied_at.is_none() && self.peer_floors.has_quorum() {
-            context.fast_peers.record_round(self.attempts[0].find_signer_pair(), context.now);
-            self.replied_at = Some(context.now);
-            let delay = context.now - self.started_at;
-            context.record_reply_delay(delay);
-            // Long enough for a second trip that is twice as slow as the first.
-            let hold = delay * 2 + context.tuning.apply_timeout;
-            self.hold_deadline = Some(context.now + hold.min(context.tuning.proposal_timeout_min));
+            self.handle_quorum(context);
         }
+    }
+
+    /// Handles the reply that completes a quorum.
+    fn handle_quorum(&mut self, context: &mut Context) {
+        self.replied_at = Some(context.now);
+        let delay = context.now - self.started_at;
+        context.record_reply_delay(delay);
+        // Long enough for a second trip that is twice as slow as the first.
+        let hold = delay * 2 + context.tuning.apply_timeout;
+        self.hold_deadline = Some(context.now + hold.min(context.tuning.proposal_timeout_min));
+        let pair = self.peer_floors.find_first_pair(self.pending_shards);
+        context.fast_peers.record_round(pair, context.now);
+        context.fast_peers.record_floors(self.pending_shards.iter().any(|shard| {
+            let floor = self.peer_floors.find_first_peers_floor(shard);
+            floor.is_some_and(|floor| floor.head.size > self.attempts[0].head(shard).head.size)
+        }));
     }
 
     /// Answers what is certified, and proposes again where that is needed.
@@ -165,6 +186,9 @@ impl Round {
         if !self.is_finished(context) && (std::mem::take(&mut self.has_new_floors) || is_timed_out)
         {
             self.propose_again(context, raft, is_timed_out);
+            if self.has_progress {
+                self.answer_waiters(context, raft, requests, earlier_rounds);
+            }
         }
     }
 
@@ -172,7 +196,7 @@ impl Round {
         let uncertified_shards = self.find_uncertified_shards();
         if !uncertified_shards.is_empty() {
             context.fast_peers.record_round(None, context.now);
-            self.latest_attempt().send_proposal(context, raft, uncertified_shards, None);
+            self.latest_attempt().send_proposal(context, raft, uncertified_shards, Recipients::All);
         }
     }
 
@@ -189,11 +213,21 @@ impl Round {
         context: &mut Context,
         raft: &mut impl RaftAccess,
         heads: Vec<CommittedHead>,
-        first_peers: Option<PeerPair>,
+        recipients: Recipients,
     ) {
         let proposal = Proposal { nonce_root: self.nonce_root, closed_quorum: None, heads };
-        let attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
-        attempt.send_proposal(context, raft, self.pending_shards, first_peers);
+        let mut attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
+        for (heads_root, signature) in self.last_signatures.values() {
+            if *heads_root == attempt.heads_root {
+                attempt.add_signature(*signature);
+            }
+        }
+        if attempt.lacks_peer_signature(self.pending_shards) {
+            context.metrics.reproposal_count += u64::from(!self.attempts.is_empty());
+            attempt.send_proposal(context, raft, self.pending_shards, recipients);
+        } else {
+            (self.hedge_deadline, self.has_progress) = (None, true);
+        }
         self.attempts.push(attempt);
     }
 
@@ -224,10 +258,9 @@ impl Round {
             if self.attempts.len() == 1 && !is_timed_out {
                 self.raise_to_first_peers(context, &mut heads);
             }
-            context.metrics.reproposal_count += 1;
-            self.propose_heads(context, raft, heads, None);
+            self.propose_heads(context, raft, heads, Recipients::All);
         } else if is_timed_out {
-            self.latest_attempt().send_proposal(context, raft, uncertified_shards, None);
+            self.latest_attempt().send_proposal(context, raft, uncertified_shards, Recipients::All);
         }
         if is_timed_out {
             context.metrics.proposal_timeout_count += 1;

@@ -335,11 +335,21 @@ impl Consensus {
 
     /// Lists the members of the cell that have stopped answering this node.
     pub fn list_silent_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.list_other_members().filter(|&peer| self.is_silent(peer))
+    }
+
+    /// Lists the other members that are not silent.
+    pub(crate) fn list_answering_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.list_other_members().filter(|&peer| !self.is_silent(peer))
+    }
+
+    fn list_other_members(&self) -> impl Iterator<Item = NodeId> {
         let members = self.context.cell.members.iter().map(|member| member.id);
-        members.filter(|&member| {
-            member != self.context.node
-                && self.context.detector.is_silent(member, self.context.tick)
-        })
+        members.filter(|&member| member != self.context.node)
+    }
+
+    fn is_silent(&self, peer: NodeId) -> bool {
+        self.context.detector.is_silent(peer, self.context.tick)
     }
 
     /// Returns the number of shards that this node leads.
