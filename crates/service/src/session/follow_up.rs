@@ -28,18 +28,15 @@ pub(super) struct RetainedVersions {
 }
 
 impl<Address: Clone> Session<Address> {
-    /// Sends the hints for a request that was just admitted, if it is a restore's. An empty list is
-    /// sent too, because the client waits for the hints of all its cells.
-    pub(super) fn queue_hints(
+    /// Builds the hints for the next admitted restore, whose round has begun meanwhile. An empty list
+    /// is sent too, because the client waits for the hints of all its cells.
+    pub(super) fn poll_hints(
         &mut self,
         now: Instant,
         backend: &impl Backend,
-        handle: RequestHandle,
-    ) {
-        let request = &self.requests[&handle];
-        if request.class != Class::Restore || !matches!(request.work, Work::Certified { .. }) {
-            return;
-        }
+    ) -> Option<ResponseFrame> {
+        let request = std::iter::from_fn(|| self.unhinted_handles.pop_front())
+            .find_map(|handle| self.requests.get(&handle))?;
         let shards = request.work.list_shard_requests().filter(|shard| !shard.reads.is_empty());
         let shards: Vec<_> = shards
             .filter_map(|shard| Some((&shard.reads, backend.find_applied_version(shard.shard)?)))
@@ -55,7 +52,7 @@ impl<Address: Clone> Session<Address> {
         let (id, response) = (request.id, Response::GroupHints(hints));
         // Not recorded as sent, so a follow-up that must wait still gets its early notice.
         let credit = Some(self.compute_credit(now, Class::Restore));
-        self.responses.push_back(ResponseFrame { id, response, credit });
+        Some(ResponseFrame { id, response, credit })
     }
 
     pub(super) fn retain_versions(&mut self, now: Instant, nonce: Nonce, jobs: &[AnswerJob]) {

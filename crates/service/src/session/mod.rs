@@ -122,6 +122,8 @@ pub struct Session<Address: Clone> {
     answers: AnswerQueue,
     /// Oldest first.
     retained_versions: VecDeque<RetainedVersions>,
+    /// The admitted restores whose hints are not yet built.
+    unhinted_handles: VecDeque<RequestHandle>,
     /// The admitted follow-ups that may have shards without a certificate.
     follow_ups: Vec<RequestHandle>,
     watch: Option<Watch>,
@@ -155,6 +157,7 @@ impl<Address: Clone> Session<Address> {
             classes: PerClass::default(),
             answers: AnswerQueue::new(service.config.shard_count),
             retained_versions: VecDeque::new(),
+            unhinted_handles: VecDeque::new(),
             follow_ups: Vec::new(),
             watch: None,
             has_new_watch: false,
@@ -210,7 +213,7 @@ impl<Address: Clone> Session<Address> {
             {
                 return Err(Refusal::Lagging);
             }
-            self.queue_request(now, backend, id, work, schedule, frame_bytes)
+            self.queue_request(now, id, work, schedule, frame_bytes)
         });
         if let Err(refusal) = result {
             self.responses.push_back(ResponseFrame::new(id, Response::Refused(shards, refusal)));
@@ -220,7 +223,6 @@ impl<Address: Clone> Session<Address> {
     fn queue_request(
         &mut self,
         now: Instant,
-        backend: &impl Backend,
         id: u64,
         work: Work,
         schedule: Option<Schedule>,
@@ -277,22 +279,18 @@ impl<Address: Clone> Session<Address> {
             self.queue_notice(now, handle);
         }
         if let Some(window) = window {
-            self.start_request(now, backend, handle, window);
+            self.start_request(now, handle, window);
         }
         Ok(())
     }
 
-    fn start_request(
-        &mut self,
-        now: Instant,
-        backend: &impl Backend,
-        handle: RequestHandle,
-        window: Reservation,
-    ) {
+    fn start_request(&mut self, now: Instant, handle: RequestHandle, window: Reservation) {
         let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
         self.classes[request.class].waiting_cost -= request.cost;
         (request.stage, request.admitted_at) = (Stage::Admitted { window }, now);
-        self.queue_hints(now, backend, handle);
+        if request.class == Class::Restore && matches!(request.work, Work::Certified { .. }) {
+            self.unhinted_handles.push_back(handle);
+        }
         self.submit_work(handle);
     }
 
@@ -319,7 +317,7 @@ impl<Address: Clone> Session<Address> {
         match notification {
             Notification::MemberChanged => self.report_member(),
             Notification::Decided(Decision { handle, window: Some(window) }) if is_reading => {
-                self.start_request(now, backend, handle, window)
+                self.start_request(now, handle, window)
             }
             Notification::Decided(Decision { handle, .. }) => {
                 self.handle_refused(
@@ -336,7 +334,8 @@ impl<Address: Clone> Session<Address> {
     /// Returns the next frame to send. It builds proofs, so call it only while the socket is not blocked.
     pub fn poll_response(&mut self, now: Instant, backend: &impl Backend) -> Option<ResponseFrame> {
         self.advance_follow_ups(now, backend);
-        let frame = self.responses.pop_front().or_else(|| self.build_response(now, backend))?;
+        let frame = (self.poll_hints(now, backend).or_else(|| self.responses.pop_front()))
+            .or_else(|| self.build_response(now, backend))?;
         self.silent_since = now;
         self.unflushed_since.get_or_insert(now);
         Some(frame)
