@@ -28,6 +28,7 @@ pub(super) struct Round {
     pending_shards: ShardMask,
     /// The first proposes the coordinator's floors.
     attempts: Vec<Attempt>,
+    trip_count: u32,
     peer_floors: PeerFloors,
     /// Each peer's last signature of other heads than the first proposal's, with their root.
     /// Peers that [exchange](super::exchange)
@@ -68,6 +69,7 @@ impl Round {
             waiters: batch.into_iter().zip(0..).collect(),
             pending_shards: ShardMask::EMPTY,
             attempts: Vec::new(),
+            trip_count: 0,
             peer_floors: PeerFloors::default(),
             last_signatures: BTreeMap::new(),
             started_at: context.now,
@@ -94,9 +96,9 @@ impl Round {
         self.pending_shards.contains(shard).then(|| self.attempts[0].head(shard).head.size)
     }
 
-    /// Returns the number of proposals so far. Each takes one round trip.
+    /// Returns the number of proposals that were sent. Each takes about as long as the first.
     pub(super) fn count_trips(&self) -> u32 {
-        self.attempts.len() as u32
+        self.trip_count
     }
 
     pub(super) fn is_awaiting_replies(&self) -> bool {
@@ -223,7 +225,8 @@ impl Round {
             }
         }
         if attempt.lacks_peer_signature(self.pending_shards) {
-            context.metrics.reproposal_count += u64::from(!self.attempts.is_empty());
+            context.metrics.reproposal_count += u64::from(self.trip_count > 0);
+            self.trip_count += 1;
             attempt.send_proposal(context, raft, self.pending_shards, recipients);
         } else {
             (self.hedge_deadline, self.has_progress) = (None, true);
