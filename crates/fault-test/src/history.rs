@@ -57,6 +57,19 @@ pub enum ReadValue {
     Listing(ObjectState, u8),
     /// The object's status.
     Status(ObjectStatus),
+    /// A restore's allow through a group, which reports no version.
+    UnversionedAllow(Role),
+}
+
+impl ReadValue {
+    /// Returns the role, if this is an allow.
+    pub(crate) fn get_role(self) -> Option<Role> {
+        match self {
+            Self::Decision(_, role) => role,
+            Self::UnversionedAllow(role) => Some(role),
+            Self::Listing(..) | Self::Status(_) => None,
+        }
+    }
 }
 
 /// Why a call returned no answer.

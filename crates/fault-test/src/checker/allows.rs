@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use freshledger_protocol::{ObjectStatus, Role};
 
 use super::{Property, Revision, Shard, Violations};
-use crate::history::{Call, History, Operation, ReadValue, Reply};
+use crate::history::{Call, History, Operation, Reply};
 use crate::model::{
     ACCOUNT_COUNT, ANYONE_SLOT, FIRST_GROUP_SLOT, GROUP_COUNT, Kind, MEMBER_ROLE, ObjectId,
     ObjectState,
@@ -69,10 +69,9 @@ struct Requirement {
 impl Allow {
     fn from_operation(operation: &Operation) -> Option<Self> {
         let Call::Check(document, slot) = operation.call else { return None };
-        let Reply::Read { value: ReadValue::Decision(_, role), .. } = operation.reply else {
-            return None;
-        };
-        Some(Self { document, slot, role: role?, times: operation.start_ns..=operation.end_ns })
+        let Reply::Read { value, .. } = operation.reply else { return None };
+        let role = value.get_role()?;
+        Some(Self { document, slot, role, times: operation.start_ns..=operation.end_ns })
     }
 
     /// Iterates over the alternative sets of records that give the role. Each starts with the document.

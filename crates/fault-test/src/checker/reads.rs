@@ -45,11 +45,14 @@ pub(super) fn check_reads(
                 report_violation(Property::P4, &format!("the state precedes {fresh:?}"));
             }
         }
-        let lifetime = shard.compute_lifetime(&revision);
+        let (expected_version, lifetime) = match value {
+            ReadValue::UnversionedAllow(_) => (None, 0..=u64::MAX),
+            _ => (revision.version, shard.compute_lifetime(&revision)),
+        };
         let context =
             ReadContext { history, shards, operation, object, state: revision.state, lifetime };
-        if version != revision.version || !context.is_value_valid(value) {
-            let is_allowed = matches!(value, ReadValue::Decision(_, Some(_)));
+        if version != expected_version || !context.is_value_valid(value) {
+            let is_allowed = value.get_role().is_some();
             let property = if is_allowed { Property::P4 } else { Property::Linearizability };
             report_violation(property, &format!("the answer does not follow from {revision:?}"));
         }
@@ -66,6 +69,7 @@ struct ReadContext<'a> {
     operation: &'a Operation,
     object: ObjectId,
     state: ObjectState,
+    /// The times of the reported version. An allow's membership must have held at one of them.
     lifetime: RangeInclusive<u64>,
 }
 
@@ -85,6 +89,9 @@ impl ReadContext<'_> {
                 ObjectStatus::Active => self.is_role_valid(slot, role),
                 ObjectStatus::Trashed | ObjectStatus::Deleted => role.is_none(),
             },
+            (Call::Check(_, slot), ReadValue::UnversionedAllow(role)) => {
+                self.state.status == ObjectStatus::Active && self.is_role_valid(slot, Some(role))
+            }
             _ => false,
         }
     }

@@ -117,7 +117,7 @@ impl RecordingClient {
         let start_ns = self.recorder.read_clock_ns();
         let restored = self.inner.restore(&working_set).await;
         let calls = checks.iter().map(|&(document, slot)| Call::Check(document, slot));
-        let results = restored.checks.into_iter().map(|result| result.map(convert_check));
+        let results = restored.checks.into_iter().map(|result| result.map(convert_restored_check));
         let heads_id = self.recorder.allocate_operation_id();
         let heads = restored.heads.map(|heads| self.record_heads(heads_id, &heads));
         let calls = calls.map(|call| (self.recorder.allocate_operation_id(), call));
@@ -215,6 +215,15 @@ fn convert_check(result: CheckResult) -> Reply {
     };
     let value = ReadValue::Decision(status, result.decision.role());
     Reply::Read { size: result.size, version: result.version, value }
+}
+
+fn convert_restored_check(result: CheckResult) -> Reply {
+    match result {
+        CheckResult { decision: Decision::Allowed(role), size, version: None, .. } => {
+            Reply::Read { size, version: None, value: ReadValue::UnversionedAllow(role) }
+        }
+        _ => convert_check(result),
+    }
 }
 
 fn convert_listing(namespace: Namespace, object: ObjectId, listing: &Listing) -> Reply {

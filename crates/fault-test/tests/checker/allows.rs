@@ -1,6 +1,6 @@
 //! R4: the records of an allow held together, and the newest proven document grants it.
 
-use freshledger_fault_test::checker::Property::R4;
+use freshledger_fault_test::checker::Property::{P4, R4};
 use freshledger_fault_test::model::{Change, FIRST_GROUP_SLOT, ObjectId};
 use freshledger_protocol::{ObjectStatus, Role};
 
@@ -57,4 +57,21 @@ fn allow_is_reported_if_the_check_itself_proved_a_narrowing() {
 fn newer_head_proves_no_document_if_the_account_shares_its_shard() {
     let script = crate::build_revoked().add_check(1, Some(0), EDITOR).set_start(0);
     script.add_signed_head(2, [1, 2, 3]).assert_violations(&[]);
+}
+
+#[test]
+fn only_an_allow_without_a_version_may_rest_on_a_membership_that_ended_before_its_head() {
+    let build_script = |writes: &[(ObjectId, Change)]| {
+        let add_write = |script: Script, &(object, change)| script.add_write(object, change);
+        writes.iter().fold(Script::with_separate_shards(), add_write)
+    };
+    let (grant, other_grant) = ((DOCUMENT, GROUP_GRANT), (DOCUMENT, Change::Grant(1, Role::Owner)));
+    let (membership, removal) = ((GROUP, MEMBERSHIP), (GROUP, REVOCATION));
+    let script = build_script(&[grant, membership, removal, other_grant]);
+    script.clone().add_check(2, Some(1), EDITOR).set_start(0).assert_violations(&[P4]);
+    script.clone().add_check(2, None, EDITOR).set_start(0).assert_violations(&[P4]);
+    script.clone().add_unversioned_allow(2, Role::Editor).set_start(0).assert_violations(&[]);
+    script.add_unversioned_allow(2, Role::Editor).assert_violations(&[P4, R4]);
+    let script = build_script(&[membership, removal, grant, other_grant]);
+    script.add_unversioned_allow(2, Role::Editor).set_start(0).assert_violations(&[R4]);
 }

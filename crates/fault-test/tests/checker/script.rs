@@ -141,6 +141,12 @@ impl Script {
         self.add_operation(Call::Check(DOCUMENT, 0), Reply::Read { size, version, value })
     }
 
+    /// Adds a restore's check of slot 0 that allows `role` without a version.
+    pub(crate) fn add_unversioned_allow(self, size: u64, role: Role) -> Self {
+        let value = ReadValue::UnversionedAllow(role);
+        self.add_operation(Call::Check(DOCUMENT, 0), Reply::Read { size, version: None, value })
+    }
+
     pub(crate) fn add_head(self, head: Head) -> Self {
         self.add_operation(Call::FetchHeads, Reply::Heads(vec![head]))
     }

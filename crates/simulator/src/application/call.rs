@@ -204,6 +204,13 @@ impl LiveCall {
             }
             CallOutput::Check(document, principal, Ok(result)) => {
                 observer.check_freshness(started_at, result.shard, result.size)?;
+                check_property!(
+                    ValidResponse,
+                    result.decision.role().is_none()
+                        || result.version.is_some()
+                        || matches!(self.call, Call::Restore(_)),
+                    "the allow {result:?} has no version"
+                );
                 observer.check_decision(started_at, &document, &principal, &result)?;
                 call_result = CallResult::Decided(result.decision);
             }

@@ -36,7 +36,12 @@ impl Observer {
                     (ObjectStatus::Trashed, decision) => decision == Decision::Trashed,
                     (ObjectStatus::Active, Decision::Deleted | Decision::Trashed) => false,
                     (ObjectStatus::Active, decision) => {
-                        self.is_role_possible(state, principal, decision, started_at, (start, end))
+                        let times = match result.version {
+                            Some(_) => (start, end),
+                            // A restore's allow. `has_held_role` has found its instant.
+                            None => (started_at, Timestamp::NEVER),
+                        };
+                        self.is_role_possible(state, principal, decision, started_at, times)
                     }
                 }
             });
@@ -76,7 +81,8 @@ impl Observer {
             })
     }
 
-    /// Returns whether the active `document`, current from `start` to `end`, can give `decision`.
+    /// Returns whether the active `document` can give `decision` with a membership between `start`
+    /// and `end`.
     fn is_role_possible(
         &self,
         document: &Object,
