@@ -32,6 +32,8 @@ impl<'a> Grant<'a> {
 /// The newest read of each record. It borrows them, so a check of one step copies nothing.
 pub(crate) struct AccessRecords<'a> {
     principal: &'a Principal,
+    /// Whether a membership must also have held during the document's version.
+    pub(crate) is_version_required: bool,
     pub(crate) document: &'a ProvenRead,
     /// The read of the document that `document` replaced in the last step.
     pub(crate) replaced_document: Option<&'a ProvenRead>,
@@ -58,7 +60,14 @@ impl<'a> AccessRecords<'a> {
             }
         }
         let document = document.expect("the first step reads the document");
-        Self { principal, document, replaced_document, account, memberships }
+        Self {
+            principal,
+            is_version_required: true,
+            document,
+            replaced_document,
+            account,
+            memberships,
+        }
     }
 
     /// Copies the newest read of each record, for the next step.
@@ -90,6 +99,12 @@ impl<'a> AccessRecords<'a> {
         }
     }
 
+    /// Returns whether an allow of `role` from `document` may report that read's version.
+    pub(crate) fn proves_version(mut self, document: &'a ProvenRead, role: Role) -> bool {
+        std::mem::replace(&mut self.is_version_required, true)
+            || self.find_highest_role(document) == Some((role, true))
+    }
+
     /// Returns the principal's highest role in `document`, and whether the records of some grant of
     /// that role held at one instant.
     fn find_highest_role(&self, document: &'a ProvenRead) -> Option<(Role, bool)> {
@@ -100,17 +115,17 @@ impl<'a> AccessRecords<'a> {
 
     /// Lists the reads that must be repeated before `grant` can allow.
     ///
-    /// The grant, the account and any membership must have held at one instant. A membership must
-    /// also have held during the document's version, which the result reports.
+    /// The grant, the account and any membership must have held at one instant. See also
+    /// [`Self::is_version_required`].
     pub(crate) fn list_early_reads(
         &self,
         grant: Grant<'a>,
     ) -> impl Iterator<Item = &'a Read> + use<'a> {
         let [account, membership] =
             [self.account, grant.membership].map(|record| record.map(Interval::for_record));
-        let version = Interval::for_record(grant.document);
+        let version = self.is_version_required.then(|| Interval::for_record(grant.document));
         list_reads_to_repeat([grant.interval].into_iter().chain(account).chain(membership))
-            .chain(list_reads_to_repeat([version].into_iter().chain(membership)))
+            .chain(list_reads_to_repeat(version.into_iter().chain(membership)))
     }
 
     /// Lists the reads that an allow through a raising group must repeat, however old the membership.

@@ -18,7 +18,8 @@
 //!   the earliest. It repeats the reads of the document and the account in advance.
 //!
 //! A restore instead adds the group reads to the first step, under that step's certificates. The same
-//! three rules then decide whether a further step is needed.
+//! three rules then decide whether a further step is needed, except that it takes none for the
+//! version: see [`Check::for_restore`].
 //!
 //! Rule 2 cannot starve on a document that is written all the time. A new state of the document
 //! causes reads of the other records only, and the state stays the newest proven one meanwhile.
@@ -85,6 +86,9 @@ pub struct CheckResult {
     pub size: u64,
     /// The document's version at that head. For an allow, this version is active and has the grant,
     /// and any membership held during it. The account was active during the call, perhaps before it.
+    ///
+    /// A restore's allow has `None` if it has not proven that of the membership. The document then has
+    /// a version, so a write with this one as its `if_version` is rejected.
     pub version: Version,
     /// The nonce of the check's first read of the document.
     pub nonce: Nonce,
@@ -103,6 +107,7 @@ impl CheckResult {
 pub struct Check {
     principal: Principal,
     position: EntryPosition,
+    is_version_required: bool,
     reads: Vec<Read>,
     /// The nonce of the first read of the document.
     first_nonce: Option<Nonce>,
@@ -120,7 +125,13 @@ impl Check {
         } else {
             vec![access]
         };
-        Self { principal, position, reads, first_nonce: None, earlier_records: Vec::new() }
+        let (first_nonce, earlier_records) = (None, Vec::new());
+        Self { principal, position, is_version_required: true, reads, first_nonce, earlier_records }
+    }
+
+    /// Starts a check that repeats no read for [`CheckResult::version`], and omits it instead.
+    pub fn for_restore(document: &Identifier, principal: Principal) -> Self {
+        Self { is_version_required: false, ..Self::new(document, principal) }
     }
 
     /// Returns the reads of the next step. They may run in parallel under different nonces, all
@@ -157,6 +168,7 @@ impl Check {
     pub fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult> {
         assert!(results.iter().map(ProvenRead::read).eq(&self.reads), "results must match reads");
         let mut records = AccessRecords::new(&self.principal, &self.earlier_records, results);
+        records.is_version_required = self.is_version_required;
         let nonce = *self.first_nonce.get_or_insert(records.document.nonce());
         if let Some(decision) = records.decide_by_status() {
             return Some(CheckResult::new(decision, records.document, nonce));
@@ -168,7 +180,11 @@ impl Check {
         if unread_groups.is_empty()
             && let (decision, Some(document)) = records.decide_by_grants()
         {
-            return Some(CheckResult::new(decision, document, nonce));
+            let mut result = CheckResult::new(decision, document, nonce);
+            if decision.role().is_some_and(|role| !records.proves_version(document, role)) {
+                result.version = None;
+            }
+            return Some(result);
         }
         self.reads.clear();
         let account = records.account.map(ProvenRead::read);

@@ -69,13 +69,10 @@ pub(super) struct CheckCall<'a> {
 }
 
 impl<'a> CheckCall<'a> {
-    pub(super) fn new<'b>(
-        context: CallContext<'a>,
-        checks: impl IntoIterator<Item = (&'b Identifier, &'b Principal)>,
-    ) -> Self {
-        let checks = Vec::from_iter(checks.into_iter().map(|(document, principal)| {
+    pub(super) fn new(context: CallContext<'a>, checks: impl IntoIterator<Item = Check>) -> Self {
+        let checks = Vec::from_iter(checks.into_iter().map(|check| {
             CheckState::Running(RunningCheck {
-                check: Check::new(document, principal.clone()),
+                check,
                 reads: Vec::new(),
                 missing_count: 0,
                 is_first_step: true,
@@ -210,7 +207,8 @@ impl Client {
         document: &Identifier,
         principal: &Principal,
     ) -> Result<CheckResult, Error> {
-        unwrap_single(CheckCall::new(self.begin_call(), [(document, principal)]).run_steps().await)
+        let check = Check::new(document, principal.clone());
+        unwrap_single(CheckCall::new(self.begin_call(), [check]).run_steps().await)
     }
 
     /// Performs any number of checks, and returns a result for each, in order. Each allow rests on an
@@ -222,7 +220,8 @@ impl Client {
         &self,
         checks: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
-        let checks = checks.iter().map(|(document, principal)| (document, principal));
+        let checks =
+            checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
         CheckCall::new(self.begin_call(), checks).run_steps().await
     }
 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, Principal, Read};
-use freshledger_verifier::{CertifiedHead, CheckResult, ProvenRead, SavedHeads};
+use freshledger_verifier::{CertifiedHead, Check, CheckResult, ProvenRead, SavedHeads};
 
 use super::checks::CheckCall;
 use super::follow_ups::FollowUps;
@@ -23,7 +23,8 @@ pub struct Restored {
     /// A fresh head for every shard, or the error of a shard that has none. The checks may rest on
     /// earlier or later heads.
     pub heads: Result<SavedHeads, Error>,
-    /// A result for each check, in order.
+    /// A result for each check, in order. An allow through a group may lack its
+    /// [`version`](CheckResult::version) if the document was written during the call.
     pub checks: Vec<Result<CheckResult, Error>>,
 }
 
@@ -106,7 +107,9 @@ impl Client {
     /// Certifies a fresh head for every shard and checks `working_set`, in the same requests.
     pub async fn restore(&self, working_set: &[(Identifier, Principal)]) -> Restored {
         let context = self.begin_call().with_class(Class::Restore);
-        let checks = working_set.iter().map(|(document, principal)| (document, principal));
+        let checks = working_set
+            .iter()
+            .map(|(document, principal)| Check::for_restore(document, principal.clone()));
         let checks = CheckCall::new(context, checks);
         let mut restore =
             Restore { checks, head_call: context.build_head_call(), heads: Vec::new() };

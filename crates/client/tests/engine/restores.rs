@@ -1,6 +1,6 @@
 //! A restore over two cells: the document and the account are in the first, and the group in the second.
 
-use freshledger_client::{Decision, Restored};
+use freshledger_client::{CheckResult, Decision, Restored};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::*;
 
@@ -62,7 +62,11 @@ fn answer_follow_up(harness: &mut Harness, received: &Received) {
 
 /// Checks the decision, and the numbers of nonces, follow-ups and signature checks.
 #[track_caller]
-fn assert_allowed(harness: &Harness, result: &CallResult<Restored>, expected_counts: [u64; 3]) {
+fn assert_allowed(
+    harness: &Harness,
+    result: &CallResult<Restored>,
+    expected_counts: [u64; 3],
+) -> CheckResult {
     let Restored { heads, checks } = result.take().expect("the restore has not ended");
     assert_eq!(heads.unwrap().heads().len(), 3);
     assert_eq!(checks[0].as_ref().unwrap().decision, Decision::Allowed(Role::Viewer));
@@ -71,6 +75,7 @@ fn assert_allowed(harness: &Harness, result: &CallResult<Restored>, expected_cou
         [counts.request_count, counts.follow_up_count, counts.signature_count],
         expected_counts
     );
+    *checks[0].as_ref().unwrap()
 }
 
 #[test]
@@ -157,4 +162,22 @@ fn follow_up_of_an_abandoned_nonce_does_not_hide_a_later_removal() {
     let follow_up = harness.take_request();
     answer_follow_up(&mut harness, &follow_up);
     assert_eq!(result.take().unwrap().checks[0].as_ref().unwrap().decision, Decision::Denied);
+}
+
+#[test]
+fn write_to_the_document_after_the_greeting_costs_the_version_but_no_second_nonce() {
+    for (is_written, expected_version) in [(false, Some(0)), (true, None)] {
+        let mut harness = Harness::new(0);
+        let result = start_restore(&mut harness);
+        if is_written {
+            let changes = vec![DocumentChange::Grant(Principal::User(build_id(99)), Role::Owner)];
+            let document = find_id(0, ObjectKey::for_document);
+            harness.ledger.write(WriteBody::Document { document, changes });
+        }
+        let requests = send_hints(&mut harness, vec![build_membership_read(&find_user())]);
+        let follow_up = harness.take_request();
+        answer_follow_up(&mut harness, &follow_up);
+        requests.iter().for_each(|request| harness.send_answer(request));
+        assert_eq!(assert_allowed(&harness, &result, [2, 1, 8]).version, expected_version);
+    }
 }

@@ -46,13 +46,15 @@ struct Schedule {
     read_times: BTreeMap<ObjectKey, usize>,
     end_time: usize,
     step_count: usize,
+    is_restore: bool,
 }
 
 impl Schedule {
     fn new(head_source: HeadSource) -> Self {
         let has_heads = matches!(head_source, HeadSource::Saved | HeadSource::BeforeCheck);
         let head_times = [has_heads.then_some(0); _];
-        Self { head_source, head_times, read_times: BTreeMap::new(), end_time: 0, step_count: 0 }
+        let read_times = BTreeMap::new();
+        Self { head_source, head_times, read_times, end_time: 0, step_count: 0, is_restore: false }
     }
 
     /// Performs the next step's `reads` at every combination of the remaining times.
@@ -128,9 +130,12 @@ fn has_common_instant(history: &History, schedule: &Schedule, result: &CheckResu
 }
 
 /// Returns whether the reported version gave an allowed role to an active account, at some time of
-/// the check.
+/// the check. Only a restore may omit the version.
 fn is_granted_at_version(history: &mut History, schedule: &Schedule, result: &CheckResult) -> bool {
     let Some(role) = result.decision.role() else { return true };
+    if result.version.is_none() {
+        return schedule.is_restore;
+    }
     (0..=schedule.end_time).any(|time| {
         let state = State { is_account_deleted: false, ..history.states[time].clone() };
         history.read_document_version(time) == result.version && state.list_roles().contains(&role)
@@ -188,19 +193,21 @@ fn explore_membership(history: &mut History, check: &MembershipCheck, schedule: 
 }
 
 /// Explores a restore whose first step includes follow-ups for any of the groups that have a grant.
-fn explore_restore(history: &mut History, check: &Check) {
+fn explore_restore(history: &mut History) {
+    let check = Check::for_restore(&build_id(&history.ids.document), history.ids.user.clone());
+    let schedule = Schedule { is_restore: true, ..Schedule::new(HeadSource::AfterStep) };
     let has_grant = |index: &usize| {
         history.states.iter().any(|state| state.grants.contains_key(&Group(*index)))
     };
     let indexes = Vec::from_iter((0..2).filter(has_grant));
     let position = EntryPosition::for_principal(&history.ids.user);
-    for indexes in list_subsequences(&indexes).into_iter().filter(|indexes| !indexes.is_empty()) {
+    for indexes in list_subsequences(&indexes) {
         let mut check = check.clone();
         for index in indexes {
             let object = ObjectKey::for_group(&build_id(&history.ids.groups[index]));
             check.add_group_read(Read::Entry { object, position });
         }
-        explore_check(history, &check, &Schedule::new(HeadSource::AfterStep));
+        explore_check(history, &check, &schedule);
     }
 }
 
@@ -212,10 +219,10 @@ fn explore_history(mut history: History) {
         explore_check(&mut history, &check, &schedule);
         explore_membership(&mut history, &membership_check, &schedule);
     }
-    explore_restore(&mut history, &check);
+    explore_restore(&mut history);
     history.record_greetings();
     explore_check(&mut history, &check, &Schedule::new(HeadSource::AfterStep));
-    explore_restore(&mut history, &check);
+    explore_restore(&mut history);
 }
 
 #[test]
