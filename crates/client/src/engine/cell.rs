@@ -78,8 +78,9 @@ impl CellClient {
         due.into_iter().flat_map(|(_, jobs)| jobs).for_each(|job| self.queue_job(context, job));
     }
 
-    pub(super) fn has_queued_job(&self, class: Class) -> bool {
-        self.queues[class].len() > 0
+    /// Returns the deadline of the newest queued job of `class`.
+    pub(super) fn find_queued_deadline(&self, class: Class) -> Option<Instant> {
+        self.queues[class].find_last_deadline()
     }
 
     /// Sends the jobs that have credit. Those of `held_class` only cause connections to be opened.

@@ -44,6 +44,10 @@ impl JobQueue {
         self.cost
     }
 
+    pub(super) fn find_last_deadline(&self) -> Option<Instant> {
+        self.jobs.back().map(|job| job.deadline)
+    }
+
     pub(super) fn push(&mut self, job: Job) {
         self.shards.insert(job.shard);
         self.cost += job.cost;

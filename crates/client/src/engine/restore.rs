@@ -10,27 +10,30 @@ use freshledger_verifier::{InvalidProof, VerifyError};
 use super::cell::CellClient;
 use super::context::Context;
 use super::requests::SentRequest;
-use super::tuning::GREETING_TIMEOUT;
+use super::tuning::GREETING_TIME_DIVISOR;
 use crate::job::{GroupHints, Job, Work};
 
 /// Holds a restore's nonces until all its cells are connected. A greeting serves only later nonces,
 /// and an allow combines records of several cells.
 #[derive(Default)]
 pub(super) struct GreetingBarrier {
-    /// Since when some cells have been connected, and others with restore jobs have not.
-    waiting_since: Option<Instant>,
+    /// The end of the wait, while some cells are connected and others with restore jobs are not.
+    opens_at: Option<Instant>,
 }
 
 impl GreetingBarrier {
     /// Returns whether jobs of the restore class must stay queued. A cell that remains unreachable
     /// delays them only once.
     pub(super) fn is_closed(&mut self, context: &mut Context, cells: &[CellClient]) -> bool {
-        let is_connecting =
-            |cell: &CellClient| !cell.pool.is_connected() && cell.has_queued_job(Class::Restore);
-        let is_waiting =
-            cells.iter().any(is_connecting) && cells.iter().any(|cell| cell.pool.is_connected());
-        self.waiting_since = is_waiting.then(|| self.waiting_since.unwrap_or(context.now));
-        self.waiting_since.is_some_and(|since| !context.has_reached(since + GREETING_TIMEOUT))
+        let connecting = cells.iter().filter(|cell| !cell.pool.is_connected());
+        let deadline =
+            connecting.filter_map(|cell| cell.find_queued_deadline(Class::Restore)).min();
+        let deadline = deadline.filter(|_| cells.iter().any(|cell| cell.pool.is_connected()));
+        self.opens_at = deadline.map(|deadline| {
+            let opens_at = context.now + (deadline - context.now) / GREETING_TIME_DIVISOR;
+            self.opens_at.map_or(opens_at, |earlier| earlier.min(opens_at))
+        });
+        self.opens_at.is_some_and(|opens_at| !context.has_reached(opens_at))
     }
 }
 

@@ -44,8 +44,9 @@ pub(super) const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 pub(super) const IDLE_CONNECT_TIME_MAX: Duration = Duration::from_millis(3);
 /// A paused process still completes TCP connects, so a late handshake is followed by another.
 pub(super) const HANDSHAKE_DELAY: Duration = Duration::from_millis(5);
-/// How long a restore's connected cells wait for the handshakes of its other cells.
-pub(super) const GREETING_TIMEOUT: Duration = Duration::from_millis(50);
+/// A restore's connected cells wait for the handshakes of its other cells for its remaining time
+/// divided by this. The call ends with its slowest cell anyway.
+pub(super) const GREETING_TIME_DIVISOR: u32 = 8;
 
 /// A client that is still in use this long after its first connection opens a spare.
 pub(super) const MAINTENANCE_DELAY_MIN: Duration = Duration::from_secs(1);

@@ -4,7 +4,7 @@ use freshledger_client::{CheckResult, Decision, Restored};
 use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::*;
 
-use crate::harness::{Harness, NodeState, Received};
+use crate::harness::{Harness, NodeState, Received, TIMEOUT_MS};
 use crate::ledger::{build_id, derive_node_key};
 use crate::runtime::CallResult;
 
@@ -129,19 +129,21 @@ fn refused_invalid_or_disconnected_follow_up_leads_to_new_nonces() {
 
 #[test]
 fn nonces_wait_for_the_handshakes_of_all_cells() {
-    let mut harness = Harness::new(0);
-    harness.zone_round_trip = std::time::Duration::from_millis(10);
-    harness.states[2..7].fill(NodeState::RefusesConnections);
-    let _result = start_restore(&mut harness);
-    assert_eq!((harness.wait_for_request(), harness.requests.len()), (20, 2));
+    for round_trip_ms in [10, 100] {
+        let mut harness = Harness::new(0);
+        harness.zone_round_trip = std::time::Duration::from_millis(round_trip_ms);
+        harness.states[2..7].fill(NodeState::RefusesConnections);
+        let _result = start_restore(&mut harness);
+        assert_eq!((harness.wait_for_request(), harness.requests.len()), (2 * round_trip_ms, 2));
+    }
 }
 
 #[test]
-fn unreachable_cell_delays_the_other_cell_by_50_ms_only_once() {
+fn unreachable_cell_delays_the_other_cell_by_an_eighth_of_the_timeout_only_once() {
     let mut harness = Harness::new(0);
     harness.states[5..].fill(NodeState::DropsPackets);
     let _result = start_restore(&mut harness);
-    assert_eq!((harness.wait_for_request(), harness.answer_requests().len()), (50, 1));
+    assert_eq!((harness.wait_for_request(), harness.answer_requests().len()), (TIMEOUT_MS / 8, 1));
     let _result = harness.start_call(async |client| client.restore(&[]).await);
     assert_eq!(harness.wait_for_request(), 0);
 }
