@@ -52,9 +52,12 @@ pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(400);
 pub(crate) const SESSION_TICK_INTERVAL: Duration = SILENCE_MAX.saturating_sub(STALL_TIMEOUT);
 /// A client that does not read its responses for this long is disconnected.
 pub(crate) const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a restore's certified versions stay available to its follow-ups. They share all pages
-/// with the current state, except those that this much time of writes has replaced.
+/// How long a restore's certified versions stay available after their certificate, and after each
+/// answered follow-up. The time is renewed while a follow-up is expected.
 pub(crate) const RETENTION_DURATION: Duration = Duration::from_millis(250);
+/// The retention is not renewed once this many leaves follow the versions. They share all pages with
+/// the current state, except those that later leaves have replaced.
+pub(crate) const RETENTION_LEAF_COUNT_MAX: u64 = 32_768;
 /// The certificates whose versions one connection retains. Further ones displace the oldest.
 pub(crate) const RETAINED_CERTIFICATES_MAX: usize = 64;
 /// A member counts as down for this long after its silence, in which time it catches up.

@@ -93,7 +93,11 @@ impl<Address: Clone> Session<Address> {
             jobs.push(AnswerJob { request, version, write_leaf_indexes, linked_size });
         }
         if request.class == Class::Restore {
-            self.retain_versions(now, nonce, &jobs);
+            // Without a lease, no later follow-up would be answered.
+            let has_lease =
+                |job: &AnswerJob| backend.find_applied_version(job.request.shard).is_some();
+            let deadline = request.deadline.filter(|_| jobs.iter().any(has_lease));
+            self.retain_versions(now, nonce, deadline, &jobs);
         }
         self.answers.push_batch(now, handle, Some((round, nonce_index)), jobs);
         if !overtaken.is_empty() {

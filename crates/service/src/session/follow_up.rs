@@ -4,6 +4,7 @@
 //! it has accepted for the nonce, and uses a hint only to choose what it reads.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use freshledger_merkle::state::prefetch_paths;
@@ -17,13 +18,19 @@ use super::{Backend, Session, Stage};
 use crate::answer_queue::AnswerJob;
 use crate::budget::Reservation;
 use crate::request::Work;
-use crate::tuning::{RETAINED_CERTIFICATES_MAX, RETENTION_DURATION};
+use crate::tuning::{
+    RETAINED_CERTIFICATES_MAX, RETENTION_DURATION, RETENTION_LEAF_COUNT_MAX, WAIT_TIMEOUT,
+};
 
 /// The versions of one certificate for a request of the restore class.
 pub(super) struct RetainedVersions {
     nonce: Nonce,
     versions: Vec<Arc<ShardVersion>>,
     pub(super) expires_at: Instant,
+    /// The retention is not renewed after this time.
+    deadline: Instant,
+    certified_at: Instant,
+    has_answered_follow_up: bool,
     _memory: Reservation,
 }
 
@@ -55,7 +62,13 @@ impl<Address: Clone> Session<Address> {
         Some(ResponseFrame { id, response, credit })
     }
 
-    pub(super) fn retain_versions(&mut self, now: Instant, nonce: Nonce, jobs: &[AnswerJob]) {
+    pub(super) fn retain_versions(
+        &mut self,
+        now: Instant,
+        nonce: Nonce,
+        deadline: Option<Instant>,
+        jobs: &[AnswerJob],
+    ) {
         if self.retained_versions.len() == RETAINED_CERTIFICATES_MAX {
             self.retained_versions.pop_front();
         }
@@ -64,7 +77,32 @@ impl<Address: Clone> Session<Address> {
             nonce,
             versions: jobs.iter().map(|job| Arc::clone(&job.version)).collect(),
             expires_at: now + RETENTION_DURATION,
+            deadline: deadline.unwrap_or(now).min(now + WAIT_TIMEOUT),
+            certified_at: now,
+            has_answered_follow_up: false,
             _memory: budget.reserve(Class::Restore, jobs.len() * HEAD_COST),
+        });
+    }
+
+    /// Drops the versions whose time has ended, unless a follow-up is expected. In a herd, a client
+    /// can wait long for the hints of another cell, and its follow-up for this node's window.
+    pub(super) fn expire_versions(&mut self, now: Instant) {
+        let Self { retained_versions, requests, service, .. } = self;
+        let count_later_leaves = |version: &Arc<ShardVersion>| {
+            let size = service.certified_sizes[version.head.shard.index()].load(Ordering::Relaxed);
+            size.saturating_sub(version.head.size)
+        };
+        retained_versions.retain_mut(|retained| {
+            if now < retained.expires_at {
+                return true;
+            }
+            retained.expires_at = now + RETENTION_DURATION;
+            let is_follow_up =
+                |work: &Work| matches!(work, Work::FollowUp { nonce, .. } if *nonce == retained.nonce);
+            let is_expected = !retained.has_answered_follow_up
+                || requests.values().any(|request| is_follow_up(&request.work));
+            let leaf_count: u64 = retained.versions.iter().map(count_later_leaves).sum();
+            is_expected && now < retained.deadline && leaf_count < RETENTION_LEAF_COUNT_MAX
         });
     }
 
@@ -85,9 +123,17 @@ impl<Address: Clone> Session<Address> {
         let work = &self.requests[&handle].work;
         let Work::FollowUp { nonce, .. } = *work else { return false };
         let unanswered = work.list_uncertified_shards();
-        let versions: Vec<_> =
-            unanswered.iter().filter_map(|shard| self.find_version(nonce, shard)).collect();
+        let versions: Vec<_> = unanswered
+            .iter()
+            .filter_map(|shard| self.find_version(now, backend, nonce, shard))
+            .collect();
         let certified: ShardMask = versions.iter().map(|version| version.head.shard).collect();
+        for retained in &mut self.retained_versions {
+            if retained.nonce == nonce && !certified.is_empty() {
+                retained.has_answered_follow_up = true;
+                retained.expires_at = now + RETENTION_DURATION;
+            }
+        }
         let refused = unanswered - certified - self.list_shards_in_rounds(nonce);
         let Some(Work::FollowUp { shards, .. }) =
             self.requests.get_mut(&handle).map(|request| &mut request.work)
@@ -109,8 +155,19 @@ impl<Address: Clone> Session<Address> {
         certified | refused != unanswered
     }
 
-    fn find_version(&self, nonce: Nonce, shard: ShardId) -> Option<Arc<ShardVersion>> {
-        let certificates = self.retained_versions.iter().filter(|retained| retained.nonce == nonce);
+    /// After the first [`RETENTION_DURATION`], a lease must show that the credential is still valid.
+    fn find_version(
+        &self,
+        now: Instant,
+        backend: &impl Backend,
+        nonce: Nonce,
+        shard: ShardId,
+    ) -> Option<Arc<ShardVersion>> {
+        let certificates = self.retained_versions.iter().filter(|retained| {
+            retained.nonce == nonce
+                && (now < retained.certified_at + RETENTION_DURATION
+                    || backend.find_applied_version(shard).is_some())
+        });
         let mut versions = certificates.flat_map(|retained| &retained.versions);
         versions.find(|version| version.head.shard == shard).cloned()
     }

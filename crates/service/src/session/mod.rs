@@ -355,7 +355,7 @@ impl<Address: Clone> Session<Address> {
     /// Returns when [`Self::handle_timeout`] is due.
     pub fn next_deadline(&self) -> Option<Instant> {
         let is_busy = !self.requests.is_empty() || self.unflushed_since.is_some();
-        let expires_at = self.retained_versions.front().map(|retained| retained.expires_at);
+        let expires_at = self.retained_versions.iter().map(|retained| retained.expires_at).min();
         [is_busy.then_some(self.tick_at), self.answers.next_deadline(), expires_at]
             .into_iter()
             .flatten()
@@ -365,8 +365,7 @@ impl<Address: Clone> Session<Address> {
     /// Handles the deadlines up to `now`. An early call has no effect.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.answers.handle_timeout(now);
-        while self.retained_versions.pop_front_if(|retained| now >= retained.expires_at).is_some() {
-        }
+        self.expire_versions(now);
         if now < self.tick_at {
             return;
         }

@@ -74,6 +74,39 @@ fn versions_serve_only_their_nonce_and_connection_and_expire_with_their_memory()
     harness.assert_idle();
 }
 
+/// Returns a harness with a lease, and with the certificate of a restore at size 5.
+fn certify_restore() -> Harness {
+    let mut harness = start_restore();
+    harness.connections[0].backend.leased_version = Some(build_version(ShardId(0), 5));
+    harness.complete_action(0, 0, Some(5));
+    harness.take_responses(0);
+    harness
+}
+
+#[test]
+fn versions_are_retained_until_a_follow_up_is_answered() {
+    let mut harness = certify_restore();
+    for delay_ms in [2_000, 200] {
+        harness.advance_ms(delay_ms);
+        let id = send_follow_up(&mut harness, 0, 1, &[0]);
+        let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())]);
+        assert_eq!(harness.take_responses(0), [(id, expected)]);
+    }
+    harness.advance_ms(250);
+    assert_not_retained(&mut harness, 0, 1);
+    harness.assert_idle();
+}
+
+#[test]
+fn many_later_leaves_end_the_retention() {
+    let mut harness = certify_restore();
+    harness.send_reads(1, 1);
+    harness.complete_action(1, 0, Some(40_000));
+    harness.advance_ms(250);
+    assert_not_retained(&mut harness, 0, 1);
+    harness.assert_idle();
+}
+
 #[test]
 fn waiting_follow_up_is_refused_with_its_request() {
     let mut harness = start_restore();
@@ -96,4 +129,15 @@ fn follow_up_with_missing_repeated_or_foreign_shards_is_invalid() {
         let is_invalid = matches!(responses[..], [(_, Response::Refused(_, Refusal::Invalid(_)))]);
         assert!(is_invalid, "{shards:?}: {responses:?}");
     }
+}
+
+#[test]
+fn late_follow_up_needs_a_lease_and_the_timeout_ends_the_retention() {
+    let mut harness = certify_restore();
+    harness.advance_ms(250);
+    harness.connections[0].backend.leased_version = None;
+    assert_not_retained(&mut harness, 0, 1);
+    assert!(harness.service.get_load().request_bytes > 0);
+    harness.advance_ms(4_750);
+    harness.assert_idle();
 }

@@ -54,6 +54,8 @@ pub(crate) struct FakeBackend {
     /// The shards whose answers need the disk.
     pub(crate) cold_shards: ShardMask,
     pub(crate) answer_bytes: usize,
+    /// The applied version of every shard, or `None` without a lease.
+    pub(crate) leased_version: Option<Arc<ShardVersion>>,
 }
 
 impl FakeBackend {
@@ -78,6 +80,10 @@ impl Backend for FakeBackend {
 
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
         if role <= self.role { Ok(()) } else { Err(Refusal::Unauthorized(role.to_string())) }
+    }
+
+    fn find_applied_version(&self, _shard: ShardId) -> Option<Arc<ShardVersion>> {
+        self.leased_version.clone()
     }
 
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
@@ -144,7 +150,12 @@ impl Harness {
             (self.connections.len(), Credential { id: CredentialId(1), role });
         self.connections.push(Connection {
             session: Some(Session::new(self.now, Arc::clone(&self.service), index, credential)),
-            backend: FakeBackend { role, cold_shards: ShardMask::EMPTY, answer_bytes: 0 },
+            backend: FakeBackend {
+                role,
+                cold_shards: ShardMask::EMPTY,
+                answer_bytes: 0,
+                leased_version: None,
+            },
             is_reading: true,
             is_blocked: false,
             frames: Vec::new(),
@@ -275,18 +286,20 @@ impl Harness {
     }
 }
 
+pub(crate) fn build_version(shard: ShardId, size: u64) -> Arc<ShardVersion> {
+    let config = StateMachineConfig {
+        root_key: PublicKey([0; 32]),
+        shard,
+        shard_count: SHARD_COUNT,
+        window: 8,
+    };
+    let mut version = ShardVersion::clone(StateMachine::new(config).version());
+    version.head.size = size;
+    Arc::new(version)
+}
+
 fn certify_request(handle: RequestHandle, request: &ClientRequest, size: u64) -> CertifiedShards {
-    let versions = Vec::from_iter(request.shards.iter().map(|shard| {
-        let config = StateMachineConfig {
-            root_key: PublicKey([0; 32]),
-            shard,
-            shard_count: SHARD_COUNT,
-            window: 8,
-        };
-        let mut version = ShardVersion::clone(StateMachine::new(config).version());
-        version.head.size = size;
-        Arc::new(version)
-    }));
+    let versions = Vec::from_iter(request.shards.iter().map(|shard| build_version(shard, size)));
     let nonce_tree = Arc::new(MemoryTree::from_leaf_hashes(vec![request.nonce.hash_leaf()]));
     let heads_tree =
         Arc::new(build_heads_tree(SHARD_COUNT, versions.iter().map(|version| &version.head)));
