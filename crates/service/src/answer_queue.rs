@@ -2,6 +2,9 @@
 //!
 //! The answers under one certificate form a batch and leave in one response, since a response for
 //! each would repeat the certificate. Those that need the disk finish in any order.
+//!
+//! A head waits for the earlier heads of its shard, but not for a stalled disk or archive. It then
+//! **overtakes** the earlier answer, which is certified again once its read has filled the caches.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -15,6 +18,9 @@ use freshledger_replica::{CertifiedRound, RequestHandle, ShardVersion};
 
 /// How long an answer waits for the disk reads of the other shards of its batch.
 const BATCH_TIMEOUT: Duration = Duration::from_millis(10);
+/// How long a disk read delays later heads of its shard. It doubles whenever the request is certified
+/// again, so that a read which is slow even from the caches cannot starve.
+const OVERTAKE_TIMEOUT: Duration = Duration::from_millis(40);
 /// No further answer is built while this many bytes wait to be sent.
 const BUILT_BYTES_MAX: usize = 1 << 20;
 /// Leaf reads that may wait for the disk at once. Each can return 2 MiB.
@@ -27,7 +33,7 @@ const PREFETCH_READ_COUNT: usize = 32;
 pub struct BatchId(u64);
 
 /// Everything needed to prove one shard's answer at a certified head.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct AnswerJob {
     /// What the client asked of the shard.
     pub request: ShardRequest,
@@ -50,6 +56,11 @@ struct Batch {
     round: Option<(Arc<CertifiedRound>, u32)>,
     unsent_shards: ShardMask,
     unstarted: VecDeque<AnswerJob>,
+    disk_jobs: Vec<AnswerJob>,
+    /// Their answers will not be sent.
+    overtaken_shards: ShardMask,
+    /// Until when later heads wait for it.
+    block_until: Option<Instant>,
     answers: Vec<ShardAnswer>,
     answer_bytes: usize,
     refusals: Vec<(ShardId, Refusal)>,
@@ -67,6 +78,11 @@ impl Batch {
         }
         self.answer_bytes += answer_bytes;
         answer_bytes
+    }
+
+    /// Returns the shards whose later heads must wait for this batch.
+    fn list_blocked_shards(&self) -> ShardMask {
+        self.round.as_ref().map_or(ShardMask::EMPTY, |_| self.unsent_shards - self.overtaken_shards)
     }
 
     /// Overlaps the cache misses of several shards, each of which has only a few reads. Returns the
@@ -123,7 +139,7 @@ pub(crate) struct AnswerQueue {
     newest_sizes: Vec<u64>,
     /// The sum of the batches' `answer_bytes`.
     built_bytes: usize,
-    disk_leaf_shards: ShardMask,
+    disk_leaf_count: usize,
 }
 
 impl AnswerQueue {
@@ -133,7 +149,7 @@ impl AnswerQueue {
             last_id: 0,
             newest_sizes: vec![0; shard_count.into()],
             built_bytes: 0,
-            disk_leaf_shards: ShardMask::EMPTY,
+            disk_leaf_count: 0,
         }
     }
 
@@ -146,13 +162,14 @@ impl AnswerQueue {
     }
 
     /// Adds `jobs`, each of which has just passed [`Self::advance_head`]. A follow-up has no `round`,
-    /// and skips that: it sends no head.
+    /// and skips that: it sends no head. `repeat_count` is how often the jobs were certified before.
     pub(crate) fn push_batch(
         &mut self,
         now: Instant,
         handle: RequestHandle,
         round: Option<(Arc<CertifiedRound>, u32)>,
         jobs: Vec<AnswerJob>,
+        repeat_count: u32,
     ) {
         self.last_id += 1;
         self.batches.extend((!jobs.is_empty()).then(|| Batch {
@@ -162,33 +179,55 @@ impl AnswerQueue {
             unsent_shards: jobs.iter().map(|job| job.request.shard).collect(),
             answers: Vec::with_capacity(jobs.len()),
             unstarted: jobs.into(),
+            disk_jobs: Vec::new(),
+            overtaken_shards: ShardMask::EMPTY,
+            block_until: Some(now + OVERTAKE_TIMEOUT * 2u32.saturating_pow(repeat_count)),
             answer_bytes: 0,
             refusals: Vec::new(),
             hold_until: Some(now + BATCH_TIMEOUT),
         }));
     }
 
-    pub(crate) fn add_disk_answer(&mut self, id: BatchId, shard: ShardId, answer: Answer) {
-        let batch = self.batches.iter_mut().find(|batch| batch.id == id);
-        self.built_bytes +=
-            batch.expect("a batch stays until every shard is sent").add_answer(shard, answer);
-        self.disk_leaf_shards.remove(shard);
+    /// Returns the job with its request if it was overtaken, and must be certified again.
+    pub(crate) fn add_disk_answer(
+        &mut self,
+        id: BatchId,
+        shard: ShardId,
+        answer: Answer,
+    ) -> Option<(RequestHandle, AnswerJob)> {
+        let index = self.batches.iter().position(|batch| batch.id == id);
+        let index = index.expect("a batch stays until every shard is sent");
+        let batch = &mut self.batches[index];
+        let job = batch.disk_jobs.extract_if(.., |job| job.request.shard == shard).next()?;
+        self.disk_leaf_count -= usize::from(job.request.leaf_read.is_some());
+        if answer.is_err() || !batch.overtaken_shards.contains(shard) {
+            self.built_bytes += batch.add_answer(shard, answer);
+            return None;
+        }
+        let handle = batch.handle;
+        batch.unsent_shards.remove(shard);
+        if batch.unsent_shards.is_empty() {
+            self.batches.remove(index);
+        }
+        Some((handle, job))
     }
 
     pub(crate) fn next_deadline(&self) -> Option<Instant> {
-        self.batches.iter().find_map(|batch| batch.hold_until)
+        self.batches.iter().filter_map(|batch| batch.hold_until.or(batch.block_until)).min()
     }
 
     pub(crate) fn handle_timeout(&mut self, now: Instant) {
-        self.batches
-            .iter_mut()
-            .for_each(|batch| _ = batch.hold_until.take_if(|until| now >= *until));
+        for batch in &mut self.batches {
+            batch.hold_until.take_if(|until| now >= *until);
+            batch.block_until.take_if(|until| now >= *until);
+        }
     }
 
-    /// Builds the next response. `start_job` returns an answer, or passes the job to a disk reader.
+    /// Builds the next response. `start_job` returns an answer, or passes the job to a disk reader. It
+    /// does the latter whenever its last argument is true.
     pub(crate) fn poll_response(
         &mut self,
-        mut start_job: impl FnMut(RequestHandle, BatchId, AnswerJob) -> Option<Answer>,
+        mut start_job: impl FnMut(RequestHandle, BatchId, &AnswerJob, bool) -> Option<Answer>,
     ) -> Option<(RequestHandle, ShardMask, Response)> {
         let mut blocked_shards = ShardMask::EMPTY;
         for index in 0..self.batches.len() {
@@ -204,9 +243,31 @@ impl AnswerQueue {
                 }
                 return Some((handle, shards, response));
             }
-            blocked_shards = blocked_shards | batch.unsent_shards;
+            if batch.block_until.is_none() {
+                self.overtake_batch(index, blocked_shards);
+            }
+            blocked_shards = blocked_shards | self.batches[index].list_blocked_shards();
         }
         None
+    }
+
+    /// Lets each head that waits for a disk read of the batch at `index` take the place of its answer.
+    fn overtake_batch(&mut self, index: usize, blocked_shards: ShardMask) {
+        let (batches, later_batches) = self.batches.make_contiguous().split_at_mut(index + 1);
+        let batch = &mut batches[index];
+        let shards = batch.list_blocked_shards() - blocked_shards;
+        let deferred_jobs = batch.unstarted.iter().filter(|job| job.request.leaf_read.is_some());
+        for stalled in batch.disk_jobs.iter().chain(deferred_jobs) {
+            let shard = stalled.request.shard;
+            let next_job = (later_batches.iter_mut().filter(|later| later.round.is_some()))
+                .flat_map(|later| &mut later.unstarted)
+                .find(|job| job.request.shard == shard);
+            if let Some(job) = next_job.filter(|_| shards.contains(shard)) {
+                job.linked_size =
+                    job.request.known_size.clamp(stalled.linked_size, job.linked_size);
+                batch.overtaken_shards.insert(shard);
+            }
+        }
     }
 
     /// Starts the jobs of the batch at `index`, except those behind an unsent head of their shard.
@@ -214,7 +275,7 @@ impl AnswerQueue {
         &mut self,
         index: usize,
         blocked_shards: ShardMask,
-        start_job: &mut impl FnMut(RequestHandle, BatchId, AnswerJob) -> Option<Answer>,
+        start_job: &mut impl FnMut(RequestHandle, BatchId, &AnswerJob, bool) -> Option<Answer>,
     ) {
         let batch = &mut self.batches[index];
         let (mut deferred, mut prefetched_count) = (Vec::new(), 0);
@@ -223,7 +284,7 @@ impl AnswerQueue {
         {
             let (shard, is_leaf_read) = (request.shard, request.leaf_read.is_some());
             if blocked_shards.contains(shard)
-                || (is_leaf_read && self.disk_leaf_shards.len() >= DISK_LEAF_READS_MAX)
+                || (is_leaf_read && self.disk_leaf_count >= DISK_LEAF_READS_MAX)
             {
                 deferred.extend(batch.unstarted.pop_front());
                 continue;
@@ -233,10 +294,12 @@ impl AnswerQueue {
             }
             prefetched_count -= 1;
             let job = batch.unstarted.pop_front().expect("it has a front");
-            match start_job(batch.handle, batch.id, job) {
+            match start_job(batch.handle, batch.id, &job, batch.overtaken_shards.contains(shard)) {
                 Some(answer) => self.built_bytes += batch.add_answer(shard, answer),
-                None if is_leaf_read => self.disk_leaf_shards.insert(shard),
-                None => {}
+                None => {
+                    self.disk_leaf_count += usize::from(is_leaf_read);
+                    batch.disk_jobs.push(job);
+                }
             }
         }
         batch.unstarted.extend(deferred);

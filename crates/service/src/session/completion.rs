@@ -73,6 +73,7 @@ impl<Address: Clone> Session<Address> {
         }
         (request.certified_at, request.core_times) = (certified_at, Some(times));
         let Work::Certified { nonce, ref mut shards, .. } = request.work else { return };
+        let repeat_count = request.repeat_count;
         let mut write_leaf_indexes = write_leaf_indexes.into_iter();
         let (mut jobs, mut overtaken) = (Vec::with_capacity(versions.len()), Vec::new());
         let certified =
@@ -99,7 +100,7 @@ impl<Address: Clone> Session<Address> {
             let deadline = request.deadline.filter(|_| jobs.iter().any(has_lease));
             self.retain_versions(now, nonce, deadline, &jobs);
         }
-        self.answers.push_batch(now, handle, Some((round, nonce_index)), jobs);
+        self.answers.push_batch(now, handle, Some((round, nonce_index)), jobs, repeat_count);
         if !overtaken.is_empty() {
             self.certify_again(handle, overtaken);
         }
@@ -116,6 +117,7 @@ impl<Address: Clone> Session<Address> {
             work,
             stage: Stage::Stalled,
             cost: 0,
+            repeat_count: original.repeat_count + 1,
             _memory: self.service.admission.request_bytes.reserve(original.class, REQUEST_COST),
             ..*original
         };
@@ -143,7 +145,10 @@ impl<Address: Clone> Session<Address> {
 
     /// Completes an [`Action::ReadDisk`].
     pub fn handle_disk_answer(&mut self, batch: BatchId, shard: ShardId, answer: Answer) {
-        self.answers.add_disk_answer(batch, shard, answer);
+        if let Some((handle, job)) = self.answers.add_disk_answer(batch, shard, answer) {
+            let AnswerJob { request, write_leaf_indexes, .. } = job;
+            self.certify_again(handle, vec![UncertifiedShard { request, write_leaf_indexes }]);
+        }
     }
 
     /// Completes an [`Action::Query`].
@@ -213,17 +218,18 @@ impl<Address: Clone> Session<Address> {
         now: Instant,
         backend: &impl Backend,
     ) -> Option<ResponseFrame> {
-        let (handle, shards, response) = self.answers.poll_response(|handle, batch, job| {
-            let answer = backend.prove_cached(&job);
-            if answer.is_none() {
-                self.actions.push_back(Action::ReadDisk(
-                    batch,
-                    job,
-                    self.requests[&handle].deadline,
-                ));
-            }
-            answer
-        })?;
+        let (handle, shards, response) =
+            self.answers.poll_response(|handle, batch, job, is_overtaken| {
+                let answer = if is_overtaken { None } else { backend.prove_cached(job) };
+                if answer.is_none() {
+                    self.actions.push_back(Action::ReadDisk(
+                        batch,
+                        job.clone(),
+                        self.requests[&handle].deadline,
+                    ));
+                }
+                answer
+            })?;
         let (admission, class, bytes) =
             (&self.service.admission, self.requests[&handle].class, count_bytes(&response));
         self.unflushed.push((

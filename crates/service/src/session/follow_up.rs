@@ -148,7 +148,7 @@ impl<Address: Clone> Session<Address> {
             linked_size: version.head.size,
             version,
         });
-        self.answers.push_batch(now, handle, None, jobs.collect());
+        self.answers.push_batch(now, handle, None, jobs.collect(), 0);
         if !refused.is_empty() {
             self.handle_refused(now, backend, handle, refused, Refusal::NotRetained);
         }

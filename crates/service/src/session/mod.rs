@@ -85,6 +85,8 @@ struct LiveRequest {
     /// The shards without a response, and their part of the request's cost.
     unanswered_shards: ShardMask,
     cost: usize,
+    /// How often its shards were certified before.
+    repeat_count: u32,
     received_at: Instant,
     admitted_at: Instant,
     /// When the core last certified any of its shards, and how long that took.
@@ -264,6 +266,7 @@ impl<Address: Clone> Session<Address> {
             work,
             stage: Stage::Waiting,
             cost,
+            repeat_count: 0,
             received_at: now,
             admitted_at: now,
             certified_at: now,

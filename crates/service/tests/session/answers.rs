@@ -59,6 +59,56 @@ fn disk_read_delays_later_heads_of_its_shard_but_no_other_shard() {
     assert_eq!(take_heads(&mut harness), [(0, 0, 5), (0, 5, 7)]);
 }
 
+/// Leaves a read of shard 0 at size 5 in the disk, and certifies a later one at size 7.
+fn stall_disk_read(harness: &mut Harness) {
+    harness.send_reads(0, 1);
+    harness.complete_action(0, 0, Some(2));
+    assert_eq!(take_heads(harness), [(0, 0, 2)]);
+    harness.connections[0].backend.cold_shards = ShardMask(1);
+    harness.send_reads(0, 1);
+    harness.complete_action(0, 0, Some(5));
+    harness.connections[0].backend.cold_shards = ShardMask::EMPTY;
+    harness.send_reads(0, 1);
+    harness.complete_action(0, 1, Some(7));
+}
+
+#[test]
+fn later_head_overtakes_a_stalled_disk_read_which_is_then_certified_again() {
+    let mut harness = Harness::new(1);
+    stall_disk_read(&mut harness);
+    harness.advance_ms(40);
+    assert_eq!(take_heads(&mut harness), [(0, 2, 7)]);
+    harness.complete_action(0, 0, Some(5));
+    assert_eq!(take_heads(&mut harness), []);
+    harness.complete_action(0, 0, Some(9));
+    assert_eq!(take_heads(&mut harness), [(0, 7, 9)]);
+    harness.assert_idle();
+}
+
+#[test]
+fn read_that_is_always_slow_does_not_starve_on_a_busy_connection() {
+    let mut harness = Harness::new(1);
+    stall_disk_read(&mut harness);
+    let mut overtaken_count = 0;
+    for size in (10..).step_by(2) {
+        harness.advance_ms(150);
+        harness.complete_action(0, 0, Some(0));
+        if harness.count_actions() == [0] {
+            break;
+        }
+        overtaken_count += 1;
+        harness.connections[0].backend.cold_shards = ShardMask(1);
+        harness.complete_action(0, 0, Some(size));
+        harness.connections[0].backend.cold_shards = ShardMask::EMPTY;
+        harness.send_reads(0, 1);
+        harness.complete_action(0, 1, Some(size + 1));
+        assert!(overtaken_count <= 2, "the timeout does not grow");
+    }
+    let sizes = Vec::from_iter(take_heads(&mut harness).into_iter().map(|(.., size)| size));
+    assert_eq!(sizes, [7, 11, 12, 13]);
+    harness.assert_idle();
+}
+
 #[test]
 fn consistency_proof_ends_at_a_certified_size() {
     let mut harness = Harness::new(2);
