@@ -14,7 +14,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from ledger import Ledger, LedgerError, RejectedError
 
-CHECK_BATCH_SIZE = 10_000
+BATCH_SIZE = 10_000
 RECONCILE_BATCH_SIZE = 50_000
 SCHEMA = """
     PRAGMA foreign_keys = ON;
@@ -61,8 +61,7 @@ class DocumentStore:
                 for document in missed["deleted"]:
                     self._purge_document(document)
                     purged_count += 1
-                for document in missed["changed"]:
-                    self._reload_shares(document)
+                self._reload_shares(missed["changed"])
                 # `trashed` and `changed_groups` need no action: this server copies neither.
                 if start == 0:
                     for account in missed["deleted_accounts"]:
@@ -91,7 +90,7 @@ class DocumentStore:
     def list_documents(self, user: str) -> list[str]:
         rows = self._database.execute("SELECT document FROM shares WHERE principal = ?", [user])
         documents = []
-        while batch := rows.fetchmany(CHECK_BATCH_SIZE):
+        while batch := rows.fetchmany(BATCH_SIZE):
             checks = [{"document": document, "principal": user} for (document,) in batch]
             results = self._ledger.post("/v1/checks", checks=checks)["results"]
             for (document,), result in zip(batch, results, strict=True):
@@ -132,7 +131,7 @@ class DocumentStore:
     def _write_acl(self, path: str, document: str, **fields: object) -> None:
         self._ledger.post(path, document=document, **fields)
         with self._database:
-            self._reload_shares(document)
+            self._reload_shares([document])
 
     def _purge_document(self, document: str) -> None:
         self._database.execute("DELETE FROM documents WHERE id = ?", [document])
@@ -140,17 +139,21 @@ class DocumentStore:
     def _rebuild_shares(self, documents: list[str]) -> object:
         """Reload every ACL of a database without a cursor, and return a cursor from before that."""
         cursor = self._ledger.post("/v1/heads")["cursor"]
-        for document in documents:
-            self._reload_shares(document)
+        self._reload_shares(documents)
         return cursor
 
-    def _reload_shares(self, document: str) -> None:
-        entries = self._ledger.post("/v1/acl", document=document)["entries"]
-        self._database.execute("DELETE FROM shares WHERE document = ?", [document])
-        self._database.executemany(
-            "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
-            [(entry["principal"], document) for entry in entries if not entry["is_deleted"]],
-        )
+    def _reload_shares(self, documents: list[str]) -> None:
+        # One request for each document would cost two sequential certificates for each.
+        for start in range(0, len(documents), BATCH_SIZE):
+            batch = documents[start : start + BATCH_SIZE]
+            acls = self._ledger.post_for_lines("/v1/acls", documents=batch)
+            for document, acl in zip(batch, acls, strict=True):
+                principals = [item["principal"] for item in acl["entries"] if not item["is_deleted"]]
+                self._database.execute("DELETE FROM shares WHERE document = ?", [document])
+                self._database.executemany(
+                    "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
+                    [(principal, document) for principal in principals],
+                )
 
 
 class RequestHandler(BaseHTTPRequestHandler):

@@ -22,6 +22,13 @@ class Ledger:
 
     def post(self, path: str, **fields: object) -> Any:
         """Send `fields` to the endpoint `path`, and return its verified answer."""
+        return json.loads(self._send_request(path, fields))
+
+    def post_for_lines(self, path: str, **fields: object) -> list[Any]:
+        """Like `post`, for an endpoint that answers with JSON lines."""
+        return [json.loads(line) for line in self._send_request(path, fields).splitlines()]
+
+    def _send_request(self, path: str, fields: dict[str, object]) -> bytes:
         try:
             with contextlib.closing(http.client.HTTPConnection("localhost")) as connection:
                 connection.sock = socket.socket(socket.AF_UNIX)
@@ -30,10 +37,10 @@ class Ledger:
                 headers = {"Content-Type": "application/json"}
                 connection.request("POST", path, json.dumps(fields), headers)
                 response = connection.getresponse()
-                body = response.read().decode()
+                body = response.read()
         except (OSError, http.client.HTTPException) as error:
             raise LedgerError(f"no response from {self._socket_path}: {error}") from error
         if response.status != 200:
             error_type = RejectedError if response.status == 409 else LedgerError
-            raise error_type(f"{path} returned status {response.status}: {body}")
-        return json.loads(body)
+            raise error_type(f"{path} returned status {response.status}: {body.decode()}")
+        return body

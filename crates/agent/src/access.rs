@@ -55,7 +55,9 @@ fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
 fn create_token_file(path: &Path) -> io::Result<()> {
     let mut file = tempfile::NamedTempFile::new_in(path.with_file_name("."))?;
     writeln!(file, "freshledger-agent-v1-{}", hex::encode(rand::random::<[u8; 32]>()))?;
-    file.as_file().sync_all()?;
+    // The start does not wait for the disk. A token that a power loss leaves empty is refused.
+    let written_file = file.as_file().try_clone()?;
+    tokio::task::spawn_blocking(move || written_file.sync_all());
     match file.persist_noclobber(path) {
         Err(failure) if failure.error.kind() != io::ErrorKind::AlreadyExists => Err(failure.error),
         _ => Ok(()),

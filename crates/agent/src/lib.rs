@@ -17,6 +17,7 @@ mod readiness;
 mod request_body;
 mod request_head;
 mod response;
+mod restore;
 mod router;
 mod server;
 

@@ -20,3 +20,8 @@ pub(crate) const CONNECTIONS_MAX: usize = 4_096;
 pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// Time to receive a request body.
 pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Checks of one process in the restore class: any one batch.
+pub(crate) const RESTORE_CHECKS_MAX: usize = BATCH_ITEMS_MAX;
+/// Time from a process's first check until its checks leave the restore class.
+pub(crate) const RESTORE_DURATION: Duration = Duration::from_secs(10);

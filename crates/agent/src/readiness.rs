@@ -1,7 +1,6 @@
 //! Whether every shard has been certified since the start, none has forked, and the heads are stored.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use freshledger_client::{Client, ForkEvidence};
@@ -9,21 +8,29 @@ use freshledger_protocol::ShardId;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::{sleep, timeout};
 
 use crate::error::ApiError;
+use crate::restore::Restore;
 
 /// An unavailable shard fails only at the client's timeout, but a refused credential fails at once.
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Without a poll, the first heads are left to a call that arrives within this time after the start.
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a poll waits. It is well below the 1 s after which common probes give up.
+const POLL_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// Receives the evidence of each shard's first fork or rollback, to store it.
 pub type ForkHandler = Box<dyn Fn(&ForkEvidence) + Send + Sync>;
 
 pub(crate) struct Readiness {
-    /// Each uncertified shard, with the error of its last attempt.
-    uncertified_shards: Mutex<BTreeMap<ShardId, Option<String>>>,
+    /// The error of the last attempt for each uncertified shard.
+    shard_errors: Mutex<BTreeMap<ShardId, String>>,
     forked_shards: Mutex<BTreeSet<ShardId>>,
     fork_handler: ForkHandler,
-    has_stored_heads: AtomicBool,
+    polled: Notify,
+    stored_heads: SetOnce<()>,
 }
 
 #[derive(Serialize)]
@@ -36,35 +43,49 @@ pub(crate) struct ReadinessReport {
 }
 
 impl Readiness {
-    pub(crate) fn new(client: &Client, fork_handler: ForkHandler) -> Self {
-        let shards = client.manifest().shards().iter().map(|shard| (shard, None)).collect();
+    pub(crate) fn new(fork_handler: ForkHandler) -> Self {
         Self {
-            uncertified_shards: Mutex::new(shards),
+            shard_errors: Mutex::default(),
             forked_shards: Mutex::default(),
             fork_handler,
-            has_stored_heads: AtomicBool::new(false),
+            polled: Notify::new(),
+            stored_heads: SetOnce::new(),
         }
     }
 
     /// Returns once every shard has had a fresh head that extends the stored one, and is stored.
-    pub(crate) async fn certify_shards(&self, client: &Client) {
+    pub(crate) async fn certify_shards(&self, client: &Client, restore: &Restore) {
+        _ = timeout(FIRST_CALL_TIMEOUT, self.polled.notified()).await;
+        restore.wait_for_head_fetches().await;
         let shards = client.manifest().shards();
         join_all(shards.iter().map(|shard| self.certify_shard(client, shard))).await;
         tracing::info!("every shard is certified");
         // The client logs the error, and `build_report` gets it from the client.
         while client.force_flush().await.is_err() {
-            tokio::time::sleep(RETRY_DELAY).await;
+            sleep(RETRY_DELAY).await;
         }
-        self.has_stored_heads.store(true, Ordering::Relaxed);
+        _ = self.stored_heads.set(());
     }
 
     async fn certify_shard(&self, client: &Client, shard: ShardId) {
-        while let Err(error) = client.fetch_head(shard).await.map_err(ApiError::from) {
+        // Retries in the restore class would delay the first checks of the reachable cells.
+        let mut attempt_client = &client.with_restore_priority();
+        while client.get_head_age(shard).is_none()
+            && let Err(error) = attempt_client.fetch_head(shard).await.map_err(ApiError::from)
+        {
             self.record_error(&error);
-            self.uncertified_shards.lock().insert(shard, Some(error.message));
-            tokio::time::sleep(RETRY_DELAY).await;
+            self.shard_errors.lock().insert(shard, error.message);
+            attempt_client = client;
+            sleep(RETRY_DELAY).await;
         }
-        self.uncertified_shards.lock().remove(&shard);
+        self.shard_errors.lock().remove(&shard);
+    }
+
+    /// Starts the work that readiness still needs, and waits briefly for it. A 503 that came a few
+    /// milliseconds too early would cost the caller its whole polling interval.
+    pub(crate) async fn wait_for_update(&self) {
+        self.polled.notify_one();
+        _ = timeout(POLL_TIMEOUT, self.stored_heads.wait()).await;
     }
 
     /// Makes the agent unready until it exits, if `error` proves a fork or rollback.
@@ -82,15 +103,14 @@ impl Readiness {
             Vec::from_iter(client.list_background_errors().into_iter().map(ApiError::from));
         errors.iter().for_each(|error| self.record_error(error));
         let forked_shards = self.forked_shards.lock().clone();
-        let uncertified_shards = self.uncertified_shards.lock();
+        let (shards, shard_errors) = (client.manifest().shards(), self.shard_errors.lock());
+        let is_uncertified = |shard: &ShardId| client.get_head_age(*shard).is_none();
         let messages = errors.iter().map(|error| &error.message);
         ReadinessReport {
-            ready: self.has_stored_heads.load(Ordering::Relaxed)
-                && errors.is_empty()
-                && forked_shards.is_empty(),
-            uncertified_shards: uncertified_shards.keys().copied().collect(),
+            ready: self.stored_heads.initialized() && errors.is_empty() && forked_shards.is_empty(),
+            uncertified_shards: shards.iter().filter(is_uncertified).collect(),
             forked_shards,
-            message: messages.chain(uncertified_shards.values().flatten()).next().cloned(),
+            message: messages.chain(shard_errors.values()).next().cloned(),
         }
     }
 }

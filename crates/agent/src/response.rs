@@ -41,6 +41,11 @@ pub(crate) fn build_stream_response(frames: FrameStream) -> Response {
     build_response(StatusCode::OK, "application/x-ndjson", Either::Right(StreamBody::new(frames)))
 }
 
+pub(crate) fn append_line(lines: &mut Vec<u8>, value: &impl Serialize) {
+    serde_json::to_writer(&mut *lines, value).expect("lines have only string keys");
+    lines.push(b'\n');
+}
+
 fn build_response(status: StatusCode, media_type: &'static str, body: Body) -> Response {
     let mut response = Response::new(body);
     *response.status_mut() = status;

@@ -8,7 +8,7 @@ use hyper::{Method, Request, StatusCode};
 
 use crate::caller::Caller;
 use crate::endpoints::writes::Writer;
-use crate::endpoints::{State, authzen, changes, checks, reads, restore, revoke_all, writes};
+use crate::endpoints::{State, acls, authzen, changes, checks, reads, restore, revoke_all, writes};
 use crate::error::{ApiError, ErrorKind};
 use crate::request_body::receive_json;
 use crate::request_head::{validate_get, validate_post};
@@ -53,7 +53,10 @@ async fn route_request(
     macro_rules! get {
         ($response:expr) => {
             match *request.method() {
-                Method::GET | Method::HEAD => validate_get(&request).map(|()| $response),
+                Method::GET | Method::HEAD => {
+                    validate_get(&request)?;
+                    Ok($response)
+                }
                 _ => Ok(refuse_method("GET, HEAD")),
             }
         };
@@ -77,6 +80,7 @@ async fn route_request(
         "/v1/check" => post!(checks::handle_check),
         "/v1/checks" => post!(checks::handle_checks),
         "/v1/acl" => post!(reads::handle_acl),
+        "/v1/acls" => post!(acls::handle_acls),
         "/v1/document-status" => post!(reads::handle_document_status),
         "/v1/account-status" => post!(reads::handle_account_status),
         "/v1/group/list" => post!(reads::handle_group_list),
@@ -102,7 +106,7 @@ async fn route_request(
         "/.well-known/authzen-configuration" => {
             get!(authzen::build_metadata(state, request.headers()))
         }
-        "/ready" => get!(report_readiness(state)),
+        "/ready" => get!(report_readiness(state).await),
         "/openapi.json" => {
             get!(build_full_response(StatusCode::OK, JSON_MEDIA_TYPE, OPENAPI_DESCRIPTION))
         }
@@ -110,7 +114,8 @@ async fn route_request(
     }
 }
 
-fn report_readiness(state: &State) -> Response {
+async fn report_readiness(state: &State) -> Response {
+    state.readiness.wait_for_update().await;
     let report = state.readiness.build_report(&state.client);
     let status = if report.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     build_json_response(status, &report)

@@ -26,6 +26,7 @@ use crate::limits::{
 };
 use crate::listener::{Listener, StartError, Stream};
 use crate::readiness::{ForkHandler, Readiness};
+use crate::restore::Restore;
 use crate::router::handle_request;
 
 /// Without it, a process that is out of file descriptors would retry `accept` in a busy loop.
@@ -58,18 +59,17 @@ pub struct Agent {
 }
 
 impl Agent {
-    /// Creates the token and the listeners. It needs a Tokio runtime, but no reachable cluster.
+    /// Begins to connect, and creates the token and the listeners. It needs a Tokio runtime, but no reachable cluster.
     pub fn bind(client: Client, options: AgentOptions) -> Result<Self, StartError> {
-        if let Err(error) = freshledger_transport::raise_file_limit() {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
+        client.open_connections();
         let (tcp_listener, tcp_address) =
             options.tcp_address.map(Listener::bind_tcp).transpose()?.unzip();
         let mut listeners = vec![Listener::bind_unix(&options.socket_path)?];
         listeners.extend(tcp_listener);
         let state = Arc::new(State {
             access: AccessControl::open(&options.token_path)?,
-            readiness: Readiness::new(&client, options.fork_handler),
+            readiness: Readiness::new(options.fork_handler),
+            restore: Restore::new(&client),
             client,
             root_key: options.root_key,
             public_url: options.public_url,
@@ -90,7 +90,7 @@ impl Agent {
         let Self { state, listeners, drain_timeout, .. } = self;
         let start_listener = |listener| serve_listener(Arc::clone(&state), listener, drain_timeout);
         let tasks = JoinSet::from_iter(listeners.into_iter().map(start_listener));
-        let certification = state.readiness.certify_shards(&state.client);
+        let certification = state.readiness.certify_shards(&state.client, &state.restore);
         tokio::join!(state.shutdown.run_until_cancelled(certification), async {
             stop_signal.await;
             state.shutdown.cancel();

@@ -36,9 +36,10 @@ impl ChangeFeed {
         since: Option<&SavedHeads>,
         filter: ChangeFilter,
     ) -> Result<Self, Error> {
-        let client = client.with_bulk_priority();
         let cursor = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
+        // The heads keep the caller's priority, because they may be those of its restore.
         let target = client.fetch_heads_since(&cursor).await?;
+        let client = client.with_bulk_priority();
         let reader = RangeReader::new(&client);
         let mut feed = Self { client, filter, reader, cursor, target, is_caught_up: false };
         feed.begin_pass();

@@ -4,13 +4,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{InputError, SignedCredential};
+use freshledger_protocol::{InputError, ShardId, SignedCredential};
 use freshledger_transport::TextFile;
 use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::CallContext;
-use crate::engine::{Engine, Runtime};
+use crate::engine::{Engine, Runtime, Step};
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, resolve_names};
@@ -159,6 +159,23 @@ impl Client {
     /// Returns a clone whose calls are background work, which yields to interactive calls.
     pub fn with_bulk_priority(&self) -> Self {
         Self { class: Class::Bulk, ..self.clone() }
+    }
+
+    /// Returns a clone whose reads count against the nodes' share for restores. Use it only for a
+    /// bounded amount of work after a start, or it delays the restores of others.
+    pub fn with_restore_priority(&self) -> Self {
+        Self { class: Class::Restore, ..self.clone() }
+    }
+
+    /// Begins to connect to every cell, so that the first call need not wait for a handshake.
+    pub fn open_connections(&self) {
+        self.runtime.submit_step(Step { jobs: Vec::new(), is_first: false });
+    }
+
+    /// Returns the time since this client sent the nonce of its newest head of `shard`, or `None` if
+    /// it has had none certified.
+    pub fn get_head_age(&self, shard: ShardId) -> Option<Duration> {
+        self.state.trust.lock().growth.get(shard.index())?.compute_head_age(self.runtime.get_time())
     }
 
     /// Returns the newest manifest that the client has verified.

@@ -102,7 +102,7 @@ impl Job {
 
 /// The jobs that one call starts together.
 pub struct Step {
-    /// Not empty, and of one class and one deadline.
+    /// Of one class and one deadline. A step without jobs only opens connections.
     pub(crate) jobs: Vec<Job>,
     /// Whether it begins a call. Only such a step waits for credit on all its cells.
     pub(crate) is_first: bool,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use super::cursor::Cursor;
 use crate::error::{ApiError, ErrorKind};
-use crate::response::{ApiResult, build_stream_response};
+use crate::response::{ApiResult, append_line, build_stream_response};
 
 const FOLLOW_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A cursor is as large as about 100 changes, so this keeps cursors near 1% of a long stream.
@@ -117,9 +117,4 @@ impl Page {
         self.cursor_line.iter().for_each(|cursor_line| append_line(&mut lines, cursor_line));
         lines
     }
-}
-
-fn append_line(lines: &mut Vec<u8>, value: &impl Serialize) {
-    serde_json::to_writer(&mut *lines, value).expect("lines have only string keys");
-    lines.push(b'\n');
 }

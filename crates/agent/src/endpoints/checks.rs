@@ -69,12 +69,12 @@ impl CheckOutput {
 }
 
 pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult {
-    let (document, principal) = (&input.document.0, &input.principal.0);
+    let (document, principal) = (input.document.0, input.principal.0);
     let (result, proof) = if input.include_proof {
-        let saved = state.client.check_with_proof(document, principal).await?;
+        let saved = state.client.check_with_proof(&document, &principal).await?;
         (saved.result, Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON")))
     } else {
-        (state.client.check(document, principal).await?, None)
+        (state.restore.check_one(document, principal).await?, None)
     };
     Ok(build_success(&CheckOutput { proof, ..CheckOutput::new(&result, input.role.0) }))
 }
@@ -82,7 +82,7 @@ pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult 
 pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResult {
     let split_item = |item: CheckItem| ((item.document.0, item.principal.0), item.role.0);
     let (checks, roles): (Vec<_>, Vec<_>) = input.checks.0.into_iter().map(split_item).unzip();
-    let results = state.client.check_many(&checks).await.into_iter().zip(roles);
+    let results = state.restore.check_many(&checks).await.into_iter().zip(roles);
     let outputs = results.map(|(result, role)| Ok(CheckOutput::new(&result?, role)));
     Ok(build_batch_response(state, &Vec::from_iter(outputs)))
 }

@@ -1,5 +1,6 @@
 //! The handlers of the endpoints. Their JSON fields are those of the command line.
 
+pub(crate) mod acls;
 pub(crate) mod authzen;
 mod batch;
 pub(crate) mod changes;
@@ -17,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
 use crate::readiness::Readiness;
+use crate::restore::Restore;
 
 /// What all requests share.
 pub(crate) struct State {
@@ -25,6 +27,7 @@ pub(crate) struct State {
     pub(crate) public_url: Option<String>,
     pub(crate) access: AccessControl,
     pub(crate) readiness: Readiness,
+    pub(crate) restore: Restore,
     /// One permit for each byte that the bodies of further requests may take.
     pub(crate) byte_budget: Semaphore,
     pub(crate) shutdown: CancellationToken,

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use super::State;
 use crate::input::{Account, Document, Group};
 use crate::json_types::Optional;
-use crate::response::{ApiResult, Response, build_success};
+use crate::response::{ApiResult, build_success};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -56,30 +56,27 @@ struct ProvenHistoryOutput {
 }
 
 #[derive(Serialize)]
-struct TargetOutput<T> {
+pub(super) struct TargetOutput<T> {
     #[serde(flatten)]
     object: T,
     target: TargetStatus,
 }
 
-/// Adds `target` to `object`. It is `unknown_status` if the object has no `version`.
-fn build_target_response(
-    object: impl Serialize,
-    version: Version,
-    unknown_status: TargetStatus,
-) -> Response {
-    let target = version.map_or(unknown_status, |_| TargetStatus::Known);
-    build_success(&TargetOutput { object, target })
+impl<T> TargetOutput<T> {
+    /// Adds `target` to `object`. It is `unknown_status` if the object has no `version`.
+    pub(super) fn new(object: T, version: Version, unknown_status: TargetStatus) -> Self {
+        Self { object, target: version.map_or(unknown_status, |_| TargetStatus::Known) }
+    }
 }
 
 pub(crate) async fn handle_acl(state: &State, input: DocumentInput) -> ApiResult {
     let listing = state.client.list_acl(&input.document.0).await?;
-    Ok(build_target_response(&listing, listing.version, TargetStatus::UnknownDocument))
+    Ok(build_success(&TargetOutput::new(&listing, listing.version, TargetStatus::UnknownDocument)))
 }
 
 pub(crate) async fn handle_group_list(state: &State, input: GroupInput) -> ApiResult {
     let listing = state.client.list_members(&input.group.0).await?;
-    Ok(build_target_response(&listing, listing.version, TargetStatus::UnknownGroup))
+    Ok(build_success(&TargetOutput::new(&listing, listing.version, TargetStatus::UnknownGroup)))
 }
 
 pub(crate) async fn handle_group_check(state: &State, input: MemberInput) -> ApiResult {
@@ -89,7 +86,7 @@ pub(crate) async fn handle_group_check(state: &State, input: MemberInput) -> Api
 
 pub(crate) async fn handle_document_status(state: &State, input: DocumentInput) -> ApiResult {
     let summary = state.client.read_summary(ObjectKey::for_document(&input.document.0)).await?;
-    Ok(build_target_response(summary, summary.version, TargetStatus::UnknownDocument))
+    Ok(build_success(&TargetOutput::new(summary, summary.version, TargetStatus::UnknownDocument)))
 }
 
 pub(crate) async fn handle_account_status(state: &State, input: AccountInput) -> ApiResult {

@@ -41,9 +41,10 @@ struct ReconcileOutput {
 }
 
 pub(crate) async fn handle_heads(state: &State, input: HeadsInput) -> ApiResult {
+    let (client, _head_fetch) = state.restore.begin_head_fetch();
     let fresh = match input.since {
-        Some(since) => state.client.fetch_heads_since(&since.verify(&state.root_key)?).await?,
-        None => state.client.fetch_heads().await?,
+        Some(since) => client.fetch_heads_since(&since.verify(&state.root_key)?).await?,
+        None => client.fetch_heads().await?,
     };
     let heads = Vec::from_iter(fresh.heads().iter().map(|head| head.head()));
     Ok(build_success(&json!({ "heads": heads, "cursor": Cursor::from(&fresh) })))
@@ -52,7 +53,9 @@ pub(crate) async fn handle_heads(state: &State, input: HeadsInput) -> ApiResult 
 pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> ApiResult {
     let since = input.since.map(|since| since.verify(&state.root_key)).transpose()?;
     let identifiers = Vec::from_iter(input.documents.into_iter().map(|document| document.0));
-    let mut reconciliation = Reconciliation::begin(&state.client, since.as_ref()).await?;
+    let (client, head_fetch) = state.restore.begin_head_fetch();
+    let mut reconciliation = Reconciliation::begin(client, since.as_ref()).await?;
+    drop(head_fetch);
     let documents = reconciliation.reconcile_documents(&identifiers).await?;
     let mut output =
         ReconcileOutput { documents, principals: None, cursor: None, cursor_not_advanced: None };

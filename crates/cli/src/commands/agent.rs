@@ -53,6 +53,10 @@ pub(crate) fn run_agent(arguments: AgentArguments, is_json: bool) -> anyhow::Res
         .with_writer(io::stderr)
         .log_internal_errors(false)
         .init();
+    // With a second thread, growing the descriptor table would wait for an RCU grace period.
+    if let Err(error) = freshledger_transport::raise_file_limit() {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
     let config = arguments.client.load_config()?;
     let head_file = config.head_file;
     let socket_path = arguments.socket.unwrap_or_else(|| head_file.with_file_name("agent.sock"));
@@ -81,6 +85,7 @@ pub(crate) fn run_agent(arguments: AgentArguments, is_json: bool) -> anyhow::Res
         let json = json!({ "socket": socket, "url": url, "token_file": token_file });
         print_report(&Report::new(text, json), is_json)?;
         agent.serve(stop_signal).await;
+        tracing::info!(statistics = %json!(client.statistics()), "the agent has stopped");
         Ok(Report::empty())
     })
 }

@@ -41,7 +41,14 @@ struct Restore<'a> {
     heads: Vec<Result<CertifiedHead, Error>>,
 }
 
-impl Restore<'_> {
+impl<'a> Restore<'a> {
+    /// Returns the restore after its first step.
+    async fn start(context: CallContext<'a>, checks: CheckCall<'a>) -> Self {
+        let mut restore = Self { checks, head_call: context.build_head_call(), heads: Vec::new() };
+        restore.run_first_step(context.compute_hold_deadline()).await;
+        restore
+    }
+
     /// Runs the first step of the checks with its follow-ups, at most until `hold_deadline`.
     async fn run_first_step(&mut self, hold_deadline: Instant) {
         // One step, so that the heads and the checks share a request.
@@ -110,10 +117,22 @@ impl Client {
         let checks = working_set
             .iter()
             .map(|(document, principal)| Check::for_restore(document, principal.clone()));
-        let checks = CheckCall::new(context, checks);
-        let mut restore =
-            Restore { checks, head_call: context.build_head_call(), heads: Vec::new() };
-        restore.run_first_step(context.compute_hold_deadline()).await;
-        restore.collect_results(context).await
+        Restore::start(context, CheckCall::new(context, checks))
+            .await
+            .collect_results(context)
+            .await
+    }
+
+    /// Like [`Self::restore`], with the results of [`Self::check_many`]: each has its version, at the
+    /// cost of a further step for an allow through a group on a document that was just written. The
+    /// client trusts the heads that arrive, and waits for none that no check needs beyond its first step.
+    pub async fn restore_checks(
+        &self,
+        working_set: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
+        let context = self.begin_call().with_class(Class::Restore);
+        let checks =
+            working_set.iter().map(|(document, principal)| Check::new(document, principal.clone()));
+        Restore::start(context, CheckCall::new(context, checks)).await.checks.run_steps().await
     }
 }

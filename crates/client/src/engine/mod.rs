@@ -23,7 +23,7 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{Greeting, NodeId, SignedManifest};
+use freshledger_protocol::{Greeting, NodeId, ShardId, SignedManifest};
 use freshledger_verifier::InvalidProof;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -197,7 +197,12 @@ impl Engine {
         cells.iter_mut().for_each(|cell| cell.handle_timers(context));
         gates.0.iter_mut().for_each(|gate| _ = gate.release_calls(context, cells));
         for step in self.steps.drain(..) {
-            gates[step.jobs[0].class].admit_step(context, cells, step);
+            match step.jobs.first() {
+                Some(job) => gates[job.class].admit_step(context, cells, step),
+                None => {
+                    cells.iter_mut().for_each(|cell| _ = cell.pool.route_shard(context, ShardId(0)))
+                }
+            }
         }
         let held_class = self.greeting_barrier.is_closed(context, cells).then_some(Class::Restore);
         cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));

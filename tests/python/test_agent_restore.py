@@ -1,0 +1,129 @@
+"""The agent's first calls are a restore, and its later ones are not."""
+
+import re
+import sqlite3
+import sys
+import urllib.request
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from local_agent import Agent, build_evaluation, build_grant, build_write, start_agent
+from local_cluster import REPOSITORY, Cluster, start_cluster, start_process, wait_until
+
+CELL_COUNT = 2
+CHECKS = [{"document": f"d{index}", "principal": "user:ann"} for index in range(256)]
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    """A cluster without other clients, on which `user:ann` has each of CHECKS through a group."""
+    with start_cluster(node_count=5 * CELL_COUNT) as running:
+        with start_agent(running.config_path) as agent:
+            for index in range(8):
+                agent.post("/v1/group/add", group=f"group:g{index}", principal="user:ann")
+            writes = [
+                build_write(check["document"], build_grant(f"group:g{index % 8}"))
+                for index, check in enumerate(CHECKS)
+            ]
+            agent.post("/v1/writes", writes=writes)
+        yield running
+
+
+class RequestCounter:
+    """Counts the nodes' requests by class, and their certified nonces."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self._addresses = [node["metrics_address"] for node in cluster.list_nodes()]
+        self._previous: Counter[str] = Counter()
+        self.take_counts()
+
+    def take_counts(self) -> Counter[str]:
+        """Return the increase since the previous call."""
+        totals: Counter[str] = Counter()
+        pattern = r'(?:request_seconds_count\{class="(\w+)"\}|round_nonces_total) (\d+)'
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        for address in self._addresses:
+            with opener.open(f"http://{address}/metrics", timeout=60) as response:
+                for request_class, count in re.findall(pattern, response.read().decode()):
+                    totals[request_class or "nonces"] += int(count)
+        increase, self._previous = totals - self._previous, totals
+        return increase
+
+
+def send_first_call(agent: Agent, kind: str) -> None:
+    if kind == "checks":
+        results = agent.post("/v1/checks", checks=CHECKS)["results"]
+        assert all(result["decision"] == "allowed" for result in results)
+        assert None not in [result["version"] for result in results]
+    elif kind == "check":
+        assert agent.get_decision("d0", "user:ann") == "allowed"
+    elif kind == "evaluation":
+        assert agent.post("/access/v1/evaluation", **build_evaluation("d0"))["decision"]
+    else:
+        agent.post("/v1/reconcile", documents=[])
+
+
+@pytest.mark.parametrize("kind", ["checks", "check", "evaluation", "reconcile"])
+def test_first_call_and_readiness_share_one_certificate(
+    cluster: Cluster, config_path: Path, kind: str
+) -> None:
+    counter = RequestCounter(cluster)
+
+    def restore_agent() -> bool:
+        with start_agent(config_path) as agent:
+            send_first_call(agent, kind)
+            wait_until(lambda: agent.get("/ready").status == 200)
+        counts = counter.take_counts()
+        return counts["nonces"] == CELL_COUNT and set(counts) == {"nonces", "restore"}
+
+    # On a busy machine the first call can be late, or a follow-up can miss its certificate.
+    wait_until(restore_agent)
+
+
+def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> None:
+    with start_agent(config_path) as agent:
+        wait_until(lambda: agent.get("/ready").status == 200)
+        counter = RequestCounter(cluster)
+        agent.post("/v1/checks", checks=(CHECKS * 40)[:10_000])
+        assert counter.take_counts()["restore"] > 0
+
+        def has_only_reads() -> bool:
+            for kind in ("checks", "check", "evaluation", "reconcile"):
+                send_first_call(agent, kind)
+            return set(counter.take_counts()) == {"nonces", "read"}
+
+        # The nodes may count the last requests of the restore after the agent has answered.
+        has_only_reads()
+        assert has_only_reads()
+
+
+def test_acls_are_those_of_single_requests(config_path: Path) -> None:
+    documents = ["d1", "missing", "d0", "d1"]
+    with start_agent(config_path) as agent:
+        expected = [agent.post("/v1/acl", document=document) for document in documents]
+        assert agent.post("/v1/acls", documents=documents) == expected
+        assert agent.post("/v1/acls", documents=[]) == []
+        assert "10000" in agent.post("/v1/acls", 400, documents=["d"] * 10_001)["message"]
+
+
+def test_first_start_of_the_app_server_batches_its_listings(
+    cluster: Cluster, config_path: Path, tmp_path: Path
+) -> None:
+    database_path, document_count = tmp_path / "app.db", 4_000
+    with closing(sqlite3.connect(database_path)) as database, database:
+        database.execute("CREATE TABLE documents (id TEXT PRIMARY KEY, content BLOB NOT NULL)")
+        rows = [(f"d{index}",) for index in range(document_count)]
+        database.executemany("INSERT INTO documents VALUES (?, '')", rows)
+    script, counter = REPOSITORY / "examples/python/app_server.py", RequestCounter(cluster)
+    with start_agent(config_path) as agent:
+        options = ("--database", database_path, "--agent-socket", agent.socket_path, "--port", 0)
+        with start_process(sys.executable, script, *options) as app:
+            assert app.stdout.readline() == "Documents purged: 0\n"
+    assert counter.take_counts()["nonces"] < document_count / 4
+    with closing(sqlite3.connect(database_path)) as database:
+        shares = set(database.execute("SELECT document, principal FROM shares"))
+    assert shares == {(f"d{index}", f"group:g{index % 8}") for index in range(len(CHECKS))}
