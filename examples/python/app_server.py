@@ -148,7 +148,9 @@ class DocumentStore:
             batch = documents[start : start + BATCH_SIZE]
             acls = self._ledger.post_for_lines("/v1/acls", documents=batch)
             for document, acl in zip(batch, acls, strict=True):
-                principals = [item["principal"] for item in acl["entries"] if not item["is_deleted"]]
+                principals = [
+                    item["principal"] for item in acl["entries"] if not item["is_deleted"]
+                ]
                 self._database.execute("DELETE FROM shares WHERE document = ?", [document])
                 self._database.executemany(
                     "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",

@@ -46,3 +46,14 @@ impl PreciseTimer {
         self.0.read_u64().await.map(drop)
     }
 }
+
+/// Returns the CPU time of this process, and of the children that it has awaited.
+pub(crate) fn read_cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    let stat = std::fs::read_to_string("/proc/self/stat").unwrap_or_default();
+    // `cutime` and `cstime` are fields 16 and 17, and the command's name is field 2.
+    let fields = stat.rsplit(") ").next().unwrap_or_default().split(' ').skip(13).take(2);
+    let child_ticks: f64 = fields.filter_map(|field| field.parse::<f64>().ok()).sum();
+    let child_seconds = child_ticks / rustix::param::clock_ticks_per_second() as f64;
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9 + child_seconds
+}

@@ -15,7 +15,8 @@ pub(crate) struct Endpoints {
     pub(crate) target: Target,
     /// Sockets to budget for each client.
     pub(crate) sockets_per_client: u64,
-    pub(crate) metrics_addresses: Vec<String>,
+    /// By node id.
+    pub(crate) metrics_addresses: Vec<(u32, String)>,
 }
 
 /// Servers that this process started. They and their files end with it.

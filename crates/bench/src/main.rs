@@ -1,6 +1,8 @@
 //! `freshledger-bench`: a load generator that verifies every answer. See `docs/benchmark-tool.md`.
 
 mod affinity;
+mod agent_process;
+mod breakdown;
 mod clock;
 mod dataset;
 mod deployment;
@@ -12,6 +14,7 @@ mod latencies;
 mod ledger;
 mod measurement;
 mod metrics;
+mod node_histograms;
 mod options;
 mod parsers;
 mod plan;
@@ -28,13 +31,14 @@ use std::fs::File;
 use std::io::Write;
 use std::process::ExitCode;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use serde::Serialize;
 
+use crate::agent_process::find_program;
 use crate::fault::{Fault, FaultKind};
 use crate::options::{Command, RunOptions};
-use crate::plan::{Benchmark, Plan};
+use crate::plan::{Benchmark, Interface, Plan};
 use crate::recording::Recording;
 use crate::report::Report;
 
@@ -57,6 +61,10 @@ fn run_command(command: Command) -> Result<ExitCode> {
             let faults = &mut options.run.cluster.faults;
             if faults.is_empty() && !options.no_fault && options.run.generator.config.is_none() {
                 faults.push(Fault { kind: FaultKind::ZoneDown, offset: None });
+            }
+            if options.interface == Interface::Agent {
+                ensure!(options.run.peer.is_none(), "--peer has no agent; omit --interface");
+                options.run.agent_program = Some(find_program(options.program.as_deref())?);
             }
             return run_benchmark(options.to_plan(), &options.run);
         }

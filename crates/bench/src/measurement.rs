@@ -1,12 +1,15 @@
 //! Raw results, which merge across processes and machines.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use freshledger_client::{CallTrace, TraceRecord};
 use freshledger_protocol::{ShardId, ShardMask};
 use serde::{Deserialize, Serialize};
 
+use crate::breakdown::{Breakdown, CallType};
 use crate::latencies::Latencies;
+use crate::node_histograms::HistogramFigures;
 use crate::system::{CallError, Traffic};
 
 /// Width of one point of the timeline.
@@ -23,6 +26,14 @@ pub(crate) struct CallOutcome {
     /// The shards that answered.
     pub(crate) shards: ShardMask,
     pub(crate) errors: Vec<CallError>,
+    /// `None` for a call that was never made.
+    pub(crate) trace: Option<(CallType, TraceRecord)>,
+}
+
+impl CallOutcome {
+    pub(crate) fn with_trace(self, call_type: CallType, trace: &CallTrace) -> Self {
+        Self { trace: Some((call_type, trace.take_record())), ..self }
+    }
 }
 
 impl From<CallError> for CallOutcome {
@@ -172,6 +183,14 @@ pub(crate) struct ServerUsage {
     pub(crate) node_memory_bytes_max: u64,
 }
 
+/// What one node's metrics say about the run.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct NodeFigures {
+    pub(crate) cpu_seconds: f64,
+    /// By the series' name, without the prefix `freshledger_`.
+    pub(crate) histograms: BTreeMap<String, HistogramFigures>,
+}
+
 /// The results of one process, one machine or a whole run.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Measurement {
@@ -191,6 +210,10 @@ pub(crate) struct Measurement {
     pub(crate) shard_count: u8,
     /// Only the first part of a run scrapes the nodes.
     pub(crate) server: Option<ServerUsage>,
+    #[serde(default)]
+    pub(crate) nodes: BTreeMap<u32, NodeFigures>,
+    #[serde(default)]
+    pub(crate) breakdown: Breakdown,
 }
 
 impl Measurement {
@@ -205,6 +228,8 @@ impl Measurement {
         self.client_cpu_seconds += other.client_cpu_seconds;
         self.shard_count = self.shard_count.max(other.shard_count);
         self.server = self.server.or(other.server);
+        self.nodes.extend(other.nodes);
+        self.breakdown.merge(other.breakdown);
     }
 }
 

@@ -1,10 +1,12 @@
 //! Scrapes the servers' Prometheus metrics during a run.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use crate::measurement::ServerUsage;
+use crate::measurement::{NodeFigures, ServerUsage};
+use crate::node_histograms::NodeHistograms;
 
 /// A node that stops answering keeps its counts up to its last scrape.
 const SCRAPE_INTERVAL: Duration = Duration::from_secs(1);
@@ -43,6 +45,7 @@ struct NodeUsage {
     previous: [f64; COUNTERS.len()],
     increase: [f64; COUNTERS.len()],
     memory_bytes_max: u64,
+    histograms: NodeHistograms,
 }
 
 impl NodeUsage {
@@ -56,6 +59,7 @@ impl NodeUsage {
             }
         }
         self.memory_bytes_max = self.memory_bytes_max.max(sum_samples(page, MEMORY_GAUGE) as u64);
+        self.histograms.record_scrape(page);
         self.scrape_count += 1;
     }
 }
@@ -64,28 +68,30 @@ impl NodeUsage {
 #[derive(Debug)]
 pub(crate) struct Scraper {
     stop_senders: Vec<Sender<()>>,
-    threads: Vec<JoinHandle<NodeUsage>>,
+    threads: Vec<(u32, JoinHandle<NodeUsage>)>,
 }
 
 impl Scraper {
     /// Scrapes `addresses` from `start` on.
-    pub(crate) fn spawn(addresses: Vec<String>, start: Instant) -> Self {
-        let spawn_thread = |address: String| {
+    pub(crate) fn spawn(addresses: Vec<(u32, String)>, start: Instant) -> Self {
+        let spawn_thread = |(node_id, address): (u32, String)| {
             let (sender, receiver) = mpsc::channel();
-            (sender, std::thread::spawn(move || scrape_node(&address, start, &receiver)))
+            (sender, (node_id, std::thread::spawn(move || scrape_node(&address, start, &receiver))))
         };
         let (stop_senders, threads) = addresses.into_iter().map(spawn_thread).unzip();
         Self { stop_senders, threads }
     }
 
-    /// Scrapes once more, and returns the usage since `start` if any node reported it.
-    pub(crate) fn collect_usage(self) -> Option<ServerUsage> {
+    /// Scrapes once more, and returns the usage since `start` if any node reported it, and that of each.
+    pub(crate) fn collect_usage(self) -> (Option<ServerUsage>, BTreeMap<u32, NodeFigures>) {
         drop(self.stop_senders);
-        let mut usage = ServerUsage::default();
-        for thread in self.threads {
+        let (mut usage, mut nodes) = (ServerUsage::default(), BTreeMap::new());
+        for (node_id, thread) in self.threads {
             let node = thread.join().expect("scraping does not panic");
             let [cpu_seconds, rounds, signatures, elections, refusals] = node.increase;
             usage.scraped_node_count += u64::from(node.scrape_count > 1);
+            let figures = NodeFigures { cpu_seconds, histograms: node.histograms.to_figures() };
+            nodes.extend((node.scrape_count > 1).then_some((node_id, figures)));
             usage.server_cpu_seconds += cpu_seconds;
             usage.round_count += rounds as u64;
             usage.signature_count += signatures as u64;
@@ -93,7 +99,7 @@ impl Scraper {
             usage.refusal_count += refusals as u64;
             usage.node_memory_bytes_max = usage.node_memory_bytes_max.max(node.memory_bytes_max);
         }
-        (usage.scraped_node_count > 0).then_some(usage)
+        ((usage.scraped_node_count > 0).then_some(usage), nodes)
     }
 }
 

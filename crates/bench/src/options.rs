@@ -10,7 +10,7 @@ use crate::affinity::CpuList;
 use crate::dataset::DatasetOptions;
 use crate::fault::Fault;
 use crate::parsers::{parse_duration, parse_positive_duration, parse_unix_time};
-use crate::plan::{BatchSize, Benchmark, Herd, KeyOptions, Pacing, Part, Plan, Stream};
+use crate::plan::{BatchSize, Benchmark, Herd, Interface, KeyOptions, Pacing, Part, Plan, Stream};
 
 /// Measures freshledger, and etcd beside it. Every answer is verified and compared with the expected one.
 #[derive(Debug, Parser)]
@@ -66,6 +66,12 @@ pub(crate) struct HerdOptions {
     /// Checks that a client needs before it is ready
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u64).range(1..=100_000))]
     working_set: u64,
+    /// What each restoring client is
+    #[arg(long, value_enum, default_value_t)]
+    pub(crate) interface: Interface,
+    /// The freshledger program of --interface agent [default: beside this one]
+    #[arg(long, requires = "interface")]
+    pub(crate) program: Option<PathBuf>,
     /// Inject no fault. Without this option, --fault or --config, one zone is down
     #[arg(long, conflicts_with = "faults")]
     pub(crate) no_fault: bool,
@@ -79,6 +85,7 @@ impl HerdOptions {
             client_count: self.clients,
             arrival_window: self.arrival_window,
             working_set_size: self.working_set,
+            interface: self.interface,
         };
         self.run.build_plan(Benchmark::Herd(herd), self.arrival_window.max(Duration::from_secs(1)))
     }
@@ -175,6 +182,9 @@ pub(crate) struct RunOptions {
     /// Also save the raw histograms, for `merge`
     #[arg(long, value_name = "FILE")]
     pub(crate) output: Option<PathBuf>,
+    /// The program whose agents are the herd's clients.
+    #[arg(skip)]
+    pub(crate) agent_program: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Data and skew")]
     dataset: DatasetOptions,
     #[command(flatten)]

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::str::FromStr;
 use std::time::Duration;
 
-use clap::Args;
+use clap::{Args, ValueEnum};
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
@@ -106,12 +106,25 @@ pub(crate) struct Stream {
     pub(crate) batch_size: BatchSize,
 }
 
+/// How a restoring client reaches the ledger.
+#[derive(Debug, Clone, Copy, Default, PartialEq, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Interface {
+    /// A new client in the load generator's process
+    #[default]
+    Library,
+    /// A new agent process with its own head file, timed from its start and called over HTTP
+    Agent,
+}
+
 /// Restoring clients.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Herd {
     pub(crate) client_count: u64,
     pub(crate) arrival_window: Duration,
     pub(crate) working_set_size: u64,
+    #[serde(default)]
+    pub(crate) interface: Interface,
 }
 
 /// The calls whose figures a benchmark reports first.

@@ -1,18 +1,21 @@
 //! Turns raw results into the figures that `--json` prints. An infinite latency is `null`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::ShardMask;
 use serde::{Serialize, Serializer};
 
+use crate::breakdown::{ByNode, CallFigures, CallType};
 use crate::fault::Fault;
 use crate::latencies::Latencies;
-use crate::measurement::{Measurement, ServerUsage, StreamMeasurement, TIMELINE_INTERVAL};
+use crate::measurement::{
+    Measurement, NodeFigures, ServerUsage, StreamMeasurement, TIMELINE_INTERVAL,
+};
 use crate::plan::{Benchmark, Pacing, Plan};
 use crate::recording::Recording;
 use crate::system::Traffic;
 
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, Default, Serialize)]
 pub(crate) struct LatencyFigures {
     pub(crate) completed_count: u64,
     pub(crate) failed_count: u64,
@@ -101,6 +104,33 @@ pub(crate) struct RunFigures {
     pub(crate) background_checks: Option<StreamFigures>,
     pub(crate) revocations: LatencyFigures,
     pub(crate) fleet_traffic: Option<Traffic>,
+    pub(crate) overhead: Overhead,
+    pub(crate) call_types: BTreeMap<CallType, ByNode<CallFigures>>,
+    nodes: BTreeMap<u32, NodeFigures>,
+}
+
+/// Shares of all requests of all clients, follow-ups and probes included.
+#[derive(Debug, Clone, Serialize)]
+pub(crate) struct Overhead {
+    pub(crate) hedge_share: f64,
+    pub(crate) probe_share: f64,
+    /// Without the hedges.
+    pub(crate) retry_share: f64,
+    total_share: f64,
+}
+
+impl From<Traffic> for Overhead {
+    fn from(traffic: Traffic) -> Self {
+        let Traffic { hedge_count, node_probe_count, retry_count, .. } = traffic;
+        let total_count = traffic.request_count + traffic.follow_up_count + node_probe_count;
+        let compute_share = |count: u64| count as f64 / total_count.max(1) as f64;
+        Self {
+            hedge_share: compute_share(hedge_count),
+            probe_share: compute_share(node_probe_count),
+            retry_share: compute_share(retry_count.saturating_sub(hedge_count)),
+            total_share: compute_share(retry_count + node_probe_count),
+        }
+    }
 }
 
 /// Without metrics the fields are `null`, so that the report always has the same keys.
@@ -144,6 +174,9 @@ impl RunFigures {
             background_checks: plan.background_checks.map(|_| checks),
             revocations: (&measurement.revocations.sum_latencies()).into(),
             fleet_traffic: (plan.count_fleet_clients() > 0).then_some(measurement.fleet_traffic),
+            overhead: traffic.combine_with(measurement.fleet_traffic, u64::saturating_add).into(),
+            call_types: measurement.breakdown.to_figures(),
+            nodes: measurement.nodes.clone(),
         }
     }
 

@@ -78,6 +78,7 @@ fn measure_run(
     let mut workers = run_pinned(generator.client_cpus.as_ref(), || {
         Workers::spawn(
             &endpoints.target,
+            options.agent_program.as_deref(),
             plan,
             part,
             generator.processes,
@@ -108,7 +109,8 @@ fn measure_run(
         };
         let injectors: Vec<_> = options.cluster.faults.iter().filter_map(spawn_injector).collect();
         let mut measurement = workers.measure_from(start_time)?;
-        measurement.server = scraper.and_then(Scraper::collect_usage);
+        (measurement.server, measurement.nodes) =
+            scraper.map(Scraper::collect_usage).unwrap_or_default();
         for injector in injectors {
             injector.join().expect("fault injection does not panic")?;
         }

@@ -2,8 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use crate::breakdown::{ByNode, CallType};
 use crate::plan::Benchmark;
-use crate::report::{LatencyFigures, Report, RunFigures, StreamFigures, SystemReport};
+use crate::report::{LatencyFigures, Overhead, Report, RunFigures, StreamFigures, SystemReport};
 use crate::system::Traffic;
 
 impl Display for Report {
@@ -93,6 +94,7 @@ fn write_system(
             format_args!("p99 of the median second {median}, of the worst {worst}"),
         )?;
     }
+    write_call_types(formatter, median)?;
     write_usage(formatter, median)?;
     if let Some(RunFigures { calls, .. }) = worst {
         write_row(
@@ -139,6 +141,39 @@ fn write_stream(
         "",
         format_args!("longest gap {gap_ms} ms, on one shard {shard_gap_ms} ms"),
     )
+}
+
+fn write_call_types(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Result {
+    for (call_type, ByNode { all, by_initial_node, .. }) in &run.call_types {
+        let Some(trip_count_max) = all.trip_counts.keys().last() else { continue };
+        let label = match call_type {
+            CallType::Restore => "each restore",
+            CallType::Check => "each single check",
+            CallType::CheckBatch => "each check batch",
+            CallType::Write => "each write call",
+        };
+        let counts = format!(
+            "{:.2} requests, {:.0} bytes, at most {trip_count_max} trips",
+            all.requests_per_call, all.response_bytes_per_call
+        );
+        write_row(formatter, label, counts)?;
+        let [unsent, response, finish] =
+            [&all.unsent_wait, &all.response_wait, &all.finish_wait].map(|it| format_ms(it.p50_ms));
+        let waits = format!("p50 {unsent} unsent, {response} for responses, {finish} to finish");
+        write_row(formatter, "", waits)?;
+        let p99s = by_initial_node
+            .iter()
+            .map(|(node, it)| format!("{node}: {}", format_ms(it.latency.p99_ms)));
+        write_row(
+            formatter,
+            "",
+            format_args!("p99 by initial node {}", Vec::from_iter(p99s).join(", ")),
+        )?;
+    }
+    let Overhead { hedge_share, probe_share, retry_share, .. } = run.overhead;
+    let [hedges, probes, retries] = [hedge_share, probe_share, retry_share].map(|it| 100.0 * it);
+    let shares = format!("{hedges:.2}% hedges, {probes:.2}% probes, {retries:.2}% other retries");
+    write_row(formatter, "of all requests", shares)
 }
 
 fn write_usage(formatter: &mut Formatter<'_>, run: &RunFigures) -> fmt::Result {

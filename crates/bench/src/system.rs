@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freshledger_client::{CallTrace, Statistics};
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_verifier::Decision;
 use serde::{Deserialize, Serialize};
@@ -37,6 +38,30 @@ pub(crate) struct Traffic {
     /// `signature_count` is the number that the nodes made.
     #[serde(default, rename = "client_signature_count")]
     pub(crate) signature_count: u64,
+    /// Requests for a node's state. In a report, `probe_count` is the number of freshness probes.
+    #[serde(default)]
+    pub(crate) node_probe_count: u64,
+}
+
+impl From<Statistics> for Traffic {
+    fn from(statistics: Statistics) -> Self {
+        Self {
+            request_count: statistics.request_count,
+            response_bytes: statistics.response_bytes,
+            retry_count: statistics.retry_count,
+            hedge_count: statistics.hedge_count,
+            connection_count: statistics.connection_count,
+            follow_up_count: statistics.follow_up_count,
+            signature_count: statistics.signature_count,
+            node_probe_count: statistics.probe_count,
+        }
+    }
+}
+
+impl std::iter::Sum for Traffic {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |total, part| total.combine_with(part, u64::saturating_add))
+    }
 }
 
 impl Traffic {
@@ -49,6 +74,7 @@ impl Traffic {
             connection_count: combine(self.connection_count, other.connection_count),
             follow_up_count: combine(self.follow_up_count, other.follow_up_count),
             signature_count: combine(self.signature_count, other.signature_count),
+            node_probe_count: combine(self.node_probe_count, other.node_probe_count),
         }
     }
 }
@@ -71,9 +97,21 @@ pub(crate) trait System: Send + Sync + 'static {
     /// Creates a session without connecting. `client_index` is unique within the whole run.
     fn create_session(&self, client_index: u64) -> Self::Session;
 
-    /// Creates the session of a herd client, with the state that its backup held.
-    fn restore_session(&self, client_index: u64) -> Self::Session {
-        self.create_session(client_index)
+    /// Creates a herd client with the state that its backup held, does everything that it needs
+    /// before it serves `checks`, and answers them. It returns the session if that is in this process.
+    fn restore_client(
+        &self,
+        client_index: u64,
+        checks: &[Check],
+        trace: &CallTrace,
+    ) -> impl Future<Output = (Result<Answers, CallError>, Option<Self::Session>)> + Send {
+        let session = self.create_session(client_index);
+        async move { (session.check_batch(checks, trace).await, Some(session)) }
+    }
+
+    /// Waits for the exit of the herd clients that are other processes, and returns their traffic.
+    fn stop_clients(&self) -> impl Future<Output = Traffic> + Send {
+        async { Traffic::default() }
     }
 }
 
@@ -87,20 +125,14 @@ pub(crate) trait Session: Send + Sync + 'static {
     fn check_batch(
         &self,
         checks: &[Check],
+        trace: &CallTrace,
     ) -> impl Future<Output = Result<Answers, CallError>> + Send;
-
-    /// Does everything that a restored client needs before it serves `checks`, and answers them.
-    fn restore_working_set(
-        &self,
-        checks: &[Check],
-    ) -> impl Future<Output = Result<Answers, CallError>> + Send {
-        self.check_batch(checks)
-    }
 
     /// Returns the shard that acknowledged `change`.
     fn write_change(
         &self,
         change: &Change,
+        trace: &CallTrace,
     ) -> impl Future<Output = Result<ShardId, CallError>> + Send;
 
     fn get_traffic(&self) -> Traffic;

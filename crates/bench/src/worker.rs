@@ -4,7 +4,7 @@
 //! start time, and the worker returns its [`Measurement`]. It exits when its input closes.
 
 use std::io::{self, BufRead, BufReader, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
 use std::time::SystemTime;
 
@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Runtime};
 use crate::clock::convert_to_instant;
 use crate::etcd::EtcdSystem;
 use crate::generator::{Generator, start_fleet};
-use crate::ledger::LedgerSystem;
+use crate::ledger::{AgentSystem, LedgerSystem};
 use crate::measurement::Measurement;
 use crate::plan::{Benchmark, Part, Plan};
 use crate::system::System;
@@ -35,6 +35,7 @@ pub(crate) enum Target {
 #[derive(Debug, Serialize, Deserialize)]
 struct Assignment {
     target: Target,
+    agent_program: Option<PathBuf>,
     plan: Plan,
     part: Part,
     thread_count: usize,
@@ -57,11 +58,17 @@ pub(crate) fn run_worker() -> Result<()> {
         1 => Builder::new_current_thread().enable_all().build()?,
         count => Builder::new_multi_thread().worker_threads(count).enable_all().build()?,
     };
-    let Assignment { target, plan, part, .. } = assignment;
+    let Assignment { target, agent_program, plan, part, .. } = assignment;
     match target {
         Target::Ledger { config_path } => {
             let system = runtime.block_on(LedgerSystem::prepare(&config_path, &plan, part))?;
-            generate_load(&runtime, system, plan, part)
+            match agent_program {
+                Some(program) => {
+                    let system = AgentSystem::prepare(system, program, &config_path, &plan)?;
+                    generate_load(&runtime, system, plan, part)
+                }
+                None => generate_load(&runtime, system, plan, part),
+            }
         }
         Target::Etcd { addresses } => {
             generate_load(&runtime, EtcdSystem::new(addresses, &plan), plan, part)
@@ -103,6 +110,7 @@ impl Workers {
     /// Starts workers for `part` of `plan`, and waits until all are prepared.
     pub(crate) fn spawn(
         target: &Target,
+        agent_program: Option<&Path>,
         plan: &Plan,
         part: Part,
         process_count: Option<u64>,
@@ -135,6 +143,7 @@ impl Workers {
             let worker = Worker { process, input, output };
             let assignment = Assignment {
                 target: target.clone(),
+                agent_program: agent_program.map(Path::to_owned),
                 plan: *plan,
                 part,
                 thread_count: thread_count as usize,

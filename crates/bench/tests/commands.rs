@@ -91,6 +91,36 @@ fn herd_becomes_ready_with_a_zone_down() {
         assert!(report[field].as_f64().unwrap() > 0.0, "{field}");
     }
     assert!(report["writes_per_second"].is_number());
+    assert_call_types_account_for_the_herd(&report);
+}
+
+/// `report` is that of 21 clients on two cells, beside writes.
+fn assert_call_types_account_for_the_herd(report: &Value) {
+    let restores = &report["call_types"]["restore"];
+    let get_number = |value: &Value| value.as_f64().unwrap();
+    let sum_nodes = |nodes: &Value, get_figure: &dyn Fn(&Value) -> f64| -> f64 {
+        nodes.as_object().unwrap().values().map(get_figure).sum()
+    };
+    let count_calls = |figures: &Value| get_number(&figures["completed_count"]);
+    let count_requests =
+        |figures: &Value| count_calls(figures) * get_number(&figures["requests_per_call"]);
+    assert_eq!(sum_nodes(&restores["by_initial_node"], &count_calls), 2.0 * 21.0);
+    let request_count = count_requests(&restores["all"]).round();
+    assert_eq!(sum_nodes(&restores["by_serving_node"], &count_requests).round(), request_count);
+    assert!(request_count >= 2.0 * 21.0 + get_number(&report["follow_up_count"]));
+    let byte_count = 21.0 * get_number(&restores["all"]["response_bytes_per_call"]);
+    assert!((1.0..=get_number(&report["response_bytes"]) + 1.0).contains(&byte_count));
+    // Each restore has group checks, whose reads follow a frame of its first requests.
+    assert_eq!(sum_nodes(&restores["all"]["trip_counts"], &get_number), 21.0);
+    assert!(restores["all"]["trip_counts"]["1"].is_null());
+    assert_eq!(
+        count_calls(&report["call_types"]["write"]["all"]),
+        count_calls(&report["background_writes"])
+    );
+    let count_samples = |node: &Value| {
+        node["histograms"]["request_seconds/restore"]["count"].as_f64().unwrap_or(0.0)
+    };
+    assert!(sum_nodes(&report["nodes"], &count_samples) > 0.0);
 }
 
 #[test]

@@ -10,10 +10,10 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, ShardId};
 use parking_lot::Mutex;
 
-use crate::Error;
 use crate::job::{Inbox, Job, Reply, ShardResults, Step, Work};
 use crate::runtime::Runtime;
 use crate::state::ClientState;
+use crate::{CallTrace, Error};
 
 /// What all steps of one public call have in common.
 #[derive(Clone, Copy)]
@@ -24,6 +24,7 @@ pub(crate) struct CallContext<'a> {
     pub(crate) class: Class,
     /// Whether a node has already worked for the call, so that it waits behind no new one.
     pub(crate) has_started: bool,
+    pub(crate) trace: Option<&'a CallTrace>,
 }
 
 impl CallContext<'_> {
@@ -88,13 +89,10 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
         tag: Tag,
         build_work: impl FnOnce(Reply<T>) -> Work,
     ) {
-        let CallContext { class, deadline, .. } = self.context;
-        self.unsubmitted.push(Job::new(
-            shard,
-            class,
-            deadline,
-            build_work(Reply::new(&self.inbox)),
-        ));
+        let CallContext { class, deadline, trace, .. } = self.context;
+        let mut job = Job::new(shard, class, deadline, build_work(Reply::new(&self.inbox)));
+        job.trace = trace.cloned();
+        self.unsubmitted.push(job);
         self.tags.push(Some((shard, tag)));
         self.pending_count += 1;
     }

@@ -14,7 +14,7 @@ use crate::engine::{Engine, Runtime, Step};
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, resolve_names};
-use crate::{ClientConfig, ClientOptions, Error, Statistics};
+use crate::{CallTrace, ClientConfig, ClientOptions, Error, Statistics};
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -38,6 +38,7 @@ pub struct Client {
     caller_check: Option<Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
     has_exact_ids: bool,
+    trace: Option<CallTrace>,
 }
 
 impl Client {
@@ -107,6 +108,7 @@ impl Client {
             caller_check: None,
             has_first_attempt_expiry: false,
             has_exact_ids: false,
+            trace: None,
         }
     }
 
@@ -165,6 +167,11 @@ impl Client {
     /// bounded amount of work after a start, or it delays the restores of others.
     pub fn with_restore_priority(&self) -> Self {
         Self { class: Class::Restore, ..self.clone() }
+    }
+
+    /// Returns a clone whose calls record their requests and responses in `trace`.
+    pub fn with_trace(&self, trace: &CallTrace) -> Self {
+        Self { trace: Some(trace.clone()), ..self.clone() }
     }
 
     /// Begins to connect to every cell, so that the first call need not wait for a handshake.
@@ -246,6 +253,7 @@ impl Client {
             deadline,
             class: self.class,
             has_started: false,
+            trace: self.trace.as_ref(),
         }
     }
 }

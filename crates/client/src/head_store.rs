@@ -99,6 +99,7 @@ impl HeadStore {
                 deadline,
                 class: Class::Read,
                 has_started: true,
+                trace: None,
             };
             if let Err(error) = self.flush(context).await {
                 tracing::warn!(%error, "cannot store the trusted heads");

@@ -14,7 +14,7 @@ use freshledger_verifier::{
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::Error;
+use crate::{CallTrace, Error};
 
 /// What a job asks for, and where its verified result goes.
 pub(crate) enum Work {
@@ -66,6 +66,7 @@ pub(crate) struct Job {
     pub(crate) failure_count: u32,
     pub(crate) work: Work,
     pub(crate) hint_sender: Option<HintSender>,
+    pub(crate) trace: Option<CallTrace>,
 }
 
 impl Job {
@@ -75,7 +76,16 @@ impl Job {
             Work::Record(pending, _) => pending.request().shards[0].estimate_cost(),
             Work::ProveConsistency(..) | Work::FetchLogRoot(..) => HEAD_COST,
         };
-        Self { shard, class, deadline, cost, failure_count: 0, work, hint_sender: None }
+        Self {
+            shard,
+            class,
+            deadline,
+            cost,
+            failure_count: 0,
+            work,
+            hint_sender: None,
+            trace: None,
+        }
     }
 
     pub(crate) fn caller(&self) -> &dyn Caller {

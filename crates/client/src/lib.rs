@@ -18,6 +18,7 @@ mod shard_growth;
 mod state;
 mod statistics;
 mod tokio_runtime;
+mod trace;
 
 pub use api::{
     LeafPage, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus, load_cursor,
@@ -34,6 +35,7 @@ pub use freshledger_verifier::{
 };
 pub use state::ClientParts;
 pub use statistics::Statistics;
+pub use trace::{CallTrace, NodeTraffic, TraceRecord};
 
 /// Compiles the example in the manual.
 #[cfg(doctest)]

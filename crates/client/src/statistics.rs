@@ -2,10 +2,10 @@
 
 use std::ops::AddAssign;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// Totals since the client was created, over all its clones.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics {
     /// Certified requests sent, each with its own nonce.
     pub request_count: u64,
@@ -21,6 +21,8 @@ pub struct Statistics {
     pub retry_count: u64,
     /// Those of the retries whose node had fallen silent.
     pub hedge_count: u64,
+    /// Requests for a node's state, which belong to no call.
+    pub probe_count: u64,
     /// TLS connections established to coordinators.
     pub connection_count: u64,
 }
@@ -34,6 +36,7 @@ impl AddAssign for Statistics {
         self.signature_count += other.signature_count;
         self.retry_count += other.retry_count;
         self.hedge_count += other.hedge_count;
+        self.probe_count += other.probe_count;
         self.connection_count += other.connection_count;
     }
 }

@@ -211,7 +211,7 @@ impl LocalCluster for EtcdCluster {
                 addresses: healthy_indexes.into_iter().map(get_address).collect(),
             },
             sockets_per_client: 1,
-            metrics_addresses: (0..MEMBER_COUNT).map(get_address).collect(),
+            metrics_addresses: (0..).zip((0..MEMBER_COUNT).map(get_address)).collect(),
         })
     }
 

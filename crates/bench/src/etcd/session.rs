@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use freshledger_client::CallTrace;
 use freshledger_protocol::{Role, ShardId};
 use freshledger_verifier::Decision;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -95,13 +96,17 @@ impl EtcdSession {
 }
 
 impl Session for EtcdSession {
-    async fn check_batch(&self, checks: &[Check]) -> Result<Answers, CallError> {
+    async fn check_batch(&self, checks: &[Check], _: &CallTrace) -> Result<Answers, CallError> {
         let responses = self.read_keys(checks).await.map_err(convert_error)?;
         let decisions = responses.iter().map(parse_decision).collect::<Result<_, _>>()?;
         Ok(Answers { decisions, shards: ONLY_SHARD.into() })
     }
 
-    async fn write_change(&self, Change { grant, role }: &Change) -> Result<ShardId, CallError> {
+    async fn write_change(
+        &self,
+        Change { grant, role }: &Change,
+        _: &CallTrace,
+    ) -> Result<ShardId, CallError> {
         let build_request = || build_put(&self.dataset, grant.document, grant.user, *role);
         self.connection.send_request(build_request).await.map_err(convert_error)?;
         Ok(ONLY_SHARD)

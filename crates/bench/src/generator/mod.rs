@@ -6,17 +6,18 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use freshledger_client::CallTrace;
 use futures_util::future::join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::clock::PreciseTimer;
+use crate::breakdown::{Breakdown, CallType};
+use crate::clock::{PreciseTimer, read_cpu_seconds};
 use crate::dataset::mix_bits;
 use crate::measurement::{CallOutcome, Measurement, StreamMeasurement};
 use crate::plan::{BatchSize, Benchmark, Herd, Pacing, Part, Plan, Stream};
@@ -71,6 +72,7 @@ pub(crate) struct Generator<S: System> {
     writes: Mutex<StreamMeasurement>,
     revocations: Mutex<StreamMeasurement>,
     background_checks: Mutex<StreamMeasurement>,
+    breakdown: Mutex<Breakdown>,
 }
 
 impl<S: System> Generator<S> {
@@ -100,6 +102,7 @@ impl<S: System> Generator<S> {
             writes: Mutex::default(),
             revocations: Mutex::default(),
             background_checks: Mutex::default(),
+            breakdown: Mutex::default(),
             fleet,
         });
         let benchmark = tokio::spawn(Arc::clone(&generator).run_benchmark());
@@ -116,18 +119,21 @@ impl<S: System> Generator<S> {
         for task in [benchmark, writes, checks] {
             task.await??;
         }
+        let process_traffic = generator.system.stop_clients().await;
         Ok(Measurement {
+            breakdown: std::mem::take(&mut generator.breakdown.lock()),
             reads: std::mem::take(&mut generator.reads.lock()),
             writes: std::mem::take(&mut generator.writes.lock()),
             revocations: std::mem::take(&mut generator.revocations.lock()),
             background_checks: std::mem::take(&mut generator.background_checks.lock()),
             traffic: sum_traffic(&generator.sessions.lock())
-                .combine_with(warmup_traffic, u64::saturating_sub),
+                .combine_with(warmup_traffic, u64::saturating_sub)
+                .combine_with(process_traffic, u64::saturating_add),
             fleet_traffic: sum_traffic(&generator.fleet)
                 .combine_with(warmup_fleet_traffic, u64::saturating_sub),
             client_cpu_seconds: read_cpu_seconds() - warmup_cpu_seconds,
             shard_count,
-            server: None,
+            ..Measurement::default()
         })
     }
 
@@ -167,14 +173,13 @@ impl<S: System> Generator<S> {
             let generator = Arc::clone(self);
             clients.spawn(async move {
                 let checks = generator.sample_checks(herd.working_set_size, &mut rng);
-                let session = generator.system.restore_session(client_index);
-                let answers = session.restore_working_set(&checks).await;
-                generator.record_call(
-                    CallKind::Restore,
-                    scheduled,
-                    classify_answers(&checks, answers),
-                );
-                generator.sessions.lock().push(Arc::new(session));
+                let trace = CallTrace::default();
+                let (answers, session) =
+                    generator.system.restore_client(client_index, &checks, &trace).await;
+                let outcome =
+                    classify_answers(&checks, answers).with_trace(CallType::Restore, &trace);
+                generator.record_call(CallKind::Restore, scheduled, outcome);
+                generator.sessions.lock().extend(session.map(Arc::new));
             });
         }
         clients.join_all().await;
@@ -281,12 +286,15 @@ impl<S: System> Generator<S> {
         session: &S::Session,
         rng: &mut SmallRng,
     ) -> CallOutcome {
+        let trace = &CallTrace::default();
         if !matches!(kind, CallKind::Write) {
             let checks = self.sample_checks(batch_size, rng);
-            return classify_answers(&checks, session.check_batch(&checks).await);
+            let call_type = if batch_size == 1 { CallType::Check } else { CallType::CheckBatch };
+            let outcome = classify_answers(&checks, session.check_batch(&checks, trace).await);
+            return outcome.with_trace(call_type, trace);
         }
         let write_change = |change: Change| async move {
-            let result = session.write_change(&change).await;
+            let result = session.write_change(&change, trace).await;
             result.inspect(|_| self.workload.record_acknowledgement(change))
         };
         let changes: Vec<_> = (0..batch_size).map(|_| self.workload.sample_change(rng)).collect();
@@ -299,7 +307,7 @@ impl<S: System> Generator<S> {
                 Err(error) => outcome.errors.push(error),
             }
         }
-        outcome
+        outcome.with_trace(CallType::Write, trace)
     }
 
     /// Records a call that has just returned, and returns the current time.
@@ -310,6 +318,9 @@ impl<S: System> Generator<S> {
             let reason =
                 format!("answered more than {:?} after the scheduled time", self.plan.timeout);
             outcome.errors.push(CallError::Failed(reason));
+        }
+        if scheduled >= self.run.start {
+            self.breakdown.lock().record_call(&(scheduled..now), &outcome);
         }
         if outcome.is_revocation {
             let is_success = outcome.errors.is_empty();
@@ -326,9 +337,7 @@ impl<S: System> Generator<S> {
 }
 
 fn sum_traffic(sessions: &[Arc<impl Session>]) -> Traffic {
-    sessions.iter().fold(Traffic::default(), |total, session| {
-        total.combine_with(session.get_traffic(), u64::saturating_add)
-    })
+    sessions.iter().map(|session| session.get_traffic()).sum()
 }
 
 fn classify_answers(checks: &[Check], answers: Result<Answers, CallError>) -> CallOutcome {
@@ -349,11 +358,6 @@ fn classify_answers(checks: &[Check], answers: Result<Answers, CallError>) -> Ca
         }
     }
     outcome
-}
-
-fn read_cpu_seconds() -> f64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 #[cfg(test)]

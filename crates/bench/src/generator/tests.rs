@@ -42,7 +42,7 @@ impl System for MockSystem {
 }
 
 impl Session for MockSystem {
-    async fn check_batch(&self, checks: &[Check]) -> Result<Answers, CallError> {
+    async fn check_batch(&self, checks: &[Check], _: &CallTrace) -> Result<Answers, CallError> {
         if self.defect == Some(Defect::FailsChecks) {
             return Err(CallError::Failed("unavailable".to_owned()));
         }
@@ -60,7 +60,11 @@ impl Session for MockSystem {
         Ok(Answers { decisions, shards: ShardId(0).into() })
     }
 
-    async fn write_change(&self, Change { grant, role }: &Change) -> Result<ShardId, CallError> {
+    async fn write_change(
+        &self,
+        Change { grant, role }: &Change,
+        _: &CallTrace,
+    ) -> Result<ShardId, CallError> {
         match (role, self.defect) {
             (_, Some(Defect::LosesGrants)) | (None, Some(Defect::LosesRevocations)) => {}
             (Some(role), _) => assert_eq!(self.roles.lock().insert(grant.user, *role), None),

@@ -2,21 +2,21 @@
 
 use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_cluster::Watchdog;
 use freshledger_protocol::{Identifier, Principal};
 use http_body_util::BodyExt;
-use hyper::Request;
 use hyper::body::Incoming;
-use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper_util::rt::TokioIo;
-use tokio::net::UnixStream;
+use hyper::client::conn::http1::SendRequest;
 
 use super::Caller;
 use super::output::count_results;
 use super::workload::{Call, TIMEOUT};
+use crate::agent_process::{
+    build_agent_command, connect_agent, format_batch, format_check, post_json,
+};
 
 pub(super) struct AgentProcess {
     process: Child,
@@ -28,9 +28,7 @@ impl AgentProcess {
     pub(super) fn start(program: &Path, config_path: &Path) -> Result<Self> {
         let socket_path = config_path.with_file_name("agent.sock");
         let watchdog = Watchdog::spawn(&socket_path, &socket_path)?;
-        let mut command = Command::new(program);
-        command.args(["agent", "--timeout", &format!("{TIMEOUT:?}"), "--config"]).arg(config_path);
-        command.arg("--socket").arg(&socket_path).stdout(Stdio::piped());
+        let mut command = build_agent_command(program, config_path, &socket_path, TIMEOUT);
         watchdog.attach_command(&mut command)?;
         let mut agent = Self { process: command.spawn()?, socket_path, _watchdog: watchdog };
         let output = agent.process.stdout.take().expect("standard output is piped");
@@ -39,10 +37,7 @@ impl AgentProcess {
     }
 
     pub(super) async fn connect(&self) -> Result<SendRequest<String>> {
-        let stream = UnixStream::connect(&self.socket_path).await?;
-        let (sender, connection) = handshake(TokioIo::new(stream)).await?;
-        tokio::spawn(connection);
-        Ok(sender)
+        connect_agent(&self.socket_path).await
     }
 }
 
@@ -56,12 +51,7 @@ impl Drop for AgentProcess {
 impl Caller for SendRequest<String> {
     async fn send_call(&mut self, call: &Call) -> Result<usize> {
         let (path, body) = format_request(call);
-        let request = Request::post(path)
-            .header("host", "localhost")
-            .header("content-type", "application/json")
-            .body(body)?;
-        self.ready().await?;
-        let (head, body) = self.send_request(request).await?.into_parts();
+        let (head, body) = post_json(self, path, body).await?.into_parts();
         if head.status.is_success() && matches!(call, Call::Changes(_)) {
             return count_streamed_results(call, body).await;
         }
@@ -85,9 +75,6 @@ async fn count_streamed_results(call: &Call, mut body: Incoming) -> Result<usize
 
 /// Returns the path and the body. The workload's ids need no escaping.
 fn format_request(call: &Call) -> (&'static str, String) {
-    let format_batch = |field, items: &[_], format_item: fn(&_) -> String| {
-        format!(r#"{{"{field}":[{}]}}"#, Vec::from_iter(items.iter().map(format_item)).join(","))
-    };
     match call {
         Call::Check(items) if items.len() == 1 => ("/v1/check", format_check(&items[0])),
         Call::Check(items) => ("/v1/checks", format_batch("checks", items, format_check)),
@@ -108,10 +95,6 @@ fn format_request(call: &Call) -> (&'static str, String) {
         }
         Call::Changes(cursor) => ("/v1/changes", format!(r#"{{"since":{}}}"#, cursor.json)),
     }
-}
-
-fn format_check((document, principal): &(Identifier, Principal)) -> String {
-    format!(r#"{{"document":"{document}","principal":"{principal}"}}"#)
 }
 
 fn format_evaluation((document, principal): &(Identifier, Principal)) -> String {

@@ -22,6 +22,7 @@ use serde::Serialize;
 use self::agent::AgentProcess;
 use self::command_line::CommandLine;
 use self::workload::{Call, SCENARIOS, Scenario, TIMEOUT, Workload};
+use crate::agent_process::find_program;
 use crate::latencies::Latencies;
 
 #[derive(Debug, Args)]
@@ -70,9 +71,7 @@ pub(crate) struct Comparison(Vec<Row>);
 
 #[tokio::main]
 pub(crate) async fn compare_interfaces(options: &InterfaceOptions) -> Result<Comparison> {
-    let own_path = std::env::current_exe()?;
-    let program = options.program.clone().unwrap_or_else(|| own_path.with_file_name("freshledger"));
-    ensure!(program.is_file(), "{program:?} does not exist; build it or pass --program");
+    let program = find_program(options.program.as_deref())?;
     let cluster = TemporaryCluster::start(&program, InitOptions::default())?;
     let config_path = cluster.client_config_path();
     let client_options = ClientOptions { timeout: TIMEOUT, ..ClientOptions::default() };

@@ -30,7 +30,8 @@ pub(crate) fn find_endpoints(config_path: &Path) -> Result<Endpoints> {
         config_path.parent().filter(|path| ClusterDirectory::is_initialized(path))
     {
         let nodes = ClusterDirectory::open(directory)?.get_status()?.nodes;
-        metrics_addresses.extend(nodes.into_iter().filter_map(|node| node.metrics_address));
+        metrics_addresses
+            .extend(nodes.into_iter().filter_map(|node| Some((node.id.0, node.metrics_address?))));
     }
     let sockets_per_client = SOCKETS_PER_CELL * cell_count;
     Ok(Endpoints { target: Target::Ledger { config_path }, sockets_per_client, metrics_addresses })

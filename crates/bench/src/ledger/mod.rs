@@ -1,5 +1,6 @@
 //! freshledger as the system under test.
 
+mod agent_herd;
 mod cluster;
 mod load;
 mod old_heads;
@@ -12,6 +13,7 @@ use freshledger_client::{ClientConfig, ClientParts, SavedHeads, TrustedManifest}
 use freshledger_protocol::{SignedCredential, SignedManifest};
 use freshledger_transport::TextFile;
 
+pub(crate) use self::agent_herd::AgentSystem;
 pub(crate) use self::cluster::{LedgerCluster, find_endpoints};
 pub(crate) use self::load::{ensure_dataset, load_part};
 pub(crate) use self::session::LedgerSystem;

@@ -4,7 +4,9 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use anyhow::Result;
-use freshledger_client::{CheckResult, Client, ClientOptions, ClientParts, Error, SavedHeads};
+use freshledger_client::{
+    CallTrace, CheckResult, Client, ClientOptions, ClientParts, Error, SavedHeads,
+};
 use freshledger_protocol::{Head, Identifier, Principal, ShardId, ShardMask};
 
 use super::load_client_parts;
@@ -16,12 +18,12 @@ use crate::workload::{Change, Check, CheckScope};
 
 /// Creates clients that keep their heads in memory.
 pub(crate) struct LedgerSystem {
-    parts: ClientParts,
+    pub(super) parts: ClientParts,
     options: ClientOptions,
     has_first_attempt_expiry: bool,
-    dataset: Dataset,
+    pub(super) dataset: Dataset,
     /// The heads in each herd client's backup, by client index.
-    old_heads: HashMap<u64, Vec<Head>>,
+    pub(super) old_heads: HashMap<u64, Vec<Head>>,
 }
 
 impl LedgerSystem {
@@ -74,11 +76,20 @@ impl System for LedgerSystem {
         self.build_session(self.parts.heads.clone())
     }
 
-    fn restore_session(&self, client_index: u64) -> LedgerSession {
-        let heads = self.old_heads[&client_index].iter().copied();
+    async fn restore_client(
+        &self,
+        client_index: u64,
+        checks: &[Check],
+        trace: &CallTrace,
+    ) -> (Result<Answers, CallError>, Option<LedgerSession>) {
         let session = self.create_session(client_index);
-        session.client.pin_heads(heads).expect("a new client has no head");
-        session
+        let (client, heads) = (session.client.with_trace(trace), &self.old_heads[&client_index]);
+        client.pin_heads(heads.iter().copied()).expect("a new client has no head");
+        let mut restored = client.restore(&format_checks(&self.dataset, checks)).await;
+        restored.checks.extend(restored.heads.err().map(Err));
+        let shards = client.manifest().shards();
+        let answers = collect_answers(restored.checks).map(|answers| Answers { shards, ..answers });
+        (answers, Some(session))
     }
 }
 
@@ -87,14 +98,12 @@ pub(crate) struct LedgerSession {
     dataset: Dataset,
 }
 
-impl LedgerSession {
-    fn format_key(&self, document: u64, user: u64) -> (Identifier, Principal) {
-        (self.dataset.format_document(document), self.dataset.format_user(user))
-    }
+fn format_key(dataset: &Dataset, document: u64, user: u64) -> (Identifier, Principal) {
+    (dataset.format_document(document), dataset.format_user(user))
+}
 
-    fn format_checks(&self, checks: &[Check]) -> Vec<(Identifier, Principal)> {
-        checks.iter().map(|check| self.format_key(check.document, check.user)).collect()
-    }
+pub(super) fn format_checks(dataset: &Dataset, checks: &[Check]) -> Vec<(Identifier, Principal)> {
+    checks.iter().map(|check| format_key(dataset, check.document, check.user)).collect()
 }
 
 impl Session for LedgerSession {
@@ -102,21 +111,17 @@ impl Session for LedgerSession {
         Ok(self.client.with_timeout(PREPARATION_TIMEOUT).fetch_heads().await.map(drop)?)
     }
 
-    async fn check_batch(&self, checks: &[Check]) -> Result<Answers, CallError> {
-        collect_answers(self.client.check_many(&self.format_checks(checks)).await)
+    async fn check_batch(&self, checks: &[Check], trace: &CallTrace) -> Result<Answers, CallError> {
+        let checks = format_checks(&self.dataset, checks);
+        collect_answers(self.client.with_trace(trace).check_many(&checks).await)
     }
 
-    async fn restore_working_set(&self, checks: &[Check]) -> Result<Answers, CallError> {
-        let mut restored = self.client.restore(&self.format_checks(checks)).await;
-        restored.checks.extend(restored.heads.err().map(Err));
-        Ok(Answers { shards: self.client.manifest().shards(), ..collect_answers(restored.checks)? })
-    }
-
-    async fn write_change(&self, change: &Change) -> Result<ShardId, CallError> {
-        let (document, user) = self.format_key(change.grant.document, change.grant.user);
+    async fn write_change(&self, change: &Change, trace: &CallTrace) -> Result<ShardId, CallError> {
+        let (document, user) = format_key(&self.dataset, change.grant.document, change.grant.user);
+        let client = self.client.with_trace(trace);
         let receipt = match change.role {
-            Some(role) => self.client.grant(&document, &user, role).await?,
-            None => self.client.revoke(&document, &user).await?,
+            Some(role) => client.grant(&document, &user, role).await?,
+            None => client.revoke(&document, &user).await?,
         };
         if !receipt.is_changed {
             return Err(CallError::Wrong(format!("{change:?} changed nothing")));
@@ -125,25 +130,7 @@ impl Session for LedgerSession {
     }
 
     fn get_traffic(&self) -> Traffic {
-        let freshledger_client::Statistics {
-            request_count,
-            response_bytes,
-            retry_count,
-            hedge_count,
-            connection_count,
-            follow_up_count,
-            signature_count,
-            ..
-        } = self.client.statistics();
-        Traffic {
-            request_count,
-            response_bytes,
-            retry_count,
-            hedge_count,
-            connection_count,
-            follow_up_count,
-            signature_count,
-        }
+        self.client.statistics().into()
     }
 }
 

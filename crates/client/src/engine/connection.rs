@@ -98,6 +98,7 @@ impl Connection {
     pub(super) fn watch_member(&mut self, context: &mut Context, member: NodeId) {
         if self.watch.is_none_or(|(_, watched)| watched != member) {
             let id = context.generate_request_id();
+            context.statistics.probe_count += 1;
             (self.watch, self.idle_at) = (Some((id, member)), context.now);
             let frame = encode(&RequestFrame::new(id, Request::WatchMember(member)));
             context.actions.push_back(Action::Send(self.node, frame));

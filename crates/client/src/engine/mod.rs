@@ -167,6 +167,9 @@ impl Engine {
                 )
             })
             .ok()?;
+        if let Some(request) = cell.requests.find_request(node, frame.id) {
+            request.traces.record_frame(node, payload.len(), context.now);
+        }
         let is_notice = matches!(frame.response, Response::Pending);
         // Hints need no quorum and end no wait, so an earlier notice stays in force.
         let is_hint = matches!(frame.response, Response::GroupHints(_));

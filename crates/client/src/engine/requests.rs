@@ -14,6 +14,7 @@ use freshledger_verifier::PendingRequest;
 use super::context::{Action, Context};
 use super::queue::Batch;
 use crate::job::{Job, Work};
+use crate::trace::RequestTraces;
 
 /// One request, or the part of one that a response names.
 pub(super) struct SentRequest {
@@ -24,6 +25,7 @@ pub(super) struct SentRequest {
     /// Not empty, and sorted by shard.
     pub(super) jobs: Vec<Job>,
     pub(super) sent_at: Instant,
+    pub(super) traces: RequestTraces,
 }
 
 impl SentRequest {
@@ -50,6 +52,8 @@ pub(super) struct Usage {
 pub(super) struct SentRequests {
     requests: BTreeMap<(NodeId, u64), SentRequest>,
     pub(super) usage: PerClass<Usage>,
+    /// The node of the first request.
+    initial_node: Option<NodeId>,
 }
 
 impl SentRequests {
@@ -115,8 +119,10 @@ impl SentRequests {
         usage.count_since_credit += 1;
         usage.cost += REQUEST_COST + sum_costs(&jobs);
         usage.last_sent_at = Some(context.now);
+        let (initial_node, sent_at) = (*self.initial_node.get_or_insert(node), context.now);
+        let traces = RequestTraces::record_request(&jobs, node, initial_node, sent_at);
         self.requests
-            .insert((node, id), SentRequest { node, class, pending, jobs, sent_at: context.now });
+            .insert((node, id), SentRequest { node, class, pending, jobs, sent_at, traces });
     }
 
     /// Removes the shards of request `id` that `response` names, or all if it names none of them.
@@ -148,7 +154,8 @@ impl SentRequests {
         }
         let jobs: Vec<_> = request.jobs.extract_if(.., |job| named.contains(job.shard)).collect();
         self.usage[request.class].cost -= sum_costs(&jobs);
-        Some(SentRequest { jobs, pending: request.pending.clone(), ..*request })
+        let (pending, traces) = (request.pending.clone(), request.traces.clone());
+        Some(SentRequest { jobs, pending, traces, ..*request })
     }
 
     /// Removes the requests that satisfy `predicate`. Later responses to them are ignored.

@@ -4,12 +4,13 @@ use std::borrow::Cow;
 
 use borsh::BorshSerialize;
 use freshledger_proof::Hash;
-use freshledger_protocol::{Certificate, PublicKey, ShardId, SignedManifest, encode};
+use freshledger_protocol::{Certificate, Head, PublicKey, ShardId, SignedManifest, encode};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::{Encoded, Envelope, FileError, format_file};
 use crate::certified_head::Certification;
+use crate::trusted_head::PinnedHead;
 use crate::{
     CertifiedHead, InvalidProof, SignatureCache, TrustedHead, TrustedManifest, VerifyError,
 };
@@ -73,6 +74,14 @@ impl SavedHeads {
     pub fn to_json(&self) -> String {
         let heads: Vec<_> = self.heads.iter().cloned().map(TrustedHead::from).collect();
         format_file(FORMAT, &HeadTable::new(&self.manifest, &heads))
+    }
+
+    /// Returns the text of a head store that pins `heads`, which the caller trusts out of band. It
+    /// holds no certificate, so it is not a cursor.
+    pub fn format_pinned_heads(manifest: &TrustedManifest, heads: &[Head]) -> String {
+        let pin_head =
+            |&head| TrustedHead::Pinned(PinnedHead { head, manifest: manifest.clone() }.into());
+        format_file(FORMAT, &HeadTable::new(manifest, &Vec::from_iter(heads.iter().map(pin_head))))
     }
 
     /// Parses a file from any source, and verifies every certificate in it.
@@ -189,7 +198,7 @@ impl HeadTable {
     }
 }
 
-/// A pinned head, which only fork evidence can hold, is stored without a signature.
+/// A pinned head is stored without a signature.
 fn get_certification(head: &TrustedHead) -> Cow<'_, Certification> {
     match head {
         TrustedHead::Certified(certified) => Cow::Borrowed(certified.certification()),
