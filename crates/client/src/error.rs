@@ -66,6 +66,9 @@ pub enum Unavailable {
     /// The node does not speak the client's wire version.
     #[error("node {0} is older than this client; upgrade the nodes before the clients")]
     OutdatedNode(NodeId),
+    /// The shard's format version cannot stop a late grant, so a revocation of all grants is not final.
+    #[error("shard {0} has format version 1, which lets a late grant in; upgrade all of its nodes")]
+    OutdatedFormat(ShardId),
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),

@@ -121,6 +121,17 @@ async fn role_of_an_old_short_link_can_be_lowered_until_it_is_revoked() {
     cluster.run_json("grant plan link:1 viewer").expect_error(2, "at least 16 bytes");
 }
 
+#[test]
+fn revoke_all_refuses_a_timeout_that_cannot_cover_both_passes() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant plan user:3 owner");
+    for command in ["revoke-all plan", "group remove-all group:staff"] {
+        let mut command = build_command(cluster.path(), &format!("{command} --timeout 650ms"));
+        collect_output(&mut command).expect_error(2, "expected more than 650ms");
+    }
+    assert_eq!(cluster.check_access("plan user:3"), "owner");
+}
+
 /// Runs the words of `template`, with `stray` in place of each `#`.
 fn run_with_stray(cluster: &TestCluster, template: &str, stray: &str) -> crate::support::Output {
     let words = template.split(' ').map(|word| word.replace('#', stray));
@@ -138,6 +149,10 @@ fn narrowing_is_refused_if_stray_characters_would_make_it_miss() {
         "revoke plan# user:3",
         "group remove group:staff user:3#",
         "group remove group:staff# user:3",
+        "revoke-all plan#",
+        "group remove-all group:staff#",
+        "revoke-all plan --except user:3#",
+        "group remove-all group:staff --except user:3#",
         "trash #plan",
         "delete plan#",
         "delete-account user:3#",
@@ -147,6 +162,8 @@ fn narrowing_is_refused_if_stray_characters_would_make_it_miss() {
             let output =
                 run_with_stray(&cluster, template, stray).expect_error(2, "nothing was written");
             assert!(!output.stderr.contains("0123456789abcdef"), "{output:?}");
+            let names_option = output.stderr.contains("--exact-ids");
+            assert_eq!(names_option, template.starts_with("delete-account"), "{output:?}");
         }
     }
     cluster.run_json("revoke plan user:zoe\u{308}").expect_error(2, "nothing was written");

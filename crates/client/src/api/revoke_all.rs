@@ -12,8 +12,8 @@ use freshledger_protocol::limits::{
 };
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, Identifier, InputError, Principal, Read, Rejection,
-    WriteBody,
+    DocumentChange, EntryPosition, FormatVersion, GroupChange, Identifier, InputError, LeafRead,
+    Principal, Read, Rejection, WriteBody,
 };
 use freshledger_verifier::BrokenVariant;
 use serde::Serialize;
@@ -21,7 +21,7 @@ use serde::Serialize;
 use super::write_pipeline::WritePipeline;
 use super::{Receipt, TargetStatus};
 use crate::call::CallContext;
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 
 /// The result of [`Client::revoke_all`] and [`Client::remove_all_members`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -39,8 +39,8 @@ impl Client {
     ///
     /// After `Ok`, any other grant comes from a write call that had not ended when this one began.
     /// A call ends when it returns, is canceled or is killed. This call takes at least
-    /// [`CANCELED_WRITE_VALIDITY_MAX`], and revokes the present grants at its start. It is not
-    /// atomic: after [`Error::OutcomeUnknown`], repeat it.
+    /// [`CANCELED_WRITE_VALIDITY_MAX`], and refuses a timeout that is no longer. It revokes the
+    /// present grants at its start. It is not atomic: after [`Error::OutcomeUnknown`], repeat it.
     pub async fn revoke_all(
         &self,
         document: &Identifier,
@@ -72,7 +72,18 @@ impl Client {
         build_body: impl Fn(&[Principal]) -> WriteBody,
     ) -> Result<RevocationSummary, Error> {
         let pipeline = WritePipeline::new(self);
-        let expired_at = pipeline.context.runtime.get_time() + CANCELED_WRITE_VALIDITY_MAX;
+        let (now, deadline) = (pipeline.context.runtime.get_time(), pipeline.context.deadline);
+        let expired_at = now + CANCELED_WRITE_VALIDITY_MAX;
+        // A deadline that has passed fails like that of any other write.
+        if now < deadline && deadline <= expired_at {
+            let reason =
+                format!("nothing was written: expected more than {CANCELED_WRITE_VALIDITY_MAX:?}");
+            return Err(InputError::new("timeout", reason).into());
+        }
+        // An exception that misses its principal would revoke that principal's entry.
+        if let Some(stray_ids) = pipeline.find_stray_ids(&build_body(except).into()) {
+            pipeline.context.check_stray_ids(stray_ids).await?;
+        }
         let except = BTreeSet::from_iter(except);
         let fence = build_body(&[select_fence_principal(&except)]);
         let revocation = Revocation { pipeline, except, fence, build_body };
@@ -81,20 +92,16 @@ impl Client {
         if BrokenVariant::UnfencedRevokeAll.is_enabled() {
             return revocation.revoke_listed_entries(&mut summary).await.map(|()| summary);
         }
-        if let target @ (TargetStatus::UnknownDocument | TargetStatus::UnknownGroup) =
-            revocation.commit_fence().await?.target
-        {
-            summary.target = target;
+        let fence = revocation.commit_fence().await?;
+        if matches!(fence.target, TargetStatus::UnknownDocument | TargetStatus::UnknownGroup) {
+            summary.target = fence.target;
         }
         let passes = async {
             revocation.revoke_listed_entries(&mut summary).await?;
             if BrokenVariant::SinglePassRevokeAll.is_enabled() {
                 return Ok(());
             }
-            if expired_at >= pipeline.context.deadline {
-                let reason = format!("expected more than {CANCELED_WRITE_VALIDITY_MAX:?}");
-                return Err(InputError::new("timeout", reason).into());
-            }
+            revocation.check_format_version(fence).await?;
             pipeline.context.runtime.sleep_until(expired_at).await;
             revocation.commit_fence().await?;
             revocation.revoke_listed_entries(&mut summary).await
@@ -122,11 +129,25 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
         self.pipeline.write_one(self.fence.clone().into()).await
     }
 
+    fn get_read_context(&self) -> CallContext<'_> {
+        CallContext { has_started: true, ..self.pipeline.context.with_class(Class::Narrowing) }
+    }
+
+    /// Fails if `fence` has a leaf of version 1, which rejects no late grant to another principal.
+    async fn check_format_version(&self, fence: Receipt) -> Result<(), Error> {
+        let read = LeafRead::Range { start: fence.leaf_index, count: 1 };
+        let page = self.get_read_context().read_leaves(fence.shard, read).await?;
+        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
+        match leaf.transpose()? {
+            Some(leaf) if leaf.format_version >= FormatVersion::V2 => Ok(()),
+            _ => Err(Unavailable::OutdatedFormat(fence.shard).into()),
+        }
+    }
+
     /// Finds every entry that is unchanged since the fence. The pages need not share a version and
     /// the writes have no condition, so concurrent writes cause no retry.
     async fn revoke_listed_entries(&self, summary: &mut RevocationSummary) -> Result<(), Error> {
-        let context =
-            CallContext { has_started: true, ..self.pipeline.context.with_class(Class::Narrowing) };
+        let context = self.get_read_context();
         let (object, limit) = (self.fence.compute_object_key(), SHARD_LIST_ENTRIES_MAX as u32);
         summary.kept.clear();
         let mut next_start = Some(EntryPosition::FIRST);

@@ -62,10 +62,15 @@ impl StrayId {
     }
 
     fn build_error(&self) -> InputError {
+        // Any other id is proven to name nothing, and not every command takes the option.
+        let alternative = match self.exact_read {
+            None => ", or confirm it with --exact-ids, exact_ids or with_exact_ids",
+            Some(_) => "",
+        };
         let reason = format!(
             "nothing was written: {} has outer whitespace, an invisible character or accents that \
-             are not in Unicode NFC, and the ledger does not know it in that form. Correct the id, \
-             or confirm it with --exact-ids, exact_ids or with_exact_ids",
+             are not in Unicode NFC, and the ledger does not know it in that form. Correct the \
+             id{alternative}",
             self.description
         );
         InputError::new(self.field, reason)

@@ -93,7 +93,7 @@ impl<'a> WritePipeline<'a> {
         unwrap_results(results)
     }
 
-    fn find_stray_ids(self, request: &WriteRequest) -> Option<Vec<StrayId>> {
+    pub(super) fn find_stray_ids(self, request: &WriteRequest) -> Option<Vec<StrayId>> {
         (!self.has_exact_ids).then(|| list_stray_ids(request.body())).filter(|ids| !ids.is_empty())
     }
 

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use freshledger_client::{Client, Error, RevocationSummary, TargetStatus};
+use freshledger_client::{Client, Error, RevocationSummary, TargetStatus, Unavailable};
 use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, WRITE_CHANGES_MAX};
-use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, FormatVersion, GroupChange, Principal, Role, WriteBody,
+};
 
 use crate::harness::{Harness, Received};
-use crate::ledger::{build_grant, build_id, build_user};
+use crate::ledger::{Ledger, build_grant, build_id, build_user};
 use crate::runtime::CallResult;
 
 const VALIDITY_MS: u64 = CANCELED_WRITE_VALIDITY_MAX.as_millis() as u64;
@@ -55,8 +57,8 @@ fn hold_grant(harness: &mut Harness) -> Received {
 
 #[test]
 fn grant_with_an_unknown_outcome_does_not_survive_at_any_step() {
-    // Two fences and two listings. The last index delivers the grant after the call.
-    for delivery_index in 0..=4 {
+    // Two fences, two listings and a leaf. The last index delivers the grant after the call.
+    for delivery_index in 0..=5 {
         let mut harness = Harness::new(0);
         harness.ledger.write(build_grant(0, 0));
         let grant = hold_grant(&mut harness);
@@ -108,13 +110,24 @@ fn several_pages_are_revoked_although_the_version_changes_before_every_request()
 }
 
 #[test]
-fn short_timeout_revokes_the_present_grants_and_reports_an_unknown_outcome() {
+fn timeout_that_cannot_cover_both_passes_is_refused_before_any_request() {
     let mut harness = Harness::new(0);
     harness.client = Client::with_timeout(&harness.client, CANCELED_WRITE_VALIDITY_MAX);
+    let result = start_revoke_all(&mut harness);
+    assert!(harness.answer_requests().is_empty());
+    assert!(matches!(result.take(), Some(Err(Error::InvalidInput(_)))));
+}
+
+#[test]
+fn format_version_1_revokes_the_present_grants_and_reports_an_unknown_outcome() {
+    let mut harness = Harness::new(0);
+    harness.ledger = Ledger::with_format_version(harness.client.manifest(), FormatVersion::V1);
     harness.ledger.write(build_grant(0, 1));
     let result = start_revoke_all(&mut harness);
     harness.answer_requests();
-    assert!(matches!(result.take(), Some(Err(Error::OutcomeUnknown(_)))));
+    let shard = build_grant(0, 1).compute_shard(harness.client.manifest().shard_count);
+    let cause = Box::new(Unavailable::OutdatedFormat(shard).into());
+    assert_eq!(result.take(), Some(Err(Error::OutcomeUnknown(cause))));
     assert_eq!(list_grantees(&mut harness), []);
 }
 
@@ -142,7 +155,7 @@ fn each_listing_follows_a_fence_and_no_listed_id_is_read_again() {
     harness.advance_ms(VALIDITY_MS);
     requests.extend(harness.answer_requests());
     let count_writes = |request: &Received| request.list_shard_requests()[0].writes.len();
-    // The base; a fence, a listing and a revocation; a fence and a listing.
-    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 1, 0]);
+    // The base; a fence, a listing and a revocation; the fence's leaf; a fence and a listing.
+    assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 0, 1, 0]);
     assert_eq!(result.take().unwrap().unwrap().revoked_count, 1);
 }

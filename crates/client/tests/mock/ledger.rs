@@ -39,13 +39,14 @@ struct Shard {
     log: MemoryLog,
     /// The origin of the leaves' timestamps.
     created_at: Instant,
+    format_version: FormatVersion,
 }
 
 impl Shard {
     /// Returns the leaf index of each write.
     fn apply_writes(&mut self, writes: &[Write]) -> Vec<Option<u64>> {
         let encode_write = |write: &Write| encode(&Command::Write(CredentialId(1), write.clone()));
-        let mut commands = vec![encode(&Command::Upgrade(FormatVersion::NEWEST))];
+        let mut commands = vec![encode(&Command::Upgrade(self.format_version))];
         commands.extend(writes.iter().map(encode_write));
         let data =
             EntryData { timestamp_ms: self.created_at.elapsed().as_millis() as u64, commands };
@@ -63,12 +64,20 @@ pub(crate) struct Ledger {
 
 impl Ledger {
     pub(crate) fn new(manifest: TrustedManifest) -> Self {
+        Self::with_format_version(manifest, FormatVersion::NEWEST)
+    }
+
+    pub(crate) fn with_format_version(
+        manifest: TrustedManifest,
+        format_version: FormatVersion,
+    ) -> Self {
         let (root_key, shard_count, window) =
             (*manifest.root_key(), manifest.shard_count, manifest.window);
         let shards = manifest.shards().iter().map(|shard| Shard {
             machine: StateMachine::new(StateMachineConfig { root_key, shard, shard_count, window }),
             log: MemoryLog::default(),
             created_at: Instant::now(),
+            format_version,
         });
         Self { shards: shards.collect(), manifest }
     }
