@@ -43,15 +43,6 @@ impl Principal {
         })
     }
 
-    /// Fails for a link whose token is too short for a new grant. Such a link's existing grant can
-    /// still [change its role](crate::WriteBody::list_conditions).
-    pub fn validate_grantee(&self) -> Result<(), InputError> {
-        match self {
-            Self::Link(link) if !link.is_listed() => link.validate_new_grant(),
-            _ => Ok(()),
-        }
-    }
-
     /// Parses `user:ID` or `service:ID`.
     pub fn parse_account(text: &str) -> Result<Self, InputError> {
         let account = Some(text.parse()?).filter(Self::is_account);
