@@ -9,6 +9,7 @@ use std::path::Path;
 use std::process::Child;
 
 use freshledger_protocol::{LeafRead, NodeId};
+use rustix::pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt};
 use serde_json::{Value, json};
 
 use crate::proxy::{Proxy, expect_invalid_proof};
@@ -108,6 +109,28 @@ fn cursor_is_saved_only_if_the_reader_of_a_socket_takes_every_byte() {
             std::fs::remove_file(&next_path).unwrap();
         }
     }
+}
+
+#[test]
+fn cursor_is_saved_on_a_terminal_only_until_it_hangs_up() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a viewer; heads --save cursor");
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let emulator = openpt(flags).unwrap();
+    unlockpt(&emulator).unwrap();
+    let terminal = ioctl_tiocgptpeer(&emulator, flags).unwrap();
+    // There is no change to print, so no failed write reveals the hangup.
+    let run_changes = || {
+        let arguments = "changes --since cursor --save next --timeout 2m";
+        collect_output(
+            build_command(cluster.path(), arguments).stdout(terminal.try_clone().unwrap()),
+        )
+    };
+    run_changes().expect_code(0);
+    std::fs::remove_file(cluster.path().join("next")).unwrap();
+    drop(emulator);
+    run_changes().expect_error(2, "no cursor is saved");
+    assert!(!cluster.path().join("next").exists());
 }
 
 #[test]
