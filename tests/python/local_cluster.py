@@ -66,11 +66,20 @@ def start_cluster(node_count=5):
             run_program("cluster", "down", "--dir", directory)
 
 
+def is_stopped(process_id: int) -> bool:
+    paths = Path(f"/proc/{process_id}/task").glob("*/status")
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return all("State:\tT" in path.read_text() for path in paths)
+    return False
+
+
 @contextlib.contextmanager
 def pause_nodes(nodes):
     try:
         for node in nodes:
             os.kill(node["pid"], signal.SIGSTOP)
+        # The signal is asynchronous, so a thread could otherwise still read the next request.
+        wait_until(lambda: all(is_stopped(node["pid"]) for node in nodes))
         yield
     finally:
         for node in nodes:
