@@ -1,33 +1,69 @@
 //! Widening writes that time out, and reach the log after a narrowing of another key of their object.
 
-use anyhow::Result;
-use freshledger_protocol::{NodeId, ObjectStatus, Role};
+use anyhow::{Context, Result};
+use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
+use freshledger_protocol::{
+    LeafContent, LeafRead, NodeId, ObjectKey, ObjectStatus, Outcome, Read, Rejection, Role,
+};
 
-use super::harness::{Harness, wait_until};
+use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use super::probes::{GRANT, MEMBERSHIP, PROBE_TIMEOUT, PUBLIC_GRANT, REVOCATION, USER_SLOT};
 use super::proxy::{ProxiedClient, deliver_write, hold_write};
 use crate::history::{Call, Reply};
 use crate::injection::Tampering;
 use crate::model::{Change, Kind, MEMBER_ROLE, ObjectId, WriteCall};
-use crate::workload::RecordingClient;
+use crate::workload::{CANCELLATION_DELAY_MAX, RecordingClient};
 
 const OTHER_SLOT: u8 = USER_SLOT + 1;
 
 /// A grant to `anyone` times out in the socket of a paused coordinator. The owner lists the ACL and
 /// revokes its only entry. Then the coordinator resumes. This runs without and with an expiry.
+///
+/// The node refuses a grant whose timeout has passed, so both also run with a canceled call. That
+/// grant reaches the log, where only the narrowing of another key can reject it.
 pub(super) fn pause_coordinator_with_grant(harness: &mut Harness) -> Result<()> {
-    [false, true].into_iter().try_for_each(|has_expiry| delay_first_attempt(harness, has_expiry))
+    for has_expiry in [false, true] {
+        delay_first_attempt(harness, has_expiry, false)?;
+        wait_until("the log rejects a canceled grant", || {
+            let document = delay_first_attempt(harness, has_expiry, true)?;
+            Ok(has_rejected_write(harness, document)?.then_some(()))
+        })?;
+    }
+    Ok(())
 }
 
-fn delay_first_attempt(harness: &mut Harness, has_expiry: bool) -> Result<()> {
-    let send_grant = || send_grant_to_paused_node(harness, has_expiry);
+fn has_rejected_write(harness: &Harness, document: ObjectId) -> Result<bool> {
+    let client = harness.create_client(None).inner.with_timeout(PROGRESS_TIMEOUT);
+    let key =
+        ObjectKey::for_document(&harness.recorder.header.namespace.build_identifier(document));
+    harness.runtime.block_on(async {
+        let read = client.read(Read::Header { object: key }).await?;
+        let start = read.header().context("the document has no header")?.last_leaf_index;
+        let history = LeafRead::History { start, count: LEAF_READ_COUNT_MAX };
+        for leaf in client.read_leaves(read.shard(), history).await?.leaves {
+            if let LeafContent::Write { outcome: Outcome::Rejected(Rejection::StaleBase), .. } =
+                leaf.decode()?.content
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    })
+}
+
+fn delay_first_attempt(
+    harness: &mut Harness,
+    has_expiry: bool,
+    is_canceled: bool,
+) -> Result<ObjectId> {
+    let send_grant = || send_grant_to_paused_node(harness, has_expiry, is_canceled);
     let (document, nodes, client) = wait_until("a grant has an unknown outcome", send_grant)?;
     harness.execute_until_answered(&harness.create_client(Some(nodes[0])), Call::List(document))?;
     harness.write_change(Some(nodes[0]), document, REVOCATION)?;
     harness.resume_nodes(&nodes[4..])?;
     // This write follows the grant on the same connection.
     harness.execute_until_answered(&client, Call::Write(WriteCall::new(document, REVOCATION)))?;
-    harness.expect_denial(&nodes, document)
+    harness.expect_denial(&nodes, document).map(|()| document)
 }
 
 /// Pauses the last of the returned nodes, and sends it the grant through the returned client.
@@ -35,6 +71,7 @@ fn delay_first_attempt(harness: &mut Harness, has_expiry: bool) -> Result<()> {
 fn send_grant_to_paused_node(
     harness: &mut Harness,
     has_expiry: bool,
+    is_canceled: bool,
 ) -> Result<Option<(ObjectId, Vec<NodeId>, RecordingClient)>> {
     let document = harness.create_granted_document()?;
     let nodes = harness.list_members_from_leader(document)?;
@@ -48,7 +85,16 @@ fn send_grant_to_paused_node(
     harness.fetch_size(&client, document)?;
     harness.pause_nodes(&nodes[4..])?;
     let call = Call::Write(WriteCall::new(document, PUBLIC_GRANT));
-    let reply = harness.runtime.block_on(client.with_timeout(PROBE_TIMEOUT).execute_call(call));
+    let reply = harness.runtime.block_on(async {
+        if !is_canceled {
+            return client.with_timeout(PROBE_TIMEOUT).execute_call(call).await;
+        }
+        let cancellation = tokio::time::sleep(PROBE_TIMEOUT);
+        let client = client.with_timeout(PROGRESS_TIMEOUT);
+        let reply = client.execute_until_canceled(call, cancellation).await;
+        tokio::time::sleep(CANCELLATION_DELAY_MAX).await;
+        reply
+    });
     if matches!(reply, Reply::OutcomeUnknown(_)) {
         return Ok(Some((document, nodes, client)));
     }
