@@ -21,7 +21,7 @@ pub(crate) const WINDOW_STEP_DIVISOR: usize = 8;
 pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A link with a short queue loses packets before [`QUEUE_DELAY_MAX`]. A loss below this delay has
 /// another cause.
-pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(15);
+pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20);
 /// A link counts as losing packets if more than one segment in this many is a retransmission.
 pub(crate) const LOSS_SEGMENT_COUNT: u64 = 100;
 /// The estimate of the latency without a queue rises by at most this in one tick.

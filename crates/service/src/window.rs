@@ -137,6 +137,18 @@ mod tests {
     }
 
     #[test]
+    fn loss_without_a_queue_never_shrinks_it() {
+        let mut window = Window::new(WINDOW_MAX_DEFAULT);
+        (0..100).for_each(|_| window.adapt_size(false, false, Duration::from_millis(10)));
+        run_overload(&mut window, |_| (10, false));
+        for tick in 0..5_000 {
+            window.record_latency(Duration::ZERO);
+            window.adapt_size(true, true, Duration::from_millis(30));
+            assert_eq!(window.size, WINDOW_MAX_DEFAULT, "tick {tick}");
+        }
+    }
+
+    #[test]
     fn overload_that_starts_with_timeouts_keeps_the_least_size() {
         let (_, max) = run_overload(&mut Window::new(WINDOW_MAX_DEFAULT), |_| (500, false));
         assert_eq!(max << 10, WINDOW_MIN);
