@@ -17,7 +17,7 @@ struct HerdResult {
     client_counts: [usize; 5],
     connect_count: usize,
     handshake_count: usize,
-    elapsed_ms_max: u128,
+    elapsed_time_max: Duration,
 }
 
 fn configure_network(mut harness: Harness, states: [NodeState; 5], round_trip_ms: u64) -> Harness {
@@ -41,7 +41,7 @@ fn connect_clients(
         harness.start_head_call(0);
         harness.wait_for_request();
         let request = harness.take_request();
-        result.elapsed_ms_max = result.elapsed_ms_max.max(request.elapsed_time.as_millis());
+        result.elapsed_time_max = result.elapsed_time_max.max(request.elapsed_time);
         result.client_counts[request.node.0 as usize - 1] += 1;
         result.connect_count += harness.connect_count;
         result.handshake_count += harness.handshake_count;
@@ -79,7 +79,11 @@ fn unreachable_zone_costs_no_handshake_and_delays_the_slowest_client_by_less_tha
             for result in connect_herds(states, 2) {
                 assert_eq!(result.client_counts, states.map(|it| if it == Live { 40 } else { 0 }));
                 assert_eq!(result.handshake_count, CLIENT_COUNT);
-                assert!(result.elapsed_ms_max <= 4, "{states:?}: {result:?}");
+                // Two round trips, and a quarter of one for which a preferred node may be late.
+                assert!(
+                    result.elapsed_time_max <= Duration::from_micros(4_500),
+                    "{states:?}: {result:?}"
+                );
             }
         }
     }
@@ -90,7 +94,7 @@ fn paused_zone_is_left_with_a_second_handshake() {
     for result in connect_herds([Live, Live, Paused, Paused, Live], 2) {
         assert_eq!(result.client_counts, [40, 40, 0, 0, 40]);
         assert_eq!(result.handshake_count, CLIENT_COUNT * 7 / 5);
-        assert!(result.elapsed_ms_max <= 15, "{result:?}");
+        assert!(result.elapsed_time_max <= Duration::from_millis(15), "{result:?}");
     }
 }
 
@@ -119,7 +123,7 @@ fn only_reachable_zone_is_found_wherever_it_is_in_the_order() {
     for (state, elapsed_ms_max) in [(DropsPackets, 300), (RefusesConnections, 10)] {
         for result in connect_herds([state, state, state, state, Live], 2) {
             assert_eq!(result.client_counts, [0, 0, 0, 0, CLIENT_COUNT]);
-            assert!(result.elapsed_ms_max <= elapsed_ms_max, "{result:?}");
+            assert!(result.elapsed_time_max <= Duration::from_millis(elapsed_ms_max), "{result:?}");
         }
     }
 }
@@ -128,7 +132,7 @@ fn only_reachable_zone_is_found_wherever_it_is_in_the_order() {
 fn dropped_syn_is_repeated_before_tcp_would_resend_it() {
     for result in connect_herds([BacklogFull; 5], 2) {
         assert_eq!(result.client_counts, [24; 5]);
-        assert!(result.elapsed_ms_max < 300, "{result:?}");
+        assert!(result.elapsed_time_max < Duration::from_millis(300), "{result:?}");
     }
 }
 
