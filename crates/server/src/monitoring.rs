@@ -170,6 +170,7 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
             ("rounds", "Certification rounds coordinated", rounds.round_count),
             ("round_nonces", "Client nonces in those rounds", rounds.nonce_count),
             ("round_reproposals", "Proposals after a round's first", rounds.reproposal_count),
+            ("round_exchanges", "Rounds whose signers exchanged floors", rounds.exchange_count),
             ("round_timeouts", "Proposals that timed out", rounds.proposal_timeout_count),
             ("signatures", "Round signatures made", rounds.signature_count),
             ("diverging_heads", "Proposed heads unlike the local one", rounds.divergence_count),

@@ -1,6 +1,7 @@
 //! A late grant under stepped clocks. Independent faults rarely line up with such a write, so a
 //! random run may end its steps with this sequence, while its last faults continue.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use freshledger_protocol::{DocumentChange, Principal, Role, ShardMask};
@@ -15,10 +16,14 @@ const WRITER: usize = 1;
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Gives the writer a time sample, and delays its next grant past the deadline and a revocation.
-/// One or two clocks are stepped before the sample, and again before the delivery.
-pub(crate) fn race_clock_steps(world: &mut World, random: &mut Random) -> Result<(), Violation> {
+/// One of `clock_counts` clocks are stepped before the sample, and again before the delivery.
+pub(crate) fn race_clock_steps(
+    world: &mut World,
+    random: &mut Random,
+    clock_counts: RangeInclusive<usize>,
+) -> Result<(), Violation> {
     let nodes = world.shuffle_nodes();
-    let skewed_nodes = &nodes[..random.random_range(1..=2)];
+    let skewed_nodes = &nodes[..random.random_range(clock_counts)];
     let step_clocks = |world: &mut World, offset_ms| {
         let mut faults = skewed_nodes.iter().map(|node| Fault::SetClockOffset(*node, offset_ms));
         faults.try_for_each(|fault| world.inject_fault(fault))

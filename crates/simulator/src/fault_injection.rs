@@ -95,7 +95,11 @@ impl World {
     fn report_clocks(&mut self) {
         let now = self.environment.now;
         let errors_ms = self.hosts.iter().map(|host| host.machine.clock.compute_error_ms(now));
-        self.environment.observer.deadlines.record_clocks(now, &Vec::from_iter(errors_ms));
+        self.environment
+            .observer
+            .deadlines
+            .clock_errors
+            .record_errors(now, &Vec::from_iter(errors_ms));
     }
 
     /// Opens the links inside each of `groups`, and cuts all others.

@@ -34,7 +34,7 @@ pub mod workload;
 mod world;
 mod write_races;
 
-pub use application::{Call, CallResult};
+pub use application::{Call, CallResult, Revocation};
 pub use config::Config;
 pub use event::CallId;
 pub use fault::{CoordinatorFault, CrashKind, DiskFault, Fault, LinkState, StorageStep};

@@ -32,6 +32,12 @@ pub enum Counter {
     HostSwitch,
     /// A peer signed a head for a lying or rolled-back coordinator.
     SignatureForFaultyCoordinator,
+    /// A peer signed heads that it had raised in an exchange of floors, for a lying coordinator.
+    RaisedSignatureForFaultyCoordinator,
+    /// An honest coordinator asked two signers to exchange their floors.
+    FloorExchange,
+    /// A lying node sent false floors to its partner in another coordinator's round.
+    ForgedFloors,
     /// An answer had to include a write that no client had seen when the nonce was created.
     AnswerAfterUnacknowledgedWrite,
     /// An account was deleted and then given access, while a read of its check was delayed.

@@ -6,8 +6,8 @@ use freshledger_protocol::{
 };
 use rand::RngExt;
 
-use crate::Call;
 use crate::random::Random;
+use crate::{Call, Revocation};
 
 const DOCUMENT_COUNT: u32 = 3;
 const USER_COUNT: u32 = 2;
@@ -43,7 +43,12 @@ pub fn build_listed_link() -> Principal {
 
 /// Returns a call that revokes all grants of the document with this number.
 pub fn build_revoke_all(document: u32) -> Call {
-    Call::RevokeAll(build_identifier(document))
+    build_revocation(document, false, Vec::new())
+}
+
+/// Returns a call that empties the document or group with this number, apart from `except`.
+pub(crate) fn build_revocation(number: u32, is_group: bool, except: Vec<Principal>) -> Call {
+    Call::RevokeAll(Revocation { id: build_identifier(number), is_group, except })
 }
 
 /// Returns a write of one change to the document with this number.

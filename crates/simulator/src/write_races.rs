@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{DocumentChange, Principal, Role, ShardMask, WriteBody};
+use freshledger_protocol::{DocumentChange, GroupChange, Principal, Role, ShardMask, WriteBody};
 use rand::RngExt;
 
 use crate::random::Random;
 use crate::scenarios::{STEP_TIMEOUT, Scenario, run_call, run_write};
 use crate::workload::{
-    build_document_write, build_link, build_listed_link, build_revoke_all, build_user,
-    generate_call,
+    build_document_write, build_group_write, build_link, build_listed_link, build_revocation,
+    build_user, generate_call,
 };
 use crate::{CANCELLATION_DELAY_MAX, Call, CallId, Counter, Fault, Violation, World};
 
@@ -23,9 +23,10 @@ const ATTEMPT_DELAY_MAX: Duration = Duration::from_millis(1_500);
 pub(crate) const WRITE_RACES: [Scenario; 4] =
     [race_role_change, cancel_random_call, cancel_slow_grant, race_revoke_all];
 
-/// A new document, with the nodes through which the writer reaches it.
+/// A new document or group, with the nodes through which the writer reaches it.
 struct Race {
-    document: u32,
+    number: u32,
+    is_group: bool,
     coordinators: Vec<u32>,
 }
 
@@ -35,19 +36,28 @@ impl Race {
         world: &mut World,
         random: &mut Random,
         grantee: Principal,
+        is_group: bool,
     ) -> Result<Self, Violation> {
         let mut coordinators = world.shuffle_nodes();
         if random.random() {
             coordinators.truncate(1);
         }
-        let race = Self { document: world.environment.allocate_id() as u32, coordinators };
+        let race = Self { number: world.environment.allocate_id() as u32, is_group, coordinators };
         let grant = race.build_body(DocumentChange::Grant(grantee, Role::Commenter));
         run_call(world, WRITER, &race.coordinators, Call::Write(vec![grant]))?;
         Ok(race)
     }
 
     fn build_body(&self, change: DocumentChange) -> WriteBody {
-        build_document_write(self.document, change)
+        match change {
+            DocumentChange::Grant(member, _) if self.is_group => {
+                build_group_write(self.number, GroupChange::Add(member))
+            }
+            DocumentChange::Revoke(member) if self.is_group => {
+                build_group_write(self.number, GroupChange::Remove(member))
+            }
+            _ => build_document_write(self.number, change),
+        }
     }
 
     fn start_grant(
@@ -96,7 +106,7 @@ fn wait_for_requests(
 /// Changes a link's role by its hash, and revokes the link between any two requests of that call.
 /// The link is sometimes granted again by its token.
 fn race_role_change(world: &mut World, random: &mut Random) -> Result<(), Violation> {
-    let race = Race::start(world, random, build_link())?;
+    let race = Race::start(world, random, build_link(), false)?;
     hold_requests(world)?;
     race.start_grant(world, random, build_listed_link(), WRITE_TIMEOUT);
     for _ in 0..random.random_range(1..=4) {
@@ -121,7 +131,7 @@ fn cancel_random_call(world: &mut World, random: &mut Random) -> Result<(), Viol
     world.cancel_call(call)
 }
 
-/// Starts a grant to `anyone` whose last attempt stays delayed. Up to two slow attempts, which a
+/// Starts a grant to a new grantee whose last attempt stays delayed. Up to two slow attempts, which a
 /// narrowing rejects, precede that one.
 fn start_delayed_grant(
     world: &mut World,
@@ -130,7 +140,8 @@ fn start_delayed_grant(
     timeout: Duration,
 ) -> Result<CallId, Violation> {
     hold_requests(world)?;
-    let call = race.start_grant(world, random, Principal::Anyone, timeout);
+    let grantee = if race.is_group { build_user(2) } else { Principal::Anyone };
+    let call = race.start_grant(world, random, grantee, timeout);
     for attempt_count in 1..=random.choose_from(&[0, 1, 1, 2]) {
         race.revoke_grant(world, build_user(1))?;
         world.run_for(random.random_range(Duration::ZERO..ATTEMPT_DELAY_MAX.min(timeout / 2)))?;
@@ -143,7 +154,7 @@ fn start_delayed_grant(
 
 /// Cancels a delayed grant, revokes another principal later, and then delivers the grant.
 fn cancel_slow_grant(world: &mut World, random: &mut Random) -> Result<(), Violation> {
-    let race = Race::start(world, random, build_user(0))?;
+    let race = Race::start(world, random, build_user(0), false)?;
     let call = start_delayed_grant(world, random, &race, WRITE_TIMEOUT)?;
     if world.count_attempts(call) > 1 && world.get_result(call).is_none() {
         world.environment.increment_counter(Counter::CanceledReissue);
@@ -157,7 +168,9 @@ fn cancel_slow_grant(world: &mut World, random: &mut Random) -> Result<(), Viola
 /// Cancels a delayed grant or lets it time out, and delivers it during a revocation of all grants.
 fn race_revoke_all(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     let grantee = random.choose_from(&[|| build_user(0), build_link])();
-    let race = Race::start(world, random, grantee)?;
+    let is_group = grantee.is_account() && random.random();
+    let except = Vec::from_iter(random.random_ratio(1, 3).then(|| grantee.clone()));
+    let race = Race::start(world, random, grantee, is_group)?;
     let timeout =
         random.choose_from(&[STEP_TIMEOUT / 4, STEP_TIMEOUT, STEP_TIMEOUT * 2, WRITE_TIMEOUT]);
     let grant = start_delayed_grant(world, random, &race, timeout)?;
@@ -167,7 +180,8 @@ fn race_revoke_all(world: &mut World, random: &mut Random) -> Result<(), Violati
     world.wait_for_result(grant)?;
     world.run_for(random.draw_duration(STEP_TIMEOUT))?;
     let nodes = world.list_nodes();
-    let call = world.start_call(0, &nodes, build_revoke_all(race.document), WRITE_TIMEOUT);
+    let call =
+        world.start_call(0, &nodes, build_revocation(race.number, is_group, except), WRITE_TIMEOUT);
     let request_count = random.choose_from(&[1, 1, 4]);
     wait_for_requests(world, random, request_count)?;
     release_requests(world)?;

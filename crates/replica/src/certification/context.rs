@@ -54,6 +54,8 @@ pub struct CertificationMetrics {
     pub nonce_count: u64,
     /// Proposals in those rounds after the first.
     pub reproposal_count: u64,
+    /// Those rounds in which two signers were asked to exchange their floors.
+    pub exchange_count: u64,
     /// Times that one of those rounds reached its proposal timeout.
     pub proposal_timeout_count: u64,
     /// Signatures made, as a coordinator or for one.

@@ -15,7 +15,7 @@ use super::message::{CommittedHead, Proposal, find_head};
 use super::signer::ROUND_COUNT_MAX;
 
 /// Replaces each of `heads` by the head of its shard in `floors`, if that is higher.
-pub(super) fn raise_heads(heads: &mut [CommittedHead], floors: &[CommittedHead]) {
+pub fn raise_heads(heads: &mut [CommittedHead], floors: &[CommittedHead]) {
     for proposed in heads {
         let floor = find_head(floors, proposed.head.shard);
         if let Some(floor) = floor.filter(|floor| floor.head.size > proposed.head.size) {

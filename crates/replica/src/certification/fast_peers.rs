@@ -13,9 +13,6 @@ use super::floors::PEER_QUORUM;
 const SUCCESS_COUNT_MIN: u64 = 16;
 /// With longer gaps between rounds, the saved CPU is not worth the risk of a late answer.
 const ROUND_GAP_MAX: Duration = Duration::from_millis(5);
-/// An exchange costs every round half a trip, and saves a whole one if a floor is above the proposal.
-/// So it is used while that holds for at least half of the recent rounds.
-const RAISED_COUNT_MIN: u32 = u8::BITS / 2;
 
 pub(super) type PeerPair = [NodeId; PEER_QUORUM];
 
@@ -51,11 +48,12 @@ impl FastPeers {
     }
 
     /// Chooses the recipients of a new round. `sole_pair` holds the peers that answer, if only two do.
+    /// `raised_count_min` is `None` if the peers cannot exchange floors.
     pub(super) fn choose_recipients(
         &self,
         now: Duration,
         sole_pair: Option<PeerPair>,
-        can_exchange: bool,
+        raised_count_min: Option<u32>,
     ) -> Recipients {
         let fast_pair = self.peers.filter(|_| {
             self.success_count > SUCCESS_COUNT_MIN
@@ -63,7 +61,9 @@ impl FastPeers {
                 && now <= self.recorded_at + ROUND_GAP_MAX
         });
         match sole_pair.or(fast_pair) {
-            Some(pair) if can_exchange && self.raised_rounds.count_ones() >= RAISED_COUNT_MIN => {
+            Some(pair)
+                if raised_count_min.is_some_and(|min| self.raised_rounds.count_ones() >= min) =>
+            {
                 Recipients::ExchangingPair(pair)
             }
             _ => fast_pair.map_or(Recipients::All, Recipients::Pair),

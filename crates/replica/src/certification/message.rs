@@ -68,7 +68,7 @@ pub struct Reply {
     /// The floors of the sender's active replicas, in ascending order of shard. Only the first
     /// reply to a proposal has them. A floor is a whole head, so that the coordinator can propose
     /// it before applying it.
-    pub(super) floors: Option<Vec<CommittedHead>>,
+    pub floors: Option<Vec<CommittedHead>>,
     /// The shards whose proposed head the sender does not expect to sign soon.
     pub(super) stalled_shards: ShardMask,
     /// `None` if the sender has no further shard to sign.

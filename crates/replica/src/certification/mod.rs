@@ -31,6 +31,7 @@ use std::time::Duration;
 
 pub use context::CertificationMetrics;
 pub(crate) use context::{Identity, RaftAccess};
+pub use exchange::raise_heads;
 use freshledger_protocol::NodeId;
 pub use message::{CertificationMessage, CommittedHead, Proposal, ProposalSignature, Reply};
 pub use tuning::CertificationTuning;

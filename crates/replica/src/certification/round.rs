@@ -83,8 +83,15 @@ impl Round {
         round.remove_finished_waiters();
         let floors = round.pending_shards.iter().map(|shard| *context.history(shard).newest());
         let floors = floors.collect();
-        let (sole_pair, can_exchange) = (raft.find_sole_pair(), raft.can_exchange_floors());
-        let recipients = context.fast_peers.choose_recipients(context.now, sole_pair, can_exchange);
+        let raised_count_min =
+            raft.can_exchange_floors().then_some(context.tuning.raised_round_count_min);
+        let recipients = context.fast_peers.choose_recipients(
+            context.now,
+            raft.find_sole_pair(),
+            raised_count_min,
+        );
+        context.metrics.exchange_count +=
+            u64::from(matches!(recipients, Recipients::ExchangingPair(_)));
         let hedge_delay = context.reply_delay() * 2 + context.tuning.hedge_delay_min;
         round.hedge_deadline = (recipients != Recipients::All).then(|| context.now + hedge_delay);
         round.propose_heads(context, raft, floors, recipients);

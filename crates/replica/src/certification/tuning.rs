@@ -24,6 +24,9 @@ pub struct CertificationTuning {
     pub write_batch_timeout_max: Duration,
     /// A round that asked two peers asks the others after this plus twice the recent reply delay.
     pub hedge_delay_min: Duration,
+    /// Two signers exchange their floors while one was above the proposal in this many of the last
+    /// 8 rounds. That costs every round half a trip, and saves such a round a whole one.
+    pub raised_round_count_min: u32,
     /// How long a signer waits to apply a proposed head before it signs the other shards and
     /// counts that one as lagging. It exceeds the scheduling delays of a busy host.
     pub apply_timeout: Duration,
@@ -55,6 +58,7 @@ impl Default for CertificationTuning {
             write_batch_timeout_min: Duration::from_millis(2),
             write_batch_timeout_max: Duration::from_millis(15),
             hedge_delay_min: Duration::from_millis(3),
+            raised_round_count_min: 4,
             apply_timeout: Duration::from_millis(20),
             proposal_timeout_min: Duration::from_millis(50),
             proposal_timeout_max: Duration::from_millis(300),

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use freshledger_client::{Client, Error, Receipt, Restored, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, Identifier, Outcome, Principal, Read, RequestId, Write, WriteBody,
-    compute_expiry,
+    DocumentChange, GroupChange, Identifier, ObjectKey, Outcome, Principal, Read, RequestId, Write,
+    WriteBody, compute_expiry,
 };
 use freshledger_verifier::{CheckResult, Decision, ProvenRead, SavedHeads};
 use futures_util::future::AbortHandle;
@@ -35,8 +35,40 @@ pub enum Call {
     /// Independent writes that are never reissued. Their base is the client's newest head, however
     /// old, and they expire at the call's deadline.
     ExpiringWrite(Vec<WriteBody>),
-    /// [`Client::revoke_all`] of a document, without exceptions.
-    RevokeAll(Identifier),
+    /// [`Client::revoke_all`] or [`Client::remove_all_members`].
+    RevokeAll(Revocation),
+}
+
+/// The arguments of [`Call::RevokeAll`].
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Revocation {
+    pub(crate) id: Identifier,
+    pub(crate) is_group: bool,
+    pub(crate) except: Vec<Principal>,
+}
+
+impl Revocation {
+    fn compute_object_key(&self) -> ObjectKey {
+        if self.is_group {
+            ObjectKey::for_group(&self.id)
+        } else {
+            ObjectKey::for_document(&self.id)
+        }
+    }
+
+    fn may_send(&self, body: &WriteBody) -> bool {
+        let may_revoke = |principal| !self.except.contains(principal);
+        body.compute_object_key() == self.compute_object_key()
+            && match body {
+                WriteBody::Document { changes, .. } => changes
+                    .iter()
+                    .all(|change| matches!(change, DocumentChange::Revoke(it) if may_revoke(it))),
+                WriteBody::Group { changes, .. } => changes
+                    .iter()
+                    .all(|change| matches!(change, GroupChange::Remove(it) if may_revoke(it))),
+                _ => false,
+            }
+    }
 }
 
 impl Call {
@@ -51,11 +83,8 @@ impl Call {
 
     /// Returns whether the client may send `body` for this call.
     pub(super) fn may_send(&self, body: &WriteBody) -> bool {
-        match (self, body) {
-            (Self::RevokeAll(expected), WriteBody::Document { document, changes }) => {
-                document == expected
-                    && changes.iter().all(|change| matches!(change, DocumentChange::Revoke(_)))
-            }
+        match self {
+            Self::RevokeAll(revocation) => revocation.may_send(body),
             _ => self.list_bodies().contains(body),
         }
     }
@@ -85,7 +114,7 @@ pub(super) enum CallOutput {
     Restore(Vec<(Identifier, Principal)>, Restored),
     Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
     Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
-    RevokeAll(Identifier, Result<(), Error>),
+    RevokeAll(Revocation, Result<(), Error>),
 }
 
 /// A call in progress.
@@ -133,9 +162,13 @@ impl LiveCall {
                     let results = client.read_many(&reads).await;
                     CallOutput::Reads(reads, results)
                 }
-                Call::RevokeAll(document) => {
-                    let result = client.revoke_all(&document, &[]).await.map(drop);
-                    CallOutput::RevokeAll(document, result)
+                Call::RevokeAll(revocation) => {
+                    let Revocation { id, is_group, except } = &revocation;
+                    let result = match is_group {
+                        true => client.remove_all_members(id, except).await,
+                        false => client.revoke_all(id, except).await,
+                    };
+                    CallOutput::RevokeAll(revocation, result.map(drop))
                 }
                 Call::AwaitedWrite(bodies) => {
                     let client = client.with_first_attempt_expiry();
@@ -196,8 +229,9 @@ impl LiveCall {
             CallOutput::Heads(Err(error))
             | CallOutput::Check(.., Err(error))
             | CallOutput::RevokeAll(_, Err(error)) => errors.push(error),
-            CallOutput::RevokeAll(document, Ok(())) => {
-                observer.check_revoke_all(&document, self.interval.start)?;
+            CallOutput::RevokeAll(revocation, Ok(())) => {
+                let key = revocation.compute_object_key();
+                observer.check_revoke_all(key, &revocation.except, self.interval.start)?;
             }
             CallOutput::Heads(Ok(heads)) => {
                 heads.heads().iter().try_for_each(|head| observer.check_head(started_at, head))?;

@@ -10,7 +10,7 @@ mod sockets;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub use call::{Call, CallResult};
+pub use call::{Call, CallResult, Revocation};
 use freshledger_client::Statistics;
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_verifier::SavedHeads;

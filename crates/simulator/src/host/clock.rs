@@ -35,12 +35,9 @@ impl Clock {
         self.adjusted_at = now;
     }
 
-    /// Returns how far the wall clock is ahead of the true time `now`; `i64::MAX` if it runs fast.
-    pub(crate) fn compute_error_ms(&self, now: Duration) -> i64 {
-        match self.rate {
-            1 => self.read_time(now).unix_ms.cast_signed() - now.as_millis() as i64,
-            _ => i64::MAX,
-        }
+    /// Returns how far the wall clock is ahead of the true time `now`, unless it runs fast.
+    pub(crate) fn compute_error_ms(&self, now: Duration) -> Option<i64> {
+        (self.rate == 1).then(|| self.read_time(now).unix_ms.cast_signed() - now.as_millis() as i64)
     }
 
     pub(crate) fn set_rate(&mut self, now: Duration, rate: u32) {

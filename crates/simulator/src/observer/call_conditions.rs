@@ -5,8 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, Identifier, Leaf, ObjectKey, Principal, RequestId, ShardId,
-    Write, WriteBody,
+    DocumentChange, EntryPosition, Leaf, ObjectKey, Principal, RequestId, ShardId, Write, WriteBody,
 };
 
 use super::history::LoggedWrite;
@@ -38,8 +37,8 @@ pub(super) struct CallConditions {
     ends: BTreeMap<CallId, CallEnd>,
     /// The attempt that last widened each entry, unless R7 does not cover that attempt.
     widenings: BTreeMap<(ObjectKey, EntryPosition), Option<RequestId>>,
-    /// For each document, the latest start of a call that has revoked all of its grants.
-    revoke_all_starts: BTreeMap<ObjectKey, Duration>,
+    /// For each object, the start and the exceptions of each call that has revoked all of its entries.
+    revocations: BTreeMap<ObjectKey, Vec<(Duration, Vec<EntryPosition>)>>,
 }
 
 /// Returns the link of `body` if it is a grant that names the link by its listed hash.
@@ -67,9 +66,9 @@ impl CallConditions {
 
     /// Checks that the entry at `key` does not rest on a call that ended before a `revoke_all` began.
     fn check_entry(&self, key: (ObjectKey, EntryPosition), event: &str) -> Result<(), Violation> {
-        let (Some(Some(request_id)), Some(&start)) =
-            (self.widenings.get(&key), self.revoke_all_starts.get(&key.0))
-        else {
+        let revocations = self.revocations.get(&key.0).into_iter().flatten();
+        let starts = revocations.filter(|(_, except)| !except.contains(&key.1)).map(|it| it.0);
+        let (Some(Some(request_id)), Some(start)) = (self.widenings.get(&key), starts.max()) else {
             return Ok(());
         };
         let end_time = self.find_latest_time(*request_id, |end| end.time);
@@ -146,16 +145,16 @@ impl Observer {
         conditions.check_entry(key, "takes effect after")
     }
 
-    /// Checks a successful call that began at `start` and revoked all grants of `document`.
+    /// Checks a successful call that began at `start` and revoked the entries of `key`.
     pub(crate) fn check_revoke_all(
         &mut self,
-        document: &Identifier,
+        key: ObjectKey,
+        except: &[Principal],
         start: Duration,
     ) -> Result<(), Violation> {
         self.statistics.add_count(Counter::RevokeAll, 1);
-        let key = ObjectKey::for_document(document);
-        let latest_start = self.conditions.revoke_all_starts.entry(key).or_default();
-        *latest_start = start.max(*latest_start);
+        let except = except.iter().map(EntryPosition::for_principal).collect();
+        self.conditions.revocations.entry(key).or_default().push((start, except));
         let history = &self.shards[key.compute_shard(self.shards.len() as u8).index()];
         let mut positions = history.find_object(&key, history.size()).entries.keys();
         positions.try_for_each(|position| self.conditions.check_entry((key, *position), "survives"))

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
+use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
 use freshledger_protocol::{FormatVersion, Leaf, ObjectKey, RequestId, Write};
 
+use super::clock_errors::ClockErrors;
 use super::reference::Effect;
 use crate::Violation;
 use crate::violation::check_property;
@@ -17,12 +18,7 @@ pub(crate) struct Deadlines {
     calls: BTreeMap<RequestId, (Range<Duration>, bool)>,
     /// The latest start of a logged narrowing of each object.
     narrowing_starts: BTreeMap<ObjectKey, Duration>,
-    /// The smallest and the largest error that any clock has had.
-    error_range_ms: (i64, i64),
-    /// Whether a majority of the clocks is wrong, so that no comparison reveals the true time.
-    has_wrong_majority: bool,
-    /// The last instant at which the clocks were beyond the bound, and the nodes could not detect it.
-    undetectable_at: Option<Duration>,
+    pub(crate) clock_errors: ClockErrors,
 }
 
 impl Deadlines {
@@ -35,28 +31,11 @@ impl Deadlines {
         self.calls.insert(request_id, (call, is_expiry_relative));
     }
 
-    /// Notes that the hosts' clocks have `errors_ms` from the true time `now` on.
-    pub(crate) fn record_clocks(&mut self, now: Duration, errors_ms: &[i64]) {
-        self.track_undetectable_skew(now, false);
-        for &error_ms in errors_ms {
-            let (lowest_ms, highest_ms) = self.error_range_ms;
-            self.error_range_ms = (lowest_ms.min(error_ms), highest_ms.max(error_ms));
-        }
-        let is_wrong =
-            |error_ms: &&i64| Duration::from_millis(error_ms.unsigned_abs()) > CLOCK_ERROR_MAX / 2;
-        self.has_wrong_majority = errors_ms.iter().filter(is_wrong).count() >= QUORUM;
-    }
-
     /// Notes that `leaf` exists at the true time `now`. Clients may derive expiries from it.
     pub(super) fn record_leaf(&mut self, now: Duration, leaf: &Leaf) {
         // A simulated cell upgrades from version 1 directly to a version that compares clocks.
-        self.track_undetectable_skew(now, leaf.format_version == FormatVersion::V1);
-    }
-
-    fn track_undetectable_skew(&mut self, now: Duration, is_uncompared: bool) {
-        let spread = Duration::from_millis(self.error_range_ms.0.abs_diff(self.error_range_ms.1));
-        if spread > CLOCK_ERROR_MAX && (is_uncompared || self.has_wrong_majority) {
-            self.undetectable_at = Some(now);
+        if leaf.format_version == FormatVersion::V1 {
+            self.clock_errors.record_uncompared_leaf(now);
         }
     }
 
@@ -66,7 +45,8 @@ impl Deadlines {
         // The leaf from which a relative expiry derives is at most a lifetime older than the call.
         let sample_age_ms = if *is_expiry_relative { WRITE_LIFETIME_MS_MAX } else { 0 };
         let sampled_at = call.start.saturating_sub(Duration::from_millis(sample_age_ms));
-        let is_extended = self.undetectable_at >= Some(sampled_at)
+        let narrowing_start = self.get_narrowing_start(&write.body.compute_object_key());
+        let is_extended = self.clock_errors.may_extend_expiry(sampled_at, narrowing_start)
             && write.request_id.is_unexpired_at(leaf.timestamp_ms);
         leaf.format_version >= FormatVersion::V2 && !is_extended
     }

@@ -6,6 +6,7 @@
 //! sent, and if no leaf exists before its write was issued.
 
 mod call_conditions;
+mod clock_errors;
 mod deadlines;
 mod decision;
 mod history;

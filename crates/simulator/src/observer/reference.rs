@@ -33,16 +33,19 @@ impl Object {
 
     /// Computes the effect of one change, or of several revocations.
     pub(super) fn compute_effect(&self, body: &WriteBody) -> Effect {
-        let WriteBody::Document { document, changes } = body else {
-            return self.compute_single_effect(body);
+        let bodies = match body {
+            WriteBody::Document { document, changes } => Vec::from_iter(changes.iter().map(|it| {
+                WriteBody::Document { document: document.clone(), changes: vec![it.clone()] }
+            })),
+            WriteBody::Group { group, changes } => Vec::from_iter(
+                changes
+                    .iter()
+                    .map(|it| WriteBody::Group { group: group.clone(), changes: vec![it.clone()] }),
+            ),
+            _ => return self.compute_single_effect(body),
         };
-        let build_body = |change: &DocumentChange| WriteBody::Document {
-            document: document.clone(),
-            changes: vec![change.clone()],
-        };
-        let first = self.compute_single_effect(&build_body(&changes[0]));
-        changes[1..].iter().fold(first, |effect, change| {
-            let next = effect.object.compute_single_effect(&build_body(change));
+        bodies[1..].iter().fold(self.compute_single_effect(&bodies[0]), |effect, next_body| {
+            let next = effect.object.compute_single_effect(next_body);
             assert!(effect.is_narrowing && next.is_narrowing, "{body:?} must only revoke");
             Effect { positions: [effect.positions, next.positions].concat(), ..next }
         })

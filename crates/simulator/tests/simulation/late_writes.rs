@@ -143,6 +143,20 @@ pub(crate) fn an_expired_grant_is_rejected_whenever_the_leaders_clock_is_set_bac
     Ok(())
 }
 
+#[test]
+fn an_expired_grant_is_rejected_after_most_clocks_are_set_back() -> ScriptResult {
+    for clock_count in 3..=5 {
+        let mut world = start_with_grant(Config::default())?;
+        world.run_for(Duration::from_secs(3))?;
+        revoke_after_public_grant_expires(&mut world)?;
+        for node in 1..=clock_count {
+            world.inject_fault(Fault::SetClockOffset(node, -600))?;
+        }
+        assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)?;
+    }
+    Ok(())
+}
+
 /// Starts a grant to `anyone` in the paused node 5. Its client has a receipt from 400 ms ago.
 fn start_awaited_grant(world: &mut World) -> ScriptResult<CallId> {
     world.complete_call(WRITER, &[5], build_unrelated_write())?;
