@@ -150,8 +150,10 @@ fn an_expired_grant_is_rejected_after_most_clocks_are_set_back() -> ScriptResult
         world.run_for(Duration::from_secs(3))?;
         revoke_after_public_grant_expires(&mut world)?;
         for node in 1..=clock_count {
-            world.inject_fault(Fault::SetClockOffset(node, -600))?;
+            world.inject_fault(Fault::SetClockOffset(node, -1_000))?;
         }
+        // The leader's earlier samples would otherwise outvote the new clocks.
+        world.run_for(Duration::from_millis(200))?;
         assert_late_grant_ends_as(&mut world, Counter::StaleBaseWrite)?;
     }
     Ok(())
