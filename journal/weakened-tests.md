@@ -23,7 +23,7 @@ exemption for clocks were reviewed separately.
 | `c89ae8d` | The test of leaving an unreachable node in 110 ms gave way to one that waits 500 ms. | Nothing, if the node's peers report it. Otherwise see the next table. | `first_request_leaves_a_node_that_is_down_within_110_ms` |
 | `2f23906` | `dropped_segments_count_as_retransmissions` was deleted, and the new source of the counts had no test. | On Linux 7.3 `procfs` fails on `/proc/net/snmp`, and the error was discarded. The window saw no loss. | The node parses the TCP lines itself, and logs a failure. A test reads the running kernel's count of sent segments. None drops a real one. |
 | `2f23906` | Tests of an oversized request, the cost of large writes and whole batches were deleted. | Nothing. | `crates/service/tests/session/batches.rs` |
-| `2f23906` | Three tests of the window were deleted: no growth without a queue, a start with timeouts, tiny maximums. One got easier inputs: 200 ms for 300, and loss at 10 ms for 30. | The window recovers from the old inputs too, and is allowed 50 s for it. Loss at 20 ms of delay now shrinks it first. | Four tests in `window.rs`. |
+| `2f23906` | Three tests of the window were deleted: no growth without a queue, a start with timeouts, tiny maximums. One got easier inputs: 200 ms for 300, and loss at 10 ms for 30. | The window recovers from the old inputs too, and is allowed 50 s for it. Its tolerance of delay under loss had fallen from 20 to 15 ms. | 20 ms, and five tests in `window.rs`. |
 | before `3582383` | The RFC 6962, S3 and etcd tests passed without their data or program. | A run that tested nothing looked like a success. | They are ignored with a reason, fail without their requirement, and run in `.ci/run`. |
 
 ## Deleted with a behavior that users need
@@ -63,3 +63,29 @@ One second of one coordinator's share of the instant herd, in virtual time, with
 
 The bound exists so that the wait for a round does not exceed the round itself, and that still holds. It changes nothing for a
 lone client, after a round of one trip, or at a load whose spacing is below one round trip. It was not measured on real processes.
+
+## A second model's review of the replacements
+
+A model that wrote none of these changes read every removed line of a test or checker between `dddd2cd` and `651ac95`.
+
+| Change | Verdict | What stands now |
+| --- | --- | --- |
+| The simulator's exemption from R7 for clocks | Weaker than documented. Any skew earlier in the run, and three clocks off in any direction, exempted a write even after the nodes had detected the step. | The skew must fall in the write's own interval, the median must lose time, and a node must still accept expiries when the narrowing begins. A sixth of the seeds step three to five clocks. A script fails without the suspension of expiries. Version 1 compares no clocks, and stays exempt after a skew. |
+| `resumed_coordinator_never_makes_a_narrowed_document_public` | Weaker: the resumed node refused the grant, so it never met rule 4. | It also cancels a grant, and repeats until the log has rejected one. |
+| The window's test of loss without a queue | Weaker: it allowed a shrink at 20 ms of delay. No entry gave a reason for the lower tolerance. | The old tolerance and test. The fleet's 17 recovery tests pass with it; it was not measured on machines. |
+| The connect time with a dead zone | Weaker than it read: truncation let a limit of 4 ms admit anything below 5. | All connect times are compared exactly. This limit is 4.5 ms, **not the 4 ms of `3582383`**: a preferred node may be a quarter of a round trip late, or jitter would decide where a herd goes. |
+| The count of bad disks | Right. The fault model counts a superseded process as bad, and the old count let a third disk fail. No check changed. | Unchanged. |
+| A fifth more load with small packets | As strict. The minimum of 200 calls only guards against an empty sample, and every other limit now holds at a higher load. | Unchanged. |
+| A cancellation in `assert_expired_grant_is_rejected` | As strict: it still requires the rejection, and the timed-out case has its own test. | Unchanged. That test now waits until the node has stopped. |
+| `a_write_that_never_expires_follows_a_later_narrowing` | Stricter than in `dddd2cd`. | Unchanged. |
+| The notices in `rotation_to_another_node_repeats_no_request`; `user:Ann`; the exit code of `cluster status`; version 3 in the format tests; the split of the etcd test | As strict. Each follows a documented change of behavior, and keeps or adds assertions. | Unchanged. |
+| A restore's allow without a version | R4 is checked as before, and any other allow still needs a version. | Unchanged. |
+| A restore waits an eighth of its timeout for a late cell, not 50 ms | A looser limit, which follows the design. It also delays a concurrent restore that needs only the connected cells, once. | Unchanged. |
+| `revoke_all` with a timeout of 650 ms | The test expected an unknown outcome that no repetition could resolve. | It expects a refusal before any request. The reviewing model made this change itself. |
+
+The random seeds hardly reached the exchange of floors: 200 of them had 18 honest exchanges, and no faulty node took part. They now have
+about 1,500, with 450 false floors and 1,300 signatures of raised heads for a lying coordinator. A signer that takes a paired proposal for its
+floors fails 58 of those seeds. The unchanged system passed 3,000 seeds, and 1,000 with membership changes.
+
+Listing an ACL and revoking each entry still let a timed-out grant survive in 1 of 10 trials with a paused coordinator. The node had probably
+read the request before the signal stopped it. Only `revoke-all` promises a private document.
