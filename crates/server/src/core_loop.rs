@@ -145,17 +145,18 @@ impl CoreLoop {
             Event::WalSynced(sequence) => self.node.handle_wal_synced(sequence),
             Event::WalLarge => self.context.shards.request_checkpoints(),
             Event::Shard(event) => self.handle_shard_event(event)?,
-            Event::Request(handle, request, connection) => {
+            Event::Request(handle, request, deadline, connection) => {
                 let shards = request.shards;
                 self.requests.insert(handle, (shards, connection));
-                if self.stop_deadline.is_none() {
-                    self.node.handle_request(handle, request);
-                } else {
-                    self.execute_output(Output::Refused {
-                        handle,
-                        shards,
-                        refusal: Refusal::NotActive,
-                    });
+                // The process may have been paused since a session admitted the request.
+                let is_late = deadline.is_some_and(|deadline| Instant::now() >= deadline.into());
+                let refusal = (self.stop_deadline.map(|_| Refusal::NotActive))
+                    .or(is_late.then_some(Refusal::Lagging));
+                match refusal {
+                    None => self.node.handle_request(handle, request),
+                    Some(refusal) => {
+                        self.execute_output(Output::Refused { handle, shards, refusal })
+                    }
                 }
             }
             Event::Cancel(handle) => {

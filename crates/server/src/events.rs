@@ -1,5 +1,7 @@
 //! The messages to the core's thread, and those to a client's connection.
 
+use std::time::Instant;
+
 use freshledger_protocol::{NodeId, NodeStatus, SignedManifest};
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::{ClientRequest, NodeMetrics, RequestHandle};
@@ -18,7 +20,8 @@ pub(crate) enum Event {
     WalSynced(u64),
     WalLarge,
     Shard(ShardEvent),
-    Request(RequestHandle, ClientRequest, CompletionSender),
+    /// With the instant from which it must not start.
+    Request(RequestHandle, ClientRequest, Option<Instant>, CompletionSender),
     Cancel(RequestHandle),
     GetStatus(oneshot::Sender<CoreStatus>),
     /// The reply is the node's newest manifest afterward.

@@ -168,7 +168,13 @@ impl SessionDriver<'_> {
                 (Arc::clone(&self.backend), self.backend.completions.clone());
             match action {
                 Action::Certify(handle, request) => {
-                    backend.context.core.send(Event::Request(handle, request, completions))
+                    let deadline = self.session.find_widening_deadline(handle);
+                    backend.context.core.send(Event::Request(
+                        handle,
+                        request,
+                        deadline,
+                        completions,
+                    ))
                 }
                 Action::ReadDisk(batch, job, deadline) => drop(spawn_blocking(move || {
                     let answer = backend.prove_blocking(&job, deadline);

@@ -405,6 +405,12 @@ impl<Address: Clone> Session<Address> {
         }
     }
 
+    /// Returns when the caller of a request stops waiting, if the request may widen access. The
+    /// runtime does not start it later, because the caller may have listed the object by then.
+    pub fn find_widening_deadline(&self, handle: RequestHandle) -> Option<Instant> {
+        self.requests.get(&handle).filter(|request| request.work.may_widen())?.deadline
+    }
+
     /// Returns the requests to cancel in the core when the connection closes, so that none of their
     /// writes is proposed again.
     pub fn list_handles(&self) -> impl Iterator<Item = RequestHandle> {
