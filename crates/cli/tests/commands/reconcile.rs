@@ -1,7 +1,7 @@
 //! `reconcile`.
 
 use freshledger_audit::{IncompleteReconciliation, Reconciliation};
-use freshledger_protocol::{Identifier, LeafRead, ObjectKey, Principal};
+use freshledger_protocol::{EntryPosition, Identifier, LeafRead, ObjectKey, Principal, Read};
 use futures_util::FutureExt;
 use serde_json::{Value, json};
 
@@ -101,7 +101,8 @@ async fn cursor_advances_only_after_every_result_was_returned() {
     for is_batch_cancelled in [false, true] {
         let mut reconciliation = Reconciliation::begin(&client, Some(&since)).await.unwrap();
         if is_batch_cancelled {
-            assert!(reconciliation.reconcile_documents(&documents).now_or_never().is_none());
+            let batch = [documents[0].clone(), Identifier::parse("document", "other").unwrap()];
+            assert!(reconciliation.reconcile_documents(&batch).now_or_never().is_none());
         }
         reconciliation.reconcile_documents(&documents).await.unwrap();
         assert_eq!(reconciliation.cursor(), &since);
@@ -173,6 +174,11 @@ fn node_cannot_omit_a_deletion() {
     proxy.edit_requests(|request| {
         if let Some(LeafRead::Range { start, .. }) = &mut request.leaf_read {
             *start += 1;
+        }
+        for read in &mut request.reads {
+            if let Read::List { start, .. } = read {
+                *start = EntryPosition::LAST;
+            }
         }
     });
     expect_invalid_proof(&cluster, "reconcile ids --since cursor --save next");
