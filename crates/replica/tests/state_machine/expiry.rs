@@ -92,5 +92,5 @@ fn version_rises_only_with_a_leaf_and_never_decreases() {
         shard.restore_machine();
         shard.decode_leaf(shard.log.size() - 1).format_version.0
     });
-    assert_eq!(versions, [1, 1, 2, 2, 2]);
+    assert_eq!(versions, [1, 1, 2, 2, 3]);
 }

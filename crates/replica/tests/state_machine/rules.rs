@@ -94,9 +94,10 @@ fn deletion_drops_50_000_grants_and_no_other_record() {
     for batch_index in 0..50 {
         assert_eq!(shard.apply_body(build_large_body("d", batch_index)), Changed);
     }
-    assert_eq!(shard.machine.version().state.record_count(), 51_002);
+    // The headers of both documents and of the principal index.
+    assert_eq!(shard.machine.version().state.record_count(), 51_003);
     assert_eq!(shard.apply_body(build_body("d", [Delete])), Changed);
-    assert_eq!(shard.machine.version().state.record_count(), 1_002);
+    assert_eq!(shard.machine.version().state.record_count(), 1_003);
 }
 
 #[test]

@@ -246,9 +246,9 @@ fn saved_check_has_a_third_step_after_an_untrash_but_not_after_another_write() {
             include_str!("../fixtures/check-v2-untrash.json"),
         ),
     ] {
-        let mut ledger = TestLedger::with_separate_shards(
-            "grant d anyone viewer; grant d user:u editor; grant d group:g owner",
-        );
+        let mut ledger = TestLedger::with_separate_shards("");
+        ledger.format_version = freshledger_protocol::FormatVersion::V2;
+        ledger.apply_script("grant d anyone viewer; grant d user:u editor; grant d group:g owner");
         let mut recorder = create_recorder(&ledger, "user:u");
         let mut saved = None;
         for (script, byte) in scripts.iter().zip(1..) {

@@ -113,7 +113,7 @@ pub(crate) struct TestLedger {
     pub(crate) manifest: TrustedManifest,
     pub(crate) shards: Vec<(StateMachine, MemoryLog)>,
     /// The format version of the next leaves.
-    format_version: FormatVersion,
+    pub(crate) format_version: FormatVersion,
 }
 
 impl TestLedger {
