@@ -11,7 +11,7 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// Also rejects it after any narrowing of its object. Grants and untrashes record their index.
     pub const V2: Self = Self(2);
-    /// Adds peer messages. Its rules are those of version 2.
+    /// Adds peer messages, and the [principal index](crate::principal_index).
     pub const V3: Self = Self(3);
     /// The newest version that this program supports. It supports all earlier ones too.
     pub const NEWEST: Self = Self::V3;
@@ -19,13 +19,6 @@ impl FormatVersion {
     /// Returns whether this program implements the version.
     pub fn is_supported(self) -> bool {
         (Self::V1..=Self::NEWEST).contains(&self)
-    }
-
-    /// Returns the version that the leaves of a cell at this version carry: the oldest one with
-    /// the same rules, so that older clients and auditors accept them.
-    #[must_use]
-    pub fn to_leaf_version(self) -> Self {
-        self.min(Self::V2)
     }
 }
 

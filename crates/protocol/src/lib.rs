@@ -20,6 +20,7 @@ pub mod limits;
 mod link;
 mod manifest;
 mod principal;
+pub mod principal_index;
 mod quorum_sizes;
 mod read;
 mod record;

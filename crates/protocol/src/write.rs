@@ -87,6 +87,15 @@ pub struct WriteCondition {
 }
 
 impl WriteBody {
+    /// Returns the group that this changes, or the account that it deletes.
+    pub fn to_principal(&self) -> Option<Principal> {
+        match self {
+            Self::Group { group, .. } => Some(Principal::Group(group.clone())),
+            Self::DeleteAccount(account) => Some(account.clone()),
+            _ => None,
+        }
+    }
+
     /// Lists the grants that this write requires. They follow from its changes, so no copy or part
     /// of the write can lack them.
     pub fn list_conditions(&self) -> impl Iterator<Item = WriteCondition> {

@@ -11,6 +11,7 @@ mod call_conditions;
 mod hashing;
 mod late_writes;
 mod positions;
+mod principal_index;
 mod reads;
 mod replay;
 mod report;

@@ -9,6 +9,7 @@ use freshledger_protocol::{
 };
 
 use super::hashing::{StateRecord, compute_state_root};
+use super::principal_index::PrincipalIndex;
 use super::{Property, ShardLog, Violations};
 use crate::history::{Call, History, Operation};
 use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
@@ -227,7 +228,7 @@ impl Replay {
         let namespace = history.header.namespace;
         let mut replay = Self::default();
         let mut has_foreign_write = false;
-        let mut upgrade_index = None;
+        let (mut upgrade_index, mut principal_index) = (None, PrincipalIndex::default());
         let revoked_documents = collect_revoked_documents(history);
         for (bytes, index) in log.leaves.iter().zip(0..) {
             let leaf: Leaf =
@@ -235,6 +236,7 @@ impl Replay {
             replay.earliest_times_ns.push(replay.get_earliest_time_ns(index));
             upgrade_index =
                 upgrade_index.or((leaf.format_version >= FormatVersion::V2).then_some(index));
+            principal_index.apply_leaf(index, &leaf);
             if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
                 replay.membership_leaves.push((index, leaf.content.clone()));
             }
@@ -268,9 +270,11 @@ impl Replay {
                     .add(Property::Linearizability, format_args!("no operation sent {leaf:?}")),
             }
         }
-        if let Some(head) = log.head.filter(|_| !has_foreign_write) {
+        if let Some(head) = log.head.filter(|_| !has_foreign_write)
+            && let Some(index_records) = principal_index.encode_records()
+        {
             replay.is_state_root_checked = true;
-            if replay.compute_state_root(namespace) != head.state_root {
+            if replay.compute_state_root(namespace, index_records) != head.state_root {
                 let reason = "the state root differs from that of a replay";
                 violations.add(Property::Linearizability, format_args!("{reason}: {head:?}"));
             }
@@ -323,10 +327,9 @@ impl Replay {
         }
     }
 
-    fn compute_state_root(&self, namespace: Namespace) -> [u8; 32] {
+    fn compute_state_root(&self, namespace: Namespace, mut records: Vec<StateRecord>) -> [u8; 32] {
         let objects = self.objects.iter();
-        let mut records: Vec<_> =
-            objects.flat_map(|(object, log)| log.encode_records(namespace, *object)).collect();
+        records.extend(objects.flat_map(|(object, log)| log.encode_records(namespace, *object)));
         records.sort_unstable();
         compute_state_root(&records)
     }

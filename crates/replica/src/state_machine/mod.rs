@@ -7,6 +7,7 @@ mod membership;
 mod narrowing;
 mod plan;
 mod prefetch;
+mod principal_index;
 mod replay;
 mod restore;
 mod window;
@@ -60,13 +61,15 @@ struct Batch {
     is_activated: bool,
     /// The version of the next leaf.
     format_version: FormatVersion,
+    /// Whether this batch has seen that the principal index needs no migration.
+    is_index_complete: bool,
     results: Vec<WriteResult>,
 }
 
 impl Batch {
     fn raise_format_version(&mut self, version: FormatVersion) {
         if version.is_supported() {
-            self.format_version = self.format_version.max(version.to_leaf_version());
+            self.format_version = self.format_version.max(version);
         }
     }
 }
@@ -147,6 +150,7 @@ impl StateMachine {
             epoch: head.epoch,
             is_activated: *is_activated,
             format_version: self.window.get_format_version(),
+            is_index_complete: false,
             results: Vec::new(),
         }
     }

@@ -22,7 +22,7 @@ impl StateMachine {
             return Ok(false);
         }
         // Version 1 records no narrowings, so after a base of that version any leaf counts as one.
-        if !self.window.has_version_since(batch.format_version, base_size)
+        if !self.window.has_narrowings_since(base_size)
             || self.window.may_be_written(object, &NARROWING_POSITION, base_size)
         {
             return Ok(true);

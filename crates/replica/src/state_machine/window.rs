@@ -36,7 +36,7 @@ pub(super) struct Window {
     keys_start_index: u64,
     /// The version of the newest leaf.
     format_version: FormatVersion,
-    /// The leaves of the window have that version from this index on.
+    /// The leaves of the window have at least version 2 from this index on.
     upgrade_index: u64,
     #[borsh(skip)]
     work: Work,
@@ -96,16 +96,18 @@ impl Window {
         self.format_version
     }
 
-    /// Returns whether every leaf at or after `base_size`, which is in the window, has `version`.
-    pub(super) fn has_version_since(&self, version: FormatVersion, base_size: u64) -> bool {
-        self.format_version == version && self.upgrade_index <= base_size
+    /// Returns whether every leaf at or after `base_size`, which is in the window, has a
+    /// version that records narrowings.
+    pub(super) fn has_narrowings_since(&self, base_size: u64) -> bool {
+        self.format_version >= FormatVersion::V2 && self.upgrade_index <= base_size
     }
 
     /// Remembers the `version` of the newest leaf.
     pub(super) fn record_format_version(&mut self, leaf_index: u64, version: FormatVersion) {
-        if version != self.format_version {
-            (self.format_version, self.upgrade_index) = (version, leaf_index);
+        if self.format_version < FormatVersion::V2 {
+            self.upgrade_index = leaf_index;
         }
+        self.format_version = version;
     }
 
     /// Returns the index of the leaf in the window that holds `request_id`.

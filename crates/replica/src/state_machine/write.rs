@@ -53,11 +53,13 @@ impl StateMachine {
             None => {
                 plan.store_entries(&mut batch.editor, size, batch.format_version)?;
                 batch.store_lowering(&plan, size)?;
+                batch.index_change(&write.body, header.version, size)?;
                 (header.status, header.version) = (plan.new_status, Some(size));
                 Outcome::Changed
             }
         };
         write_record(&mut batch.editor, object.to_header_key(), &header)?;
+        batch.migrate_principals(size)?;
         let positions = assignments.list_positions(batch.format_version);
         self.window.record_write(size, request_id, outcome, &object, positions);
         let previous_leaf_index = old_header.map(|header| header.last_leaf_index);

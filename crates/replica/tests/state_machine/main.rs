@@ -2,6 +2,7 @@
 
 mod expiry;
 mod model;
+mod principal_index;
 mod recovery;
 mod rules;
 mod shard;
