@@ -24,6 +24,10 @@ impl Change {
         Ok(Self { shard, index: proven.index, leaf: proven.decode().map_err(Error::InvalidProof)? })
     }
 
+    pub(crate) fn decode_all(shard: ShardId, leaves: &[ProvenLeaf]) -> Result<Vec<Self>, Error> {
+        leaves.iter().map(|leaf| Self::decode(shard, leaf)).collect()
+    }
+
     /// Returns the body of the write, if the leaf is a write that changed its object.
     pub(crate) fn get_effective_write(&self) -> Option<&WriteBody> {
         match &self.leaf.content {

@@ -6,7 +6,7 @@
 use freshledger_client::{Client, Error, SavedHeads};
 
 use crate::range_reader::RangeReader;
-use crate::{Change, get_cursor_size};
+use crate::{Change, list_leaf_ranges};
 
 /// The leaves that a [`ChangeFeed`] returns. It verifies all of them in either case.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,8 +48,8 @@ impl ChangeFeed {
 
     fn begin_pass(&mut self) {
         self.is_caught_up = false;
-        for head in self.target.heads() {
-            self.reader.add_range(head.shard, get_cursor_size(&self.cursor, head.shard)..head.size);
+        for (shard, range) in list_leaf_ranges(&self.cursor, &self.target) {
+            self.reader.add_range(shard, range);
         }
     }
 
@@ -70,16 +70,10 @@ impl ChangeFeed {
     /// continues without a gap.
     pub async fn read_changes(&mut self) -> Result<Option<Vec<Change>>, Error> {
         self.refresh_target().await?;
-        let Some((shard, leaves)) = self.reader.read_page().await? else {
+        let Some((shard, mut changes)) = self.reader.read_changes().await? else {
             (self.cursor, self.is_caught_up) = (self.target.clone(), true);
             return Ok(None);
         };
-        let decoded = leaves.iter().map(|leaf| Change::decode(shard, leaf));
-        let mut changes = decoded.collect::<Result<Vec<_>, _>>().inspect_err(|_| {
-            // The reader is past this page, so a retry has to start again at the cursor.
-            self.reader = RangeReader::new(&self.client);
-            self.begin_pass();
-        })?;
         let head = self.target.get_head(shard).expect("the range came from this head");
         if changes.last().is_some_and(|change| change.index + 1 == head.size) {
             let heads = self.cursor.heads().iter().chain([head]).cloned();
@@ -89,11 +83,6 @@ impl ChangeFeed {
             changes.retain(|change| change.get_effective_write().is_some());
         }
         Ok(Some(changes))
-    }
-
-    /// Returns whether the last pass has ended and the next one has not begun.
-    pub(crate) fn is_caught_up(&self) -> bool {
-        self.is_caught_up
     }
 
     /// Returns a cursor that covers only changes which were returned. Save it after handling them.

@@ -29,9 +29,8 @@ pub struct History {
 impl History {
     /// Decodes the history that `saved` proves.
     pub fn from_saved(saved: &SavedHistory) -> Result<Self, Error> {
-        let shard = saved.header_read.shard();
-        let entries = saved.leaves.iter().map(|leaf| Change::decode(shard, leaf));
-        Ok(Self::new(&saved.header_read, entries.collect::<Result<_, _>>()?))
+        let entries = Change::decode_all(saved.header_read.shard(), &saved.leaves)?;
+        Ok(Self::new(&saved.header_read, entries))
     }
 
     /// `entries` are newest first.
@@ -53,19 +52,10 @@ pub async fn read_history(client: &Client, object: ObjectKey) -> Result<History,
     let (client, shard, mut entries) = (client.with_bulk_priority(), read.shard(), Vec::new());
     let mut next_index = read.header().map(|header| header.last_leaf_index);
     while let Some(start) = next_index {
-        entries.extend(read_history_page(&client, shard, start, LEAF_READ_COUNT_MAX).await?);
+        let leaf_read = LeafRead::History { start, count: LEAF_READ_COUNT_MAX };
+        let page = client.read_leaves(shard, leaf_read).await?;
+        entries.extend(Change::decode_all(shard, &page.leaves)?);
         next_index = entries.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
     }
     Ok(History::new(&read, entries))
-}
-
-/// Returns the leaf at `start` and up to `count - 1` of its predecessors, newest first.
-pub(crate) async fn read_history_page(
-    client: &Client,
-    shard: ShardId,
-    start: u64,
-    count: u32,
-) -> Result<Vec<Change>, Error> {
-    let page = client.read_leaves(shard, LeafRead::History { start, count }).await?;
-    page.leaves.iter().map(|leaf| Change::decode(shard, leaf)).collect()
 }

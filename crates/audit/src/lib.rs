@@ -7,15 +7,22 @@ mod change;
 mod consistency;
 mod feed;
 mod history;
+mod list_evidence;
+mod principals;
 mod range_reader;
 mod reconcile;
+mod resumption;
 
 pub use change::Change;
 pub use consistency::verify_saved_heads;
 pub use feed::{ChangeFeed, ChangeFilter};
 pub use history::{History, read_history};
+pub use list_evidence::IncompleteReconciliation;
+pub use principals::PrincipalChanges;
 pub use range_reader::RangeReader;
-pub use reconcile::{DocumentChanges, IncompleteReconciliation, PrincipalChanges, Reconciliation};
+pub use reconcile::{DocumentChanges, Reconciliation};
+
+use std::ops::Range;
 
 use freshledger_client::SavedHeads;
 use freshledger_protocol::ShardId;
@@ -23,4 +30,14 @@ use freshledger_protocol::ShardId;
 /// Returns the index of the first leaf of `shard` after `cursor`. A missing head covers no leaf.
 fn get_cursor_size(cursor: &SavedHeads, shard: ShardId) -> u64 {
     cursor.get_head(shard).map_or(0, |head| head.size)
+}
+
+/// Lists the leaves from `cursor` to `target` of each shard that has any.
+fn list_leaf_ranges(
+    cursor: &SavedHeads,
+    target: &SavedHeads,
+) -> impl Iterator<Item = (ShardId, Range<u64>)> {
+    let ranges =
+        target.heads().iter().map(|it| (it.shard, get_cursor_size(cursor, it.shard)..it.size));
+    ranges.filter(|(_, range)| !range.is_empty())
 }

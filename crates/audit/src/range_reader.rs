@@ -9,6 +9,9 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 
+use crate::Change;
+use crate::resumption::read_leaves_with_resumption;
+
 /// Typical leaves then stay below a node's byte limit, so that one response completes a request.
 const PAGE_LEAF_COUNT: u64 = 8_192;
 const PENDING_PAGES_MAX: usize = 64;
@@ -24,6 +27,7 @@ pub struct RangeReader {
     unrequested: VecDeque<ShardRange>,
     pending: FuturesOrdered<PageRequest>,
     pending_leaf_count: u64,
+    has_resumption: bool,
 }
 
 impl RangeReader {
@@ -34,7 +38,13 @@ impl RangeReader {
             unrequested: VecDeque::new(),
             pending: FuturesOrdered::new(),
             pending_leaf_count: 0,
+            has_resumption: false,
         }
+    }
+
+    /// Creates a reader whose requests [outlast an outage](crate::resumption).
+    pub(crate) fn with_resumption(client: &Client) -> Self {
+        Self { has_resumption: true, ..Self::new(client) }
     }
 
     /// Queues `range`, which must end at or below a head that the client has delivered.
@@ -60,6 +70,18 @@ impl RangeReader {
         Ok(Some((shard, leaves)))
     }
 
+    /// Like [`Self::read_page`], and decodes the leaves.
+    pub(crate) async fn read_changes(&mut self) -> Result<Option<(ShardId, Vec<Change>)>, Error> {
+        let Some((shard, leaves)) = self.read_page().await? else { return Ok(None) };
+        let changes = Change::decode_all(shard, &leaves).inspect_err(|_| {
+            // The next call must not skip this page.
+            let (start, leaf_count) = (leaves[0].index, leaves.len() as u64);
+            self.pending_leaf_count += leaf_count;
+            self.pending.push_front(self.request_page(shard, start..start + leaf_count));
+        })?;
+        Ok(Some((shard, changes)))
+    }
+
     fn request_pages(&mut self) {
         while self.pending.len() < PENDING_PAGES_MAX
             && self.pending_leaf_count < PENDING_LEAVES_MAX
@@ -75,8 +97,15 @@ impl RangeReader {
     }
 
     fn request_page(&self, shard: ShardId, range: Range<u64>) -> PageRequest {
-        let client = self.client.clone();
+        let (client, has_resumption) = (self.client.clone(), self.has_resumption);
         let read = LeafRead::Range { start: range.start, count: (range.end - range.start) as u32 };
-        Box::pin(async move { ((shard, range), client.read_leaves(shard, read).await) })
+        Box::pin(async move {
+            let page = if has_resumption {
+                read_leaves_with_resumption(&client, shard, read).await
+            } else {
+                client.read_leaves(shard, read).await
+            };
+            ((shard, range), page)
+        })
     }
 }

@@ -1,24 +1,22 @@
 //! What a restored backup has missed.
 //!
 //! A node is never asked for a list of results, from which it could omit one. The client proves the
-//! header of every document, and reads every leaf after the cursor for groups and accounts.
-//!
-//! The new cursor claims that the application has seen every change before it. A wrong list of
-//! documents would make that false, so the cursor stays at its start unless the list is plausible.
+//! header of every document, and a range of the principal index for groups and accounts.
 
 use std::collections::HashSet;
 
 use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
 use freshledger_protocol::{
-    DocumentChange, Identifier, InputError, LeafContent, ObjectKey, ObjectStatus, Outcome,
-    Principal, Read, ShardId, WriteBody,
+    DocumentChange, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, WriteBody,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::history::read_history_page;
-use crate::{Change, ChangeFeed, ChangeFilter, get_cursor_size};
+use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
+use crate::principals::{PrincipalChanges, PrincipalReader};
+use crate::resumption::{read_headers, read_leaves_with_resumption};
+use crate::{Change, get_cursor_size};
 
 const CONCURRENT_HISTORIES_MAX: usize = 256;
 
@@ -37,135 +35,84 @@ pub struct DocumentChanges {
     pub unknown_count: u64,
 }
 
-/// Groups and accounts that changed after the cursor. Each appears once in a reconciliation.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
-pub struct PrincipalChanges {
-    /// Groups that gained or lost a member.
-    pub changed_groups: Vec<Principal>,
-    /// Accounts that were deleted.
-    pub deleted_accounts: Vec<Principal>,
-}
-
-/// Why a reconciliation's cursor has not advanced.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-#[non_exhaustive]
-pub enum IncompleteReconciliation {
-    /// There was no cursor to start from, a batch of documents failed, or part of the log is unread.
-    #[error("not every change after the backup's cursor has been read")]
-    UnreadChanges,
-    /// The list was empty, as after a failed export.
-    #[error("the list holds no document")]
-    EmptyList,
-    /// The list probably holds another column, or ids in another format.
-    #[error("the ledger has no record of any of the {unknown_count} ids")]
-    NoKnownDocument {
-        /// The number of ids in the list.
-        unknown_count: u64,
-    },
-    /// An unknown id may be a damaged form of an unlisted document, whose change would be skipped.
-    #[error(
-        "the ledger has no record of {unknown_count} of the ids, and the list lacks {:?}, \
-         which was written both before and after the cursor",
-        document.as_str()
-    )]
-    UnlistedDocument {
-        /// The number of listed ids that the ledger has never seen.
-        unknown_count: u64,
-        /// The first such unlisted document.
-        document: Identifier,
-    },
-}
-
 /// Compares a backup with the ledger, with bulk priority. Its results reflect every write that was
 /// acknowledged before [`Self::begin`] was called.
+///
+/// After that call, it outlasts an outage or an overload of 60 times the client's timeout. If a
+/// method fails or is canceled all the same, call it again: finished calls need no repetition.
 pub struct Reconciliation {
     client: Client,
     /// The backup's cursor, or else one that covers no leaf.
     start: SavedHeads,
     has_cursor: bool,
-    feed: ChangeFeed,
-    /// The newest leaf of each group whose writes after the cursor have all had no effect.
-    ineffective_leaves: HashSet<(ShardId, u64)>,
-    /// Calls of [`Self::reconcile_documents`] that failed or were cancelled.
-    unfinished_call_count: u64,
+    /// Fresh heads that extend `start`.
+    target: SavedHeads,
+    principals: PrincipalReader,
+    has_read_principals: bool,
+    /// The documents of calls that failed or were canceled, until another call reports them.
+    unreported_documents: HashSet<ObjectKey>,
     list: ListEvidence,
 }
 
-/// What the ledger shows about the correctness of the list of documents.
-#[derive(Default)]
-struct ListEvidence {
-    is_assumed_complete: bool,
-    document_count: u64,
-    unknown_count: u64,
-    /// The listed documents that have a leaf after the cursor.
-    written_documents: HashSet<ObjectKey>,
-    /// A document that has leaves on both sides of the cursor, and is not listed.
-    unlisted_document: Option<Identifier>,
-}
-
-impl ListEvidence {
-    fn record_write_to_existing(&mut self, document: Identifier) {
-        if self.unlisted_document.is_none()
-            && !self.written_documents.contains(&ObjectKey::for_document(&document))
-        {
-            self.unlisted_document = Some(document);
-        }
-    }
-
-    fn check_completeness(&self) -> Result<(), IncompleteReconciliation> {
-        let Self { document_count, unknown_count, .. } = *self;
-        if self.is_assumed_complete {
-            Ok(())
-        } else if document_count == 0 {
-            Err(IncompleteReconciliation::EmptyList)
-        } else if unknown_count == document_count {
-            Err(IncompleteReconciliation::NoKnownDocument { unknown_count })
-        } else if let Some(document) = self.unlisted_document.clone().filter(|_| unknown_count > 0)
-        {
-            Err(IncompleteReconciliation::UnlistedDocument { unknown_count, document })
-        } else {
-            Ok(())
-        }
-    }
-}
-
 impl Reconciliation {
-    /// The number of documents that are read under one timeout. Fewer leave the nodes idle.
+    /// The number of documents that are read together. Fewer share less of their proofs.
     pub const BATCH_DOCUMENT_COUNT: usize = 32_768;
 
     /// Fails if `since`, the backup's cursor, belongs to another cluster or is not a prefix of the
     /// ledger. Without it, only deleted and trashed documents are reported.
     pub async fn begin(client: &Client, since: Option<&SavedHeads>) -> Result<Self, Error> {
-        let feed = ChangeFeed::open(client, since, ChangeFilter::All).await?;
+        let start = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
+        // Not with bulk priority: other reconciliations must not make the ledger seem unavailable.
+        let target = client.fetch_heads_since(&start).await?;
+        let client = client.with_bulk_priority();
         Ok(Self {
-            client: client.with_bulk_priority(),
-            start: feed.cursor().clone(),
+            principals: PrincipalReader::for_all(&client, &start, &target),
+            client,
+            start,
             has_cursor: since.is_some(),
-            feed,
-            ineffective_leaves: HashSet::new(),
-            unfinished_call_count: 0,
+            target,
+            has_read_principals: false,
+            unreported_documents: HashSet::new(),
             list: ListEvidence::default(),
         })
     }
 
-    /// States that the list names every document of the backup, each by its id in the ledger. The
-    /// cursor then also advances if the list is empty or holds unknown ids.
+    /// States that the lists name every document of the backup, each by its id in the ledger. The
+    /// cursor then also advances if a list is empty or holds unknown ids. Before
+    /// [`Self::read_principal_changes`], it also saves the search of the log that unknown ids cause.
     pub fn assume_complete_list(&mut self) {
         self.list.is_assumed_complete = true;
+    }
+
+    /// Makes [`Self::read_principal_changes`] begin anew, and report only these groups and accounts.
+    /// The cursor then skips the changes of all others. Fails for any other kind of principal.
+    pub fn limit_principals(&mut self, principals: Vec<Principal>) -> Result<(), Error> {
+        let is_empty = principals.is_empty();
+        self.principals = PrincipalReader::for_list(&self.client, &self.start, principals)?;
+        (self.list.has_empty_principal_list, self.has_read_principals) = (is_empty, false);
+        Ok(())
     }
 
     /// Returns the cursor that the application adopts once it has acted on every result. It is the
     /// one that the reconciliation began with, unless [`Self::check_completeness`] succeeds.
     pub fn cursor(&self) -> &SavedHeads {
-        if self.check_completeness().is_ok() { self.feed.target() } else { &self.start }
+        if self.check_completeness().is_ok() { &self.target } else { &self.start }
     }
 
     /// Fails if a newer cursor could skip a change that has not been reported.
     pub fn check_completeness(&self) -> Result<(), IncompleteReconciliation> {
-        if !self.feed.is_caught_up() || self.unfinished_call_count > 0 {
+        if !self.has_read_principals || !self.unreported_documents.is_empty() {
             return Err(IncompleteReconciliation::UnreadChanges);
         }
         self.list.check_completeness()
+    }
+
+    /// Reads the header of each of `objects` with this reconciliation's priority and retries.
+    pub fn read_headers<'a>(
+        &'a self,
+        objects: &'a [ObjectKey],
+    ) -> impl Future<Output = Result<Vec<ProvenRead>, Error>> + 'a {
+        read_headers(&self.client, objects)
     }
 
     /// Reconciles any number of the backup's documents. Call it again for further ones.
@@ -174,18 +121,17 @@ impl Reconciliation {
         documents: &[Identifier],
     ) -> Result<DocumentChanges, Error> {
         let (mut changes, mut changed) = (DocumentChanges::default(), Vec::new());
-        self.unfinished_call_count += 1;
-        for batch in documents.chunks(Self::BATCH_DOCUMENT_COUNT) {
-            let objects = batch.iter().map(ObjectKey::for_document);
-            let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
+        let objects = Vec::from_iter(documents.iter().map(ObjectKey::for_document));
+        self.unreported_documents.extend(&objects);
+        let batches = documents.chunks(Self::BATCH_DOCUMENT_COUNT);
+        for (batch, objects) in batches.zip(objects.chunks(Self::BATCH_DOCUMENT_COUNT)) {
             let mut comparisons = Vec::new();
-            for (document, read) in batch.iter().zip(self.client.read_many(&reads).await) {
-                let read = read?;
+            for (document, read) in batch.iter().zip(self.read_headers(objects).await?) {
                 changes.unknown_count += u64::from(read.header().is_none());
                 let cursor_size = get_cursor_size(&self.start, read.shard());
                 let is_after_cursor = |index| self.has_cursor && index >= cursor_size;
                 if read.header().is_some_and(|header| is_after_cursor(header.last_leaf_index)) {
-                    self.list.written_documents.insert(ObjectKey::for_document(document));
+                    self.list.written_documents.insert(*read.read().object());
                 }
                 match read.status() {
                     ObjectStatus::Deleted => {
@@ -196,63 +142,48 @@ impl Reconciliation {
                     ObjectStatus::Active => {}
                 }
                 if read.version().is_some_and(is_after_cursor) {
-                    comparisons.push(select_changed(&self.client, document, read, cursor_size));
+                    comparisons.push((document, read, cursor_size));
                 }
             }
-            let mut selected = stream::iter(comparisons).buffered(CONCURRENT_HISTORIES_MAX);
-            while let Some(document) = selected.try_next().await? {
-                changed.extend(document);
-            }
+            changed.extend(select_changed_documents(&self.client, comparisons).await?);
         }
-        self.unfinished_call_count -= 1;
+        objects.iter().for_each(|object| _ = self.unreported_documents.remove(object));
         self.list.document_count += documents.len() as u64;
         self.list.unknown_count += changes.unknown_count;
         Ok(DocumentChanges { changed: self.has_cursor.then_some(changed), ..changes })
     }
 
-    /// Reads the next part of the log after the cursor, or returns `None` at its end. Call it after
-    /// the last document. It fails if the reconciliation began without a cursor.
+    /// Returns further groups and accounts, or `None` after the last. Call it after the last
+    /// document. It fails if the reconciliation began without a cursor.
     pub async fn read_principal_changes(&mut self) -> Result<Option<PrincipalChanges>, Error> {
         if !self.has_cursor {
             return Err(InputError::new("since", "groups and accounts need a cursor").into());
         }
-        // Another pass would move the cursor past document changes that were never reported.
-        if self.feed.is_caught_up() {
-            return Ok(None);
+        let changes = self.principals.read_changes().await?;
+        if changes.is_none() {
+            self.list.search_unlisted_document(&self.client, &self.start, &self.target).await?;
+            self.has_read_principals = true;
         }
-        let Some(page) = self.feed.read_changes().await? else { return Ok(None) };
-        let mut changes = PrincipalChanges::default();
-        for Change { shard, index, leaf } in page {
-            let LeafContent::Write { write, outcome, previous_leaf_index, .. } = leaf.content
-            else {
-                continue;
-            };
-            let cursor_size = get_cursor_size(&self.start, shard);
-            match write.body {
-                WriteBody::Document { document, .. }
-                    if previous_leaf_index.is_some_and(|previous| previous < cursor_size) =>
-                {
-                    self.list.record_write_to_existing(document);
-                }
-                WriteBody::DeleteAccount(account) if outcome == Outcome::Changed => {
-                    changes.deleted_accounts.push(account);
-                }
-                WriteBody::Group { group, .. } => {
-                    // Following the group's chain of leaves saves a set of all reported groups.
-                    let is_unreported = previous_leaf_index.is_none_or(|previous| {
-                        previous < cursor_size || self.ineffective_leaves.remove(&(shard, previous))
-                    });
-                    if is_unreported && outcome == Outcome::Changed {
-                        changes.changed_groups.push(Principal::Group(group));
-                    } else if is_unreported {
-                        self.ineffective_leaves.insert((shard, index));
-                    }
-                }
-                _ => {}
-            }
-        }
-        Ok(Some(changes))
+        Ok(changes)
     }
+}
+
+/// Applies [`select_changed`] to all `comparisons`, and returns the documents in their order.
+async fn select_changed_documents(
+    client: &Client,
+    comparisons: Vec<(&Identifier, ProvenRead, u64)>,
+) -> Result<Vec<Identifier>, Error> {
+    let futures = Vec::from_iter(comparisons.into_iter().enumerate().map(
+        |(index, (document, read, cursor_size))| async move {
+            let selected = select_changed(client, document, read, cursor_size).await?;
+            Ok::<_, Error>(selected.map(|document| (index, document)))
+        },
+    ));
+    // In order, the many active documents would keep the few trashed ones' requests sequential.
+    let mut selected: Vec<_> =
+        stream::iter(futures).buffer_unordered(CONCURRENT_HISTORIES_MAX).try_collect().await?;
+    selected.sort_unstable();
+    Ok(selected.into_iter().flatten().map(|(_, document)| document).collect())
 }
 
 /// Returns `document`, whose version is at least `cursor_size`, unless it only moved to the trash.
@@ -268,7 +199,9 @@ async fn select_changed(
     // Pages start at one leaf, because leaves before the cursor may be in the archive.
     let (mut next_index, mut count) = (read.version(), 1);
     while let Some(start) = next_index.filter(|index| *index >= cursor_size) {
-        let page = read_history_page(client, read.shard(), start, count).await?;
+        let (shard, leaf_read) = (read.shard(), LeafRead::History { start, count });
+        let page = read_leaves_with_resumption(client, shard, leaf_read).await?;
+        let page = Change::decode_all(shard, &page.leaves)?;
         if page.iter().any(|change| change.index >= cursor_size && is_acl_change(change)) {
             return Ok(Some(document.clone()));
         }

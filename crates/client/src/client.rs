@@ -116,6 +116,11 @@ impl Client {
         self.state.fixed_coordinator.map_or(Ok(()), |node| self.find_member(node).map(drop))
     }
 
+    /// Returns the timeout of each call.
+    pub fn timeout(&self) -> Duration {
+        self.timeout
+    }
+
     /// Returns a clone whose calls have this `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }

@@ -48,8 +48,9 @@ impl TrustedManifest {
     }
 
     /// Returns whether `shard` holds the records of `object`.
-    pub(crate) fn is_on_shard(&self, object: &ObjectKey, shard: ShardId) -> bool {
+    pub fn is_on_shard(&self, object: &ObjectKey, shard: ShardId) -> bool {
         matches!(object.kind, ObjectKind::Credential | ObjectKind::Membership)
+            || *object == freshledger_protocol::principal_index::OBJECT
             || object.compute_shard(self.shard_count) == shard
     }
 }

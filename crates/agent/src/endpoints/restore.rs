@@ -1,12 +1,13 @@
 //! `/v1/heads`, which gives a backup its cursor, and `/v1/reconcile`, which a restore sends it to.
 
 use freshledger_audit::{DocumentChanges, PrincipalChanges, Reconciliation};
+use freshledger_protocol::InputError;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::State;
 use super::cursor::Cursor;
-use crate::input::Document;
+use crate::input::{Document, Grantee};
 use crate::response::{ApiResult, build_success};
 
 #[derive(Deserialize)]
@@ -20,7 +21,9 @@ pub(crate) struct HeadsInput {
 pub(crate) struct ReconcileInput {
     documents: Vec<Document>,
     since: Option<Cursor>,
-    /// Skips the scan of the log, which a list that spans several requests needs only once.
+    /// The only groups and accounts to report.
+    principals: Option<Vec<Grantee>>,
+    /// Skips groups and accounts, which a list that spans several requests needs only once.
     #[serde(default)]
     documents_only: bool,
     #[serde(default)]
@@ -51,11 +54,20 @@ pub(crate) async fn handle_heads(state: &State, input: HeadsInput) -> ApiResult 
 }
 
 pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> ApiResult {
+    if input.principals.is_some() && (input.since.is_none() || input.documents_only) {
+        return Err(InputError::new("principals", "it needs since, and no documents_only").into());
+    }
     let since = input.since.map(|since| since.verify(&state.root_key)).transpose()?;
     let identifiers = Vec::from_iter(input.documents.into_iter().map(|document| document.0));
     let (client, head_fetch) = state.restore.begin_head_fetch();
     let mut reconciliation = Reconciliation::begin(client, since.as_ref()).await?;
     drop(head_fetch);
+    if input.assume_complete {
+        reconciliation.assume_complete_list();
+    }
+    if let Some(principals) = input.principals {
+        reconciliation.limit_principals(principals.into_iter().map(|it| it.0).collect())?;
+    }
     let documents = reconciliation.reconcile_documents(&identifiers).await?;
     let mut output =
         ReconcileOutput { documents, principals: None, cursor: None, cursor_not_advanced: None };
@@ -65,9 +77,6 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         while let Some(page) = reconciliation.read_principal_changes().await? {
             principals.changed_groups.extend(page.changed_groups);
             principals.deleted_accounts.extend(page.deleted_accounts);
-        }
-        if input.assume_complete {
-            reconciliation.assume_complete_list();
         }
         output.cursor = Some(reconciliation.cursor().into());
         output.cursor_not_advanced =

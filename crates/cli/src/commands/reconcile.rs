@@ -6,12 +6,12 @@ use std::path::PathBuf;
 use anyhow::{Context, bail};
 use clap::Args;
 use freshledger_audit::Reconciliation;
-use freshledger_client::{Client, SavedHeads};
+use freshledger_client::Client;
 use serde::Serialize;
 use tempfile::SpooledTempFile;
 
 use super::cursor_output::save_cursor_after_output;
-use super::reconcile_input::DocumentReader;
+use super::reconcile_input::{DocumentReader, read_principals};
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, print_diagnostic, print_line};
 use crate::quoting::quote_ambiguous_id;
@@ -26,6 +26,9 @@ pub(crate) struct ReconcileArguments {
     /// The backup's cursor; also lists changed documents and groups, and deleted accounts
     #[arg(long, value_name = "CURSOR")]
     since: Option<PathBuf>,
+    /// Report only these groups and accounts: one group:ID, user:ID or service:ID on each line
+    #[arg(long, value_name = "FILE", requires = "since")]
+    principals: Option<PathBuf>,
     /// Write the cursor that the application adopts once it has acted on the result
     #[arg(long, value_name = "CURSOR", requires = "since")]
     save: Option<PathBuf>,
@@ -42,14 +45,24 @@ pub(crate) fn run_reconcile(
 ) -> anyhow::Result<Report> {
     let since = arguments.client.load_cursor(arguments.since.as_deref())?;
     arguments.client.validate_output_path(arguments.save.as_deref())?;
+    let principals = arguments.principals.as_deref().map(read_principals).transpose()?;
     let mut documents = DocumentReader::open(&arguments.file)?;
     let mut output = Output::new(is_json, since.is_some());
-    let mut reconciliation = arguments.client.run_parallel_operation(async |client| {
-        reconcile_backup(client, since.as_ref(), &mut documents, &mut output).await
+    let reconciliation = arguments.client.run_parallel_operation(async |client| {
+        let mut reconciliation = Reconciliation::begin(client, since.as_ref()).await?;
+        if arguments.assume_complete || arguments.save.is_none() {
+            reconciliation.assume_complete_list();
+        }
+        principals.map(|principals| reconciliation.limit_principals(principals)).transpose()?;
+        report_documents(client, &mut reconciliation, &mut documents, &mut output).await?;
+        while since.is_some()
+            && let Some(changes) = reconciliation.read_principal_changes().await?
+        {
+            output.append_ids("changed_groups", &changes.changed_groups)?;
+            output.append_ids("deleted_accounts", &changes.deleted_accounts)?;
+        }
+        Ok(reconciliation)
     })?;
-    if arguments.assume_complete {
-        reconciliation.assume_complete_list();
-    }
     if let (Some(_), Err(cause)) = (&arguments.save, reconciliation.check_completeness()) {
         bail!(
             "no cursor is saved, because it could skip a change: {cause}; correct {:?}, or pass \
@@ -73,14 +86,13 @@ pub(crate) fn run_reconcile(
     Ok(Report::empty())
 }
 
-async fn reconcile_backup(
+async fn report_documents(
     client: &Client,
-    since: Option<&SavedHeads>,
+    reconciliation: &mut Reconciliation,
     documents: &mut DocumentReader,
     output: &mut Output,
-) -> anyhow::Result<Reconciliation> {
-    let mut reconciliation = Reconciliation::begin(client, since).await?;
-    while let Some(batch) = documents.read_batch(client).await? {
+) -> anyhow::Result<()> {
+    while let Some(batch) = documents.read_batch(reconciliation).await? {
         let changes = reconciliation.reconcile_documents(&batch).await?;
         client.flush().await?;
         output.document_count += batch.len() as u64;
@@ -89,14 +101,7 @@ async fn reconcile_backup(
         output.append_ids("trashed", &changes.trashed)?;
         output.append_ids("changed", &changes.changed.unwrap_or_default())?;
     }
-    client.flush().await?;
-    while since.is_some()
-        && let Some(changes) = reconciliation.read_principal_changes().await?
-    {
-        output.append_ids("changed_groups", &changes.changed_groups)?;
-        output.append_ids("deleted_accounts", &changes.deleted_accounts)?;
-    }
-    Ok(reconciliation)
+    Ok(client.flush().await?)
 }
 
 /// Prints text at once. JSON is one object, so its lists are spooled until all are complete.

@@ -1,4 +1,4 @@
-//! Reads the file of document ids that `reconcile` takes.
+//! Reads the files of ids that `reconcile` takes.
 //!
 //! An id may hold spaces, quotes and commas and backslashes, which editors and exports also add. A
 //! misread id would count as active, and a deleted document would survive. The ledger resolves the
@@ -7,11 +7,10 @@
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use freshledger_audit::Reconciliation;
-use freshledger_client::Client;
 use freshledger_import::{LineReader, decode_copy_text, open_text};
-use freshledger_protocol::{Identifier, ObjectKey, Read};
+use freshledger_protocol::{Identifier, ObjectKey, Principal};
 
 use crate::values::parse_document;
 
@@ -50,17 +49,16 @@ impl DocumentReader {
     /// Returns the next ids, or `None` at the end of the file.
     pub(super) async fn read_batch(
         &mut self,
-        client: &Client,
+        reconciliation: &Reconciliation,
     ) -> anyhow::Result<Option<Vec<Identifier>>> {
         let context = format!("cannot read {:?}", self.path);
         let (mut batch, alternatives) = self.parse_lines().context(context.clone())?;
         let objects = alternatives.iter().map(|it| ObjectKey::for_document(&it.document));
-        let reads = Vec::from_iter(objects.map(|object| Read::Header { object }));
-        let results = client.with_bulk_priority().read_many(&reads).await;
+        let results = reconciliation.read_headers(&Vec::from_iter(objects)).await?;
         let mut resolved_index = None;
         for (alternative, result) in alternatives.into_iter().zip(results) {
             let Alternative { batch_index, line_number, document, reading } = alternative;
-            if result?.header().is_none() {
+            if result.header().is_none() {
                 continue;
             }
             let is_resolved = resolved_index == Some(batch_index);
@@ -93,17 +91,13 @@ impl DocumentReader {
         {
             let (line, line_number) =
                 (self.lines.line.trim_end_matches('\n'), self.lines.line_number);
-            // Concatenated files repeat their byte order mark, and spreadsheets add empty columns.
-            let trimmed = line.trim_matches(|it: char| {
-                it.is_whitespace() || it == '\u{feff}' || SEPARATORS.contains(&it)
-            });
+            let trimmed = trim_line(line);
             let unquoted = remove_quotes(trimmed);
             let id = unquoted.as_deref().unwrap_or(trimmed);
             let document = match parse_document(if id.is_empty() { line } else { id }) {
                 Err(_) if id.is_empty() => continue,
                 result => result.with_context(|| format!("line {line_number}"))?,
             };
-            let is_delimiter = |it| SEPARATORS.contains(&it) || QUOTES.contains(&it);
             let has_fields = unquoted.is_none() && id.contains(is_delimiter);
             let unescaped = unquoted.clone().or_else(|| remove_escapes(trimmed));
             if has_fields || id != line || unescaped.is_some() {
@@ -124,6 +118,41 @@ impl DocumentReader {
         }
         Ok((batch, alternatives))
     }
+}
+
+/// Reads a file with one group or account on each line. The ledger cannot show which reading of a
+/// line is right, because an active account has no record. So an id with a separator, a quote or a
+/// backslash must be a quoted CSV field.
+pub(super) fn read_principals(path: &Path) -> anyhow::Result<Vec<Principal>> {
+    let read_lines = || {
+        ensure!(path != Path::new("-"), "only the documents can come from standard input");
+        let (mut lines, mut principals) = (LineReader::new(open_text(path)?, 1), Vec::new());
+        while lines.read_nonblank_line()? {
+            let principal = parse_principal(trim_line(&lines.line));
+            principals.extend(principal.with_context(|| format!("line {}", lines.line_number))?);
+        }
+        Ok(principals)
+    };
+    read_lines().with_context(|| format!("cannot read {path:?}"))
+}
+
+fn parse_principal(text: &str) -> anyhow::Result<Option<Principal>> {
+    let unquoted = remove_quotes(text);
+    ensure!(
+        unquoted.is_some() || !text.contains(|it| is_delimiter(it) || it == '\\'),
+        "expected one principal, in double quotes if it contains a separator, quote or backslash"
+    );
+    let text = Some(unquoted.as_deref().unwrap_or(text)).filter(|text| !text.is_empty());
+    Ok(text.map(str::parse).transpose()?)
+}
+
+/// Concatenated files repeat their byte order mark, and spreadsheets add empty columns.
+fn trim_line(line: &str) -> &str {
+    line.trim_matches(|it: char| it.is_whitespace() || it == '\u{feff}' || SEPARATORS.contains(&it))
+}
+
+fn is_delimiter(character: char) -> bool {
+    SEPARATORS.contains(&character) || QUOTES.contains(&character)
 }
 
 /// Returns the value of `line` if it is one field of `COPY` text that has an escape.

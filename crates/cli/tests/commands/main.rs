@@ -19,6 +19,7 @@ mod node_process;
 mod proxy;
 mod raw_connection;
 mod reconcile;
+mod reconcile_principals;
 mod replace;
 mod rollback;
 mod storage;

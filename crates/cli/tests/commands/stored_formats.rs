@@ -10,10 +10,11 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
     DocumentChange, FormatVersion, Identifier, RequestId, Role, ShardId, Write, WriteBody,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::late_writes::assert_expired_grant_is_rejected;
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
+use crate::reconcile_principals::count_leaf_reads;
 use crate::storage::get_archived_path;
 use crate::support::{TestCluster, wait_until};
 
@@ -107,6 +108,21 @@ fn check_fixture(path: &Path) {
     cluster.run_script("grant plan user:erin owner; cluster replace --dir . --node 4");
     assert_eq!(cluster.check_access("plan user:erin"), "owner");
     check_upgrade(&cluster);
+    check_index_migration(&cluster);
+}
+
+/// Once each shard has had writes, the fixture's cursor needs only the leaves that name its results.
+fn check_index_migration(cluster: &TestCluster) {
+    let rows = String::from_iter((0..200).map(|index| format!("new-{index},anyone,viewer\n")));
+    cluster.write_file("new.csv", format!("document,principal,role\n{rows}"));
+    cluster.write_file("documents.txt", "plan");
+    cluster.run_script("import new.csv; group add group:staff user:erin; audit --state audit");
+    let (result, read_count) =
+        count_leaf_reads(cluster, "reconcile documents.txt --since cursor.json");
+    assert_eq!(result["changed_groups"], json!(["group:staff"]));
+    assert_eq!(result["deleted_accounts"], json!(["user:dave"]));
+    // The log since the cursor has 65,536 leaves, which take at least 8 requests.
+    assert!(read_count < 8, "read_count is {read_count}");
 }
 
 /// The newest rules hold on every member, and an audit replays the log across their first leaf.

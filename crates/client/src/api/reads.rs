@@ -181,6 +181,21 @@ impl Client {
         self.begin_call().read_many(reads).await
     }
 
+    /// Like [`Self::read_many`], for objects that every shard has, such as the principal index.
+    /// Fails as a whole if a read names a shard that does not hold its object.
+    pub async fn read_on_shards(
+        &self,
+        reads: Vec<(ShardId, Read)>,
+    ) -> Result<Vec<Result<ProvenRead, Error>>, InputError> {
+        let (context, manifest) = (self.begin_call(), self.manifest());
+        for &(shard, read) in &reads {
+            if !manifest.is_on_shard(read.object(), context.validate_shard(shard)?) {
+                return Err(InputError::new("shard", format!("{shard} does not hold the object")));
+            }
+        }
+        Ok(context.read_on_shards(reads).await)
+    }
+
     /// Reads leaves of the log of `shard`.
     pub async fn read_leaves(&self, shard: ShardId, read: LeafRead) -> Result<LeafPage, Error> {
         self.begin_call().read_leaves(shard, read).await

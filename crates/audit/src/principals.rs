@@ -1,0 +1,173 @@
+//! The groups and accounts that changed after a cursor.
+//!
+//! They are complete because a shard's principal index is proven from the cursor's size to its end.
+//! A concurrent write only moves an entry toward that end. A shard whose index does not yet reach
+//! back to the cursor has every leaf after the cursor read instead.
+
+use std::collections::HashSet;
+use std::ops::Range;
+
+use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
+use freshledger_protocol::{
+    InputError, ObjectKey, ObjectKind, ObjectStatus, Principal, ShardId, principal_index,
+};
+use serde::Serialize;
+
+use crate::resumption::{read_headers, read_with_resumption};
+use crate::{Change, RangeReader, Reconciliation, get_cursor_size};
+
+/// A node schedules a page by its limit, and most answers are short.
+const FIRST_PAGE_ENTRIES: u32 = 64;
+/// All shards' pages are in memory at once.
+const PAGE_ENTRIES: u32 = 2_048;
+/// A request and its proofs take about as many bytes as this many leaves.
+const LEAF_GAP_MAX: u64 = 8;
+
+/// Groups and accounts that changed after the cursor. Each appears once in a reconciliation.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
+pub struct PrincipalChanges {
+    /// Groups that gained or lost a member.
+    pub changed_groups: Vec<Principal>,
+    /// Accounts that were deleted.
+    pub deleted_accounts: Vec<Principal>,
+}
+
+/// After an error or a cancellation, its next call continues without a gap.
+pub(crate) struct PrincipalReader {
+    client: Client,
+    cursor: SavedHeads,
+    /// The caller's unread groups and accounts, last first.
+    listed: Vec<Principal>,
+    /// For each shard whose index has not ended, the unread versions below its fresh head's size.
+    unread_versions: Vec<(ShardId, Range<u64>)>,
+    page_entries: u32,
+    /// Leaves that may name a changed group or account.
+    leaves: RangeReader,
+    reported: HashSet<ObjectKey>,
+}
+
+impl PrincipalReader {
+    /// Finds all groups and accounts that changed between `cursor` and `target`, or later.
+    pub(crate) fn for_all(client: &Client, cursor: &SavedHeads, target: &SavedHeads) -> Self {
+        let unread_versions = crate::list_leaf_ranges(cursor, target).collect();
+        Self { unread_versions, ..Self::new(client, cursor) }
+    }
+
+    /// Finds those of `principals` that changed after `cursor`.
+    pub(crate) fn for_list(
+        client: &Client,
+        cursor: &SavedHeads,
+        mut principals: Vec<Principal>,
+    ) -> Result<Self, InputError> {
+        if principals.iter().any(|it| find_object(it).is_none()) {
+            return Err(InputError::new("principals", "expected group:ID, user:ID or service:ID"));
+        }
+        principals.reverse();
+        Ok(Self { listed: principals, ..Self::new(client, cursor) })
+    }
+
+    fn new(client: &Client, cursor: &SavedHeads) -> Self {
+        Self {
+            client: client.clone(),
+            cursor: cursor.clone(),
+            listed: Vec::new(),
+            unread_versions: Vec::new(),
+            page_entries: FIRST_PAGE_ENTRIES,
+            leaves: RangeReader::with_resumption(client),
+            reported: HashSet::new(),
+        }
+    }
+
+    /// Returns the next changes, which may be none, or `None` after the last.
+    pub(crate) async fn read_changes(&mut self) -> Result<Option<PrincipalChanges>, Error> {
+        let principals = if let Some(principals) = self.read_leaves().await? {
+            principals
+        } else if !self.unread_versions.is_empty() {
+            self.read_index_pages().await?
+        } else if !self.listed.is_empty() {
+            self.read_listed().await?
+        } else {
+            return Ok(None);
+        };
+        let is_new = |it: &Principal| find_object(it).is_some_and(|key| self.reported.insert(key));
+        let (deleted_accounts, changed_groups) =
+            principals.into_iter().filter(is_new).partition(Principal::is_account);
+        Ok(Some(PrincipalChanges { changed_groups, deleted_accounts }))
+    }
+
+    async fn read_leaves(&mut self) -> Result<Option<Vec<Principal>>, Error> {
+        let Some((_, changes)) = self.leaves.read_changes().await? else { return Ok(None) };
+        let writes = changes.iter().filter_map(Change::get_effective_write);
+        Ok(Some(writes.filter_map(|body| body.to_principal()).collect()))
+    }
+
+    async fn read_index_pages(&mut self) -> Result<Vec<Principal>, Error> {
+        let reads = Vec::from_iter(self.unread_versions.iter().map(|(shard, versions)| {
+            (*shard, principal_index::build_read(versions.start, self.page_entries))
+        }));
+        let pages = read_with_resumption(&self.client, &reads).await?;
+        let mut principals = Vec::new();
+        for ((_, versions), page) in
+            std::mem::take(&mut self.unread_versions).into_iter().zip(pages)
+        {
+            self.handle_index_page(versions, page, &mut principals);
+        }
+        self.page_entries = PAGE_ENTRIES;
+        Ok(principals)
+    }
+
+    fn handle_index_page(
+        &mut self,
+        versions: Range<u64>,
+        page: ProvenRead,
+        principals: &mut Vec<Principal>,
+    ) {
+        let shard = page.shard();
+        let first_version = page.header().map(principal_index::get_first_version);
+        if first_version.is_none_or(|first_version| versions.start < first_version) {
+            return self.leaves.add_range(shard, versions);
+        }
+        let is_full = page.entries().len() == self.page_entries as usize;
+        let (mut unnamed, mut next_version) = (0..0, versions.start);
+        for (version, principal) in
+            page.into_entries().into_iter().flat_map(principal_index::parse_entry)
+        {
+            next_version = version + 1;
+            match principal {
+                Some(principal) => principals.push(principal),
+                None if !unnamed.is_empty() && version <= unnamed.end + LEAF_GAP_MAX => {
+                    unnamed.end = next_version;
+                }
+                None => {
+                    self.leaves.add_range(shard, unnamed);
+                    unnamed = version..next_version;
+                }
+            }
+        }
+        self.leaves.add_range(shard, unnamed);
+        // A group that changed before `versions.end` may have moved beyond it since.
+        if is_full {
+            self.unread_versions.push((shard, next_version..versions.end));
+        }
+    }
+
+    async fn read_listed(&mut self) -> Result<Vec<Principal>, Error> {
+        let start = self.listed.len().saturating_sub(Reconciliation::BATCH_DOCUMENT_COUNT);
+        let objects = Vec::from_iter(self.listed[start..].iter().filter_map(find_object));
+        let headers = read_headers(&self.client, &objects).await?;
+        let is_changed = |read: &ProvenRead| {
+            read.version() >= Some(get_cursor_size(&self.cursor, read.shard()))
+                && (read.read().object().kind == ObjectKind::Group
+                    || read.status() == ObjectStatus::Deleted)
+        };
+        let batch = self.listed.split_off(start).into_iter().zip(&headers).rev();
+        Ok(batch.filter(|(_, read)| is_changed(read)).map(|(principal, _)| principal).collect())
+    }
+}
+
+fn find_object(principal: &Principal) -> Option<ObjectKey> {
+    match principal {
+        Principal::Group(group) => Some(ObjectKey::for_group(group)),
+        _ => principal.is_account().then(|| ObjectKey::for_account(principal)),
+    }
+}
