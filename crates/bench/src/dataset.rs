@@ -107,7 +107,7 @@ pub(crate) struct Dataset {
     seed: u64,
     pub(crate) document_count: u64,
     pub(crate) user_count: u64,
-    group_count: u64,
+    pub(crate) group_count: u64,
 }
 
 impl Dataset {
@@ -140,6 +140,10 @@ impl Dataset {
 
     pub(crate) fn format_document(&self, document: u64) -> Identifier {
         self.format_uuid(Domain::DocumentId, document)
+    }
+
+    pub(crate) fn format_group(&self, group: u64) -> Identifier {
+        self.format_uuid(Domain::GroupId, group)
     }
 
     pub(crate) fn format_user(&self, user: u64) -> Principal {
@@ -213,7 +217,7 @@ impl Dataset {
             let build_change =
                 |offset| GroupChange::Add(self.format_user(members.get_user(offset)));
             return WriteBody::Group {
-                group: self.format_uuid(Domain::GroupId, index),
+                group: self.format_group(index),
                 changes: (0..members.count).map(build_change).collect(),
             };
         };
@@ -224,7 +228,7 @@ impl Dataset {
         let build_grant = |(user, role)| DocumentChange::Grant(self.format_user(user), role);
         let mut changes: Vec<_> = document.list_grants().map(build_grant).collect();
         changes.extend(document.group.map(|group| {
-            let group = Principal::Group(self.format_uuid(Domain::GroupId, group));
+            let group = Principal::Group(self.format_group(group));
             DocumentChange::Grant(group, Role::Commenter)
         }));
         changes.extend(document.removal.map(|removal| match removal {

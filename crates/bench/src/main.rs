@@ -86,6 +86,13 @@ fn run_command(command: Command) -> Result<ExitCode> {
         Command::Agent(options) => {
             print_output(&interfaces::compare_interfaces(&options)?, options.json)?
         }
+        Command::Reconcile(options) => {
+            let report = ledger::run_reconcile(&options)?;
+            print_output(&report, options.json)?;
+            if report.wrong_count > 0 {
+                return Ok(EXIT_WRONG_ANSWER.into());
+            }
+        }
         Command::Node { config } => freshledger_cluster::run_node_process(&config)?,
         Command::Worker => worker::run_worker()?,
     }

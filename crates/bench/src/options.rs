@@ -33,6 +33,8 @@ pub(crate) enum Command {
     Writes(StreamOptions),
     /// Times each feature through the library, the agent and the command line, on 5 nodes
     Agent(crate::interfaces::InterfaceOptions),
+    /// Restored servers that reconcile their backups. By default 12,000 within 30 s on 5 nodes
+    Reconcile(crate::ledger::ReconcileOptions),
     /// Writes the data set into a running cluster
     Load(LoadOptions),
     /// Combines the --output files of all parts of a run into one report

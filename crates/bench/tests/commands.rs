@@ -6,6 +6,7 @@ use std::path::Path;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 
+use freshledger_client::{Client, ClientConfig, ClientOptions, save_cursor};
 use freshledger_cluster::{InitOptions, TemporaryCluster};
 use rustix::process::{Pid, Signal, kill_process_group};
 use serde_json::Value;
@@ -275,4 +276,36 @@ fn invalid_options_are_named() {
         assert!(error.contains(expected), "{arguments}: {error}");
     }
     assert_eq!(count_remaining_resources(directory.path()), 0);
+}
+
+#[test]
+fn reconcile_compares_each_answer_with_the_writes_after_the_cursor() {
+    let directory = TempDir::new().unwrap();
+    let options = InitOptions { shard_count: 4, ..InitOptions::default() };
+    let cluster = TemporaryCluster::start(PROGRAM, options).unwrap();
+    let config_path = cluster.client_config_path();
+    let common = format!("--records 50000 --json --config {}", config_path.display());
+    let run_command = |text: &str| build_command(&directory, &format!("{text} {common}")).output();
+    parse_report(run_command("load").unwrap());
+    let heads = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let config = ClientConfig::load(&config_path).unwrap();
+        let client = Client::open(&config, ClientOptions::default()).await.unwrap();
+        client.with_timeout(Duration::from_secs(120)).fetch_heads().await.unwrap()
+    });
+    save_cursor(&directory.path().join("cursor"), &heads).unwrap();
+    let run_reconcile = |writes, groups, accounts, options| {
+        let counts =
+            format!("--writes {writes} --changed-groups {groups} --deleted-accounts {accounts}");
+        let servers = "--servers 4 --documents 3000 --arrival-window 0s --timeout 120s";
+        run_command(&format!("reconcile --cursor cursor {counts} {servers} {options}")).unwrap()
+    };
+    parse_report(run_reconcile(4000, 9, 3, "--prepare"));
+    for (options, expected_count) in [("", 4), ("--principals 5", 4), ("--part 1/2", 2)] {
+        let report = parse_report(run_reconcile(4000, 9, 3, options));
+        let counts = ["server_count", "failed_count", "wrong_count"].map(|it| report[it].as_u64());
+        assert_eq!(counts, [expected_count, 0, 0].map(Some), "{report}");
+    }
+    for (writes, groups, accounts) in [(1000, 9, 3), (4000, 8, 3), (4000, 9, 4)] {
+        assert_eq!(run_reconcile(writes, groups, accounts, "").status.code(), Some(4));
+    }
 }

@@ -16,7 +16,7 @@ use crate::dataset::{Dataset, DatasetOptions};
 use crate::plan::Part;
 use crate::system::PREPARATION_TIMEOUT;
 
-const CLIENT_COUNT: u64 = 8;
+pub(super) const CLIENT_COUNT: u64 = 8;
 const WRITES_PER_BATCH: usize = 512;
 const BATCHES_PER_CLIENT: usize = 4;
 
@@ -67,7 +67,7 @@ pub(crate) fn ensure_dataset(
     Ok(())
 }
 
-fn create_client(parts: ClientParts) -> Result<Client, Error> {
+pub(super) fn create_client(parts: ClientParts) -> Result<Client, Error> {
     let options = ClientOptions { timeout: PREPARATION_TIMEOUT, ..ClientOptions::default() };
     Client::from_parts(parts, options)
 }
@@ -109,15 +109,22 @@ pub(crate) fn load_part(
 /// Returns the number of records written.
 async fn run_loader(client: Client, dataset: Dataset, part: Part) -> Result<u64, Error> {
     let first_document_index = dataset.count_principal_objects();
-    stream::iter(
-        part.list_indexes(dataset.count_objects()).filter(|it| *it != first_document_index),
-    )
-    .map(|index| dataset.build_object_write(index))
-    .chunks(WRITES_PER_BATCH)
-    .map(|bodies| write_batch(&client, bodies))
-    .buffer_unordered(BATCHES_PER_CLIENT)
-    .try_fold(0, async |total, record_count| Ok(total + record_count))
-    .await
+    let indexes =
+        part.list_indexes(dataset.count_objects()).filter(|it| *it != first_document_index);
+    write_all(client, indexes.map(|index| dataset.build_object_write(index))).await
+}
+
+/// Writes `bodies` in concurrent batches, and returns the number of their records.
+pub(super) async fn write_all(
+    client: Client,
+    bodies: impl Iterator<Item = WriteBody> + Send,
+) -> Result<u64, Error> {
+    stream::iter(bodies)
+        .chunks(WRITES_PER_BATCH)
+        .map(|bodies| write_batch(&client, bodies))
+        .buffer_unordered(BATCHES_PER_CLIENT)
+        .try_fold(0, async |total, record_count| Ok(total + record_count))
+        .await
 }
 
 async fn write_batch(client: &Client, bodies: Vec<WriteBody>) -> Result<u64, Error> {

@@ -3,7 +3,9 @@
 mod agent_herd;
 mod cluster;
 mod load;
+mod missed_writes;
 mod old_heads;
+mod reconcile;
 mod session;
 
 use std::path::Path;
@@ -16,6 +18,7 @@ use freshledger_transport::TextFile;
 pub(crate) use self::agent_herd::AgentSystem;
 pub(crate) use self::cluster::{LedgerCluster, find_endpoints};
 pub(crate) use self::load::{ensure_dataset, load_part};
+pub(crate) use self::reconcile::{ReconcileOptions, run_reconcile};
 pub(crate) use self::session::LedgerSystem;
 
 /// Reads a client's credential and manifest. Its head file is neither read nor written.
