@@ -305,6 +305,10 @@ impl ShardAnswer {
     }
 }
 
+/// The reason of a [`Refusal::Storage`] that every node of the cell gives for the same writes.
+pub const FULL_CELL_REASON: &str =
+    "disks of the cell are nearly full, so it takes only revocations";
+
 /// Why a node does not answer.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Refusal {
@@ -323,8 +327,8 @@ pub enum Refusal {
     /// No majority signed, or committed the write, in time.
     #[error("no majority of replicas answered")]
     NoQuorum,
-    /// The node could not read data that the answer needs. Another node may answer.
-    #[error("the node cannot read its storage: {0:?}")]
+    /// The node could not read data that the answer needs, or has no space for a write. Another node may answer.
+    #[error("the node cannot use its storage: {0:?}")]
     Storage(String),
     /// The node's manifest, which this holds, is newer than the client's, or the node is retired.
     #[error("the client's manifest is outdated")]

@@ -68,6 +68,7 @@ pub(crate) fn lock_data_directory(config: &NodeConfig) -> Result<File, NodeError
 }
 
 pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError> {
+    crate::shards::release_ballast_if_full(&config.data_directory);
     let (wal, contents) = open_or_reset_wal(config)?;
     let cluster_id = config.root_public_key.to_cluster_id();
     let mut replay = WalReplay::default();

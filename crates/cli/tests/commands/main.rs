@@ -9,6 +9,7 @@ mod cluster;
 mod copied_directory;
 mod credentials;
 mod deploy;
+mod disk_space;
 mod import;
 mod import_formats;
 mod init;

@@ -171,6 +171,13 @@ impl CellClient {
                     Duration::from_millis(retry_after_ms.into()).min(SILENCE_BACKOFF.initial);
                 is_repeated
             }
+            // Leaving would delay the checks and revocations that this node still takes.
+            (Refusal::Storage(reason), _)
+                if reason == freshledger_protocol::wire::FULL_CELL_REASON =>
+            {
+                delay_min = SILENCE_BACKOFF.initial;
+                false
+            }
             (Refusal::ManifestOutdated(signed), Some(pending)) => {
                 let manifest =
                     context.state.update_manifest(*signed).map_err(|cause| error = cause);

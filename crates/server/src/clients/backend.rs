@@ -46,6 +46,10 @@ impl Backend for NodeBackend {
         self.credentials.authorize(self.credential, role)
     }
 
+    fn check_growth(&self) -> Result<(), Refusal> {
+        self.context.shards.check_growth()
+    }
+
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
         match self.prove_job(job, PageAccess::CachedOnly, &|| false) {
             Err(error) if error.is_not_cached() => None,

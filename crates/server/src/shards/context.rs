@@ -11,6 +11,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::cancelled::Cancelled;
 use super::damage::DamageSet;
+use super::disk_space::DiskSpace;
+use super::full_members::FullMembers;
 use super::node_archive::NodeArchive;
 use super::rate_limit::RateLimit;
 use super::retention_clock::RetentionClock;
@@ -39,6 +41,10 @@ pub(super) struct StorageContext {
     pub(super) shards: Vec<Shard>,
     pub(super) archive: NodeArchive,
     pub(super) retention_clock: RetentionClock,
+    pub(super) disk_space: DiskSpace,
+    pub(super) full_members: FullMembers,
+    /// Held by a snapshot while disk space is short, so that they run one at a time.
+    pub(super) snapshot_lock: parking_lot::Mutex<()>,
     pub(super) damage: DamageSet,
     pub(super) settings: StorageSettings,
     pub(super) cache: Arc<PageCache>,

@@ -7,7 +7,9 @@ mod checkpoint_store;
 mod checkpoints;
 mod context;
 mod damage;
+mod disk_space;
 mod file_scrub;
+mod full_members;
 mod inventory;
 mod mount_tables;
 mod node_archive;
@@ -31,6 +33,8 @@ use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
+use freshledger_protocol::limits::CELL_SIZE;
+use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
 use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
@@ -42,6 +46,8 @@ use self::apply_pool::ApplyPool;
 pub(crate) use self::cancelled::Cancelled;
 use self::context::StorageContext;
 pub(crate) use self::context::StorageCounters;
+use self::disk_space::DiskSpace;
+pub(crate) use self::disk_space::release_ballast_if_full;
 pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
 use self::node_archive::NodeArchive;
@@ -143,6 +149,12 @@ impl Shards {
             retention_clock: RetentionClock::open(config.data_directory, &shards)?,
             shards,
             archive,
+            disk_space: DiskSpace::new(
+                config.data_directory,
+                convert_mib_to_bytes(settings.disk_reserve_mib),
+            ),
+            full_members: Default::default(),
+            snapshot_lock: Default::default(),
             damage: Default::default(),
             settings: settings.clone(),
             cache,
@@ -180,15 +192,38 @@ impl Shards {
                 Ok(())
             })?;
         }
-        shards.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
-        shards.spawn_thread("replication", replication_check::run_replication_check)?;
-        shards.spawn_thread("retention-clock", retention_clock::run_retention_clock)?;
-        shards.spawn_thread("segments", segment_maintenance::run_maintenance)?;
-        shards.spawn_thread("segment-scrub", segment_scrub::run_scrub)?;
-        shards.spawn_thread("archive-listing", segment_scrub::run_listing)?;
-        shards.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
-        shards.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
+        shards.spawn_background_threads()?;
         Ok((shards, versions))
+    }
+
+    fn spawn_background_threads(&mut self) -> Result<(), ShardError> {
+        self.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
+        self.spawn_thread("replication", replication_check::run_replication_check)?;
+        self.spawn_thread("retention-clock", retention_clock::run_retention_clock)?;
+        self.spawn_thread("segments", segment_maintenance::run_maintenance)?;
+        self.spawn_thread("segment-scrub", segment_scrub::run_scrub)?;
+        self.spawn_thread("archive-listing", segment_scrub::run_listing)?;
+        self.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
+        self.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
+        self.spawn_thread("space-check", disk_space::run_space_check)?;
+        (0..CELL_SIZE - 1).try_for_each(|peer_index| {
+            self.spawn_thread("space-report", move |context| {
+                full_members::run_reports(context, peer_index)
+            })
+        })
+    }
+
+    /// Refuses a write that can add records while this node, or its cell, is short of disk space.
+    pub(crate) fn check_growth(&self) -> Result<(), Refusal> {
+        if self.context.full_members.is_growth_stopped() {
+            return Err(Refusal::Storage(FULL_CELL_REASON.into()));
+        }
+        if self.context.disk_space.is_nearly_full() {
+            return Err(Refusal::Storage(
+                "its disk is nearly full, so it takes only revocations".into(),
+            ));
+        }
+        Ok(())
     }
 
     /// Queues consecutive committed entries.

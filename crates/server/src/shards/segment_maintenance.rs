@@ -96,6 +96,8 @@ impl<'a> Maintenance<'a> {
         while repaired_count < REPAIR_BATCH_COUNT
             && Instant::now() >= self.retry_at
             && let Some(segment) = self.select_next_segment()
+            && (self.shard.log.has_local_leaves(segment)
+                || self.context.disk_space.has_spare_space())
         {
             match self.repair_segment(segment) {
                 Ok(()) => {
@@ -146,9 +148,15 @@ impl<'a> Maintenance<'a> {
         {
             return;
         }
+        let local_leaves_bytes =
+            match (self.context.disk_space.has_spare_space(), &settings.archive) {
+                (true, _) => convert_mib_to_bytes(settings.local_leaves_mib),
+                (false, Some(_)) => 0,
+                // An upload to the default archive frees nothing, and needs space for a moment.
+                (false, None) => u64::MAX,
+            };
         let retention = Retention {
-            local_leaves_bytes_max: convert_mib_to_bytes(settings.local_leaves_mib)
-                / shards.len() as u64,
+            local_leaves_bytes_max: local_leaves_bytes / shards.len() as u64,
             first_required_index,
             horizon_unix_seconds: (self.context.retention_clock.read_earliest_seconds())
                 .saturating_sub(settings.get_horizon_seconds()),

@@ -26,6 +26,8 @@ pub struct StorageSettings {
     pub checkpoint_interval_seconds: NonZeroU32,
     /// Disk space for leaves, divided equally among the node's shards. Older ones are archived.
     pub local_leaves_mib: u32,
+    /// With less free disk space, the node refuses writes that can add records.
+    pub disk_reserve_mib: u32,
     /// The age up to which a consistency proof from a head needs no archive read.
     pub backup_horizon_days: u32,
     /// The limit on data that a rebuild, backfill or repair receives from peers.
@@ -64,6 +66,7 @@ impl Default for StorageSettings {
             apply_thread_count: None,
             checkpoint_interval_seconds: to_nonzero(30),
             local_leaves_mib: 16 << 10,
+            disk_reserve_mib: 256,
             backup_horizon_days: 35,
             transfer_mib_per_second: to_nonzero(128),
             scrub_mib_per_second: to_nonzero(16),

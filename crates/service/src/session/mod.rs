@@ -44,6 +44,10 @@ pub trait Backend {
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
     /// Refuses the connection's credential if it is below `role`, or known to be revoked.
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal>;
+    /// Refuses writes that can add records while disk space is short.
+    fn check_growth(&self) -> Result<(), Refusal> {
+        Ok(())
+    }
     /// Returns the answer to `job`, or `None` if it needs a disk read.
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer>;
     /// Returns the newest state of the hosted `shard`, unless its replica has no lease or it may
@@ -208,6 +212,9 @@ impl<Address: Clone> Session<Address> {
         let result = work.and_then(|work| {
             backend.authorize(work.find_required_role())?;
             work.validate(&self.service)?;
+            if work.may_widen() {
+                backend.check_growth()?;
+            }
             // Its caller may have given up and listed the object. One that still waits retries.
             if let Some(Schedule { timeout_ms, .. }) = schedule
                 && work.may_widen()

@@ -98,14 +98,7 @@ impl Log {
         archive: Archive,
     ) -> Result<Self, StorageError> {
         std::fs::create_dir_all(directory).with_path(directory)?;
-        for kind in FileKind::ALL {
-            let segments = list_numbered_files(directory, kind.extension())?;
-            for segment in
-                segments.into_iter().filter(|&segment| segment >= size.div_ceil(SEGMENT_LEAF_COUNT))
-            {
-                remove_file_if_present(&kind.get_path(directory, segment))?;
-            }
-        }
+        remove_segments_from(directory, size.div_ceil(SEGMENT_LEAF_COUNT))?;
         let sealed_count = size / SEGMENT_LEAF_COUNT;
         let sealed = roots::read_roots(directory, sealed_count)?;
         let leaves_path = FileKind::Leaves.get_path(directory, sealed_count);
@@ -248,7 +241,23 @@ impl Log {
         Ok(())
     }
 
+    /// Removes the segments that were written for an [`Self::advance_to`] which will not happen.
+    pub fn remove_unreached_segments(&self) -> Result<(), StorageError> {
+        let appender = self.shared.appender.lock();
+        remove_segments_from(&self.shared.directory, appender.writer.encoder.segment + 1)
+    }
+
     fn get_path(&self, kind: FileKind, segment: u64) -> PathBuf {
         kind.get_path(&self.shared.directory, segment)
     }
+}
+
+fn remove_segments_from(directory: &Path, first_segment: u64) -> Result<(), StorageError> {
+    for kind in FileKind::ALL {
+        let segments = list_numbered_files(directory, kind.extension())?;
+        for segment in segments.into_iter().filter(|&segment| segment >= first_segment) {
+            remove_file_if_present(&kind.get_path(directory, segment))?;
+        }
+    }
+    Ok(())
 }

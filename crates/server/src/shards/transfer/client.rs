@@ -37,7 +37,9 @@ pub(in crate::shards) fn try_each_peer<T>(
     rand::seq::SliceRandom::shuffle(&mut peers[..], &mut rand::rng());
     for peer in preferred_peer.into_iter().chain(peers) {
         match transfer(&mut PeerClient::new(context, shard, peer)) {
-            result @ (Ok(_) | Err(TransferError::Cancelled(_))) => return result,
+            result @ (Ok(_) | Err(TransferError::Cancelled(_) | TransferError::NoSpace(_))) => {
+                return result;
+            }
             Err(error) => {
                 tracing::info!(shard = shard.id.0, peer = peer.0, %error, "a transfer failed")
             }
@@ -70,6 +72,14 @@ impl<'a> PeerClient<'a> {
 
     pub(in crate::shards) fn fetch_held_segments(&mut self) -> Result<HeldSegments, TransferError> {
         self.send_request(Operation::ListHeldSegments)
+    }
+
+    /// Returns whether the peer's disk is nearly full too.
+    pub(in crate::shards) fn report_full_disk(
+        &mut self,
+        must_stop_growth: bool,
+    ) -> Result<bool, TransferError> {
+        self.send_request(Operation::ReportFullDisk { must_stop_growth })
     }
 
     /// Pins the peer's newest version, and verifies that its log extends that of `known`.
@@ -117,6 +127,7 @@ impl<'a> PeerClient<'a> {
         size: u64,
         root: &Hash,
     ) -> Result<Vec<(Bytes, Hash)>, TransferError> {
+        self.context.disk_space.check_transfer_space()?;
         let chunk: LeafChunk = self.send_request(Operation::ReadLeaves {
             start: indexes.start,
             end: indexes.end,

@@ -34,6 +34,8 @@ pub(super) enum Operation {
     ReadSegmentRoots { start: u64, end: u64 },
     /// Yields [`HeldSegments`].
     ListHeldSegments,
+    /// Says that the sender's disk is nearly full. Yields whether the receiver's is, as a `bool`.
+    ReportFullDisk { must_stop_growth: bool },
 }
 
 /// The operation's result, or the reason for a refusal.

@@ -21,6 +21,7 @@ pub(super) use self::messages::HeldSegments;
 pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot};
 pub(super) use self::source::{PinnedVersions, serve_connection};
 use super::cancelled::Cancelled;
+use super::disk_space::NoSpace;
 
 /// An authenticated connection to a peer.
 pub(crate) trait TransferStream: AsyncRead + AsyncWrite + Send + Unpin + 'static {}
@@ -46,6 +47,8 @@ pub(crate) trait PeerConnector: Send + Sync {
 pub(super) enum TransferError {
     #[error(transparent)]
     Cancelled(#[from] Cancelled),
+    #[error(transparent)]
+    NoSpace(#[from] NoSpace),
     #[error("no peer could provide the data")]
     NoSource,
     #[error("the connection failed: {0}")]

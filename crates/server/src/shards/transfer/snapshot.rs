@@ -1,12 +1,13 @@
 //! Brings a shard to a peer's applied version when Raft no longer has the entries.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::{KEY_MAX, KEY_MIN, PageError, Query, StateTree, increment_key};
 use freshledger_protocol::{Head, NodeId, ShardId};
 use freshledger_replica::state_machine::StateMachine;
 use freshledger_replica::{RaftIndex, ShardVersion};
+use freshledger_storage::StorageError;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 
 use super::TransferError;
@@ -15,13 +16,15 @@ use super::messages::{CHUNK_RECORD_COUNT_MAX, PinnedHead};
 use crate::shards::ShardEvent;
 use crate::shards::cancelled::Cancelled;
 use crate::shards::context::StorageContext;
-use crate::shards::shard::Shard;
+use crate::shards::shard::{Shard, free_retired_versions};
 
 /// Replaying a leaf changes a random page, which may have to be read and must be written. That is
 /// taken to cost as much as copying this many records or leaves in order.
 const REPLAY_COST_FACTOR: u64 = 16;
 /// The dirty pages of a version under construction are written once they reach this size.
 const DIRTY_BYTES_MAX: u64 = 8 << 20;
+/// The pause before another attempt at a snapshot that did not fit.
+const NO_SPACE_DELAY: Duration = Duration::from_secs(5);
 
 pub(in crate::shards) struct SnapshotRequest {
     pub(in crate::shards) shard: ShardId,
@@ -32,16 +35,40 @@ pub(in crate::shards) struct SnapshotRequest {
 /// Installs a peer's version and reports the result. No entry of the shard may be applied meanwhile.
 pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &SnapshotRequest) {
     let (shard, start) = (context.get_shard(request.shard), Instant::now());
+    let space = &context.disk_space;
+    // A copy needs space beside the state that it replaces, so concurrent ones may all run out.
+    let exclusive_lock = space.has_shortage().then(|| context.snapshot_lock.lock());
+    space.snapshot_count.fetch_add(1, Relaxed);
     let result = try_each_peer(context, shard, Some(request.preferred_peer), |client| {
+        space.check_transfer_space()?;
         let current = shard.get_version();
         let pinned =
             client.pin_version(request.index_min.max(current.position.index), &current.head)?;
         Snapshot { context, shard, client, pinned }.build_machine(&current)
     });
-    let Ok(machine) = result else {
-        return context.send_event(ShardEvent::SnapshotFailed(shard.id));
+    let result = result.map(|machine| shard.install_machine(machine));
+    space.snapshot_count.fetch_sub(1, Relaxed);
+    if matches!(result, Err(TransferError::NoSpace(_)))
+        && let Err(error) = discard_partial_copy(shard)
+    {
+        return context.report_failure(error.into());
+    }
+    if exclusive_lock.is_some() || space.has_shortage() {
+        space.extend_shortage();
+        release_unused_pages(context);
+    }
+    drop(exclusive_lock);
+    let result = match result {
+        Ok(result) => result,
+        Err(error) => {
+            if matches!(error, TransferError::NoSpace(_)) {
+                tracing::warn!(shard = shard.id.0, %error, "a snapshot waits for disk space");
+                let _ = context.sleep(NO_SPACE_DELAY);
+            }
+            return context.send_event(ShardEvent::SnapshotFailed(shard.id));
+        }
     };
-    match shard.install_machine(machine) {
+    match result {
         Ok(version) => {
             let (record_count, elapsed_ms) =
                 (version.state.record_count(), start.elapsed().as_millis() as u64);
@@ -56,6 +83,23 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
             context.send_event(ShardEvent::SnapshotInstalled(version));
         }
         Err(error) => context.report_failure(error),
+    }
+}
+
+fn discard_partial_copy(shard: &Shard) -> Result<(), StorageError> {
+    // The store retains the tree that it wrote last.
+    shard.store.lock().state.write_dirty_pages(&StateTree::new())?;
+    shard.log.remove_unreached_segments()
+}
+
+/// Returns the pages of replaced states and of abandoned copies to the file system.
+fn release_unused_pages(context: &StorageContext) {
+    free_retired_versions(&context.shards);
+    for shard in &context.shards {
+        let state = &mut shard.store.lock().state;
+        // The first call keeps as many free pages as were recently written.
+        state.release_free_space();
+        state.release_free_space();
     }
 }
 
@@ -118,6 +162,7 @@ impl Snapshot<'_, '_> {
         let (index, state_root) = (self.pinned.position.index, self.pinned.head.state_root);
         let (mut tree, mut next_key) = (StateTree::new(), Some(KEY_MIN));
         while let Some(first) = next_key {
+            self.context.disk_space.check_transfer_space()?;
             let query = Query { first, last: KEY_MAX, limit: CHUNK_RECORD_COUNT_MAX };
             let mut editor = tree.edit();
             let result = self.client.fetch_records(Some((index, state_root)), query, |records| {
@@ -165,7 +210,7 @@ impl Snapshot<'_, '_> {
             .map_err(|error| self.report_failure(error))
     }
 
-    fn report_failure(&self, error: freshledger_storage::StorageError) -> Cancelled {
+    fn report_failure(&self, error: StorageError) -> Cancelled {
         self.context.report_failure(error.into());
         Cancelled
     }

@@ -117,6 +117,12 @@ fn answer_request(context: &StorageContext, request: TransferRequest) -> Result<
                 ranges,
             }))
         }),
+        Operation::ReportFullDisk { must_stop_growth } => {
+            if must_stop_growth {
+                context.full_members.stop_growth();
+            }
+            Ok(encode_success(context.disk_space.is_nearly_full()))
+        }
         Operation::ReadSegmentRoots { start, end } => {
             let end = end.min(start.saturating_add(CHUNK_SEGMENT_COUNT_MAX));
             Ok(encode_success(shard.log.list_sealed_segments(start..end)))

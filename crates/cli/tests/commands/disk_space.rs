@@ -1,0 +1,161 @@
+//! Nodes whose disks are nearly full, or full.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use freshledger_cluster::InitOptions;
+use freshledger_protocol::NodeId;
+
+use crate::raw_connection::fetch_node_metric;
+use crate::storage::{get_data_directory, import_documents};
+use crate::support::{TestCluster, collect_output, copy_directory, wait_until};
+
+const NAMESPACE_VARIABLE: &str = "FRESHLEDGER_TEST_IN_NAMESPACE";
+const NODE: NodeId = NodeId(1);
+
+/// Restarts `node` with a reserve that no disk has, or with the default one.
+fn set_nearly_full(cluster: &TestCluster, node: NodeId, is_nearly_full: bool) {
+    let (path, table) =
+        (cluster.node_config_path(node), "\n[storage]\ndisk_reserve_mib = 4000000000");
+    let text = fs::read_to_string(&path).unwrap().replace(table, "");
+    fs::write(&path, text + if is_nearly_full { table } else { "" }).unwrap();
+    cluster.stop_node(node).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+}
+
+fn wait_until_growth_is_refused(cluster: &TestCluster, node: NodeId, is_refused: bool) {
+    wait_until(|| fetch_node_metric(cluster, node, "growth_refused") == Some(is_refused.into()));
+}
+
+#[test]
+fn nearly_full_nodes_refuse_growth_and_still_sign_and_apply_revocations() {
+    let cluster = TestCluster::start_one_shard();
+    let expect_refusal = |node: u32| {
+        wait_until(|| {
+            let output = cluster.run_command(&format!("grant plan user:eve editor --node {node}"));
+            output.expect_code(3).stderr.contains("nearly full")
+        })
+    };
+    set_nearly_full(&cluster, NODE, true);
+    expect_refusal(1);
+    cluster.run_script("grant plan user:alice editor; grant plan user:bob editor");
+
+    set_nearly_full(&cluster, NodeId(2), true);
+    wait_until_growth_is_refused(&cluster, NodeId(3), true);
+    expect_refusal(3);
+    set_nearly_full(&cluster, NodeId(2), false);
+    wait_until_growth_is_refused(&cluster, NodeId(3), false);
+    cluster.run_successfully("grant plan user:carol editor");
+
+    // The quorum now needs the nearly full node.
+    cluster.kill_nodes(&[NodeId(4), NodeId(5)]).unwrap();
+    wait_until_growth_is_refused(&cluster, NodeId(3), true);
+    cluster.run_script("revoke plan user:alice --node 1; revoke plan user:bob --node 3");
+    for user in ["alice", "bob", "eve"] {
+        assert_eq!(cluster.check_access(&format!("plan user:{user} --node 1")), "denied");
+    }
+}
+
+/// Runs `test` in a process with its own mount namespace.
+fn run_in_mount_namespace(test: impl FnOnce()) {
+    if std::env::var_os(NAMESPACE_VARIABLE).is_some() {
+        return test();
+    }
+    let mut command = Command::new("unshare");
+    command.args(["--map-root-user", "--mount"]).arg(std::env::current_exe().unwrap());
+    command.args(["--ignored", "--exact", std::thread::current().name().unwrap()]);
+    let output = collect_output(command.env(NAMESPACE_VARIABLE, "1"));
+    assert!(output.stdout.contains("ok. 1 passed"), "{}{}", output.stdout, output.stderr);
+}
+
+/// A cluster whose first node has a file system of its own.
+struct SmallDisk {
+    cluster: TestCluster,
+    directory: PathBuf,
+}
+
+impl SmallDisk {
+    fn start() -> Self {
+        let settings = "[storage]\ncheckpoint_interval_seconds = 1".parse().unwrap();
+        let options =
+            InitOptions { shard_count: 8, window: 4096, settings, ..InitOptions::default() };
+        let cluster = TestCluster::create(options);
+        let (directory, copy) = (get_data_directory(&cluster, NODE), cluster.path().join("copy"));
+        copy_directory(&directory, &copy);
+        run_program("mount", &["-t", "tmpfs", "-o", "size=1g", "tmpfs"], &directory);
+        run_program("cp", &["-aT", copy.to_str().unwrap()], &directory);
+        cluster.start_stopped_nodes().unwrap();
+        Self { cluster, directory }
+    }
+
+    fn fill_disk(&self, free_bytes: u64) {
+        let space = rustix::fs::statvfs(&self.directory).unwrap();
+        let length = (space.f_bavail * space.f_frsize - free_bytes).to_string();
+        run_program("fallocate", &["-l", &length], &self.directory.join("filler"));
+    }
+}
+
+impl Drop for SmallDisk {
+    fn drop(&mut self) {
+        let _ = Command::new("umount").arg("--lazy").arg(&self.directory).status();
+    }
+}
+
+fn run_program(program: &str, arguments: &[&str], path: &Path) {
+    collect_output(Command::new(program).args(arguments).arg(path)).expect_code(0);
+}
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn node_with_a_full_disk_restarts_and_applies_revocations() {
+    run_in_mount_namespace(|| {
+        let disk = SmallDisk::start();
+        let cluster = &disk.cluster;
+        import_documents(cluster, 1000);
+        cluster.kill_node(NODE).unwrap();
+        disk.fill_disk(0);
+        cluster.start_stopped_nodes().unwrap();
+        cluster.kill_nodes(&[NodeId(4), NodeId(5)]).unwrap();
+        for index in 0..20 {
+            cluster.run_successfully(&format!("revoke d{index} user:a"));
+        }
+        assert_eq!(cluster.check_access("d19 user:a --node 1"), "denied");
+
+        fs::remove_file(disk.directory.join("filler")).unwrap();
+        wait_until_growth_is_refused(cluster, NODE, false);
+        cluster.run_successfully("grant plan user:alice editor --node 1");
+    });
+}
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn node_catches_up_with_less_free_space_than_a_second_copy_of_its_state() {
+    run_in_mount_namespace(|| {
+        let disk = SmallDisk::start();
+        let cluster = &disk.cluster;
+        import_documents(cluster, 1_000_000);
+        // Peers keep Raft entries for a node that is down, but not for one that went back in time.
+        let (shards_directory, backup) =
+            (disk.directory.join("shards"), cluster.path().join("backup"));
+        let wait_until_checkpointed = || {
+            for node in cluster.list_node_ids().unwrap() {
+                wait_until(|| fetch_node_metric(cluster, node, "cache_dirty_bytes") == Some(0));
+            }
+        };
+        wait_until_checkpointed();
+        cluster.stop_node(NODE).unwrap();
+        copy_directory(&shards_directory, &backup);
+        cluster.start_stopped_nodes().unwrap();
+        import_documents(cluster, 1_160_000);
+        wait_until_checkpointed();
+        cluster.stop_node(NODE).unwrap();
+        copy_directory(&backup, &shards_directory);
+        fs::remove_dir_all(disk.directory.join("wal")).unwrap();
+        disk.fill_disk(150 << 20);
+        cluster.start_stopped_nodes().unwrap();
+        assert_eq!(cluster.check_access("d1159999 user:a --node 1"), "editor");
+        let log = fs::read_to_string(cluster.node_log_path(NODE)).unwrap();
+        assert!(log.contains("a snapshot waits for disk space"));
+    });
+}

@@ -1,0 +1,129 @@
+//! Keeps the data directory's file system from filling, because a failed write stops the node.
+//!
+//! As free space shrinks, the backfill stops first, then writes that can add records, and then
+//! snapshots. The rest is for revocations. A ballast file lets a node start on a disk that is full.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+use super::cancelled::Cancelled;
+use super::context::StorageContext;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const BALLAST_FILE: &str = "ballast";
+/// Holds what a start writes, two WAL segments and small files, and thousands of revocations.
+const BALLAST_BYTES: u64 = 32 << 20;
+/// Exceeds what a transfer or a checkpoint writes between two checks, other than its dirty pages.
+const STEP_BYTES: u64 = 12 << 20;
+/// How long the node saves space after a transfer has run out of it, or has run alone for that reason.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the disk has {free_bytes} free bytes; a transfer needs {required_bytes} to continue")]
+pub(super) struct NoSpace {
+    free_bytes: u64,
+    required_bytes: u64,
+}
+
+pub(super) struct DiskSpace {
+    directory: PathBuf,
+    reserve_bytes: u64,
+    is_nearly_full: AtomicBool,
+    /// The snapshots that are writing.
+    pub(super) snapshot_count: AtomicU64,
+    shortage_end: Mutex<Instant>,
+}
+
+impl DiskSpace {
+    pub(super) fn new(directory: &Path, reserve_bytes: u64) -> Self {
+        Self {
+            directory: directory.to_owned(),
+            reserve_bytes,
+            is_nearly_full: (read_free_bytes(directory) < reserve_bytes).into(),
+            snapshot_count: AtomicU64::new(0),
+            shortage_end: Mutex::new(Instant::now()),
+        }
+    }
+
+    /// Returns whether the reserve is in use, or will be after the next checkpoints. Does not block.
+    pub(super) fn is_nearly_full(&self) -> bool {
+        self.is_nearly_full.load(Relaxed)
+    }
+
+    /// Returns whether data that can wait, or that the archive can hold, may take more space.
+    pub(super) fn has_spare_space(&self) -> bool {
+        read_free_bytes(&self.directory) >= 2 * self.reserve_bytes
+            && !self.is_nearly_full()
+            && !self.has_shortage()
+    }
+
+    /// Returns whether a transfer ran out of space recently.
+    pub(super) fn has_shortage(&self) -> bool {
+        Instant::now() < *self.shortage_end.lock()
+    }
+
+    pub(super) fn can_write(&self, byte_count: u64) -> bool {
+        read_free_bytes(&self.directory) >= byte_count + STEP_BYTES
+    }
+
+    /// Fails unless every transfer can write its next chunk, and leave an eighth of the reserve.
+    pub(super) fn check_transfer_space(&self) -> Result<(), NoSpace> {
+        let free_bytes = read_free_bytes(&self.directory);
+        let required_bytes =
+            self.reserve_bytes / 8 + (self.snapshot_count.load(Relaxed) + 1) * STEP_BYTES;
+        if free_bytes >= required_bytes {
+            return Ok(());
+        }
+        self.extend_shortage();
+        Err(NoSpace { free_bytes, required_bytes })
+    }
+
+    pub(super) fn extend_shortage(&self) {
+        *self.shortage_end.lock() = Instant::now() + SHORTAGE_DURATION;
+    }
+}
+
+pub(super) fn run_space_check(context: &StorageContext) -> Result<(), Cancelled> {
+    let DiskSpace { directory, reserve_bytes, is_nearly_full, .. } = &context.disk_space;
+    let ballast_path = directory.join(BALLAST_FILE);
+    loop {
+        release_ballast_if_full(directory);
+        let free_bytes = read_free_bytes(directory);
+        let is_full = free_bytes < reserve_bytes + context.cache.get_statistics().dirty_bytes;
+        if is_nearly_full.swap(is_full, Relaxed) != is_full {
+            tracing::warn!(free_bytes, is_nearly_full = is_full, "the state of the disk changed");
+        }
+        if free_bytes >= 2 * (reserve_bytes + BALLAST_BYTES) && !ballast_path.exists() {
+            // A file system that cannot preallocate keeps an empty file, and gets no second attempt.
+            let result = File::create(&ballast_path).and_then(|file| allocate_ballast(&file));
+            if let Err(error) = result {
+                tracing::debug!(%error, "cannot allocate the ballast file");
+            }
+        }
+        context.sleep(POLL_INTERVAL)?;
+    }
+}
+
+/// Removes the ballast file of `data_directory` if hardly any other space is left.
+pub(crate) fn release_ballast_if_full(data_directory: &Path) {
+    if read_free_bytes(data_directory) < BALLAST_BYTES
+        && fs::remove_file(data_directory.join(BALLAST_FILE)).is_ok()
+    {
+        tracing::warn!("the disk is full, so the ballast file was removed");
+    }
+}
+
+fn allocate_ballast(file: &File) -> std::io::Result<()> {
+    Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, BALLAST_BYTES)?)
+}
+
+/// A file system that does not report its space imposes no limit.
+fn read_free_bytes(directory: &Path) -> u64 {
+    let space = rustix::fs::statvfs(directory).ok().filter(|space| space.f_blocks > 0);
+    space.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
+}
