@@ -128,6 +128,18 @@ def test_outcomes_follow_the_documented_rules(client):
     assert client.write_changes([grant]).outcome == records.Rejection.DOCUMENT_DELETED
 
 
+def test_filter_beside_the_document_marks_a_deleted_account(cluster, client):
+    users = [User(f"{client.document}-{index}") for index in range(2)]
+    fingerprints = [keys.get_account_object(user).digest[:3] for user in users]
+    reads = [messages.MarkRead(client.object, fingerprint) for fingerprint in fingerprints]
+    assert [read.proves_active for read in client.fetch_answer(reads=reads).reads] == [True, True]
+    cluster.run_client("delete-account", f"user:{users[0].id}")
+    for _ in range(2):
+        results = client.fetch_answer(reads=reads).reads
+        assert [read.proves_active for read in results] == [False, True]
+    client.assert_every_altered_byte_is_rejected()
+
+
 def test_paged_listing_is_complete(client):
     client.write_changes(GRANTS)
     entries, start, limit = [], keys.HEADER_POSITION, 7
@@ -243,18 +255,18 @@ def test_only_a_request_with_a_schedule_gets_a_credit(client):
     assert client.connection.last_credit is None
 
 
-@pytest.mark.parametrize("version", [0, 1, 2, 3])
-def test_node_accepts_wire_versions_1_and_2(cluster, client, version):
+@pytest.mark.parametrize("version", [0, 1, 2, 3, 4])
+def test_node_accepts_wire_versions_1_to_3(cluster, client, version):
     connection = Connection(client.member, cluster.root_key, client.credential, version)
     with contextlib.closing(connection):
         connection.send_request(messages.StatusRequest())
         response = connection.receive_response()
-    if version in (1, 2):
+    if version in (1, 2, 3):
         assert isinstance(response, messages.NodeStatus), response
         assert (response.node, connection.last_credit) == (client.member.id, None)
         assert (connection.greeting is None) == (version == 1)
     else:
-        reason = f"wire_version is {version}; expected 1 to 2"
+        reason = f"wire_version is {version}; expected 1 to 3"
         assert response == messages.Refused(0, messages.Invalid(reason))
 
 

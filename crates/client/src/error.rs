@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use freshledger_protocol::wire::{Refusal, WIRE_VERSION};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
 use freshledger_verifier::{CallEnded, ForkEvidence, InvalidProof, SearchError, VerifyError};
@@ -69,6 +69,9 @@ pub enum Unavailable {
     /// The shard's format version cannot stop a late grant, so a revocation of all grants is not final.
     #[error("shard {0} has format version 1, which lets a late grant in; upgrade all of its nodes")]
     OutdatedFormat(ShardId),
+    /// The cell of this shard has not activated the format version that the call needs.
+    #[error("the cell of shard {0} is below format version 3; upgrade all of its nodes")]
+    OutdatedCell(ShardId),
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),
@@ -150,9 +153,7 @@ impl Error {
     /// A node that does not know this wire version says nothing about the call, which others may answer.
     pub(crate) fn from_connection_refusal(node: NodeId, refusal: &Refusal) -> Self {
         match refusal {
-            Refusal::Invalid(reason)
-                if *reason == format!("wire_version is {WIRE_VERSION}; expected 1") =>
-            {
+            Refusal::Invalid(reason) if reason.starts_with("wire_version is ") => {
                 Unavailable::OutdatedNode(node).into()
             }
             Refusal::Invalid(_) => Unavailable::Refused(node, refusal.clone()).into(),

@@ -21,8 +21,8 @@ mod tokio_runtime;
 mod trace;
 
 pub use api::{
-    LeafPage, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus, load_cursor,
-    save_cursor,
+    FilterActivation, LeafPage, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus,
+    load_cursor, save_cursor,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};

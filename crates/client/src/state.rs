@@ -1,7 +1,7 @@
 //! The state that a client's calls, its engine and its background tasks share.
 
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use freshledger_protocol::{
     CredentialRole, NodeId, ShardId, ShardMask, SignedCredential, SignedManifest,
@@ -36,6 +36,8 @@ pub(crate) struct ClientState {
     pub(crate) trust: Mutex<Trust>,
     /// The version of the tracker's manifest, readable without the lock.
     pub(crate) manifest_version: AtomicU64,
+    /// Whether the last account filter that a check read was complete.
+    pub(crate) has_complete_filter: AtomicBool,
     pub(crate) statistics: Mutex<Statistics>,
     /// `None` if the root key did not sign the credential. Only writers pay for that check.
     role: OnceLock<Option<CredentialRole>>,
@@ -83,6 +85,7 @@ impl ClientState {
             cell_indexes: manifest.shards().iter().map(find_cell).collect(),
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
+            has_complete_filter: AtomicBool::new(false),
             statistics: Mutex::default(),
             role: OnceLock::new(),
         }

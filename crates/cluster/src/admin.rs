@@ -1,8 +1,10 @@
-//! Uncertified requests that an operator sends to particular nodes.
+//! What an operator sends with the admin credential.
 
 use std::time::Duration;
 
-use freshledger_client::{Client, ClientOptions, ClientParts, SavedHeads, TrustedManifest};
+use freshledger_client::{
+    Client, ClientOptions, ClientParts, FilterActivation, SavedHeads, TrustedManifest,
+};
 use freshledger_protocol::NodeId;
 use futures_util::future::join_all;
 
@@ -14,21 +16,36 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ClusterDirectory {
     /// Calls `send_request` in parallel for `nodes`, which are members of `manifest`.
-    ///
-    /// The client has the admin credential and no head file, so no trusted head can change.
     pub(crate) fn broadcast_request<T: Send>(
         &self,
         manifest: &TrustedManifest,
         nodes: &[NodeId],
         send_request: impl AsyncFn(&Client, NodeId) -> T + Sync,
     ) -> Result<Vec<T>, ClusterError> {
+        let client = self.create_admin_client(manifest, REQUEST_TIMEOUT)?;
+        Ok(block_on(async || join_all(nodes.iter().map(|node| send_request(&client, *node))).await))
+    }
+
+    /// Runs [`Client::activate_account_filter`], with `timeout` for each of its steps.
+    pub fn activate_account_filter(
+        &self,
+        timeout: Duration,
+    ) -> Result<FilterActivation, ClusterError> {
+        let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
+        Ok(block_on(async || client.activate_account_filter().await)?)
+    }
+
+    /// The client has no head file, so no trusted head can change.
+    fn create_admin_client(
+        &self,
+        manifest: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<Client, ClusterError> {
         let parts = ClientParts {
             credential: self.load_admin_credential()?,
             heads: SavedHeads::new(manifest.clone(), []),
             seeds: Vec::new(),
         };
-        let options = ClientOptions { timeout: REQUEST_TIMEOUT, ..ClientOptions::default() };
-        let client = Client::from_parts(parts, options)?;
-        Ok(block_on(async || join_all(nodes.iter().map(|node| send_request(&client, *node))).await))
+        Ok(Client::from_parts(parts, ClientOptions { timeout, ..ClientOptions::default() })?)
     }
 }

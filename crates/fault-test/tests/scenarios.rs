@@ -96,4 +96,5 @@ define_scenario_tests! {
     role_change_by_hash_never_recreates_a_revoked_link: RoleChangeRace,
     canceled_reissue_expires_however_slow_its_first_attempt_was: CanceledReissue,
     late_grant_never_survives_a_revocation_of_all_grants: RevokeAllRace,
+    accounts_stay_deleted_across_an_interrupted_activation_of_the_filter: AccountFilter,
 }

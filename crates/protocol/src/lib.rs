@@ -4,6 +4,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod account_filter;
 mod certificate;
 mod characters;
 pub mod compact;

@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 use freshledger_proof::state::{Key, Query};
 
+use crate::account_filter::{FilterStage, Fingerprint};
 use crate::limits::ACCESS_RECORD_LIMIT;
-use crate::{ObjectKey, Principal};
+use crate::{ObjectKey, ObjectKind, Principal};
 
 /// The position of a record inside its object: the last 33 bytes of its state key.
 #[derive(
@@ -42,7 +43,7 @@ impl EntryPosition {
     }
 }
 
-/// A read of one object's current records. Every read proves the object's header too.
+/// A read of current records. A read of one object proves the object's header too.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Read {
     /// The header alone. One query.
@@ -74,15 +75,40 @@ pub enum Read {
         /// The most entries to return. Fewer entries prove the end of the listing.
         limit: u32,
     },
+    /// Whether a shard's account filter marks a fingerprint. Two queries: the filter's stage, and the
+    /// fingerprint's bucket.
+    Mark {
+        /// Selects the shard. None of its records is read.
+        object: ObjectKey,
+        /// The fingerprint of an account.
+        fingerprint: Fingerprint,
+    },
+    /// One page of the headers of a shard's accounts. One query.
+    Accounts {
+        /// The first account of the page, inclusive. It selects the shard.
+        object: ObjectKey,
+        /// The most headers to return. Fewer prove the end of the listing.
+        limit: u32,
+    },
 }
 
 impl Read {
-    /// Returns the object that this read is about.
+    /// Returns the most records that a listing returns, or `None` for any other read.
+    pub fn get_limit(&self) -> Option<u32> {
+        match *self {
+            Self::List { limit, .. } | Self::Accounts { limit, .. } => Some(limit),
+            _ => None,
+        }
+    }
+
+    /// Returns the object that this read is about, which selects its shard.
     pub fn object(&self) -> &ObjectKey {
         let (Self::Header { object }
         | Self::Entry { object, .. }
         | Self::Access { object, .. }
-        | Self::List { object, .. }) = self;
+        | Self::List { object, .. }
+        | Self::Mark { object, .. }
+        | Self::Accounts { object, .. }) = self;
         object
     }
 
@@ -90,7 +116,8 @@ impl Read {
     #[inline]
     pub fn to_start_key(&self) -> Key {
         self.object().to_entry_key(match self {
-            Self::Header { .. } => &EntryPosition::HEADER,
+            Self::Mark { fingerprint, .. } => return fingerprint.to_bucket_query().first,
+            Self::Header { .. } | Self::Accounts { .. } => &EntryPosition::HEADER,
             Self::Entry { position, .. } | Self::Access { position, .. } => position,
             Self::List { start, .. } => start,
         })
@@ -122,6 +149,18 @@ impl Read {
                     build_point(header),
                     build_range(start, &EntryPosition::LAST, *limit),
                 ]);
+            }
+            Self::Mark { fingerprint, .. } => {
+                let key = FilterStage::compute_key();
+                queries.extend([
+                    Query { first: key, last: key, limit: 1 },
+                    fingerprint.to_bucket_query(),
+                ]);
+            }
+            Self::Accounts { limit, .. } => {
+                let [first, last] = [object.digest, [u8::MAX; _]]
+                    .map(|digest| ObjectKey { kind: ObjectKind::Account, digest }.to_header_key());
+                queries.push(Query { first, last, limit: *limit });
             }
         }
     }

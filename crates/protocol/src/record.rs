@@ -1,5 +1,7 @@
 //! Keys and values of the state tree.
 
+use std::sync::LazyLock;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 use freshledger_proof::state::{KEY_BYTES, Key};
@@ -23,6 +25,8 @@ pub enum ObjectKind {
     Credential,
     /// The shard's own epoch and voters.
     Membership,
+    /// The shard's own [account filter](crate::account_filter).
+    AccountFilter,
 }
 
 /// An object, as the common prefix of its state keys.
@@ -67,6 +71,21 @@ impl ObjectKey {
     /// Returns the key of a shard's membership record.
     pub fn for_membership() -> Self {
         Self::new(ObjectKind::Membership, &[])
+    }
+
+    /// Returns the key of a shard's account filter.
+    pub fn for_account_filter() -> Self {
+        static KEY: LazyLock<ObjectKey> =
+            LazyLock::new(|| ObjectKey::new(ObjectKind::AccountFilter, &[]));
+        *KEY
+    }
+
+    /// Returns a key on `shard` that precedes those of all its accounts.
+    pub fn for_first_account(shard: ShardId) -> Self {
+        let mut digest = Hash::default();
+        *digest.last_chunk_mut().expect("a digest has at least 8 bytes") =
+            u64::from(shard.0).to_le_bytes();
+        Self { kind: ObjectKind::Account, digest }
     }
 
     /// Returns the shard of a document, group or account in a cluster of `shard_count` shards.

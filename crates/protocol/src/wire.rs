@@ -20,7 +20,9 @@ use crate::{
 };
 
 /// The version of these messages.
-pub const WIRE_VERSION: u16 = 2;
+pub const WIRE_VERSION: u16 = 3;
+/// The first version with the account filter, and with the cache of the compact encoding.
+pub const ACCOUNT_FILTER_WIRE_VERSION: u16 = 3;
 /// The oldest version that a node accepts. Later ones only add to it.
 pub const WIRE_VERSION_MIN: u16 = 1;
 
@@ -148,10 +150,10 @@ impl ShardRequest {
 
     /// Returns the expected cost of the answer.
     pub fn estimate_cost(&self) -> usize {
-        let read_costs = self.reads.iter().map(|read| match read {
-            Read::List { limit, .. } => ITEM_COST + *limit as usize * LIST_ENTRY_COST,
-            _ => ITEM_COST,
-        });
+        let read_costs = self
+            .reads
+            .iter()
+            .map(|read| ITEM_COST + read.get_limit().unwrap_or(0) as usize * LIST_ENTRY_COST);
         let leaf_count = match self.leaf_read {
             Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) => count,
             None => 0,
@@ -169,14 +171,11 @@ impl ShardRequest {
         InputError::check_limit("reads", self.reads.len(), "reads", SHARD_READS_MAX)?;
         InputError::check_limit("writes", self.writes.len(), "writes", SHARD_WRITES_MAX)?;
         let mut entry_count = 0;
-        for read in &self.reads {
-            match read {
-                Read::List { limit: 0, .. } => {
-                    return Err(InputError::new("limit", "expected at least 1 entry"));
-                }
-                Read::List { limit, .. } => entry_count += *limit as usize,
-                _ => {}
+        for limit in self.reads.iter().filter_map(Read::get_limit) {
+            if limit == 0 {
+                return Err(InputError::new("limit", "expected at least 1 entry"));
             }
+            entry_count += limit as usize;
         }
         InputError::check_limit("limit", entry_count, "entries", SHARD_LIST_ENTRIES_MAX)?;
         if let Some(LeafRead::Range { count, .. } | LeafRead::History { count, .. }) =

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::account_filter::FilterChange;
 use crate::limits::WRITE_CHANGES_MAX;
 use crate::{
     CredentialId, CredentialRole, EntryPosition, Identifier, InputError, LinkHash, ObjectKey,
@@ -147,8 +148,10 @@ impl WriteBody {
 
     /// Returns the lowest credential role that may send this write.
     pub fn required_role(&self) -> CredentialRole {
+        let is_raise = |change| matches!(change, FilterChange::Raise(_));
         match self {
             Self::RevokeCredential { .. } => CredentialRole::Admin,
+            _ if FilterChange::list_changes(self).any(is_raise) => CredentialRole::Admin,
             _ => CredentialRole::Writer,
         }
     }

@@ -71,6 +71,8 @@ define_variants! {
     IgnoreRollbackEvidence,
     /// A node states its own commit positions as quorum sizes.
     OwnSizesAsQuorumSizes,
+    /// A shard deletes an account without a permit, although its filter requires one.
+    DeletionWithoutPermit,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

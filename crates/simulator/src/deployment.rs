@@ -11,7 +11,7 @@ use crate::Config;
 
 /// The credential of every client.
 pub(crate) const CREDENTIAL: Credential =
-    Credential { id: CredentialId(1), role: CredentialRole::Writer };
+    Credential { id: CredentialId(1), role: CredentialRole::Admin };
 
 /// Returns the key of `node`. Node ids start at 1, so id 0 names the root key.
 pub(crate) fn derive_key(node: NodeId) -> SigningKey {

@@ -14,6 +14,7 @@ mod event;
 mod fault;
 mod fault_generator;
 mod fault_injection;
+mod filter_races;
 pub mod greeting_model;
 mod host;
 mod membership;

@@ -37,7 +37,7 @@ pub(crate) struct AccessRecords<'a> {
     pub(crate) document: &'a ProvenRead,
     /// The read of the document that `document` replaced in the last step.
     pub(crate) replaced_document: Option<&'a ProvenRead>,
-    /// `None` if the principal is not an account.
+    /// The account's header, or its mark beside the document. `None` if the principal is no account.
     pub(crate) account: Option<&'a ProvenRead>,
     /// For each group that was read, the proof of the principal's membership or of its absence.
     memberships: BTreeMap<&'a ObjectKey, &'a ProvenRead>,
@@ -56,6 +56,15 @@ impl<'a> AccessRecords<'a> {
             match record.read() {
                 Read::Access { .. } => replaced_document = document.replace(record),
                 Read::Header { .. } => account = Some(record),
+                Read::Mark { .. } => {
+                    // A header of the same step decides if it shows a deletion, or if the mark cannot.
+                    let decides = |header: &&ProvenRead| {
+                        header.filter_stage().is_none()
+                            && (header.status() != ObjectStatus::Active
+                                || record.is_inconclusive_mark())
+                    };
+                    account = account.filter(decides).or(Some(record));
+                }
                 read => _ = memberships.insert(read.object(), record),
             }
         }

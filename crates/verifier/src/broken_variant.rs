@@ -27,6 +27,14 @@ pub enum BrokenVariant {
     UnfencedRevokeAll,
     /// It has no second pass for the unexpired attempts of canceled calls.
     SinglePassRevokeAll,
+    /// A check trusts an account filter that is not complete.
+    IncompleteFilter,
+    /// A check takes a marked account for active.
+    IgnoredMark,
+    /// A deletion gets its permit without marks on the shards.
+    PermitWithoutMarks,
+    /// An activation copies the deleted accounts before the shards require permits.
+    CopyBeforeRequired,
 }
 
 #[cfg(feature = "broken-variants")]
@@ -46,6 +54,10 @@ impl BrokenVariant {
         Self::UnboundedAttemptLifetime,
         Self::UnfencedRevokeAll,
         Self::SinglePassRevokeAll,
+        Self::IncompleteFilter,
+        Self::IgnoredMark,
+        Self::PermitWithoutMarks,
+        Self::CopyBeforeRequired,
     ];
 
     /// Returns the variant's identifier.
@@ -60,6 +72,10 @@ impl BrokenVariant {
             Self::UnboundedAttemptLifetime => "UnboundedAttemptLifetime",
             Self::UnfencedRevokeAll => "UnfencedRevokeAll",
             Self::SinglePassRevokeAll => "SinglePassRevokeAll",
+            Self::IncompleteFilter => "IncompleteFilter",
+            Self::IgnoredMark => "IgnoredMark",
+            Self::PermitWithoutMarks => "PermitWithoutMarks",
+            Self::CopyBeforeRequired => "CopyBeforeRequired",
         }
     }
 

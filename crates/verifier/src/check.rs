@@ -17,6 +17,9 @@
 //! - Any other client, such as a restoring one, learns the groups' heads during the first step at
 //!   the earliest. It repeats the reads of the document and the account in advance.
 //!
+//! The account is read from its own shard, or as a mark in the filter of the document's shard. If the
+//! filter is incomplete or marks it, an allow needs the first kind of read, which may add a step.
+//!
 //! A restore instead adds the group reads to the first step, under that step's certificates. The same
 //! three rules then decide whether a further step is needed, except that it takes none for the
 //! version: see [`Check::for_restore`].
@@ -28,6 +31,7 @@
 //! steps without groups, and four with them. Only a membership that is first proven after the second
 //! step adds more, at most two, and one that ends meanwhile may pass the role to another group.
 
+use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::{
     EntryPosition, Identifier, Nonce, ObjectKey, Principal, Read, Role, ShardId, Version,
 };
@@ -134,6 +138,22 @@ impl Check {
         Self { is_version_required: false, ..Self::new(document, principal) }
     }
 
+    /// Makes the first step read the account's mark at the document's head. With `is_header_read`, it
+    /// still reads the account's own shard too, so that an incomplete filter costs no step.
+    ///
+    /// Returns `false`, and changes nothing, unless the first step of an account's check is next.
+    pub fn use_account_filter(&mut self, is_header_read: bool) -> bool {
+        let ([Read::Access { object, .. }, Read::Header { object: account }], None) =
+            (&self.reads[..], self.first_nonce)
+        else {
+            return false;
+        };
+        let read = Read::Mark { object: *object, fingerprint: Fingerprint::for_account(account) };
+        self.reads.truncate(1 + usize::from(is_header_read));
+        self.reads.push(read);
+        true
+    }
+
     /// Returns the reads of the next step. They may run in parallel under different nonces, all
     /// created after the previous step's results were delivered by the same tracker.
     pub fn reads(&self) -> &[Read] {
@@ -176,9 +196,12 @@ impl Check {
         if BrokenVariant::UnvalidatedAccount.is_enabled() {
             records.account = None;
         }
+        let is_account_unknown =
+            records.account.take_if(|read| read.is_inconclusive_mark()).is_some();
         let unread_groups: Vec<ObjectKey> = records.list_unread_groups().collect();
         if unread_groups.is_empty()
             && let (decision, Some(document)) = records.decide_by_grants()
+            && !(is_account_unknown && decision.role().is_some())
         {
             let mut result = CheckResult::new(decision, document, nonce);
             if decision.role().is_some_and(|role| !records.proves_version(document, role)) {
@@ -196,6 +219,9 @@ impl Check {
             append_distinct(records.list_early_reads_for_groups(), &mut self.reads);
         } else {
             self.reads.extend([records.document.read()].into_iter().chain(account));
+        }
+        if is_account_unknown {
+            self.reads.push(Read::Header { object: ObjectKey::for_account(&self.principal) });
         }
         let position = self.position;
         self.reads.extend(unread_groups.into_iter().map(|object| Read::Entry { object, position }));

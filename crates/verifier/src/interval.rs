@@ -12,6 +12,9 @@
 //! - for a grant on an active document, the later of its `added_index` and the last untrash;
 //! - otherwise the object's version. An object without a version has never changed.
 //!
+//! An account that a complete filter does not mark was active until that read's instant, so its
+//! interval has no start either.
+//!
 //! A leaf of format version 1 records neither a grant's index nor an untrash. Its grants start at
 //! the version. Its untrashes precede every grant with an index, because the format version never
 //! decreases along a log.

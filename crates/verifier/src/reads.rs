@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use freshledger_proof::state::{self, Record};
+use freshledger_protocol::account_filter::{Bucket, FilterStage, Fingerprint};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, INDIRECT_GRANTS_MAX};
 use freshledger_protocol::{
     Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectStatus, Read, ShardId, Version, decode,
 };
 
 use crate::request_start::RequestStart;
-use crate::{CertifiedHead, InvalidProof};
+use crate::{BrokenVariant, CertifiedHead, InvalidProof};
 
 /// The proven result of one [`Read`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -22,11 +23,15 @@ pub struct ProvenRead {
 }
 
 /// The records of one object that a read covers.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 struct ObjectRecords {
     header: Option<Header>,
     untrash_index: Option<u64>,
     entries: Vec<Entry>,
+    /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
+    mark: Option<(FilterStage, bool)>,
+    /// The result of a [`Read::Accounts`].
+    accounts: Box<[(ObjectKey, ObjectStatus)]>,
 }
 
 impl ProvenRead {
@@ -75,6 +80,38 @@ impl ProvenRead {
         let next_key = state::increment_key(&last_key)?;
         let position = &next_key[next_key.len() - size_of::<EntryPosition>()..];
         Some(decode(position).expect("a state key ends with a position"))
+    }
+
+    /// For a [`Read::Mark`], returns the stage of the shard's account filter.
+    pub fn filter_stage(&self) -> Option<FilterStage> {
+        self.records.mark.map(|(stage, _)| stage)
+    }
+
+    /// For a [`Read::Mark`], returns whether the filter has a mark for every deleted account.
+    pub fn is_filter_complete(&self) -> Option<bool> {
+        let stage = self.filter_stage()?;
+        Some(stage == FilterStage::Complete || BrokenVariant::IncompleteFilter.is_enabled())
+    }
+
+    /// Returns whether this is a [`Read::Mark`] that leaves the account's status open. Any other one
+    /// proves that the account was active from the start until the read's instant.
+    pub(crate) fn is_inconclusive_mark(&self) -> bool {
+        let is_marked = self.records.mark.is_some_and(|(_, is_marked)| is_marked);
+        self.is_filter_complete() == Some(false)
+            || (is_marked && !BrokenVariant::IgnoredMark.is_enabled())
+    }
+
+    /// Lists the deleted accounts in the page of a [`Read::Accounts`].
+    pub fn list_deleted_accounts(&self) -> impl Iterator<Item = ObjectKey> {
+        let accounts = self.records.accounts.iter();
+        accounts.filter(|(_, status)| *status == ObjectStatus::Deleted).map(|(account, _)| *account)
+    }
+
+    /// Returns the last account of a full page of a [`Read::Accounts`], at which the next page starts.
+    pub fn find_next_account(&self) -> Option<ObjectKey> {
+        let accounts = &self.records.accounts;
+        let is_full = self.read.get_limit() == Some(accounts.len() as u32);
+        accounts.last().filter(|_| is_full).map(|(account, _)| *account)
     }
 
     /// Returns the object's shard.
@@ -132,8 +169,12 @@ pub(crate) fn verify_reads(
         if matches!(read, Read::Access { .. }) && first.len() >= ACCESS_RECORD_LIMIT as usize {
             return Err(InvalidProof::IncompleteAccess(shard));
         }
-        let second = if matches!(read, Read::Header { .. }) { &[] } else { take_result() };
-        let records = decode_records(&read, first, second)?;
+        let records = match read {
+            Read::Header { .. } => decode_records(&read, first, &[]),
+            Read::Mark { fingerprint, .. } => decode_mark(fingerprint, first, take_result()),
+            Read::Accounts { .. } => decode_accounts(first),
+            _ => decode_records(&read, first, take_result()),
+        }?;
         let start = Arc::clone(start);
         proven_reads.push(ProvenRead { read, records, shard, size, start });
     }
@@ -162,5 +203,29 @@ fn decode_records(
         None => None,
     };
     let entries = records.map(|record| decode(record.value)).collect::<Result<_, _>>()?;
-    Ok(ObjectRecords { header, untrash_index, entries })
+    Ok(ObjectRecords { header, untrash_index, entries, ..ObjectRecords::default() })
+}
+
+fn decode_mark(
+    fingerprint: Fingerprint,
+    stage: &[Record],
+    bucket: &[Record],
+) -> Result<ObjectRecords, InvalidProof> {
+    let stage = FilterStage::from_record(stage.first().map(|record| record.value))?;
+    let is_marked = match bucket.first() {
+        Some(record) => Bucket::from_record(fingerprint, record.value)?.contains_mark(fingerprint),
+        None => false,
+    };
+    Ok(ObjectRecords { mark: Some((stage, is_marked)), ..ObjectRecords::default() })
+}
+
+fn decode_accounts(headers: &[Record]) -> Result<ObjectRecords, InvalidProof> {
+    let accounts = headers.iter().map(|record| {
+        let account = decode(&record.key[..size_of::<ObjectKey>()])?;
+        Ok((account, decode::<Header>(record.value)?.status))
+    });
+    Ok(ObjectRecords {
+        accounts: accounts.collect::<Result<_, InvalidProof>>()?,
+        ..ObjectRecords::default()
+    })
 }

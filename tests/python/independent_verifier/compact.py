@@ -121,7 +121,7 @@ class CompactDecoder:
     def __init__(self) -> None:
         self._shard_mask = 0
         self._heads: dict[int, tuple[Head, Subtrees]] = {}
-        self._hash_cache: dict[int, bytes] = {}
+        self._cache: dict[int, bytes] = {}
 
     def decode_frame(self, data: bytes) -> tuple[ResponseFrame, int]:
         """Decode `data`, whose tag is `COMPACT_TAG`, into a frame and its credit."""
@@ -186,15 +186,17 @@ class CompactDecoder:
             match kind:
                 case 0:
                     return proof
-                case 1:
-                    value = reader.read_bytes(32)
-                    self._hash_cache[int.from_bytes(value[:2], "little") % 1024] = value
-                    proof += value
                 case 2:
-                    proof += self._hash_cache.get(reader.read_varint(1024), bytes(32))
+                    slot = reader.read_varint(1024)
+                    require(slot in self._cache, f"slot {slot} is empty")
+                    proof += self._cache[slot]
                 case 3:
                     proof += reader.read_header()
                 case 4:
                     proof += reader.read_entry()
+                case 5:
+                    slot = reader.read_varint(1024)
+                    self._cache[slot] = reader.read_bytes(reader.read_varint(2051))
+                    proof += self._cache[slot]
                 case _:
                     raise VerificationError(f"unknown segment kind {kind}")

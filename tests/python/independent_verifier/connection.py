@@ -14,7 +14,7 @@ from .messages import Greeting, Request, RequestFrame, Response, ResponseFrame, 
 from .primitives import require, verify_signature
 from .records import Member
 
-WIRE_VERSION = 2
+WIRE_VERSION = 3
 GREETING_PROTOCOL = "freshledger/2"
 FRAME_BYTES_MAX = 64 << 20
 TIMEOUT_SECONDS = 60

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from enum import IntEnum
+from typing import Annotated
 
 from .borsh import U8, U32, U64
 from .records import Hash, Object, Position, Signature, SignedManifest, Write
@@ -31,7 +32,13 @@ class ListRead:
     limit: U32
 
 
-Read = HeaderRead | EntryRead | AccessRead | ListRead
+@dataclass(frozen=True)
+class MarkRead:
+    object: Object
+    fingerprint: Annotated[bytes, 3]
+
+
+Read = HeaderRead | EntryRead | AccessRead | ListRead | MarkRead
 
 
 @dataclass

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from . import log_tree
+from .account_filter import build_mark_queries, proves_active
 from .borsh import decode_value
 from .certificate import verify_heads
 from .keys import HEADER_POSITION, UNTRASH_POSITION, encode_key
@@ -15,6 +16,7 @@ from .messages import (
     HeaderRead,
     HistoryRead,
     ListRead,
+    MarkRead,
     RangeRead,
     Read,
     ShardAnswer,
@@ -35,6 +37,8 @@ class ObjectState:
     header: Header | None
     entries: list[Entry]
     untrash_index: int | None = None
+    # Whether a `MarkRead` proves that the account is not deleted.
+    proves_active: bool = False
 
     @property
     def status(self) -> Status:
@@ -113,6 +117,8 @@ def _build_queries(read: Read) -> list[Query]:
             first = max(encode_key(target, start), encode_key(target, Position(1, bytes(32))))
             last = encode_key(target, Position(2, b"\xff" * 32))
             return [Query(header, header, 1), Query(first, last, limit)]
+        case MarkRead(_, fingerprint):
+            return build_mark_queries(fingerprint)
 
 
 def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[ObjectState]:
@@ -122,6 +128,11 @@ def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[Obje
     states = []
     for read in reads:
         queries = _build_queries(read)
+        if isinstance(read, MarkRead):
+            stage, bucket = (results[query][0][1] if results[query] else None for query in queries)
+            is_active = proves_active(read.fingerprint, stage, bucket)
+            states.append(ObjectState(None, [], proves_active=is_active))
+            continue
         require(len(results[queries[0]]) < ACCESS_RECORD_LIMIT, "group grants are incomplete")
         records = dict(record for query in queries for record in results[query])
         header = records.pop(encode_key(read.object, HEADER_POSITION), None)
@@ -143,7 +154,7 @@ def _verify_leaves(
     log_tree.verify_leaves(encoded, answer.head.size, answer.head.log_root, answer.leaves_proof)
     leaves = {index: decode_value(Leaf, data) for index, data in encoded}
     for leaf in leaves.values():
-        require(leaf.format_version in (1, 2), f"unknown leaf format_version {leaf.format_version}")
+        require(1 <= leaf.format_version <= 3, f"unknown format_version {leaf.format_version}")
 
     indexes = answer.write_leaf_indexes
     require(len(indexes) == len(request.writes), "write_leaf_indexes and writes differ in length")

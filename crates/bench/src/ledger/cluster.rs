@@ -19,6 +19,13 @@ use crate::worker::Target;
 /// A client keeps one connection to a cell, and has more only while it races or hedges.
 const SOCKETS_PER_CELL: u64 = 3;
 
+/// Opens the cluster directory that holds `config_path`, if it is in one.
+pub(super) fn find_cluster_directory(config_path: &Path) -> Result<Option<ClusterDirectory>> {
+    let config_path = std::path::absolute(config_path)?;
+    let directory = config_path.parent().filter(|path| ClusterDirectory::is_initialized(path));
+    Ok(directory.map(ClusterDirectory::open).transpose()?)
+}
+
 /// Describes the cluster of the `client.toml` at `config_path`.
 ///
 /// The nodes' metrics addresses are known only if that file is in a cluster directory.
@@ -26,10 +33,8 @@ pub(crate) fn find_endpoints(config_path: &Path) -> Result<Endpoints> {
     let cell_count = load_client_parts(config_path)?.heads.manifest().cells.len() as u64;
     let config_path = std::path::absolute(config_path)?;
     let mut metrics_addresses = Vec::new();
-    if let Some(directory) =
-        config_path.parent().filter(|path| ClusterDirectory::is_initialized(path))
-    {
-        let nodes = ClusterDirectory::open(directory)?.get_status()?.nodes;
+    if let Some(cluster) = find_cluster_directory(&config_path)? {
+        let nodes = cluster.get_status()?.nodes;
         metrics_addresses
             .extend(nodes.into_iter().filter_map(|node| Some((node.id.0, node.metrics_address?))));
     }

@@ -11,6 +11,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
+use super::cluster::find_cluster_directory;
 use super::load_client_parts;
 use crate::dataset::{Dataset, DatasetOptions};
 use crate::plan::Part;
@@ -79,6 +80,9 @@ pub(crate) fn load_part(
     part: Part,
 ) -> Result<LoadReport> {
     let (parts, dataset) = (load_client_parts(config_path)?, options.to_dataset());
+    if part.index == 0 {
+        activate_account_filter(config_path)?;
+    }
     let start = Instant::now();
     let record_count = tokio::runtime::Runtime::new()?.block_on(async {
         let mut loaders = JoinSet::new();
@@ -104,6 +108,15 @@ pub(crate) fn load_part(
         seconds,
         records_per_second: record_count as f64 / seconds,
     })
+}
+
+/// Activates the account filter, if the admin credential is beside `config_path`.
+fn activate_account_filter(config_path: &Path) -> Result<()> {
+    match find_cluster_directory(config_path)? {
+        Some(cluster) => _ = cluster.activate_account_filter(PREPARATION_TIMEOUT)?,
+        None => eprintln!("  checks read two shards until `cluster activate-filter` has run"),
+    }
+    Ok(())
 }
 
 /// Returns the number of records written.

@@ -1,5 +1,6 @@
 //! End-to-end tests of the `freshledger` command on real node processes.
 
+mod account_filter;
 mod archive;
 mod audit;
 mod changes;

@@ -5,6 +5,7 @@
 //! leaves few checks half done at a timeout. `journal/check-rounds.md` has the measurements.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::{Identifier, Principal};
@@ -98,6 +99,25 @@ impl<'a> CheckCall<'a> {
         call
     }
 
+    /// Starts `checks` with the account filter. Until one has found it complete, the accounts are
+    /// read from their own shards, and one check of each call also reads the filter.
+    fn with_account_filter(
+        context: CallContext<'a>,
+        checks: impl IntoIterator<Item = Check>,
+    ) -> Self {
+        let is_complete = context.state.has_complete_filter.load(Ordering::Relaxed);
+        let mut has_probe = false;
+        Self::new(
+            context,
+            checks.into_iter().map(|mut check| {
+                if is_complete || !has_probe {
+                    has_probe = check.use_account_filter(!is_complete);
+                }
+                check
+            }),
+        )
+    }
+
     /// Returns the check at `check_index`, which must not have finished.
     pub(super) fn get_check(&mut self, check_index: usize) -> &mut Check {
         &mut self.checks[check_index].unwrap_running().check
@@ -169,6 +189,13 @@ impl<'a> CheckCall<'a> {
 
     /// Passes a step's `reads` to its check, which then finishes or waits for a round.
     pub(super) fn finish_step(&mut self, check_index: usize, reads: &[ProvenRead]) {
+        // All threads read the flag, so it is written only when it changes.
+        let has_complete_filter = &self.reads.call.context.state.has_complete_filter;
+        if let Some(is_complete) = reads.iter().find_map(ProvenRead::is_filter_complete)
+            && is_complete != has_complete_filter.load(Ordering::Relaxed)
+        {
+            has_complete_filter.store(is_complete, Ordering::Relaxed);
+        }
         let running = self.checks[check_index].unwrap_running();
         let is_first_step = std::mem::take(&mut running.is_first_step);
         self.first_step_count += usize::from(is_first_step);
@@ -208,7 +235,7 @@ impl Client {
         principal: &Principal,
     ) -> Result<CheckResult, Error> {
         let check = Check::new(document, principal.clone());
-        unwrap_single(CheckCall::new(self.begin_call(), [check]).run_steps().await)
+        unwrap_single(CheckCall::with_account_filter(self.begin_call(), [check]).run_steps().await)
     }
 
     /// Performs any number of checks, and returns a result for each, in order. Each allow rests on an
@@ -222,6 +249,6 @@ impl Client {
     ) -> Vec<Result<CheckResult, Error>> {
         let checks =
             checks.iter().map(|(document, principal)| Check::new(document, principal.clone()));
-        CheckCall::new(self.begin_call(), checks).run_steps().await
+        CheckCall::with_account_filter(self.begin_call(), checks).run_steps().await
     }
 }

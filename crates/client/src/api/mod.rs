@@ -1,5 +1,6 @@
 //! The calls of [`Client`](crate::Client), by topic.
 
+mod account_filter;
 mod checks;
 mod follow_ups;
 mod heads;
@@ -15,6 +16,7 @@ mod write_conditions;
 mod write_pipeline;
 mod writes;
 
+pub use account_filter::FilterActivation;
 pub use heads::{load_cursor, save_cursor};
 pub use reads::{LeafPage, ObjectSummary};
 pub use restore::Restored;

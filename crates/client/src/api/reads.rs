@@ -87,8 +87,7 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
         while let Some(&(shard, ..)) = remaining.first() {
             let mut entry_count = 0;
             let fitting = remaining.iter().take(SHARD_READS_MAX).take_while(|(other, read, _)| {
-                entry_count +=
-                    if let Read::List { limit, .. } = read { *limit as usize } else { 0 };
+                entry_count += read.get_limit().unwrap_or(0) as usize;
                 *other == shard && entry_count <= SHARD_LIST_ENTRIES_MAX
             });
             let (chunk, rest) = remaining.split_at(fitting.count());
@@ -125,7 +124,7 @@ impl CallContext<'_> {
         let mut results = vec![None; reads.len()];
         let mut call = ReadCall::new(self, reads.len());
         for (index, (shard, read)) in reads.into_iter().enumerate() {
-            if let Read::List { limit, .. } = read
+            if let Some(limit) = read.get_limit()
                 && let Err(error) = validate_count("limit", limit, SHARD_LIST_ENTRIES_MAX as u32)
             {
                 results[index] = Some(Err(error.into()));

@@ -11,7 +11,7 @@ use freshledger_verifier::{
     AttemptBase, HistorySearch, PendingWrite, TimeSample, WriteDecision, WriteProof, WriteReceipt,
     WriteRequest,
 };
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -31,7 +31,7 @@ const REISSUE_DELAY_MAX: Duration = Duration::from_secs(1);
 /// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
 const CHUNK_BYTES: usize = 192 << 10;
 
-type IndexedResult = (usize, Result<Receipt, Error>);
+pub(super) type IndexedResult = (usize, Result<Receipt, Error>);
 
 /// The writes of one call.
 #[derive(Clone, Copy)]
@@ -63,7 +63,12 @@ impl<'a> WritePipeline<'a> {
             // Boxed, so that this rare path does not enlarge the future of every write.
             Box::pin(self.context.check_stray_ids(stray_ids)).await?;
         }
-        unwrap_single(self.write_to_shard(shard, [PendingWrite::new(0, request)].into()).await).1
+        let write = PendingWrite::new(0, request);
+        let results = match write.body() {
+            WriteBody::DeleteAccount(_) => Box::pin(self.delete_accounts(vec![write])).await,
+            _ => self.write_to_shard(shard, [write].into()).await,
+        };
+        unwrap_single(results).1
     }
 
     pub(super) async fn write_many(
@@ -71,7 +76,7 @@ impl<'a> WritePipeline<'a> {
         requests: Vec<WriteRequest>,
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
-        let mut queues: BTreeMap<ShardId, VecDeque<PendingWrite>> = BTreeMap::new();
+        let (mut deletions, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
         let checks = requests.iter().enumerate().filter_map(|(index, request)| {
             let check = self.context.check_stray_ids(self.find_stray_ids(request)?);
             Some(async move { Some((index, check.await.err()?)) })
@@ -80,17 +85,31 @@ impl<'a> WritePipeline<'a> {
             BTreeMap::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
         for (index, request) in requests.into_iter().enumerate() {
             match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
-                Ok(shard) => {
-                    queues.entry(shard).or_default().push_back(PendingWrite::new(index, request))
+                Ok(_) if matches!(request.body(), WriteBody::DeleteAccount(_)) => {
+                    deletions.push(PendingWrite::new(index, request))
                 }
+                Ok(shard) => writes.push((shard, PendingWrite::new(index, request))),
                 Err(error) => results[index] = Some(Err(error)),
             }
         }
-        let shards = queues.into_iter().map(|(shard, queue)| self.write_to_shard(shard, queue));
-        for (index, result) in join_all(shards).await.into_iter().flatten() {
+        let (written, deleted) =
+            join(self.write_to_shards(writes), self.delete_accounts(deletions)).await;
+        for (index, result) in written.into_iter().chain(deleted) {
             results[index] = Some(result);
         }
         unwrap_results(results)
+    }
+
+    pub(super) async fn write_to_shards(
+        self,
+        writes: impl IntoIterator<Item = (ShardId, PendingWrite)>,
+    ) -> Vec<IndexedResult> {
+        let mut queues: BTreeMap<ShardId, VecDeque<PendingWrite>> = BTreeMap::new();
+        writes
+            .into_iter()
+            .for_each(|(shard, write)| queues.entry(shard).or_default().push_back(write));
+        let shards = queues.into_iter().map(|(shard, queue)| self.write_to_shard(shard, queue));
+        join_all(shards).await.into_iter().flatten().collect()
     }
 
     pub(super) fn find_stray_ids(self, request: &WriteRequest) -> Option<Vec<StrayId>> {
@@ -105,7 +124,7 @@ impl<'a> WritePipeline<'a> {
     }
 
     /// Sends `queue` one chunk at a time, so that each chunk gets a recent base.
-    async fn write_to_shard(
+    pub(super) async fn write_to_shard(
         mut self,
         shard: ShardId,
         mut queue: VecDeque<PendingWrite>,
@@ -232,11 +251,16 @@ impl<'a> WritePipeline<'a> {
             || self.caller_check.is_none_or(|is_caller_waiting| is_caller_waiting()),
             move || RequestId(generator.random()),
         )?;
-        let writes = chunk.iter().map(PendingWrite::build_write).collect();
+        let build_request = || ShardRequest {
+            writes: chunk.iter().map(PendingWrite::build_write).collect(),
+            ..ShardRequest::new(shard, 0)
+        };
         let context =
             CallContext { has_started: self.context.has_started || is_fetched, ..self.context };
-        let results =
-            context.certify_request(ShardRequest { writes, ..ShardRequest::new(shard, 0) }).await?;
+        let mut results = context.certify_request(build_request()).await?;
+        if let Some(retry) = self.retry_unlogged_deletions(chunk, &results, build_request) {
+            results = retry.await?.unwrap_or(results);
+        }
         let size = results.head.size;
         let proofs = results
             .writes

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshledger_protocol::wire::{
-    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION, WIRE_VERSION_MIN,
+    Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION_MIN,
 };
 use freshledger_protocol::{NodeId, decode, encode};
 use freshledger_transport::{
@@ -22,6 +22,9 @@ use tokio::time::{Instant, timeout};
 use super::connection::Connection;
 use crate::state::ClientState;
 use crate::{ConnectionFailure, Error, Unavailable};
+
+/// The first wire version with [`Request::GetDetailedStatus`].
+const DETAILED_STATUS_WIRE_VERSION: u16 = 2;
 
 const DISCOVERY_REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The least time between the starts of two searches. A slower search continues beside the next.
@@ -50,8 +53,11 @@ pub(crate) async fn send_request(
         step = None;
         let node = get_remote_node(&stream)?;
         // An operator also needs these requests for nodes that are not yet upgraded.
-        let wire_version =
-            if request == Request::GetDetailedStatus { WIRE_VERSION } else { WIRE_VERSION_MIN };
+        let wire_version = if request == Request::GetDetailedStatus {
+            DETAILED_STATUS_WIRE_VERSION
+        } else {
+            WIRE_VERSION_MIN
+        };
         let mut connection = Connection::new(stream, state, wire_version)?;
         connection.queue_frame(&encode(&RequestFrame::new(1, request)));
         poll_fn(|context| {

@@ -5,6 +5,7 @@
 //! is linearizable if each result equals that of a sequential replay at its position, and no
 //! position is below one that an operation had returned before this one began.
 
+mod account_filter;
 mod allows;
 mod availability;
 mod call_conditions;

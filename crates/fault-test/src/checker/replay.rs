@@ -8,6 +8,7 @@ use freshledger_protocol::{
     Outcome, Rejection, ShardId, Version, Write, WriteBody, decode, encode,
 };
 
+use super::account_filter::FilterReplay;
 use super::hashing::{StateRecord, compute_state_root};
 use super::principal_index::PrincipalIndex;
 use super::{Property, ShardLog, Violations};
@@ -187,6 +188,7 @@ pub(super) struct LoggedWrite {
 #[derive(Default)]
 pub(super) struct Replay {
     objects: HashMap<ObjectId, ObjectLog>,
+    filter: FilterReplay,
     /// By operation id.
     pub(super) writes: HashMap<u64, LoggedWrite>,
     /// For each leaf, the latest start of an operation that wrote it or an earlier leaf.
@@ -244,6 +246,9 @@ impl Replay {
             else {
                 continue;
             };
+            if replay.filter.apply_write(index, &write.body, leaf.format_version) {
+                continue;
+            }
             let timestamp_ms = leaf.timestamp_ms;
             let leaf = WriteLeaf {
                 shard,
@@ -315,6 +320,12 @@ impl Replay {
         let previous_leaf_index = object.last_leaf_index;
         let outcome = object.apply_write(leaf, call);
         self.stale_base_count += usize::from(outcome == STALE_BASE);
+        if call.object.kind == Kind::Account
+            && !matches!(outcome, Outcome::Rejected(_))
+            && !self.filter.admit_deletion(leaf.write.body.compute_object_key())
+        {
+            violations.add(Property::P4, format_args!("a deletion has no permit: {leaf:?}"));
+        }
         let expected = (outcome, previous_leaf_index);
         if (leaf.outcome, leaf.previous_leaf_index) != expected {
             let restores_access = leaf.outcome == Outcome::Changed
@@ -330,6 +341,7 @@ impl Replay {
     fn compute_state_root(&self, namespace: Namespace, mut records: Vec<StateRecord>) -> [u8; 32] {
         let objects = self.objects.iter();
         records.extend(objects.flat_map(|(object, log)| log.encode_records(namespace, *object)));
+        records.extend(self.filter.encode_records());
         records.sort_unstable();
         compute_state_root(&records)
     }

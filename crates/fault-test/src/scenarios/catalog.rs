@@ -3,8 +3,8 @@
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
 use super::{
-    altered_frames, check_races, clocks, disk, duplicate, freshness, late_writes, load, mixed,
-    network, process, proxy, write_races,
+    account_filter, altered_frames, check_races, clocks, disk, duplicate, freshness, late_writes,
+    load, mixed, network, process, proxy, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -111,6 +111,8 @@ pub enum Scenario {
     CanceledReissue,
     /// Deliver a grant that has timed out at each step of a revocation of all grants
     RevokeAllRace,
+    /// Activate the account filter while accounts are deleted and nodes are killed
+    AccountFilter,
 }
 
 impl Scenario {
@@ -173,6 +175,7 @@ impl Scenario {
             Self::SkewedClock => clocks::skew_one_clock(harness),
             Self::RoleChangeRace => write_races::revoke_link_during_role_change(harness),
             Self::CanceledReissue => write_races::cancel_reissued_grant(harness),
+            Self::AccountFilter => account_filter::activate_during_deletions(harness),
             Self::RevokeAllRace => write_races::deliver_grant_during_revoke_all(harness),
         }
     }

@@ -19,7 +19,7 @@ use crate::workload::RecordingClient;
 
 const GROUP_GRANT: Change = Change::Grant(FIRST_GROUP_SLOT, Role::Owner);
 const GROUP_REVOCATION: Change = Change::Revoke(FIRST_GROUP_SLOT);
-const DELETION: Change = Change::SetStatus(ObjectStatus::Deleted);
+pub(super) const DELETION: Change = Change::SetStatus(ObjectStatus::Deleted);
 /// The first or the second read of an object is delayed.
 const DELAYED_READ_COUNT: u8 = 2;
 const TENANT_SEARCH_COUNT_MAX: usize = 1_000;

@@ -1,5 +1,6 @@
 //! Runs scenarios on a temporary local cluster under load, and checks the recorded history.
 
+mod account_filter;
 mod altered_frames;
 mod catalog;
 mod check_races;

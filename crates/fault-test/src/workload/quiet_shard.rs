@@ -29,7 +29,9 @@ impl ShardLocks {
     /// Returns the guards for `call`, or `None` if it may use a quiet shard and must be skipped.
     pub(super) fn try_admit_call(&self, call: Call) -> Option<Vec<OwnedRwLockReadGuard<()>>> {
         let acquire_guard = |lock: &Arc<RwLock<()>>| Arc::clone(lock).try_read_owned().ok();
-        let Some(object) = call.get_object() else {
+        // An account's deletion marks it on every shard.
+        let is_deletion = matches!(call, Call::Write(write) if write.object.kind == Kind::Account);
+        let Some(object) = call.get_object().filter(|_| !is_deletion) else {
             return Some(vec![acquire_guard(&self.any_shard_lock)?]);
         };
         let mut objects = vec![object];

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, compute_new_root, extend_frontier};
 
+use super::cache::ReceivedCache;
 use super::primitives::Reader;
 use super::state_proof::read_state_proof;
 use super::{ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, HeadEncoding, PreviousHead};
@@ -17,6 +18,7 @@ use crate::{Certificate, DecodeError, Epoch, Head, NodeId, NodeSignature, ShardI
 #[derive(Debug, Clone, Default)]
 pub struct ResponseDecoder {
     state: ConnectionState,
+    cache: ReceivedCache,
 }
 
 impl ResponseDecoder {
@@ -69,7 +71,7 @@ impl ResponseDecoder {
     ) -> Result<ShardAnswer, DecodeError> {
         let shard = reader.read_value()?;
         let mut answer = self.read_head(reader, shard)?;
-        answer.state_proof = read_state_proof(reader, &mut self.state.hash_cache, proof_bytes_max)?;
+        answer.state_proof = read_state_proof(reader, &mut self.cache, proof_bytes_max)?;
         if reader.read_value()? {
             (answer.write_leaf_indexes, answer.leaves) = reader.read_value()?;
             let dictionary = self.state.get_log_dictionary(shard, &answer.consistency_proof);

@@ -2,23 +2,32 @@
 
 use freshledger_proof::log::split_prefix_proof;
 
+use super::cache::SentCache;
 use super::primitives::Writer;
 use super::state_proof::write_state_proof;
 use super::{ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, HeadEncoding, PreviousHead};
-use crate::wire::{Response, ResponseFrame, ShardAnswer};
+use crate::wire::{ACCOUNT_FILTER_WIRE_VERSION, Response, ResponseFrame, ShardAnswer};
 use crate::{Certificate, encode};
 
-/// The frames of a restore, whose hashes rarely repeat, do not allocate or use the hash cache.
+/// The frames of a restore, whose hashes rarely repeat, do not allocate or use the cache.
 const UNCACHED_FRAME_COUNT: u64 = 2;
 
 /// Encodes the frames of one connection. Each result must be sent, in the order of the calls.
 #[derive(Debug, Clone, Default)]
 pub struct ResponseEncoder {
     state: ConnectionState,
+    cache: SentCache,
     frame_count: u64,
+    /// Whether the client's wire version lacks the cache.
+    is_client_outdated: bool,
 }
 
 impl ResponseEncoder {
+    /// Creates the encoder for a client of `wire_version`. The default is the newest version.
+    pub fn new(wire_version: u16) -> Self {
+        Self { is_client_outdated: wire_version < ACCOUNT_FILTER_WIRE_VERSION, ..Self::default() }
+    }
+
     /// Returns the compact encoding of a certified response with a credit, which only a request with
     /// a [`Schedule`](crate::schedule::Schedule) gets, and the Borsh encoding of any other `frame`.
     pub fn encode_frame(&mut self, frame: &ResponseFrame) -> Vec<u8> {
@@ -56,7 +65,8 @@ impl ResponseEncoder {
         let ShardAnswer { head, write_leaf_indexes, leaves, leaves_proof, .. } = answer;
         writer.write_value(&head.shard);
         self.write_head(writer, answer);
-        let cache = (self.frame_count > UNCACHED_FRAME_COUNT).then_some(&mut self.state.hash_cache);
+        let cache = (self.frame_count > UNCACHED_FRAME_COUNT && !self.is_client_outdated)
+            .then_some(&mut self.cache);
         write_state_proof(writer, &answer.state_proof, &answer.hints.state_proof_parts, cache);
         let has_leaves =
             !(write_leaf_indexes.is_empty() && leaves.is_empty() && leaves_proof.is_empty());

@@ -4,9 +4,10 @@
 //! [`ResponseEncoder`], even if that proves a fork. The verifier sees only the decoded frame, so no
 //! safety rule depends on this module. `docs/formats.md` defines the bytes.
 
+mod cache;
 mod decoder;
 mod encoder;
-mod primitives;
+pub(crate) mod primitives;
 mod record;
 mod state_proof;
 
@@ -19,7 +20,6 @@ use freshledger_proof::state::ProofPart;
 
 pub use self::decoder::ResponseDecoder;
 pub use self::encoder::ResponseEncoder;
-use self::state_proof::HashCache;
 use crate::limits::SHARD_COUNT_MAX;
 use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask};
 
@@ -76,8 +76,6 @@ struct ConnectionState {
     shard_mask: ShardMask,
     /// In ascending order of shard.
     heads: Vec<PreviousHead>,
-    /// State hashes outside the documents, which change far less often than those inside.
-    hash_cache: HashCache,
 }
 
 impl ConnectionState {

@@ -9,7 +9,7 @@ const CONTINUATION_BIT: u8 = 0x80;
 /// Only this many leading hashes of a list can be references, which bounds its decoded size.
 const REFERENCE_COUNT_MAX: usize = u64::BITS as usize;
 
-pub(super) struct Writer(pub(super) Vec<u8>);
+pub(crate) struct Writer(pub(crate) Vec<u8>);
 
 impl Writer {
     pub(super) fn write_value(&mut self, value: &impl BorshSerialize) {
@@ -17,7 +17,7 @@ impl Writer {
     }
 
     /// Writes `value` as unsigned LEB128.
-    pub(super) fn write_varint(&mut self, value: impl Into<u128>) {
+    pub(crate) fn write_varint(&mut self, value: impl Into<u128>) {
         let mut value = value.into();
         while value >= CONTINUATION_BIT.into() {
             self.0.push(value as u8 | CONTINUATION_BIT);
@@ -51,15 +51,15 @@ impl Writer {
     }
 }
 
-pub(super) struct Reader<'a>(pub(super) &'a [u8]);
+pub(crate) struct Reader<'a>(pub(crate) &'a [u8]);
 
 impl<'a> Reader<'a> {
-    pub(super) fn read_value<T: BorshDeserialize>(&mut self) -> Result<T, DecodeError> {
+    pub(crate) fn read_value<T: BorshDeserialize>(&mut self) -> Result<T, DecodeError> {
         T::deserialize(&mut self.0).map_err(DecodeError::new)
     }
 
     /// Reads the shortest unsigned LEB128 encoding of a `T`.
-    pub(super) fn read_varint<T: TryFrom<u128>>(&mut self) -> Result<T, DecodeError> {
+    pub(crate) fn read_varint<T: TryFrom<u128>>(&mut self) -> Result<T, DecodeError> {
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
             let byte: u8 = self.read_value()?;

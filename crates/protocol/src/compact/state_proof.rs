@@ -1,41 +1,27 @@
 //! A state proof as segments: literal bytes, each run followed by a hash or a record in a short form.
 
 use freshledger_proof::Hash;
+use freshledger_proof::log::hash_leaf;
 use freshledger_proof::state::ProofPart;
 
+use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
 use super::record::{read_entry, read_header, write_entry, write_header};
 use crate::{DecodeError, Entry, decode};
 
 const KIND_BITS: u32 = 3;
 const KIND_END: u64 = 0;
-const KIND_NEW_HASH: u64 = 1;
-const KIND_CACHED_HASH: u64 = 2;
+const KIND_CACHED: u64 = 2;
 const KIND_HEADER: u64 = 3;
 const KIND_ENTRY: u64 = 4;
+const KIND_NEW: u64 = 5;
 
 /// The length of a header with a version. It spares longer values a failed decoding.
 const HEADER_BYTES_MAX: usize = 18;
 /// Holds the proof of one check.
 const PROOF_CAPACITY_BYTES: usize = 1_024;
-const CACHE_SLOT_COUNT: usize = 1_024;
-
-/// A direct-mapped cache of the hashes that a connection has carried. Its first insertion allocates it.
-#[derive(Debug, Clone, Default)]
-pub(super) struct HashCache(Vec<Hash>);
-
-impl HashCache {
-    fn compute_slot(hash: &Hash) -> usize {
-        usize::from(u16::from_le_bytes([hash[0], hash[1]])) % CACHE_SLOT_COUNT
-    }
-
-    /// Returns whether `hash` was cached already.
-    fn insert_hash(&mut self, hash: &Hash) -> bool {
-        let was_allocated = !self.0.is_empty();
-        self.0.resize(CACHE_SLOT_COUNT, Hash::default());
-        std::mem::replace(&mut self.0[Self::compute_slot(hash)], *hash) == *hash && was_allocated
-    }
-}
+/// A shorter value is cheaper than a reference to it.
+const CACHED_VALUE_BYTES_MIN: usize = 4;
 
 fn write_literal(writer: &mut Writer, literal: &[u8], kind: u64) {
     writer.write_varint((literal.len() as u64) << KIND_BITS | kind);
@@ -47,15 +33,18 @@ pub(super) fn write_state_proof(
     writer: &mut Writer,
     proof: &[u8],
     parts: &[ProofPart],
-    mut cache: Option<&mut HashCache>,
+    mut cache: Option<&mut SentCache>,
 ) {
     let mut start = 0;
     for part in parts {
         let (ProofPart::Hash { offset } | ProofPart::Value { offset }) = *part;
         let Some(literal) = proof.get(start..offset) else { continue };
         let part_bytes = match (part, &mut cache) {
-            (ProofPart::Value { .. }, _) => write_record(writer, literal, &proof[offset..]),
-            (_, Some(cache)) => write_hash(writer, literal, &proof[offset..], cache),
+            (ProofPart::Value { .. }, cache) => {
+                write_value(writer, literal, &proof[offset..], cache.as_deref_mut())
+            }
+            (_, Some(cache)) => (proof[offset..].first_chunk())
+                .map(|hash| write_cached(writer, literal, hash, hash, cache)),
             (_, None) => None,
         };
         start = part_bytes.map_or(start, |part_bytes| offset + part_bytes);
@@ -63,28 +52,46 @@ pub(super) fn write_state_proof(
     write_literal(writer, &proof[start..], KIND_END);
 }
 
-/// Writes `literal` and the hash at the start of `input`. Returns the bytes of `input` that it covers.
-fn write_hash(
+/// Writes `literal`, and then `bytes` or the slot that holds them. `digest` identifies `bytes`.
+fn write_cached(
+    writer: &mut Writer,
+    literal: &[u8],
+    bytes: &[u8],
+    digest: &Hash,
+    cache: &mut SentCache,
+) -> usize {
+    let (slot, is_cached) = cache.assign_slot(digest);
+    write_literal(writer, literal, if is_cached { KIND_CACHED } else { KIND_NEW });
+    writer.write_varint(slot);
+    if !is_cached {
+        writer.write_varint(bytes.len() as u64);
+        writer.0.extend_from_slice(bytes);
+    }
+    bytes.len()
+}
+
+/// Writes `literal` and the value at the start of `input`, if that has a short form. Returns the bytes
+/// of `input` that it covers.
+fn write_value(
     writer: &mut Writer,
     literal: &[u8],
     input: &[u8],
-    cache: &mut HashCache,
+    cache: Option<&mut SentCache>,
 ) -> Option<usize> {
-    let hash: &Hash = input.first_chunk()?;
-    if cache.insert_hash(hash) {
-        write_literal(writer, literal, KIND_CACHED_HASH);
-        writer.write_varint(HashCache::compute_slot(hash) as u64);
-    } else {
-        write_literal(writer, literal, KIND_NEW_HASH);
-        writer.write_value(hash);
+    let (length, rest) = input.split_first_chunk()?;
+    let value = rest.get(..u16::from_le_bytes(*length).into())?;
+    let bytes = &input[..length.len() + value.len()];
+    if value.len() < CACHED_VALUE_BYTES_MIN {
+        return None;
     }
-    Some(hash.len())
+    match write_record(writer, literal, value) {
+        Some(()) => Some(bytes.len()),
+        None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
+    }
 }
 
-/// Like [`write_hash`] for a value with its length. Writes nothing unless it is a header or an entry.
-fn write_record(writer: &mut Writer, literal: &[u8], input: &[u8]) -> Option<usize> {
-    let (length, input) = input.split_first_chunk()?;
-    let value = input.get(..u16::from_le_bytes(*length).into())?;
+/// Writes nothing unless `value` is a header or an entry.
+fn write_record(writer: &mut Writer, literal: &[u8], value: &[u8]) -> Option<()> {
     if value.len() <= HEADER_BYTES_MAX
         && let Ok(header) = decode(value)
     {
@@ -99,13 +106,13 @@ fn write_record(writer: &mut Writer, literal: &[u8], input: &[u8]) -> Option<usi
         write_literal(writer, &literal[..literal.len() - digest_bytes], KIND_ENTRY);
         write_entry(writer, &entry, digest_bytes);
     }
-    Some(length.len() + value.len())
+    Some(())
 }
 
 /// Reads a proof, and fails if it expands to more than `bytes_max`.
 pub(super) fn read_state_proof(
     reader: &mut Reader,
-    cache: &mut HashCache,
+    cache: &mut ReceivedCache,
     bytes_max: usize,
 ) -> Result<Vec<u8>, DecodeError> {
     let mut proof = Vec::with_capacity(PROOF_CAPACITY_BYTES);
@@ -114,17 +121,13 @@ pub(super) fn read_state_proof(
         proof.extend_from_slice(reader.read_bytes(descriptor >> KIND_BITS)?);
         match descriptor % (1 << KIND_BITS) {
             KIND_END => return Ok(proof),
-            KIND_NEW_HASH => {
-                let hash = reader.read_value()?;
-                cache.insert_hash(&hash);
-                proof.extend_from_slice(&hash);
+            KIND_NEW => {
+                let (slot, length) = (reader.read_varint()?, reader.read_varint()?);
+                let bytes = reader.read_bytes(length)?;
+                cache.set_bytes(slot, bytes)?;
+                proof.extend_from_slice(bytes);
             }
-            KIND_CACHED_HASH => {
-                let hash = cache.0.get(reader.read_varint::<usize>()?);
-                proof.extend_from_slice(
-                    hash.ok_or_else(|| DecodeError::new("slot exceeds the hash cache"))?,
-                );
-            }
+            KIND_CACHED => proof.extend_from_slice(cache.get_bytes(reader.read_varint()?)?),
             KIND_HEADER => append_value(&mut proof, &read_header(reader)?),
             KIND_ENTRY => {
                 let (entry, digest_bytes) = read_entry(reader)?;

@@ -3,6 +3,7 @@
 //! Its whole state is a deterministic function of the leaves, whatever their division into Raft
 //! entries. `docs/records.md` describes the rules.
 
+mod account_filter;
 mod membership;
 mod narrowing;
 mod plan;
@@ -15,6 +16,7 @@ mod write;
 
 use std::sync::Arc;
 
+pub(crate) use account_filter::lacks_permit;
 use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};

@@ -7,7 +7,7 @@ use freshledger_protocol::{
 };
 
 use super::plan::{Assignments, Plan, read_record, write_record};
-use super::{Batch, StateMachine};
+use super::{Batch, StateMachine, lacks_permit};
 use crate::{BrokenVariant, WriteResult};
 
 impl StateMachine {
@@ -30,7 +30,10 @@ impl StateMachine {
         let (request_id, size) = (write.request_id, self.frontier.size());
         let first_copy_index = self.window.find_request(&request_id);
         let age = size.checked_sub(write.base_size);
-        if first_copy_index.is_some() || age.is_none_or(|age| age >= self.config.window) {
+        if first_copy_index.is_some()
+            || age.is_none_or(|age| age >= self.config.window)
+            || lacks_permit(&write.body, |key| batch.editor.get(key))?
+        {
             batch.results.push(WriteResult { request_id, leaf_index: first_copy_index });
             return Ok(None);
         }
@@ -60,6 +63,9 @@ impl StateMachine {
         };
         write_record(&mut batch.editor, object.to_header_key(), &header)?;
         batch.migrate_principals(size)?;
+        if rejection.is_none() {
+            batch.update_filter(&write.body)?;
+        }
         let positions = assignments.list_positions(batch.format_version);
         self.window.record_write(size, request_id, outcome, &object, positions);
         let previous_leaf_index = old_header.map(|header| header.last_leaf_index);

@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess};
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::wire::{ACCOUNT_FILTER_WIRE_VERSION, Refusal, Response};
 use freshledger_protocol::{Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
-use freshledger_replica::prover::{ProveError, prove_shard};
+use freshledger_replica::prover::{ProveError, find_permit_refusal, prove_shard};
 use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -27,6 +27,7 @@ pub(super) struct NodeBackend {
     credential: Credential,
     /// The state key of the credential's header.
     credential_key: Key,
+    wire_version: u16,
 }
 
 impl Backend for NodeBackend {
@@ -82,9 +83,10 @@ impl NodeBackend {
         completions: CompletionSender,
         credentials: Arc<Credentials>,
         credential: Credential,
+        wire_version: u16,
     ) -> Self {
         let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
-        Self { context, completions, credentials, credential, credential_key }
+        Self { context, completions, credentials, credential, credential_key, wire_version }
     }
 
     /// Its reads end at `deadline`, or when the connection closes.
@@ -113,6 +115,13 @@ impl NodeBackend {
             &version.state,
             access,
         )? {
+            return Ok(Err(refusal));
+        }
+        // A newer client obtains the permit, and sends its write again.
+        if self.wire_version < ACCOUNT_FILTER_WIRE_VERSION
+            && let Some(refusal) =
+                find_permit_refusal(request, version, write_leaf_indexes, access)?
+        {
             return Ok(Err(refusal));
         }
         let log = self.context.shards.get_log(request.shard);

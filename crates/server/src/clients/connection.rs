@@ -215,9 +215,9 @@ impl Connection {
         let Some(hello) = hello.map_err(|elapsed| CloseReason::Io(elapsed.into()))?? else {
             return Ok(());
         };
-        let credential = credentials
-            .authenticate(decode_hello(hello)?.credential)
-            .map_err(CloseReason::Refused)?;
+        let hello = decode_hello(hello)?;
+        let credential =
+            credentials.authenticate(hello.credential).map_err(CloseReason::Refused)?;
         self.reader.set_limit(REQUEST_BYTES_MAX);
         let (sender, completions) = mpsc::unbounded_channel();
         let mut driver = SessionDriver {
@@ -233,8 +233,9 @@ impl Connection {
                 sender,
                 credentials,
                 credential,
+                hello.wire_version,
             )),
-            encoder: ResponseEncoder::default(),
+            encoder: ResponseEncoder::new(hello.wire_version),
             completions,
             is_blocked: false,
         };

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use freshledger_client::{Client, Error, Receipt, Restored, WriteRequest};
+use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::{
     DocumentChange, GroupChange, Identifier, ObjectKey, Outcome, Principal, Read, RequestId, Write,
     WriteBody, compute_expiry,
@@ -37,6 +38,8 @@ pub enum Call {
     ExpiringWrite(Vec<WriteBody>),
     /// [`Client::revoke_all`] or [`Client::remove_all_members`].
     RevokeAll(Revocation),
+    /// [`Client::activate_account_filter`].
+    ActivateFilter,
 }
 
 /// The arguments of [`Call::RevokeAll`].
@@ -85,6 +88,10 @@ impl Call {
     pub(super) fn may_send(&self, body: &WriteBody) -> bool {
         match self {
             Self::RevokeAll(revocation) => revocation.may_send(body),
+            _ if FilterChange::list_changes(body).next().is_some() => {
+                let is_deletion = |body: &WriteBody| matches!(body, WriteBody::DeleteAccount(_));
+                *self == Self::ActivateFilter || self.list_bodies().iter().any(is_deletion)
+            }
             _ => self.list_bodies().contains(body),
         }
     }
@@ -93,7 +100,7 @@ impl Call {
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CallResult {
-    /// Every head or read is proven, or every grant is revoked.
+    /// Every head or read is proven, every grant is revoked, or the filter is complete.
     Proven,
     /// The check's decision.
     Decided(Decision),
@@ -115,6 +122,7 @@ pub(super) enum CallOutput {
     Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
     Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
     RevokeAll(Revocation, Result<(), Error>),
+    Activation(Result<(), Error>),
 }
 
 /// A call in progress.
@@ -146,6 +154,7 @@ impl LiveCall {
         client: &Client,
     ) -> impl Future<Output = CallOutput> + use<> {
         let client = client.with_timeout(self.interval.end - self.interval.start);
+        let deadline = environment.origin + self.interval.end;
         let (call, writes) = (self.call.clone(), self.issue_writes(environment, &client));
         async move {
             match call {
@@ -169,6 +178,10 @@ impl LiveCall {
                         false => client.revoke_all(id, except).await,
                     };
                     CallOutput::RevokeAll(revocation, result.map(drop))
+                }
+                Call::ActivateFilter => {
+                    let result = client.with_deadline(deadline).activate_account_filter().await;
+                    CallOutput::Activation(result.map(drop))
                 }
                 Call::AwaitedWrite(bodies) => {
                     let client = client.with_first_attempt_expiry();
@@ -228,7 +241,9 @@ impl LiveCall {
         match output {
             CallOutput::Heads(Err(error))
             | CallOutput::Check(.., Err(error))
+            | CallOutput::Activation(Err(error))
             | CallOutput::RevokeAll(_, Err(error)) => errors.push(error),
+            CallOutput::Activation(Ok(())) => {}
             CallOutput::RevokeAll(revocation, Ok(())) => {
                 let key = revocation.compute_object_key();
                 observer.check_revoke_all(key, &revocation.except, self.interval.start)?;

@@ -301,7 +301,7 @@ impl ClientProcess {
             let bodies = calls.clone().flat_map(|(_, live)| live.call.list_bodies());
             let mut bodies = bodies.filter(|body| **body == write.body).peekable();
             if bodies.peek().is_none() && !observer.is_attempt_known(write) {
-                // The client chooses the bodies of a `RevokeAll`.
+                // The client chooses the bodies of a `RevokeAll`, and of changes to the filter.
                 observer.record_write_call(self.address.process_id, &write.body);
             }
             let is_role_change =

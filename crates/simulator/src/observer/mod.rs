@@ -265,7 +265,7 @@ impl Observer {
             Read::Access { position, .. } => {
                 entry == position || *entry <= EntryPosition::LAST_INDIRECT
             }
-            Read::List { .. } => unreachable!("simulated clients do not list entries"),
+            _ => unreachable!("applications do not send {read:?}"),
         };
         let expected = object.entries.iter().filter(|(position, _)| is_covered(position));
         let expected = expected.map(|(_, (principal, role))| (principal, *role));

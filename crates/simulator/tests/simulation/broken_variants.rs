@@ -5,10 +5,12 @@
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::{Property, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
-    IgnoredUntrash, SelfSignedSizes, SinglePassRevokeAll, UnboundedAttemptLifetime,
-    UncheckedReissue, UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
+    CopyBeforeRequired, IgnoredMark, IgnoredUntrash, IncompleteFilter, PermitWithoutMarks,
+    SelfSignedSizes, SinglePassRevokeAll, UnboundedAttemptLifetime, UncheckedReissue,
+    UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
 };
 
+use crate::account_filter::*;
 use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
@@ -182,6 +184,19 @@ fn ignoring_a_higher_own_incarnation_excludes_the_node_forever() {
     assert_violation(BrokenVariant::IgnoreHigherOwnIncarnation, Property::Progress, script);
 }
 
+#[test]
+fn without_any_rule_of_the_account_filter_a_deleted_account_is_allowed() {
+    let script = a_check_needs_the_shard_of_its_account_only_after_a_deletion;
+    assert_violation(IgnoredMark, Property::AtomicAllow, script);
+    assert_violation(PermitWithoutMarks, Property::AtomicAllow, script);
+    let script = an_account_that_was_deleted_without_a_filter_stays_deleted;
+    assert_violation(IncompleteFilter, Property::AtomicAllow, script);
+    let script = a_deletion_at_any_step_of_the_activation_is_marked;
+    assert_violation(CopyBeforeRequired, Property::AtomicAllow, script);
+    let script = a_deletion_from_before_the_activation_is_marked_before_it_applies_after_it;
+    assert_violation(BrokenVariant::DeletionWithoutPermit, Property::AtomicAllow, script);
+}
+
 /// Guards the random generator: a change that makes its faults harmless fails here.
 #[test]
 fn random_seeds_find_the_variants_that_need_few_steps() {
@@ -195,6 +210,9 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         (BrokenVariant::UncomparedClocks.into(), Property::WriteDeadline),
         (BrokenVariant::ClosedRounds.into(), Property::SignerIndependence),
         (Variant::from(UnvalidatedAccount), Property::AtomicAllow),
+        (IgnoredMark.into(), Property::AtomicAllow),
+        (PermitWithoutMarks.into(), Property::AtomicAllow),
+        (BrokenVariant::DeletionWithoutPermit.into(), Property::AtomicAllow),
         (UnverifiedSizes.into(), Property::AtomicAllow),
         (SelfSignedSizes.into(), Property::AtomicAllow),
         (BrokenVariant::OwnSizesAsQuorumSizes.into(), Property::AtomicAllow),

@@ -31,6 +31,10 @@ pub(crate) enum Change {
     Membership(usize),
     Trash,
     DeleteAccount,
+    /// Completes the account filter of every shard. The account must not be deleted without a mark.
+    CompleteFilter,
+    /// Marks the account on every shard, and permits its deletion.
+    MarkAccount,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -38,6 +42,8 @@ pub(crate) struct State {
     pub(crate) grants: BTreeMap<Grantee, Role>,
     pub(crate) is_trashed: bool,
     pub(crate) is_account_deleted: bool,
+    pub(crate) has_filter: bool,
+    pub(crate) is_account_marked: bool,
     pub(crate) is_member: [bool; 2],
 }
 
@@ -81,6 +87,17 @@ impl State {
             Change::Trash => {
                 self.is_trashed ^= true;
                 format!("{} {document}", if self.is_trashed { "trash" } else { "untrash" })
+            }
+            Change::CompleteFilter => {
+                self.has_filter = true;
+                "complete-filter".to_owned()
+            }
+            Change::MarkAccount => {
+                self.is_account_marked = true;
+                format!("permit-deletion {user}")
+            }
+            Change::DeleteAccount if self.has_filter && !self.is_account_marked => {
+                [Change::MarkAccount, change].map(|change| self.apply_change(change, ids)).join(";")
             }
             Change::DeleteAccount => {
                 self.is_account_deleted = true;
@@ -127,7 +144,7 @@ pub(crate) struct History {
     /// A tracker without heads. It holds the greetings of [`Self::record_greetings`].
     initial_tracker: HeadTracker,
     signatures: SignatureCache,
-    proven_reads: HashMap<(ObjectKey, usize, HeadTimes, bool), ProvenRead>,
+    proven_reads: HashMap<(Read, usize, HeadTimes, bool), ProvenRead>,
 }
 
 impl History {
@@ -181,7 +198,7 @@ impl History {
         head_times: HeadTimes,
         is_running: bool,
     ) -> ProvenRead {
-        let key = (*read.object(), time, head_times, is_running);
+        let key = (read, time, head_times, is_running);
         if !self.proven_reads.contains_key(&key) {
             let mut tracker = self.create_tracker(head_times, is_running);
             let request = build_read_request(compute_shard(read.object()), read);

@@ -10,7 +10,9 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::select;
 
-use crate::history::Change::{DeleteAccount, Grant, Membership, Trash};
+use crate::history::Change::{
+    CompleteFilter, DeleteAccount, Grant, MarkAccount, Membership, Trash,
+};
 use crate::history::Grantee::{Anyone, Group, User};
 use crate::history::{Change, HeadTimes, History, Ids, State};
 use crate::ledger::build_id;
@@ -47,6 +49,8 @@ struct Schedule {
     end_time: usize,
     step_count: usize,
     is_restore: bool,
+    /// The reads after the first step that found the account marked. Each may add a step.
+    late_mark_count: usize,
 }
 
 impl Schedule {
@@ -54,7 +58,15 @@ impl Schedule {
         let has_heads = matches!(head_source, HeadSource::Saved | HeadSource::BeforeCheck);
         let head_times = [has_heads.then_some(0); _];
         let read_times = BTreeMap::new();
-        Self { head_source, head_times, read_times, end_time: 0, step_count: 0, is_restore: false }
+        Self {
+            head_source,
+            head_times,
+            read_times,
+            end_time: 0,
+            step_count: 0,
+            is_restore: false,
+            late_mark_count: 0,
+        }
     }
 
     /// Performs the next step's `reads` at every combination of the remaining times.
@@ -71,7 +83,20 @@ impl Schedule {
                 let result = history.run_read(*read, time, head_times, is_running);
                 let head_time = &mut next.head_times[result.shard().index()];
                 *head_time = Some(time).max(*head_time);
-                next.read_times.insert(*read.object(), time);
+                let State { has_filter, is_account_marked, .. } = history.states[time];
+                next.late_mark_count += usize::from(
+                    self.step_count > 0 && is_account_marked && matches!(read, Read::Mark { .. }),
+                );
+                let object = match read {
+                    Read::Mark { .. } => (has_filter && !is_account_marked)
+                        .then(|| ObjectKey::for_account(&history.ids.user)),
+                    _ => Some(*read.object()),
+                };
+                if let Some(read_time) =
+                    object.map(|object| next.read_times.entry(object).or_default())
+                {
+                    *read_time = time.max(*read_time);
+                }
                 next.end_time = next.end_time.max(time);
                 results.push(result);
             }
@@ -116,7 +141,10 @@ fn explore_check(history: &mut History, check: &Check, schedule: &Schedule) {
             ("one instant", has_common_instant(history, &schedule, &result)),
             ("version", is_granted_at_version(history, &schedule, &result)),
             ("newest state", is_newest_decision(history, &schedule, &result)),
-            ("step limit", schedule.step_count <= compute_step_limit(history)),
+            (
+                "step limit",
+                schedule.step_count <= compute_step_limit(history) + schedule.late_mark_count,
+            ),
         ] {
             assert!(is_satisfied, "{property}: {result:?}, {schedule:?}, {:?}", history.states);
         }
@@ -143,12 +171,13 @@ fn is_granted_at_version(history: &mut History, schedule: &Schedule, result: &Ch
 }
 
 /// Returns whether the decision is that of each record's newest read. A group that was not read
-/// counts as joined, so a check fails if it skips one that could raise the role.
+/// counts as joined, and an account as active, so a check fails if it denies without reading them.
 fn is_newest_decision(history: &History, schedule: &Schedule, result: &CheckResult) -> bool {
     let Ids { document, user, groups } = &history.ids;
     let get_state = |object| schedule.get_read_state(history, object);
     let newest = State {
-        is_account_deleted: get_state(ObjectKey::for_account(user)).unwrap().is_account_deleted,
+        is_account_deleted: get_state(ObjectKey::for_account(user))
+            .is_some_and(|state| state.is_account_deleted),
         is_member: [0, 1].map(|index| {
             let group = ObjectKey::for_group(&build_id(&groups[index]));
             get_state(group).is_none_or(|state| state.is_member[index])
@@ -234,6 +263,25 @@ fn every_interleaving_of_three_writes_agrees_with_the_history() {
         for initial in list_subsequences(&changes[..3]) {
             for writes in list_sequences(&changes, 3) {
                 explore_history(History::new(ids.clone(), &initial, &writes, 0));
+            }
+        }
+    }
+}
+
+#[test]
+fn every_interleaving_of_three_writes_and_marks_agrees_with_the_history() {
+    let changes =
+        [Grant(Anyone, Viewer), Grant(Group(0), Editor), Membership(0), DeleteAccount, MarkAccount];
+    let ids = Ids::for_shards([0, 1, 2, 3]);
+    for initial in list_subsequences(&[&changes[..3], &[CompleteFilter]].concat()) {
+        for writes in list_sequences(&changes, 3) {
+            let mut history = History::new(ids.clone(), &initial, &writes, 0);
+            for is_header_read in [false, true] {
+                let mut check = Check::new(&build_id(&ids.document), ids.user.clone());
+                assert!(check.use_account_filter(is_header_read));
+                for schedule in HEAD_SOURCES.map(Schedule::new) {
+                    explore_check(&mut history, &check, &schedule);
+                }
             }
         }
     }

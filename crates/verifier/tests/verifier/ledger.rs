@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, MemoryLog, MemoryTree};
 use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::account_filter::{FilterChange, FilterStage, Fingerprint};
 use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Request, Response, ResponseFrame, ShardAnswer,
@@ -155,7 +156,25 @@ impl TestLedger {
     /// Applies writes that semicolons separate. Equal scripts give equal logs.
     pub(crate) fn apply_script(&mut self, script: &str) {
         for text in script.split_terminator(';') {
-            self.apply_write(&self.build_write(parse_body(text)));
+            match text.split_whitespace().collect::<Vec<_>>()[..] {
+                ["complete-filter"] => {
+                    self.change_filters(&[FilterChange::Raise(FilterStage::Complete)])
+                }
+                ["permit-deletion", account] => {
+                    let account = ObjectKey::for_account(&account.parse().unwrap());
+                    let mark = FilterChange::Mark(vec![Fingerprint::for_account(&account)]);
+                    self.change_filters(&[mark, FilterChange::Permit(account.digest)]);
+                }
+                _ => _ = self.apply_write(&self.build_write(parse_body(text))),
+            }
+        }
+    }
+
+    /// Applies `changes` to the account filter of every shard.
+    pub(crate) fn change_filters(&mut self, changes: &[FilterChange]) {
+        for shard in self.manifest.shards().iter() {
+            let body = FilterChange::build_write(shard, self.manifest.shard_count, changes);
+            self.apply_write(&self.build_write(body));
         }
     }
 

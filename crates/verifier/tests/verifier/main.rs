@@ -1,5 +1,6 @@
 //! Tests of the verifier against responses from the real state machine and prover.
 
+mod account_filter;
 mod checks;
 mod compact;
 mod files;

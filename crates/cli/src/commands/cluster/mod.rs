@@ -1,5 +1,6 @@
 //! The `cluster` commands.
 
+mod account_filter;
 mod certificates;
 mod replace;
 mod restart;
@@ -27,6 +28,8 @@ pub(crate) enum ClusterCommand {
     Restart(restart::RestartArguments),
     /// Give nodes new TLS keys and certificates, which they reload without a restart
     RenewCertificates(certificates::RenewArguments),
+    /// Let checks prove an account's status beside the document; repeat the command to resume
+    ActivateFilter(account_filter::ActivateArguments),
     /// Stop the nodes and keep the data
     Down(DirectoryArgument),
 }
@@ -43,6 +46,7 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
         ClusterCommand::RenewCertificates(arguments) => {
             certificates::renew_certificates(&arguments)
         }
+        ClusterCommand::ActivateFilter(arguments) => account_filter::activate_filter(&arguments),
         ClusterCommand::Down(directory) => {
             let stopped_count =
                 ClusterDirectory::open_to_stop(&directory.path)?.stop_all_nodes()?;

@@ -1,0 +1,199 @@
+//! The writes to the [account filter](freshledger_protocol::account_filter): the marks and permits
+//! that precede a deletion, and the activation. Each step begins after the previous one has succeeded
+//! on every shard.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+
+use freshledger_protocol::account_filter::{
+    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
+};
+use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
+use freshledger_protocol::schedule::Class;
+use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{CredentialRole, ObjectKey, Read, ShardId, WriteBody};
+use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
+use futures_util::future::{BoxFuture, try_join_all};
+use serde::Serialize;
+
+use super::write_pipeline::{IndexedResult, WritePipeline};
+use crate::job::ShardResults;
+use crate::{Client, Error, Unavailable};
+
+/// The result of [`Client::activate_account_filter`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct FilterActivation {
+    /// The deleted accounts that the call has marked on every shard.
+    pub deleted_account_count: u64,
+}
+
+impl<'a> WritePipeline<'a> {
+    /// Performs `deletions`, each of which deletes an account. If a mark or a permit fails, all of them
+    /// fail without an effect.
+    pub(super) async fn delete_accounts(self, deletions: Vec<PendingWrite>) -> Vec<IndexedResult> {
+        if deletions.is_empty() {
+            return Vec::new();
+        }
+        let accounts =
+            Vec::from_iter(deletions.iter().map(|write| write.body().compute_object_key()));
+        match self.permit_deletions(&accounts).await {
+            Ok(_) => {
+                let shards = accounts
+                    .iter()
+                    .map(|account| account.compute_shard(self.context.state.shard_count));
+                self.write_to_shards(Vec::from_iter(shards.zip(deletions))).await
+            }
+            Err(error) => {
+                deletions.iter().map(|write| (write.index(), Err(error.clone()))).collect()
+            }
+        }
+    }
+
+    /// A shard may have begun to require permits after [`Self::delete_accounts`] read its stage. So if
+    /// `results` lack the leaf of a deletion in `chunk`, this returns a task that obtains any permits
+    /// and then sends the same request again.
+    pub(super) fn retry_unlogged_deletions(
+        self,
+        chunk: &[PendingWrite],
+        results: &ShardResults,
+        build_request: impl FnOnce() -> ShardRequest,
+    ) -> Option<BoxFuture<'a, Result<Option<ShardResults>, Error>>> {
+        let unlogged = chunk.iter().zip(&results.writes).filter(|(_, receipt)| receipt.is_none());
+        let deletions = unlogged
+            .map(|(write, _)| write.body())
+            .filter(|body| matches!(body, WriteBody::DeleteAccount(_)));
+        let accounts = Vec::from_iter(deletions.map(WriteBody::compute_object_key));
+        let request = (!accounts.is_empty()).then(build_request)?;
+        Some(Box::pin(async move {
+            let retry = async {
+                match self.permit_deletions(&accounts).await? {
+                    true => self.context.certify_request(request).await.map(Some),
+                    false => Ok(None),
+                }
+            };
+            retry.await.map_err(|error| Error::OutcomeUnknown(Box::new(extract_cause(error))))
+        }))
+    }
+
+    /// Obtains the permits to delete `accounts`. Returns `false` if their shards require none.
+    async fn permit_deletions(self, accounts: &[ObjectKey]) -> Result<bool, Error> {
+        let (state, mut permits) = (self.context.state, BTreeMap::<_, Vec<_>>::new());
+        for account in accounts {
+            let shard = account.compute_shard(state.shard_count);
+            permits.entry(shard).or_default().push(FilterChange::Permit(account.digest));
+        }
+        // One such shard proves that all of them store marks.
+        if !state.has_complete_filter.load(Ordering::Relaxed) {
+            let stages = self.read_stages(permits.keys().copied()).await?;
+            if stages.iter().all(|stage| *stage < FilterStage::Required) {
+                return Ok(false);
+            }
+        }
+        if !BrokenVariant::PermitWithoutMarks.is_enabled() {
+            self.mark_accounts(accounts).await?;
+        }
+        try_join_all(permits.iter().map(|(shard, changes)| self.change_filter(*shard, changes)))
+            .await?;
+        Ok(true)
+    }
+
+    fn list_shards(self) -> impl Iterator<Item = ShardId> {
+        (0..self.context.state.shard_count).map(ShardId)
+    }
+
+    async fn read_stages(
+        self,
+        shards: impl Iterator<Item = ShardId>,
+    ) -> Result<Vec<FilterStage>, Error> {
+        let reads = Vec::from_iter(shards.map(|shard| {
+            let object = ObjectKey::for_first_account(shard);
+            Read::Mark { object, fingerprint: Fingerprint::for_account(&object) }
+        }));
+        let results = self.context.with_class(Class::Read).read_many(&reads).await;
+        let get_stage = |read: ProvenRead| read.filter_stage().unwrap_or_default();
+        results.into_iter().map(|result| result.map(get_stage)).collect()
+    }
+
+    async fn mark_accounts(self, accounts: &[ObjectKey]) -> Result<(), Error> {
+        let mut marks = Vec::from_iter(accounts.iter().map(Fingerprint::for_account));
+        marks.sort_unstable();
+        let chunks = marks.chunks(CHANGE_FINGERPRINTS_MAX);
+        self.change_all_filters(&Vec::from_iter(
+            chunks.map(|chunk| FilterChange::Mark(chunk.to_vec())),
+        ))
+        .await
+    }
+
+    async fn change_all_filters(self, changes: &[FilterChange]) -> Result<(), Error> {
+        try_join_all(self.list_shards().map(|shard| self.change_filter(shard, changes))).await?;
+        Ok(())
+    }
+
+    /// No change to a filter alters an answer, so an unknown outcome is reported as its cause.
+    async fn change_filter(self, shard: ShardId, changes: &[FilterChange]) -> Result<(), Error> {
+        let writes = changes.chunks(WRITE_CHANGES_MAX).map(|chunk| {
+            let body = FilterChange::build_write(shard, self.context.state.shard_count, chunk);
+            PendingWrite::new(0, body.into())
+        });
+        let results = self.write_to_shard(shard, writes.collect()).await;
+        results.into_iter().try_for_each(|(_, result)| result.map(drop).map_err(extract_cause))
+    }
+
+    async fn raise_stage(self, stage: FilterStage) -> Result<(), Error> {
+        self.change_all_filters(&[FilterChange::Raise(stage)]).await?;
+        let stages = self.read_stages(self.list_shards()).await?;
+        match self.list_shards().zip(stages).find(|(_, actual)| *actual < stage) {
+            Some((shard, _)) => Err(Unavailable::OutdatedCell(shard).into()),
+            None => Ok(()),
+        }
+    }
+}
+
+fn extract_cause(error: Error) -> Error {
+    if let Error::OutcomeUnknown(cause) = error { *cause } else { error }
+}
+
+impl Client {
+    /// Lets checks prove at a document's own head that an account is not deleted. Needs an admin.
+    ///
+    /// From then on a deletion needs every cell, and those of older clients are refused. It cannot be
+    /// undone. Other calls may run meanwhile. Each of its steps has the client's timeout. After an
+    /// error, call it again.
+    pub async fn activate_account_filter(&self) -> Result<FilterActivation, Error> {
+        let begin_step = || WritePipeline::new(self);
+        begin_step().context.state.check_role(CredentialRole::Admin)?;
+        begin_step().raise_stage(FilterStage::Marking).await?;
+        let is_copy_early = BrokenVariant::CopyBeforeRequired.is_enabled();
+        if !is_copy_early {
+            begin_step().raise_stage(FilterStage::Required).await?;
+        }
+        let deleted_account_count = self.mark_deleted_accounts().await?;
+        if is_copy_early {
+            begin_step().raise_stage(FilterStage::Required).await?;
+        }
+        begin_step().raise_stage(FilterStage::Complete).await?;
+        Ok(FilterActivation { deleted_account_count })
+    }
+
+    /// Marks every deleted account on every shard, and returns their number.
+    async fn mark_deleted_accounts(&self) -> Result<u64, Error> {
+        let (limit, mut total_count) = (SHARD_LIST_ENTRIES_MAX as u32, 0);
+        let mut accounts = Vec::new();
+        for shard in self.manifest().shards().iter() {
+            let mut start = Some(ObjectKey::for_first_account(shard));
+            while let Some(object) = start {
+                let page = self.read(Read::Accounts { object, limit }).await?;
+                start = page.find_next_account();
+                accounts
+                    .extend(page.list_deleted_accounts().filter(|account| Some(*account) != start));
+                let is_last = start.is_none() && shard.0 + 1 == self.manifest().shard_count;
+                if accounts.len() >= SHARD_LIST_ENTRIES_MAX || is_last {
+                    WritePipeline::new(self).mark_accounts(&accounts).await?;
+                    total_count += std::mem::take(&mut accounts).len() as u64;
+                }
+            }
+        }
+        Ok(total_count)
+    }
+}

@@ -1,0 +1,225 @@
+//! The account filter: each shard's record of the accounts that may be deleted.
+//!
+//! An account's own shard alone decides its status. The filter only lets a check prove, at the head
+//! of its document, that the account was not deleted. `docs/protocol.md` has the argument.
+//!
+//! A change to the filter travels as the removal of a member from a reserved group, whose outcome is
+//! *unchanged*. Every release therefore decodes its leaf, and reports no change for it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_proof::Hash;
+use freshledger_proof::state::{Key, Query};
+
+use crate::compact::primitives::{Reader, Writer};
+use crate::{
+    DecodeError, EntryPosition, GroupChange, Identifier, ObjectKey, Principal, ShardId, WriteBody,
+    decode,
+};
+
+/// The start of the id of each group whose writes change the filter of its shard.
+const GROUP_PREFIX: &str = "freshledger:account-filter:";
+const FINGERPRINT_BYTES: usize = 3;
+const FINGERPRINT_BITS: u8 = 8 * FINGERPRINT_BYTES as u8;
+const BUCKET_SECTION: u8 = 1;
+const PERMIT_SECTION: u8 = 2;
+/// A larger bucket is split. State roots depend on it. `journal/account-filter.md` has the choice.
+const BUCKET_LENGTH_MAX: usize = 128;
+/// The fingerprints of one [`FilterChange::Mark`], which must fit in an identifier.
+pub const CHANGE_FINGERPRINTS_MAX: usize = 40;
+
+/// How far the activation of a shard's filter has come. It never decreases.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum FilterStage {
+    /// The shard has no filter, and ignores marks.
+    #[default]
+    Absent,
+    /// The shard stores marks.
+    Marking,
+    /// Every shard stores marks, and this one deletes an account only with a permit.
+    Required,
+    /// Every shard requires permits, and this one has a mark for each deleted account of the cluster.
+    Complete,
+}
+
+impl FilterStage {
+    /// Returns the state key of the stage.
+    pub fn compute_key() -> Key {
+        ObjectKey::for_account_filter().to_header_key()
+    }
+
+    /// Decodes the `value` at [`Self::compute_key`], if there is one.
+    pub fn from_record(value: Option<&[u8]>) -> Result<Self, DecodeError> {
+        value.map_or(Ok(Self::Absent), decode)
+    }
+}
+
+/// 24 bits of an account's digest. Accounts that share them are marked together.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Fingerprint([u8; FINGERPRINT_BYTES]);
+
+impl Fingerprint {
+    /// Returns the fingerprint of `account`.
+    pub fn for_account(account: &ObjectKey) -> Self {
+        Self(*account.digest.first_chunk().expect("a digest is longer than a fingerprint"))
+    }
+
+    fn from_number(number: u32) -> Self {
+        Self(*number.to_be_bytes().last_chunk().expect("a fingerprint is shorter than a u32"))
+    }
+
+    fn to_number(self) -> u32 {
+        let [high, middle, low] = self.0;
+        u32::from_be_bytes([0, high, middle, low])
+    }
+
+    fn to_key(self) -> Key {
+        let mut digest = Hash::default();
+        digest[..FINGERPRINT_BYTES].copy_from_slice(&self.0);
+        ObjectKey::for_account_filter()
+            .to_entry_key(&EntryPosition { section: BUCKET_SECTION, digest })
+    }
+
+    /// Returns the query whose only result is the [`Bucket`] of this fingerprint, if the shard has any.
+    pub fn to_bucket_query(self) -> Query {
+        Query { first: self.to_key(), last: Self([u8::MAX; _]).to_key(), limit: 1 }
+    }
+}
+
+/// Returns the state key of the permit to delete the account with this `digest`.
+pub fn compute_permit_key(digest: Hash) -> Key {
+    ObjectKey::for_account_filter().to_entry_key(&EntryPosition { section: PERMIT_SECTION, digest })
+}
+
+/// The marked fingerprints that start with one prefix. The buckets of a shard cover all prefixes.
+///
+/// They depend only on the set of marks, so all shards have the same subtree, and a connection
+/// carries its hashes once.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Bucket {
+    /// The length of the prefix in bits.
+    depth: u8,
+    /// The prefix, followed by zeros.
+    first: u32,
+    /// In strictly ascending order.
+    marks: Vec<u32>,
+}
+
+impl Bucket {
+    /// Decodes the `value` that the bucket query of `fingerprint` has returned.
+    pub fn from_record(fingerprint: Fingerprint, value: &[u8]) -> Result<Self, DecodeError> {
+        let reader = &mut Reader(value);
+        let depth = reader.read_value::<u8>()?.min(FINGERPRINT_BITS);
+        let mut bucket = Self { depth, first: 0, marks: Vec::with_capacity(value.len()) };
+        bucket.first = fingerprint.to_number() & !bucket.compute_suffix_mask();
+        let mut mark = bucket.first;
+        while !reader.0.is_empty() {
+            mark = mark.saturating_add(reader.read_varint()?);
+            bucket.marks.push(mark);
+        }
+        Ok(bucket)
+    }
+
+    fn compute_suffix_mask(&self) -> u32 {
+        (1 << (FINGERPRINT_BITS - self.depth)) - 1
+    }
+
+    /// Returns whether `fingerprint` is marked.
+    pub fn contains_mark(&self, fingerprint: Fingerprint) -> bool {
+        self.marks.binary_search(&fingerprint.to_number()).is_ok()
+    }
+
+    /// Moves the leading `fingerprints` that have this bucket's prefix into it.
+    pub fn take_marks(&mut self, fingerprints: &mut &[Fingerprint]) {
+        let suffix_mask = self.compute_suffix_mask();
+        while let Some((fingerprint, rest)) = fingerprints.split_first()
+            && fingerprint.to_number() & !suffix_mask == self.first
+        {
+            self.marks.push(fingerprint.to_number());
+            *fingerprints = rest;
+        }
+        self.marks.sort_unstable();
+        self.marks.dedup();
+    }
+
+    /// Returns the records of this bucket, after any splits. The last has the key that it had before.
+    pub fn into_records(mut self) -> Vec<(Key, Vec<u8>)> {
+        if self.marks.len() > BUCKET_LENGTH_MAX {
+            self.depth += 1;
+            let first = self.first + self.compute_suffix_mask() + 1;
+            let marks = self.marks.split_off(self.marks.partition_point(|mark| *mark < first));
+            let upper_half = Self { depth: self.depth, first, marks };
+            return [self, upper_half].into_iter().flat_map(Self::into_records).collect();
+        }
+        let (mut writer, mut previous) = (Writer(vec![self.depth]), self.first);
+        for &mark in &self.marks {
+            writer.write_varint(mark - std::mem::replace(&mut previous, mark));
+        }
+        vec![(Fingerprint::from_number(self.first | self.compute_suffix_mask()).to_key(), writer.0)]
+    }
+}
+
+/// One change to the filter of a shard.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum FilterChange {
+    /// Marks 1 to [`CHANGE_FINGERPRINTS_MAX`] fingerprints.
+    Mark(Vec<Fingerprint>),
+    /// States that every shard has acknowledged the mark of this shard's account with this digest.
+    Permit(Hash),
+    /// Raises the stage. Only an admin may send it.
+    Raise(FilterStage),
+}
+
+impl FilterChange {
+    /// Returns the write of `changes` to the filter of `shard`.
+    ///
+    /// # Panics
+    /// If `shard` is not below `shard_count`, or a mark has too many fingerprints.
+    pub fn build_write(shard: ShardId, shard_count: u8, changes: &[Self]) -> WriteBody {
+        assert!(shard.0 < shard_count, "shard {shard} is not below {shard_count}");
+        let parse_id = |id: String| Identifier::parse("id", id).expect("the id is short and ASCII");
+        let group = (0..u32::MAX)
+            .map(|number| parse_id(format!("{GROUP_PREFIX}{number}")))
+            .find(|group| ObjectKey::for_group(group).compute_shard(shard_count) == shard)
+            .expect("every shard has a group");
+        let changes = changes.iter().map(|change| {
+            GroupChange::Remove(Principal::Service(parse_id(match change {
+                Self::Mark(marks) => format!(
+                    "mark:{}",
+                    hex::encode(Vec::from_iter(marks.iter().flat_map(|mark| mark.0)))
+                ),
+                Self::Permit(digest) => format!("permit:{}", hex::encode(digest)),
+                Self::Raise(stage) => format!("stage:{}", hex::encode([*stage as u8])),
+            })))
+        });
+        WriteBody::Group { group, changes: changes.collect() }
+    }
+
+    /// Lists the changes to a filter that `body` holds.
+    pub fn list_changes(body: &WriteBody) -> impl Iterator<Item = Self> {
+        let changes = match body {
+            WriteBody::Group { group, changes } if group.as_str().starts_with(GROUP_PREFIX) => {
+                &changes[..]
+            }
+            _ => &[],
+        };
+        changes.iter().filter_map(Self::parse_change)
+    }
+
+    fn parse_change(change: &GroupChange) -> Option<Self> {
+        let GroupChange::Remove(Principal::Service(id)) = change else { return None };
+        let (name, argument) = id.as_str().split_once(':')?;
+        let bytes = hex::decode(argument).ok()?;
+        match (name, bytes.as_chunks()) {
+            ("mark", (marks, [])) => {
+                Some(Self::Mark(marks.iter().copied().map(Fingerprint).collect()))
+            }
+            ("permit", _) => decode(&bytes).ok().map(Self::Permit),
+            ("stage", _) => decode(&bytes).ok().map(Self::Raise),
+            _ => None,
+        }
+    }
+}

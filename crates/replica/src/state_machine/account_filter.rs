@@ -1,0 +1,76 @@
+//! Stores a shard's [account filter](freshledger_protocol::account_filter), and admits deletions.
+
+use bytes::Bytes;
+use freshledger_merkle::state::{Key, PageError, Query};
+use freshledger_protocol::account_filter::{
+    Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
+};
+use freshledger_protocol::{FormatVersion, Header, ObjectKey, ObjectStatus, WriteBody, decode};
+
+use super::Batch;
+use super::plan::{read_record, write_record};
+use crate::BrokenVariant;
+
+/// Returns whether `body` would delete an account without the permit that the state requires.
+/// `get_value` reads that state.
+pub(crate) fn lacks_permit(
+    body: &WriteBody,
+    get_value: impl Fn(&Key) -> Result<Option<Bytes>, PageError>,
+) -> Result<bool, PageError> {
+    let WriteBody::DeleteAccount(account) = body else { return Ok(false) };
+    let account = ObjectKey::for_account(account);
+    let stage = FilterStage::from_record(get_value(&FilterStage::compute_key())?.as_deref());
+    let is_deleted = |bytes: Bytes| {
+        decode::<Header>(&bytes).is_ok_and(|header| header.status == ObjectStatus::Deleted)
+    };
+    Ok(stage.expect("the state machine wrote the stage") >= FilterStage::Required
+        && !BrokenVariant::DeletionWithoutPermit.is_enabled()
+        && get_value(&compute_permit_key(account.digest))?.is_none()
+        && !get_value(&account.to_header_key())?.is_some_and(is_deleted))
+}
+
+impl Batch {
+    /// Applies the effect on the filter of `body`, a write that was not rejected.
+    pub(super) fn update_filter(&mut self, body: &WriteBody) -> Result<(), PageError> {
+        if let WriteBody::DeleteAccount(account) = body {
+            self.editor.remove(&compute_permit_key(ObjectKey::for_account(account).digest))?;
+        }
+        let mut marks = Vec::new();
+        for change in FilterChange::list_changes(body) {
+            let stage_key = FilterStage::compute_key();
+            let stage: FilterStage = read_record(&self.editor, &stage_key)?.unwrap_or_default();
+            match change {
+                FilterChange::Raise(next)
+                    if next > stage && self.format_version >= FormatVersion::V3 =>
+                {
+                    write_record(&mut self.editor, stage_key, &next)?;
+                }
+                FilterChange::Mark(fingerprints) if stage > FilterStage::Absent => {
+                    marks.extend(fingerprints)
+                }
+                FilterChange::Permit(digest) if stage > FilterStage::Absent => {
+                    self.editor.insert(compute_permit_key(digest), &[])?
+                }
+                _ => {}
+            }
+        }
+        marks.sort_unstable();
+        self.store_marks(&marks)
+    }
+
+    /// Adds the sorted `marks`, and rewrites each of their buckets once.
+    fn store_marks(&mut self, mut marks: &[Fingerprint]) -> Result<(), PageError> {
+        while let Some(&fingerprint) = marks.first() {
+            let Query { first, last, .. } = fingerprint.to_bucket_query();
+            let record = self.editor.scan(&first, &last, 1)?.pop();
+            let bucket = record.map(|(_, value)| Bucket::from_record(fingerprint, &value));
+            let mut bucket =
+                bucket.transpose().expect("the state machine wrote the bucket").unwrap_or_default();
+            bucket.take_marks(&mut marks);
+            for (key, value) in bucket.into_records() {
+                self.editor.insert(key, &value)?;
+            }
+        }
+        Ok(())
+    }
+}
