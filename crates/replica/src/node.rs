@@ -182,6 +182,11 @@ impl Node {
         self.consensus.status()
     }
 
+    /// Returns the active format version.
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.consensus.format_version()
+    }
+
     /// Returns the node's counters and gauges.
     pub fn metrics(&self) -> NodeMetrics {
         NodeMetrics {

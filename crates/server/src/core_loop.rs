@@ -91,6 +91,7 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
+            self.context.shards.set_format_version(self.node.get_format_version());
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());

@@ -8,13 +8,14 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::*;
 use freshledger_storage::archive::Archive;
-use freshledger_storage::log::{Log, LogReader};
+use freshledger_storage::log::{Log, LogReader, SEGMENT_LEAF_COUNT};
 use freshledger_storage::wal::Wal;
 
 const LEAF_COUNT_DEFAULT: u64 = 1_000_000;
 /// About the length of a grant with two UUIDs.
 const LEAF_BYTES: usize = 144;
 const PROOF_COUNT: u64 = 100_000;
+const COLD_PROOF_COUNT: u64 = 2000;
 const SYNC_COUNT: usize = 5000;
 
 type AnyResult<T> = Result<T, Box<dyn Error>>;
@@ -40,7 +41,41 @@ fn main() -> AnyResult<()> {
     let start = Instant::now();
     let log = Log::open(&log_directory, size, &root, archive)?;
     print_mean("open the log", start.elapsed(), 1);
+    measure_cold_proofs("plain hashes", &log, &log_directory)?;
+    (0..size / SEGMENT_LEAF_COUNT).try_for_each(|segment| log.pack_hashes(segment))?;
+    measure_cold_proofs("packed hashes", &log, &log_directory)?;
     measure_reads(&log, size)
+}
+
+/// Counts the read calls and the bytes from the disk for proofs whose segment is in no cache.
+fn measure_cold_proofs(name: &str, log: &Log, directory: &Path) -> AnyResult<()> {
+    let read_counters = || -> AnyResult<[u64; 2]> {
+        let text = std::fs::read_to_string("/proc/thread-self/io")?;
+        let find_value = |name| text.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
+        Ok(["syscr: ", "read_bytes: "].map(|name| find_value(name).unwrap_or(0)))
+    };
+    let [Ok(first), Ok(second)] = [read_counters(), read_counters()] else { return Ok(()) };
+    let (mut call_counts, mut byte_counts, mut duration) = (Vec::new(), Vec::new(), Duration::ZERO);
+    for _ in 0..COLD_PROOF_COUNT {
+        let old_size = rand::random_range(1..log.size());
+        let path = directory.join(format!("{:012}.hashes", (old_size - 1) / SEGMENT_LEAF_COUNT));
+        rustix::fs::fadvise(std::fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
+        let (before, start) = (read_counters()?, Instant::now());
+        prove_consistency(&log.blocking_reader(), old_size, log.size())?;
+        duration += start.elapsed();
+        let after = read_counters()?;
+        call_counts.push(after[0] - before[0] - (second[0] - first[0]));
+        byte_counts.push(after[1] - before[1]);
+    }
+    for (unit, counts) in [("reads", call_counts), ("disk bytes", byte_counts)] {
+        let mean = counts.iter().sum::<u64>() as f64 / counts.len() as f64;
+        println!(
+            "cold proof, {name}, {unit}: mean {mean:.2}, maximum {}",
+            counts.iter().max().unwrap_or(&0)
+        );
+    }
+    print_mean(&format!("cold proof, {name}"), duration, COLD_PROOF_COUNT);
+    Ok(())
 }
 
 fn make_leaf(index: u64) -> Vec<u8> {

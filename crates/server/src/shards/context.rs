@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::ShardId;
+use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_storage::state::PageCache;
 use tokio_util::sync::CancellationToken;
 
@@ -55,6 +56,8 @@ pub(super) struct StorageContext {
     /// Lets a peer detect that this node restarted between two answers.
     pub(super) process_nonce: u64,
     pub(super) shutdown: CancellationToken,
+    /// Whether the active format version allows packed hashes files.
+    pub(super) may_pack_hashes: AtomicBool,
     pub(super) is_checkpoint_requested: AtomicBool,
     /// The length of the entries applied since the checkpoint thread last looked.
     pub(super) recently_applied_bytes: AtomicU64,
@@ -96,6 +99,17 @@ impl StorageContext {
                 tokio::time::sleep(duration).await;
             }
         })
+    }
+
+    /// Lets one read of the hashes of `segment` serve a proof. A failure only leaves that slower.
+    pub(super) fn pack_hashes(&self, shard: &Shard, segment: u64) {
+        if self.may_pack_hashes.load(Relaxed)
+            && segment < shard.log.size() / SEGMENT_LEAF_COUNT
+            && self.disk_space.can_write(0)
+            && let Err(error) = shard.log.pack_hashes(segment)
+        {
+            tracing::warn!(shard = shard.id.0, segment, %error, "cannot pack a hashes file");
+        }
     }
 
     pub(super) fn throttle_scrub(&self, byte_count: u64) -> Result<(), Cancelled> {

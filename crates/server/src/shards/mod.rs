@@ -35,7 +35,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
-use freshledger_protocol::{Manifest, NodeId, PublicKey, ShardId, ShardMask};
+use freshledger_protocol::{FormatVersion, Manifest, NodeId, PublicKey, ShardId, ShardMask};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
@@ -163,6 +163,7 @@ impl Shards {
             runtime: runtime.handle().clone(),
             process_nonce: rand::random(),
             shutdown: Default::default(),
+            may_pack_hashes: Default::default(),
             is_checkpoint_requested: Default::default(),
             recently_applied_bytes: Default::default(),
             pinned_versions: Default::default(),
@@ -264,6 +265,11 @@ impl Shards {
             }
             drop(permit);
         });
+    }
+
+    /// Allows the files of `version`, from which the node can no longer be rolled back.
+    pub(crate) fn set_format_version(&self, version: FormatVersion) {
+        self.context.may_pack_hashes.store(version >= FormatVersion::V3, Relaxed);
     }
 
     /// Starts a checkpoint of every shard that has changed, so that the WAL can be truncated.

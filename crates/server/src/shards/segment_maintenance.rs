@@ -32,6 +32,7 @@ pub(super) fn run_maintenance(context: &StorageContext) -> Result<(), Cancelled>
         let mut repaired_count = 0;
         for task in &mut tasks {
             repaired_count += task.repair_segments()?;
+            task.pack_new_hashes();
             task.apply_retention();
             context.sleep(Duration::ZERO)?;
         }
@@ -66,6 +67,8 @@ struct Maintenance<'a> {
     last_source: Option<NodeId>,
     retention_at: Instant,
     first_required_segment: u64,
+    /// The scrub packs the hashes of earlier segments, if they are not packed yet.
+    first_unpacked_segment: u64,
 }
 
 impl<'a> Maintenance<'a> {
@@ -79,6 +82,7 @@ impl<'a> Maintenance<'a> {
             last_source: None,
             retention_at: now,
             first_required_segment: 0,
+            first_unpacked_segment: (shard.log.size() / SEGMENT_LEAF_COUNT).saturating_sub(1),
         }
     }
 
@@ -101,6 +105,7 @@ impl<'a> Maintenance<'a> {
         {
             match self.repair_segment(segment) {
                 Ok(()) => {
+                    self.context.pack_hashes(self.shard, segment);
                     self.shard.inventory.lock().mark_repaired(segment);
                     repaired_count += 1;
                     self.retention_at = Instant::now();
@@ -130,6 +135,15 @@ impl<'a> Maintenance<'a> {
         self.last_source = Some(source);
         context.counters.fetched_segment_count.fetch_add(1, Relaxed);
         Ok(())
+    }
+
+    /// Waits for a checkpoint, before which the segment's hashes may be unwritten.
+    fn pack_new_hashes(&mut self) {
+        if self.context.may_pack_hashes.load(Relaxed) {
+            let end = self.shard.store.lock().saved_size / SEGMENT_LEAF_COUNT;
+            let start = std::mem::replace(&mut self.first_unpacked_segment, end);
+            (start..end).for_each(|segment| self.context.pack_hashes(self.shard, segment));
+        }
     }
 
     fn apply_retention(&mut self) {

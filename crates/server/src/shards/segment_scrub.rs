@@ -57,7 +57,9 @@ fn scrub_local_files(context: &StorageContext) -> Result<(), Cancelled> {
     }
     segments.sort_by_key(|(age, ..)| *age);
     segments.into_iter().try_for_each(|(_, shard, segment)| {
-        scrub_segment(context, shard, segment, Log::scrub_local_files).map(drop)
+        scrub_segment(context, shard, segment, Log::scrub_local_files)?;
+        context.pack_hashes(shard, segment);
+        Ok(())
     })
 }
 

@@ -58,6 +58,11 @@ impl FileCache {
             ReadMode::CachedOnly => nonblocking::open_file(&path)?,
         });
         disable_access_time(&file);
+        // The kernel's read-ahead would turn some proofs into reads of 64 KiB or more.
+        #[cfg(target_os = "linux")]
+        if kind == FileKind::Hashes {
+            rustix::fs::fadvise(&*file, 0, None, rustix::fs::Advice::Random)?;
+        }
         // The binding closes the previous file after the lock is released.
         let _previous = slot.write().replace((segment, file.clone()));
         Ok(file)

@@ -4,6 +4,7 @@
 //! The leaves file holds length-prefixed leaves. The hashes file holds checksummed tiles in the
 //! order of their completion. A tile of tier `t` covers the levels `4t..4t + 4` under one node of
 //! level `4t + 4`, so a path through a segment touches one tile of each of the four tiers.
+//! `tile_group` describes the second form of a sealed hashes file, which a path touches only once.
 
 use std::io::{self, Read};
 use std::ops::Range;
@@ -87,6 +88,12 @@ impl TileId {
         self.index >> (SEGMENT_LEVEL - get_parent_level(self.tier))
     }
 
+    /// Returns the tile's byte range in the hashes file.
+    pub(super) fn get_byte_range(self) -> Range<usize> {
+        let end = self.get_end_offset() as usize;
+        end - get_tile_bytes(self.tier)..end
+    }
+
     fn get_end_offset(self) -> u64 {
         let last_leaf =
             (((self.index + 1) << get_parent_level(self.tier)) - 1) % SEGMENT_LEAF_COUNT;
@@ -122,6 +129,8 @@ fn get_node_index(subtree: Subtree) -> usize {
 pub(super) struct Tile {
     pub(super) id: TileId,
     bytes: [u8; UPPER_TILE_BYTES],
+    /// Whether this tile of tier 1 holds a path in place of its upper three levels.
+    has_path: bool,
 }
 
 impl Tile {
@@ -130,11 +139,14 @@ impl Tile {
         id: TileId,
         read_at: impl FnOnce(&mut [u8], u64) -> io::Result<()>,
     ) -> io::Result<Self> {
-        let mut tile = Self { id, bytes: [0; UPPER_TILE_BYTES] };
+        let mut tile = Self { id, bytes: [0; UPPER_TILE_BYTES], has_path: false };
         let bytes = &mut tile.bytes[..get_tile_bytes(id.tier)];
         let offset = id.get_end_offset() - bytes.len() as u64;
         read_at(bytes, offset)?;
-        if strip_checksum(bytes, id.get_checksum_seed()).is_none() {
+        let is_plain = strip_checksum(bytes, id.get_checksum_seed()).is_some();
+        tile.has_path =
+            !is_plain && id.tier == 1 && strip_checksum(bytes, !id.get_checksum_seed()).is_some();
+        if !is_plain && !tile.has_path {
             return Err(io::Error::other(format!(
                 "the tile at offset {offset} fails its checksum"
             )));
@@ -142,9 +154,29 @@ impl Tile {
         Ok(tile)
     }
 
+    /// Reads the tile from `bytes`, the part of its hashes file that starts at `start_offset`.
+    pub(super) fn decode(id: TileId, bytes: &[u8], start_offset: usize) -> io::Result<Self> {
+        Self::read(id, |buffer, offset| {
+            bytes.get(offset as usize - start_offset..).unwrap_or_default().read_exact(buffer)
+        })
+    }
+
+    /// Returns the siblings on the way from the node above this tile to the segment's root.
+    pub(super) fn get_path(&self) -> Option<&[Hash]> {
+        self.has_path.then(|| &self.bytes.as_chunks().0[TILE_WIDTH as usize..])
+    }
+
+    /// Encodes this tile of tier 1 with `path` in place of its upper three levels.
+    pub(super) fn encode_with_path(&self, path: &[Hash]) -> Vec<u8> {
+        let mut bytes = [&self.bytes[..LEAF_HASHES_BYTES], path.as_flattened()].concat();
+        bytes.resize(UPPER_TILE_BYTES - CHECKSUM_BYTES, 0);
+        append_checksum(&mut bytes, 0, !self.id.get_checksum_seed());
+        bytes
+    }
+
     /// Returns the hash of `subtree`, which must belong to this tile.
     pub(super) fn get_hash(&self, subtree: Subtree) -> Hash {
-        if self.id.tier > 0 || subtree.level == 0 {
+        if (self.id.tier > 0 && !self.has_path) || subtree.level.is_multiple_of(TILE_HEIGHT) {
             return self.bytes.as_chunks().0[get_node_index(subtree)];
         }
         let left = Subtree { level: subtree.level - 1, index: subtree.index * 2 };
@@ -164,12 +196,8 @@ impl Tile {
 /// Yields the tiles of tier 0 in the hashes file `bytes` of `segment`, up to the first invalid one.
 pub(super) fn list_leaf_tiles(bytes: &[u8], segment: u64) -> impl Iterator<Item = Tile> {
     let tile_count = SEGMENT_LEAF_COUNT / TILE_WIDTH;
-    (segment * tile_count..(segment + 1) * tile_count).map_while(move |index| {
-        let read_at = |buffer: &mut [u8], offset| {
-            bytes.get(offset as usize..).unwrap_or_default().read_exact(buffer)
-        };
-        Tile::read(TileId { tier: 0, index }, read_at).ok()
-    })
+    (segment * tile_count..(segment + 1) * tile_count)
+        .map_while(move |index| Tile::decode(TileId { tier: 0, index }, bytes, 0).ok())
 }
 
 /// Computes a segment's hashes file and root from its leaves.

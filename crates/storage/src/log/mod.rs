@@ -17,6 +17,7 @@ mod reader;
 mod repair;
 mod retention;
 mod roots;
+mod tile_group;
 mod upload;
 mod writer;
 

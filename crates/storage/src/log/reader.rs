@@ -9,10 +9,11 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{HashReader, LeafReader, ReadError, Subtree, hash_leaf};
 
-use super::Log;
 use super::archive_reader::{ArchiveReadError, ArchiveReader, CancellationCheck};
 use super::file_cache::ReadMode;
 use super::format::{FileKind, TIER_COUNT, TILE_WIDTH, Tile, TileId, split_leaves};
+use super::tile_group::TileGroup;
+use super::{Log, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 
 /// A reader for one thread. It sees every leaf whose [`Log::append`] has returned.
@@ -42,12 +43,26 @@ impl HashReader for LogReader<'_> {
             }));
         }
         drop(memory);
+        // The group of the lowest subtree holds a whole proof for one size or one leaf.
+        let lowest = missing_indexes.iter().map(|index| subtrees[*index]).min_by_key(|it| it.level);
+        let group = match lowest.map(|subtree| self.read_group(subtree.leaf_range().start)) {
+            Some(Err(_)) if self.mode == ReadMode::CachedOnly => return Err(ReadError::NotCached),
+            // The reads of single tiles handle a damaged or absent file.
+            result => result.and_then(Result::ok),
+        };
         let mut tiles: [Option<Tile>; TIER_COUNT] = Default::default();
         for index in missing_indexes {
             let (subtree, id) = (subtrees[index], TileId::from_subtree(subtrees[index]));
+            if let Some(hash) = group.as_ref().and_then(|group| group.find_path_hash(subtree)) {
+                hashes[index] = hash;
+                continue;
+            }
             let read_local = || match &mut tiles[id.tier] {
                 Some(tile) if tile.id == id => Ok(tile.get_hash(subtree)),
-                slot => Ok(slot.insert(self.read_tile(id)?).get_hash(subtree)),
+                slot => {
+                    let tile = group.as_ref().and_then(|group| group.find_tile(id));
+                    Ok(slot.insert(tile.map_or_else(|| self.read_tile(id), Ok)?).get_hash(subtree))
+                }
             };
             hashes[index] =
                 self.read_segment(id.segment(), read_local, |archive| archive.read_hash(subtree))?;
@@ -129,14 +144,39 @@ impl<'a> LogReader<'a> {
         self.mode.read_at(&file, buffer, offset)
     }
 
+    fn read_group(&self, leaf_index: u64) -> io::Result<TileGroup> {
+        TileGroup::read(leaf_index, |buffer, offset| {
+            self.read_file(FileKind::Hashes, leaf_index / SEGMENT_LEAF_COUNT, buffer, offset)
+        })
+    }
+
     fn read_tile(&self, id: TileId) -> io::Result<Tile> {
         Tile::read(id, |buffer, offset| {
             self.read_file(FileKind::Hashes, id.segment(), buffer, offset)
         })
     }
 
+    /// Replaces the kernel's read-ahead for a range of leaves, once for each group of tiles.
+    #[cfg(target_os = "linux")]
+    fn request_next_tiles(&self, id: TileId, indexes: &Range<u64>) {
+        let shared = &self.log.shared;
+        if self.mode == ReadMode::Blocking
+            && id.index.is_multiple_of(TILE_WIDTH)
+            && indexes.end - indexes.start > TILE_WIDTH
+            && let Ok(file) =
+                shared.files.open_file(&shared.directory, FileKind::Hashes, id.segment(), self.mode)
+        {
+            let (offset, length) =
+                (id.get_byte_range().start as u64, std::num::NonZero::new(128 << 10));
+            // The read that follows reports any error.
+            let _ = rustix::fs::fadvise(&*file, offset, length, rustix::fs::Advice::WillNeed);
+        }
+    }
+
     /// Returns the leaves under the tile `id` whose indexes are in `indexes`.
     fn read_tile_leaves(&self, id: TileId, indexes: &Range<u64>) -> io::Result<Vec<Bytes>> {
+        #[cfg(target_os = "linux")]
+        self.request_next_tiles(id, indexes);
         let tile = self.read_tile(id)?;
         let range = tile.get_leaves_range();
         let mut buffer = vec![0; (range.end - range.start) as usize];

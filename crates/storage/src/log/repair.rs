@@ -7,6 +7,7 @@ use std::path::Path;
 use freshledger_merkle::Hash;
 
 use super::format::{FileKind, TileEncoder, list_leaf_tiles, scan_leaves};
+use super::tile_group::has_expected_hashes;
 use super::writer::repair_hashes_file;
 use super::{Log, SEGMENT_LEAF_COUNT, roots};
 use crate::StorageError;
@@ -60,6 +61,11 @@ impl Log {
         segment: u64,
         horizon_unix_seconds: u64,
     ) -> Result<u64, StorageError> {
+        // Retention may have removed both files since the caller listed them.
+        let is_sealed = segment < self.size() / SEGMENT_LEAF_COUNT;
+        if is_sealed && !FileKind::ALL.iter().any(|kind| self.get_path(*kind, segment).exists()) {
+            return Ok(0);
+        }
         let verified_bytes =
             if self.has_local_leaves(segment) { None } else { self.verify_hashes(segment) };
         verified_bytes.map_or_else(|| self.scrub_segment(segment, horizon_unix_seconds), Ok)
@@ -72,7 +78,7 @@ impl Log {
         let (bytes, mut encoder) = (std::fs::read(path).ok()?, TileEncoder::new(segment));
         list_leaf_tiles(&bytes, segment).for_each(|tile| encoder.append_tile(&tile, |_, _| {}));
         let root = self.shared.memory.read().sealed.get(segment)?.root;
-        (encoder.frontier.root() == root && bytes.starts_with(&encoder.output))
+        (encoder.frontier.root() == root && has_expected_hashes(&bytes, &encoder))
             .then_some(bytes.len() as u64)
     }
 

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use freshledger_merkle::Hash;
 
 use super::format::{FileKind, TILE_WIDTH, TileEncoder};
+use super::tile_group::has_expected_hashes;
 use super::{LEAF_BYTES_MAX, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -190,7 +191,8 @@ impl SegmentWriter {
     }
 }
 
-/// Makes a hashes file start with all of `encoder.output`. Returns the file if it was changed.
+/// Makes a hashes file start with all of `encoder.output`, unless it is its packed form.
+/// Returns the file if it was changed.
 pub(super) fn repair_hashes_file(
     directory: &Path,
     encoder: &TileEncoder,
@@ -198,7 +200,7 @@ pub(super) fn repair_hashes_file(
     let path = FileKind::Hashes.get_path(directory, encoder.segment);
     let mut stored = vec![0; encoder.output.len()];
     if File::open(&path).and_then(|mut file| file.read_exact(&mut stored)).is_ok()
-        && stored == encoder.output
+        && has_expected_hashes(&stored, encoder)
     {
         return Ok(None);
     }

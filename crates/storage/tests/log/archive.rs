@@ -130,4 +130,6 @@ fn local_scrub_reads_the_archive_only_to_repair_hashes() {
     }
     fs::remove_file(fixture.get_archived_path(0)).unwrap();
     assert_eq!(log.scrub_local_files(0, 0).unwrap(), expected.len() as u64);
+    fs::remove_file(&path).unwrap();
+    assert_eq!(log.scrub_local_files(0, 0).unwrap(), 0);
 }

@@ -165,3 +165,57 @@ fn open_reads_only_the_end_of_a_large_active_segment() {
     flip_bit(&path, 10 << 20);
     assert!(is_corrupt(fixture.open_log(size)));
 }
+
+/// Returns the number of read calls of this thread, and their bytes.
+#[cfg(target_os = "linux")]
+fn count_reads() -> [u64; 2] {
+    let text = fs::read_to_string("/proc/thread-self/io").unwrap();
+    let find_value = |name| text.lines().find_map(|line| line.strip_prefix(name)?.parse().ok());
+    ["syscr: ", "rchar: "].map(|name| find_value(name).unwrap())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn consistency_proof_from_any_size_takes_one_read_within_four_blocks() {
+    let fixture = Fixture::new();
+    let log = fixture.create_log(SIZE);
+    (0..2).for_each(|segment| log.pack_hashes(segment).unwrap());
+    // A new log has only the active segment's newest hashes in memory.
+    let log = fixture.open_log(SIZE).unwrap();
+    let [before, after] = [count_reads(), count_reads()];
+    let counting_call_count = after[0] - before[0];
+    for old_size in (0..SIZE).step_by(61).chain((0..SIZE).step_by(16)) {
+        let before = count_reads();
+        let actual = prove_consistency(&log.blocking_reader(), old_size, SIZE);
+        let after = count_reads();
+        assert_eq!(actual, prove_consistency(&*EXPECTED, old_size, SIZE));
+        assert!(after[0] - before[0] <= counting_call_count + 1, "from size {old_size}");
+        assert!(after[1] - before[1] <= 3 * 4096, "from size {old_size}");
+    }
+}
+
+#[test]
+fn packed_hashes_are_read_scrubbed_and_repaired_like_plain_ones() {
+    let fixture = Fixture::new();
+    let (log, path) = (fixture.create_log(SIZE), fixture.get_path(1, "hashes"));
+    let plain = fs::read(&path).unwrap();
+    (0..2).for_each(|segment| log.pack_hashes(segment).unwrap());
+    let packed = fs::read(&path).unwrap();
+    assert!(packed != plain && packed.len() == plain.len());
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+    log.scrub_segment(1, 0).unwrap();
+    assert!(fs::read(&path).unwrap() == packed);
+
+    // A bit of the first group's path.
+    flip_bit(&path, 16 + 16 * 532 + 600);
+    let old_size = SEGMENT_LEAF_COUNT + 3;
+    assert!(is_unavailable(prove_consistency(&log.blocking_reader(), old_size, SIZE)));
+    log.scrub_segment(1, 0).unwrap();
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+
+    log.pack_hashes(1).unwrap();
+    drop(log);
+    let log = fixture.open_log(SEGMENT_LEAF_COUNT + 5000).unwrap();
+    append_until(&log, SIZE);
+    assert_readable(&log.blocking_reader(), 0..SIZE);
+}

@@ -207,3 +207,18 @@ fn restart_after_large_writes_reads_only_the_leaves_after_the_stored_window() {
     );
     assert_eq!(apply_entries(&node, list_later_entries()).head, expected);
 }
+
+#[test]
+fn hashes_are_packed_only_once_the_node_cannot_be_rolled_back() {
+    let mut disk = Disk::new();
+    disk.settings.scrub_interval_seconds = 1.try_into().unwrap();
+    let node = disk.start_node(super::transfer::LARGE_INDEX);
+    let read_hashes = || std::fs::read(disk.get_path("log/000000000000.hashes")).unwrap();
+    let plain = read_hashes();
+    node.shards.set_format_version(freshledger_protocol::FormatVersion::V2);
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(read_hashes() == plain);
+    node.shards.set_format_version(freshledger_protocol::FormatVersion::V3);
+    wait_until(|| read_hashes() != plain);
+    assert!(node.is_log_complete());
+}
