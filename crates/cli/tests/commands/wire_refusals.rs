@@ -208,7 +208,8 @@ async fn revoked_credential_is_refused_before_any_certified_request() {
 
 #[tokio::test]
 async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
-    let cluster = crate::storage::start_cluster("");
+    // This cache is too small for a warm-up.
+    let cluster = crate::storage::start_cluster("cache_mib = 1");
     cluster.run_successfully("credential revoke reader --dir .");
     let mut admin = RawConnection::open(&cluster, NodeId(2), "admin").await;
     let head = admin.fetch_answer(ShardRequest::new(ShardId(0), 0)).await.head;

@@ -74,7 +74,7 @@ fn writes_continue_in_the_restored_copies_of_unlinked_open_files() {
 
 #[test]
 fn disk_is_not_good_while_damage_cannot_be_repaired() {
-    let (disk, peer_disk) = (create_disk(), Disk::new());
+    let (mut disk, peer_disk) = (create_disk(), Disk::new());
     let node = disk.start_node(3);
     // The repair writes this temporary file.
     fs::create_dir(disk.get_path("state/checkpoint.tmp")).unwrap();
@@ -84,6 +84,7 @@ fn disk_is_not_good_while_damage_cannot_be_repaired() {
     wait_until(|| node.shards.is_disk_good(SHARD));
     drop(node);
 
+    disk.prevent_warmup();
     let (node, peer) = (disk.start_node(0), peer_disk.start_node(3));
     disk.corrupt_file("state/pages");
     wait_until(|| !node.shards.is_disk_good(SHARD));

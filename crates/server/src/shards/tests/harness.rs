@@ -124,6 +124,11 @@ impl Disk {
         node
     }
 
+    /// Makes the cache too small for a warm-up, so that a restarted node has no resident page.
+    pub(super) fn prevent_warmup(&mut self) {
+        self.settings.cache_mib = std::num::NonZero::new(1);
+    }
+
     pub(super) fn get_path(&self, name: &str) -> PathBuf {
         self.directory.path().join("shards/00").join(name)
     }

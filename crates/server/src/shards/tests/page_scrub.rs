@@ -16,6 +16,7 @@ fn scrub_repairs_pages_that_nobody_reads() {
         let mut node = disk.start_node(3);
         if !are_pages_resident {
             drop(node);
+            disk.prevent_warmup();
             node = disk.start_node(0);
             node.add_peer(&source, Link::Intact);
         }

@@ -94,7 +94,7 @@ fn interval_and_dirty_pages_each_cause_a_checkpoint() {
         disk.settings.checkpoint_interval_seconds = interval_seconds.try_into().unwrap();
         disk.settings.cache_mib = std::num::NonZero::new(cache_mib);
         let node = disk.start_node(0);
-        node.shards.apply(SHARD, (1..=50).map(make_entry).collect());
+        node.shards.apply(SHARD, (1..=150).map(make_entry).collect());
         let mut events = std::iter::repeat_with(|| node.receive_event());
         let event = events.find(|event| !matches!(event, ShardEvent::Applied(_)));
         assert!(matches!(event, Some(ShardEvent::CheckpointSaved(..))));

@@ -27,7 +27,7 @@ fn dirty_pages_count_against_the_budget() {
     let (_directory, cache, mut store, tree) = create_store(budget_bytes);
     let tree = write_records(&tree, 0..20_000, 1);
     store.save_checkpoint(&tree, b"").unwrap();
-    let tree = write_records(&tree, 0..100, 2);
+    let tree = write_records(&tree, 0..150, 2);
     read_all_records(&tree);
     let statistics = cache.get_statistics();
     assert!(statistics.dirty_bytes > budget_bytes / 4);
