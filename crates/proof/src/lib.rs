@@ -8,4 +8,4 @@ pub mod log;
 mod sha256;
 pub mod state;
 
-pub use sha256::Hash;
+pub use sha256::{Hash, hash_concatenation};

@@ -1,6 +1,4 @@
-//! SHA-256 of messages that fill two blocks, as nearly all nodes of both trees do.
-
-use std::ops::Range;
+//! SHA-256 of messages that fill at most two blocks, as principals and nearly all tree nodes do.
 
 use sha2::block_api::compress256;
 use sha2::{Digest, Sha256};
@@ -9,17 +7,19 @@ use sha2::{Digest, Sha256};
 pub type Hash = [u8; 32];
 
 const BLOCK_BYTES: usize = 64;
-/// Padding adds the byte 0x80 and a 64-bit length. Messages of these lengths fill two blocks.
-const TWO_BLOCK_LENGTHS: Range<usize> = BLOCK_BYTES - 8..2 * BLOCK_BYTES - 8;
+/// Padding adds the byte 0x80 and a 64-bit length.
+const PADDING_BYTES_MIN: usize = 9;
 
 const INITIAL_STATE: [u32; 8] = [
     0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
 ];
 
-/// Returns the SHA-256 of `parts`. Two blocks skip the streaming interface.
+/// Returns the SHA-256 of `parts`. Up to two blocks skip the streaming interface.
 #[inline(always)]
-pub(crate) fn hash_concatenation<const N: usize>(parts: [&[u8]; N]) -> Hash {
-    if !TWO_BLOCK_LENGTHS.contains(&parts.iter().map(|part| part.len()).sum()) {
+pub fn hash_concatenation<const N: usize>(parts: [&[u8]; N]) -> Hash {
+    let total_length: usize = parts.iter().map(|part| part.len()).sum();
+    let block_count = (total_length + PADDING_BYTES_MIN).div_ceil(BLOCK_BYTES);
+    if block_count > 2 {
         return parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into();
     }
     let mut blocks = [[0; BLOCK_BYTES]; 2];
@@ -29,9 +29,9 @@ pub(crate) fn hash_concatenation<const N: usize>(parts: [&[u8]; N]) -> Hash {
         length += part.len();
     }
     bytes[length] = 0x80;
-    bytes[TWO_BLOCK_LENGTHS.end..].copy_from_slice(&(length as u64 * 8).to_be_bytes());
+    bytes[block_count * BLOCK_BYTES - 8..][..8].copy_from_slice(&(length as u64 * 8).to_be_bytes());
     let mut state = INITIAL_STATE;
-    compress256(&mut state, &blocks);
+    compress256(&mut state, &blocks[..block_count]);
     let mut hash = Hash::default();
     for (bytes, word) in hash.as_chunks_mut().0.iter_mut().zip(state) {
         *bytes = word.to_be_bytes();

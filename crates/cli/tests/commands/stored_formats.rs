@@ -6,16 +6,18 @@ use std::path::Path;
 use std::process::Command;
 
 use freshledger_cluster::{ClusterDirectory, InitOptions, PortReservation};
+use freshledger_merkle::state::{KEY_MIN, PageFormat};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{
     DocumentChange, FormatVersion, Identifier, RequestId, Role, ShardId, Write, WriteBody,
 };
+use freshledger_storage::state::{PageCache, StateStore};
 use serde_json::{Value, json};
 
 use crate::late_writes::assert_expired_grant_is_rejected;
 use crate::raw_connection::{NODE, RawConnection, fetch_node_metric};
 use crate::reconcile_principals::count_leaf_reads;
-use crate::storage::get_archived_path;
+use crate::storage::{get_archived_path, get_data_directory};
 use crate::support::{TestCluster, wait_until};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -77,7 +79,7 @@ fn check_fixture(path: &Path) {
     let expectations: Vec<Expectation> =
         serde_json::from_str(&cluster.read_file(EXPECTATIONS_FILE)).unwrap();
     let old_heads = cluster.read_file("clients/reader/heads");
-    for node in cluster.list_node_ids().unwrap() {
+    let check_node = |node| {
         // This client knows only the first epoch, and its heads are in the archived segment.
         cluster.write_file("clients/reader/heads", &old_heads);
         for (arguments, expected_code, expected) in &expectations {
@@ -97,7 +99,13 @@ fn check_fixture(path: &Path) {
         let log = cluster.read_file(&format!("nodes/{node}/node.log"));
         let startup_log = log.split_once("node started").unwrap().0;
         assert!(!startup_log.contains("WARN"), "{startup_log}");
-    }
+    };
+    cluster.list_node_ids().unwrap().into_iter().for_each(check_node);
+    // The node packs older pages by itself, and then answers from them after a crash.
+    (0..SHARD_COUNT).for_each(|shard| wait_until(|| has_only_packed_pages(&cluster, shard)));
+    cluster.kill_node(NODE).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    check_node(NODE);
     let arguments = format!("verify proof.json --json --nonce {}", cluster.read_file("nonce"));
     assert_eq!(cluster.run_command(&arguments).expect_json(0)["role"], "editor");
     cluster.run_script("audit; audit --state audit");
@@ -123,6 +131,19 @@ fn check_index_migration(cluster: &TestCluster) {
     assert_eq!(result["deleted_accounts"], json!(["user:dave"]));
     // The log since the cursor has 65,536 leaves, which take at least 8 requests.
     assert!(read_count < 8, "read_count is {read_count}");
+}
+
+/// Opens a copy of the shard's state, which fails if a checkpoint overlapped the copying.
+fn has_only_packed_pages(cluster: &TestCluster, shard: u8) -> bool {
+    let directory = get_data_directory(cluster, NODE).join(format!("shards/{shard:02}/state"));
+    let copy = tempfile::tempdir().unwrap();
+    for entry in fs::read_dir(directory).unwrap().flatten() {
+        let _ = fs::copy(entry.path(), copy.path().join(entry.file_name()));
+    }
+    StateStore::open(copy.path(), &PageCache::new(0)).is_ok_and(|(_, tree, _)| {
+        let pages = tree.list_pages(&KEY_MIN, usize::MAX);
+        !pages.is_empty() && pages.iter().all(|page| page.summary().format == PageFormat::Packed)
+    })
 }
 
 /// The newest rules hold on every member, and an audit replays the log across their first leaf.

@@ -7,13 +7,19 @@ use bytes::Bytes;
 
 use super::hashing::hash_branch;
 use super::node::Node;
-use super::page::{PAGE_RECORDS_MAX, Page};
+use super::page::Page;
 use super::prefix::{count_common_bits, get_bit};
 use super::{
-    DirtyBytes, EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, PageHandle, StateTree,
-    VALUE_BYTES_MAX,
+    DirtyBytes, EMPTY_ROOT, Key, PAGE_BYTES, PageAccess, PageError, PageFormat, PageHandle,
+    StateTree, VALUE_BYTES_MAX,
 };
 use crate::Hash;
+
+/// Two pages that a removal leaves merge up to this size. The margin keeps alternating inserts and
+/// removals from splitting and merging every time.
+const MERGED_BYTES_MAX: usize = PAGE_BYTES * 3 / 4;
+/// Counting an item as at least this size bounds the items of a merged page that is not yet packed.
+const ITEM_BYTES_MIN: usize = 24;
 
 /// A batch of changes. Reads see the changes made so far; dropping the editor discards them.
 ///
@@ -91,6 +97,12 @@ impl Editor {
         Ok(removed_count)
     }
 
+    /// Rewrites the [plain](PageFormat::Plain) pages that intersect `first..=last` as packed pages,
+    /// and merges them with their siblings. No record or hash changes.
+    pub fn pack_plain_pages(&mut self, first: &Key, last: &Key) -> Result<(), PageError> {
+        self.tree.root_node.as_mut().map_or(Ok(()), |root| pack_plain_pages(root, first, last))
+    }
+
     /// Hashes every changed node once, and returns the new version.
     pub fn finish(self) -> StateTree {
         let mut tree = self.tree;
@@ -105,7 +117,7 @@ fn create_empty_node() -> Node {
 }
 
 fn is_empty(node: &Node) -> bool {
-    matches!(node, Node::Draft(page) if page.record_count() == 0)
+    matches!(node, Node::Draft(page) if page.item_count() == 0)
 }
 
 /// Returns the mutable contents of `node`, which must not be a branch.
@@ -123,7 +135,7 @@ fn make_draft(node: &mut Node) -> Result<&mut Page, PageError> {
 fn insert_record(node: &mut Node, depth: u16, key: &Key, value: &[u8]) -> Result<bool, PageError> {
     let Node::Branch(branch) = node else {
         let is_new = make_draft(node)?.insert(key, value);
-        split_oversized_page(node);
+        limit_draft_size(node);
         return Ok(is_new);
     };
     let bit_count = branch.prefix.bit_count();
@@ -143,16 +155,47 @@ fn insert_record(node: &mut Node, depth: u16, key: &Key, value: &[u8]) -> Result
     Ok(true)
 }
 
-/// A page splits at its root branch, so an object spans pages only if it exceeds one by itself.
-fn split_oversized_page(node: &mut Node) {
-    if let Node::Draft(page) = node
-        && page.is_oversized()
-    {
+fn limit_draft_size(node: &mut Node) {
+    if matches!(node, Node::Draft(page) if page.needs_finish()) {
+        pack_draft(node);
+    }
+}
+
+/// Packs `node` if it is a draft, and splits it until each part fits in a slot. A page splits at its
+/// root branch, so an object spans pages only if it exceeds one by itself.
+fn pack_draft(node: &mut Node) {
+    let Node::Draft(page) = node else { return };
+    page.finish();
+    if page.count_encoded_bytes() > PAGE_BYTES {
         let right = Box::new(page.split_off_right());
         let mut children = [Node::Draft(mem::take(page)), Node::Draft(right)];
-        children.iter_mut().for_each(split_oversized_page);
+        children.iter_mut().for_each(pack_draft);
         *node = Node::new_branch(children);
     }
+}
+
+fn pack_plain_pages(node: &mut Node, first: &Key, last: &Key) -> Result<(), PageError> {
+    if !node.get_prefix().intersects_range(first, last) {
+        return Ok(());
+    }
+    if let Node::Branch(branch) = node {
+        let branch = Arc::make_mut(branch);
+        branch.is_stale = [true; 2];
+        branch.children.iter_mut().try_for_each(|child| pack_plain_pages(child, first, last))?;
+        if !branch.children.iter().any(is_plain_page)
+            && let Some(child) = take_only_child(&mut branch.children, PAGE_BYTES)?
+        {
+            *node = child;
+        }
+    } else if is_plain_page(node) {
+        make_draft(node)?;
+    }
+    pack_draft(node);
+    Ok(())
+}
+
+fn is_plain_page(node: &Node) -> bool {
+    matches!(node, Node::Page(handle) if handle.summary().format == PageFormat::Plain)
 }
 
 /// Like [`remove_records`], for a `node` that has a record in the range. The bounds share their
@@ -170,7 +213,7 @@ fn remove_existing_records(
             branch.is_stale[side] = true;
             let removed_count =
                 remove_existing_records(&mut branch.children[side], first, last, common_bit_count)?;
-            if let Some(child) = take_only_child(&mut branch.children)? {
+            if let Some(child) = take_only_child(&mut branch.children, MERGED_BYTES_MAX)? {
                 *node = child;
             }
             Ok(removed_count)
@@ -189,12 +232,9 @@ fn remove_records(node: &mut Node, first: &Key, last: &Key) -> Result<u64, PageE
         return Ok(0);
     }
     let Node::Branch(branch) = node else {
-        let page = make_draft(node)?;
-        let indexes = page.find_range(first, last);
-        page.remove_records(indexes.clone());
-        // The next record loses the key bytes that it shared, which can outweigh a short record.
-        split_oversized_page(node);
-        return Ok(indexes.len() as u64);
+        let removed_count = make_draft(node)?.remove_range(first, last);
+        limit_draft_size(node);
+        return Ok(removed_count as u64);
     };
     let branch = Arc::make_mut(branch);
     let right_prefix = prefix.append_bit(1);
@@ -204,41 +244,38 @@ fn remove_records(node: &mut Node, first: &Key, last: &Key) -> Result<u64, PageE
         branch.is_stale[side] = true;
         removed_count += remove_records(&mut branch.children[side], first, last)?;
     }
-    if let Some(child) = take_only_child(&mut branch.children)? {
+    if let Some(child) = take_only_child(&mut branch.children, MERGED_BYTES_MAX)? {
         *node = child;
     }
     Ok(removed_count)
 }
 
-/// Merges small `children`. If one is then empty, returns the other, which replaces their branch.
-fn take_only_child(children: &mut [Node; 2]) -> Result<Option<Node>, PageError> {
-    if children.iter().all(|child| child.as_branch().is_none()) {
-        merge_small_pages(children)?;
+/// Merges `children` if they are pages of at most `merged_bytes_max` together. If one is then empty,
+/// returns the other, which replaces their branch.
+fn take_only_child(
+    children: &mut [Node; 2],
+    merged_bytes_max: usize,
+) -> Result<Option<Node>, PageError> {
+    if children.iter().all(|child| child.as_branch().is_none() && !is_empty(child))
+        && children.iter().map(estimate_encoded_bytes).sum::<usize>() <= merged_bytes_max
+    {
+        let [left, right] = children;
+        make_draft(left)?.append_sibling(&mem::take(make_draft(right)?));
     }
     let empty_side = children.iter().position(is_empty);
     Ok(empty_side.map(|side| mem::replace(&mut children[1 - side], create_empty_node())))
 }
 
-/// Moves the right page's records into the left page if they fill at most 3/4 of it together. The
-/// margin keeps alternating inserts and removals from splitting and merging every time.
-fn merge_small_pages([left, right]: &mut [Node; 2]) -> Result<(), PageError> {
-    let get_encoded_bytes = |node: &Node| match node {
+fn estimate_encoded_bytes(node: &Node) -> usize {
+    match node {
         Node::Page(handle) => usize::from(handle.summary().encoded_bytes),
-        Node::Draft(page) if page.record_count() > 0 => page.encoded_bytes(),
-        Node::Draft(_) | Node::Branch(_) => PAGE_BYTES,
-    };
-    if get_encoded_bytes(left) + get_encoded_bytes(right) <= PAGE_BYTES * 3 / 4
-        && left.count_records() + right.count_records() <= PAGE_RECORDS_MAX as u64 * 3 / 4
-    {
-        let (left, right) = (make_draft(left)?, mem::take(make_draft(right)?));
-        for index in 0..right.record_count() {
-            left.insert(right.get_key(index), right.get_value(index));
-        }
+        Node::Draft(page) => page.count_encoded_bytes().max(page.item_count() * ITEM_BYTES_MIN),
+        Node::Branch(_) => unreachable!("a branch has no encoding"),
     }
-    Ok(())
 }
 
 fn finish_node(node: &mut Node, dirty_bytes: &Arc<DirtyBytes>) -> Hash {
+    pack_draft(node);
     match node {
         Node::Branch(branch) => {
             if branch.is_stale != [false; 2] {

@@ -1,9 +1,10 @@
 //! The state tree: a persistent, paged, path-compressed binary Merkle trie.
 //!
 //! Branches near the root stay in memory. Each subtree that fits in [`PAGE_BYTES`] is one flat
-//! page, which a [`PageSource`] can store and evict. Roots and proofs depend only on the records,
+//! page of packed blocks, which a [`PageSource`] can store and evict. Roots and proofs depend only on the records,
 //! never on the page boundaries. `docs/state-tree.md` defines the hashes and the proof bytes.
 
+mod block;
 mod cache_line;
 mod editor;
 mod node;
@@ -21,8 +22,10 @@ pub use freshledger_proof::state::{
     Query, Record, increment_key, verify_proof,
 };
 use freshledger_proof::state::{hashing, prefix, proof_codec, query};
-pub use page::PAGE_BYTES;
-pub use page_handle::{DirtyBytes, PageAccess, PageError, PageHandle, PageSource, PageSummary};
+pub use page::{PAGE_BYTES, PageFormat};
+pub use page_handle::{
+    DirtyBytes, PageAccess, PageError, PageHandle, PageLocation, PageSource, PageSummary,
+};
 pub use persistence::PageDiff;
 pub use prefetch::prefetch_paths;
 pub use reclaim::drop_trees;

@@ -53,7 +53,7 @@ impl Node {
         match self {
             Self::Branch(branch) => branch.children.iter().map(Self::count_records).sum(),
             Self::Page(handle) => u64::from(handle.summary().record_count),
-            Self::Draft(page) => page.record_count() as u64,
+            Self::Draft(page) => page.count_records() as u64,
         }
     }
 }
@@ -96,9 +96,7 @@ impl<V: FnMut(&Key, &[u8])> RangeScan<'_, V> {
     }
 
     fn scan_page(&mut self, page: &Page) {
-        for index in page.find_range(self.first, self.last).take(self.remaining_count) {
-            (self.visitor)(page.get_key(index), page.get_value(index));
-            self.remaining_count -= 1;
-        }
+        self.remaining_count -=
+            page.visit_range(self.first, self.last, self.remaining_count, &mut self.visitor);
     }
 }

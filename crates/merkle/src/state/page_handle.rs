@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 
 use super::cache_line::{prefetch_line, prefetch_slice};
 use super::page::Page;
-use super::{Key, PAGE_BYTES, Prefix};
+use super::{Key, PAGE_BYTES, PageFormat, Prefix};
 use crate::Hash;
 
 /// Whether an operation may block on a disk read.
@@ -42,13 +42,30 @@ pub enum PageError {
     },
 }
 
+/// Where a [`PageSource`] holds a page.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PageLocation {
+    /// The slot, of [`PAGE_BYTES`], which several pages may share.
+    pub slot: u32,
+    /// The start in the slot of the page, or of the earlier version that `patch` changes.
+    pub offset: u16,
+    /// The length of those bytes.
+    pub length: u16,
+    /// The page's difference from those bytes, or nothing. Only the source interprets it.
+    pub patch: Box<[u8]>,
+}
+
 /// Storage for encoded pages in numbered slots, with a cache that decides which stay resident.
 pub trait PageSource: Send + Sync {
-    /// Reads the page in `slot`. The caller verifies it.
-    fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> std::io::Result<()>;
+    /// Reads the page at `location`, padded with zeros. The caller verifies it.
+    fn read_page(
+        &self,
+        location: &PageLocation,
+        buffer: &mut [u8; PAGE_BYTES],
+    ) -> std::io::Result<()>;
 
-    /// Reads the page in `slot` if that needs no wait for a device, and returns whether it did.
-    fn try_read_page(&self, _slot: u32, _buffer: &mut [u8; PAGE_BYTES]) -> bool {
+    /// Reads the page at `location` if that needs no wait for a device, and returns whether it did.
+    fn try_read_page(&self, _location: &PageLocation, _buffer: &mut [u8; PAGE_BYTES]) -> bool {
         false
     }
 
@@ -59,12 +76,12 @@ pub trait PageSource: Send + Sync {
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize);
 
     /// Reports that `page` could not be read or failed verification.
-    fn report_damage(&self, slot: u32, page: &Arc<PageHandle>);
+    fn report_damage(&self, page: &Arc<PageHandle>);
 
     /// Reports an access to a stored page that was resident.
     fn record_hit(&self);
 
-    /// Reports that no version refers to `slot` any more. `resident_bytes` is the memory freed with
+    /// Reports that no version holds one page of `slot` any more. `resident_bytes` is the memory freed with
     /// the page, 0 if it was not resident.
     fn release_slot(&self, slot: u32, resident_bytes: usize);
 }
@@ -91,20 +108,25 @@ pub struct PageSummary {
     pub record_count: u16,
     /// The encoded size without padding.
     pub encoded_bytes: u16,
+    /// How the page is stored.
+    pub format: PageFormat,
 }
 
 fn finish_page(page: &mut Page) -> PageSummary {
+    let hash = page.finish();
+    page.free_spare_capacity();
     PageSummary {
-        hash: page.finish(),
+        hash,
         prefix: page.compute_prefix(),
-        record_count: page.record_count() as u16,
-        encoded_bytes: page.encoded_bytes() as u16,
+        record_count: page.count_records() as u16,
+        encoded_bytes: page.count_encoded_bytes() as u16,
+        format: PageFormat::Packed,
     }
 }
 
-struct Location {
+struct StoredCopy {
     source: Arc<dyn PageSource>,
-    slot: u32,
+    location: PageLocation,
 }
 
 /// An immutable page, shared by all versions that contain it. It is *dirty*, and always resident,
@@ -116,7 +138,7 @@ pub struct PageHandle {
     is_referenced: AtomicBool,
     /// This page's current contribution to `dirty_bytes`.
     counted_dirty_bytes: AtomicU32,
-    location: OnceLock<Location>,
+    stored: OnceLock<StoredCopy>,
     dirty_bytes: Option<Arc<DirtyBytes>>,
     summary: PageSummary,
 }
@@ -129,19 +151,23 @@ impl PageHandle {
             counted_dirty_bytes: AtomicU32::new(page.resident_bytes() as u32),
             resident: RwLock::new(Some(page)),
             is_referenced: AtomicBool::new(false),
-            location: OnceLock::new(),
+            stored: OnceLock::new(),
             dirty_bytes: Some(dirty_bytes.clone()),
             summary,
         }
     }
 
-    /// Creates the handle of a page that `source` holds in `slot`, without reading it.
-    pub fn new_stored(summary: PageSummary, source: Arc<dyn PageSource>, slot: u32) -> Self {
+    /// Creates the handle of a page that `source` holds at `location`, without reading it.
+    pub fn new_stored(
+        summary: PageSummary,
+        source: Arc<dyn PageSource>,
+        location: PageLocation,
+    ) -> Self {
         Self {
             counted_dirty_bytes: AtomicU32::new(0),
             resident: RwLock::new(None),
             is_referenced: AtomicBool::new(false),
-            location: OnceLock::from(Location { source, slot }),
+            stored: OnceLock::from(StoredCopy { source, location }),
             dirty_bytes: None,
             summary,
         }
@@ -154,24 +180,29 @@ impl PageHandle {
 
     /// The page's slot, or `None` while it is dirty.
     pub fn slot(&self) -> Option<u32> {
-        self.location.get().map(|location| location.slot)
+        self.stored.get().map(|stored| stored.location.slot)
+    }
+
+    /// The page's location, or `None` while it is dirty.
+    pub fn location(&self) -> Option<&PageLocation> {
+        self.stored.get().map(|stored| &stored.location)
     }
 
     /// Returns whether the page is stored in `source`.
     pub fn is_stored_in(&self, source: &dyn PageSource) -> bool {
-        self.location.get().is_some_and(|location| std::ptr::addr_eq(&*location.source, source))
+        self.stored.get().is_some_and(|stored| std::ptr::addr_eq(&*stored.source, source))
     }
 
     /// Prefetches the fields that [`Self::read_page`] reads.
     #[inline]
     pub(super) fn prefetch_fields(&self) {
         prefetch_line(&self.resident);
-        prefetch_line(&self.location);
+        prefetch_line(&self.stored);
     }
 
     /// Prefetches the lines after the first, which dropping the handle and reusing its block access.
     pub(super) fn prefetch_for_drop(&self) {
-        prefetch_line(&self.location);
+        prefetch_line(&self.stored);
         prefetch_line(&self.summary.prefix);
         prefetch_line(&self.summary.hash);
     }
@@ -183,9 +214,9 @@ impl PageHandle {
     }
 
     /// Calls [`PageSource::read_ahead`] unless the page is resident.
-    pub(super) fn read_ahead(&self) {
-        if let Some(location) = self.location.get().filter(|_| self.resident.read().is_none()) {
-            location.source.read_ahead(location.slot);
+    pub fn read_ahead(&self) {
+        if let Some(stored) = self.stored.get().filter(|_| self.resident.read().is_none()) {
+            stored.source.read_ahead(stored.location.slot);
         }
     }
 
@@ -198,16 +229,16 @@ impl PageHandle {
     ) -> Result<T, PageError> {
         if let Some(page) = &*self.resident.read() {
             self.is_referenced.store(true, Relaxed);
-            if let Some(location) = self.location.get() {
-                location.source.record_hit();
+            if let Some(stored) = self.stored.get() {
+                stored.source.record_hit();
             }
             return Ok(reader(page));
         }
         // No lock is held during the read, so a cached-only reader never waits for the disk.
-        let location = self.location.get().expect("a dirty page is always resident");
+        let stored = self.stored.get().expect("a dirty page is always resident");
         let page = match access {
-            PageAccess::CachedOnly => self.try_load_page(location).ok_or(PageError::NotCached)?,
-            PageAccess::Load => self.load_page(location)?,
+            PageAccess::CachedOnly => self.try_load_page(stored).ok_or(PageError::NotCached)?,
+            PageAccess::Load => self.load_page(stored)?,
         };
         let result = reader(&page);
         let resident_bytes = page.resident_bytes();
@@ -215,51 +246,74 @@ impl PageHandle {
         if resident.is_none() {
             *resident = Some(page);
             drop(resident);
-            location.source.admit_page(self, resident_bytes);
+            stored.source.admit_page(self, resident_bytes);
         }
         Ok(result)
     }
 
     /// A damaged page also yields `None`; the blocking retry reports it.
-    fn try_load_page(&self, location: &Location) -> Option<Page> {
+    fn try_load_page(&self, stored: &StoredCopy) -> Option<Page> {
         let mut buffer = [0; PAGE_BYTES];
-        let is_read = location.source.try_read_page(location.slot, &mut buffer);
-        self.verify_page(is_read.then(|| Page::decode(&buffer))??)
+        let is_read = stored.source.try_read_page(&stored.location, &mut buffer);
+        self.verify_page(is_read.then(|| Page::decode(self.summary.format, &buffer))??)
     }
 
-    fn load_page(self: &Arc<Self>, location: &Location) -> Result<Page, PageError> {
-        let result = self.read_stored_copy(location);
-        result.inspect_err(|_| location.source.report_damage(location.slot, self))
+    fn load_page(self: &Arc<Self>, stored: &StoredCopy) -> Result<Page, PageError> {
+        let result = self.read_stored_copy(stored);
+        result.inspect_err(|_| stored.source.report_damage(self))
     }
 
-    fn read_stored_copy(&self, location: &Location) -> Result<Page, PageError> {
-        let slot = location.slot;
+    fn read_stored_copy(&self, stored: &StoredCopy) -> Result<Page, PageError> {
+        let slot = stored.location.slot;
         let mut buffer = [0; PAGE_BYTES];
-        location.source.read_page(slot, &mut buffer).map_err(|error| match error.kind() {
-            std::io::ErrorKind::UnexpectedEof => PageError::Corrupt { slot },
-            _ => PageError::Io { slot, message: error.to_string() },
+        stored.source.read_page(&stored.location, &mut buffer).map_err(|error| {
+            match error.kind() {
+                std::io::ErrorKind::UnexpectedEof => PageError::Corrupt { slot },
+                _ => PageError::Io { slot, message: error.to_string() },
+            }
         })?;
-        let page = Page::decode(&buffer).and_then(|page| self.verify_page(page));
+        let page =
+            Page::decode(self.summary.format, &buffer).and_then(|page| self.verify_page(page));
         page.ok_or(PageError::Corrupt { slot })
     }
 
+    /// The hashes of the blocks bind the page to its parent, and its checksum binds the records to
+    /// those hashes. So a load hashes only the branches between the blocks.
     fn verify_page(&self, mut page: Page) -> Option<Page> {
-        (page.record_count() > 0 && finish_page(&mut page) == self.summary).then_some(page)
+        let mut summary = (page.item_count() > 0).then(|| finish_page(&mut page))?;
+        if self.summary.format == PageFormat::Plain {
+            (summary.format, summary.encoded_bytes) =
+                (PageFormat::Plain, self.summary.encoded_bytes);
+        }
+        (summary == self.summary).then_some(page)
     }
 
-    /// Reads and verifies the stored copy, bypassing the cache. A dirty page passes.
+    /// Makes the page resident, unless it is.
+    pub fn load_into_cache(self: &Arc<Self>) -> Result<(), PageError> {
+        if self.resident.read().is_some() {
+            return Ok(());
+        }
+        self.read_page(PageAccess::Load, |_| ())
+    }
+
+    /// Reads the stored copy, bypassing the cache, and hashes every record. A dirty page passes.
     pub fn verify_stored_copy(self: &Arc<Self>) -> Result<(), PageError> {
-        self.location.get().map_or(Ok(()), |location| self.load_page(location).map(drop))
+        let Some(stored) = self.stored.get() else { return Ok(()) };
+        if self.load_page(stored)?.verify_blocks() {
+            return Ok(());
+        }
+        stored.source.report_damage(self);
+        Err(PageError::Corrupt { slot: stored.location.slot })
     }
 
     /// Appends the page's [`PAGE_BYTES`] to `output`. Returns false if it is not resident.
     #[must_use]
     pub fn encode_resident(&self, output: &mut Vec<u8>) -> bool {
-        self.resident.read().as_ref().map(|page| page.encode(output)).is_some()
+        self.resident.read().as_ref().map(|page| page.encode(self.summary.format, output)).is_some()
     }
 
     /// Appends the page's [`PAGE_BYTES`], rebuilt from untrusted `records`, to `output`. Returns
-    /// false unless they are exactly the page's records, in key order.
+    /// false unless they are exactly the page's records.
     #[must_use]
     pub fn encode_records<'a>(
         &self,
@@ -267,15 +321,18 @@ impl PageHandle {
         output: &mut Vec<u8>,
     ) -> bool {
         let mut page = Page::default();
-        let pushed = records.into_iter().try_for_each(|(key, value)| page.try_push(key, value));
-        pushed.and_then(|()| self.verify_page(page)).map(|page| page.encode(output)).is_some()
+        let inserted = records.into_iter().try_for_each(|(key, value)| page.try_insert(key, value));
+        inserted
+            .and_then(|()| self.verify_page(page))
+            .map(|page| page.encode(self.summary.format, output))
+            .is_some()
     }
 
-    /// Records that `source` now holds this dirty page in `slot`, which makes it evictable.
-    pub fn mark_stored(self: &Arc<Self>, source: Arc<dyn PageSource>, slot: u32) {
+    /// Records that `source` now holds this dirty page at `location`, which makes it evictable.
+    pub fn mark_stored(self: &Arc<Self>, source: Arc<dyn PageSource>, location: PageLocation) {
         let resident_bytes = self.resident.read().as_ref().map_or(0, Page::resident_bytes);
-        let location = Location { source: Arc::clone(&source), slot };
-        assert!(self.location.set(location).is_ok(), "the page is already stored");
+        let stored = StoredCopy { source: Arc::clone(&source), location };
+        assert!(self.stored.set(stored).is_ok(), "the page is already stored");
         self.subtract_dirty_bytes();
         source.admit_page(self, resident_bytes);
     }
@@ -296,7 +353,7 @@ impl PageHandle {
     /// Frees the contents and returns their size, or `None` if the page is dirty, not resident or
     /// being read.
     pub fn evict(&self) -> Option<usize> {
-        self.location.get()?;
+        self.stored.get()?;
         let page = self.resident.try_write()?.take()?;
         Some(page.resident_bytes())
     }
@@ -305,9 +362,9 @@ impl PageHandle {
 impl Drop for PageHandle {
     fn drop(&mut self) {
         self.subtract_dirty_bytes();
-        if let Some(location) = self.location.get() {
+        if let Some(stored) = self.stored.get() {
             let resident_bytes = self.resident.get_mut().as_ref().map_or(0, Page::resident_bytes);
-            location.source.release_slot(location.slot, resident_bytes);
+            stored.source.release_slot(stored.location.slot, resident_bytes);
         }
     }
 }

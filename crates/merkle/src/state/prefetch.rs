@@ -3,21 +3,21 @@
 //! One descent is a chain of dependent cache misses. Advancing several descents in turn lets the CPU
 //! overlap their misses. This only reads memory, so it changes no result.
 
+use super::block::prefetch_hot_block;
 use super::cache_line::{prefetch_line, prefetch_slice};
 use super::node::Node;
 use super::page::Page;
 use super::prefix::get_bit;
 use super::{Key, StateTree};
+use crate::Hash;
 
 /// Enough descents that a node has arrived when its turn comes again.
 const LANE_COUNT: usize = 48;
-/// Keys are digests, so a branch that extends its parent's prefix by more is the root of an object.
-const OBJECT_EXTENSION_BITS_MIN: u16 = 64;
 
 type Lane<'a> = (&'a Node, Key);
 
-/// Prefetches the resident nodes that a proof of each key in its tree reads, and the first record of
-/// the object that holds the key. It never blocks.
+/// Prefetches the resident nodes that a proof of each key in its tree reads, and the block that
+/// holds the key. It never blocks.
 pub fn prefetch_paths<'a>(paths: impl IntoIterator<Item = (&'a StateTree, Key)>) {
     let mut lanes = Vec::with_capacity(LANE_COUNT);
     // Unlike a `for` loop, `for_each` compiles nested iterators to nested loops.
@@ -84,7 +84,11 @@ fn drain_lanes(lanes: &mut Vec<Lane<'_>>) {
     let pages = guards.iter().zip(&*lanes);
     let pages = pages.filter_map(|(guard, (_, key))| Some((guard.as_deref()?.as_ref()?, key)));
     pages.clone().for_each(|(page, _)| page.prefetch_entries());
-    pages.for_each(|(page, key)| prefetch_records(page, key));
+    let mut hashes = [None; LANE_COUNT];
+    for (hash, (page, key)) in hashes.iter_mut().zip(pages) {
+        *hash = Some(prefetch_block(page, key));
+    }
+    hashes.into_iter().flatten().for_each(prefetch_hot_block);
     lanes.clear();
 }
 
@@ -108,21 +112,16 @@ fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
     }
 }
 
-fn prefetch_records(page: &Page, key: &Key) {
-    let prefetch_record = |index| {
-        prefetch_slice(page.get_key(index));
-        prefetch_slice(page.get_value(index));
-    };
-    let (mut subtree, mut depth) = (page.get_root(), 0);
-    while !subtree.is_leaf() {
-        let bit_count = page.get_bit_count(subtree);
-        if bit_count > depth + OBJECT_EXTENSION_BITS_MIN {
-            prefetch_record(subtree.start);
-        }
-        let side = get_bit(key, bit_count);
+/// Returns the hash of the block, which is also only prefetched.
+fn prefetch_block<'a>(page: &'a Page, key: &Key) -> &'a Hash {
+    let mut subtree = page.get_root();
+    while !subtree.is_item() {
+        let side = get_bit(key, page.get_bit_count(subtree));
         prefetch_slice(page.get_hash(page.get_child(subtree, 1 - side)));
-        (subtree, depth) = (page.get_child(subtree, side), bit_count);
+        subtree = page.get_child(subtree, side);
         prefetch_line(page.get_key(subtree.start));
     }
-    prefetch_record(subtree.start);
+    prefetch_slice(page.get_key(subtree.start));
+    prefetch_slice(page.get_payload(subtree.start));
+    page.get_hash(subtree)
 }

@@ -1,5 +1,8 @@
 //! Builds one proof for a set of range queries.
 
+use std::ops::Range;
+
+use super::block::{Block, BlockHashes, read_hot_block};
 use super::node::Node;
 use super::page::{Page, Subtree};
 use super::prefix::get_bit;
@@ -64,7 +67,7 @@ impl Prover<'_> {
                 break (key, bit_count);
             }
             let side = get_bit(path.key, bit_count);
-            self.writer.write_hash(node.get_child_hash(1 - side), key, bit_count, 1 - side);
+            self.writer.write_hash(&node.get_child_hash(1 - side), key, bit_count, 1 - side);
             (node, depth) = (node.get_child(side), bit_count + 1);
         };
         if bit_count > depth {
@@ -73,7 +76,7 @@ impl Prover<'_> {
         for side in 0..2 {
             let child_active = self.tracker.enter_child(active, bit_count, side);
             if child_active.is_empty() {
-                self.writer.write_hash(node.get_child_hash(side), key, bit_count, side);
+                self.writer.write_hash(&node.get_child_hash(side), key, bit_count, side);
             } else {
                 self.expand_node(node.get_child(side), bit_count + 1, child_active)?;
             }
@@ -82,16 +85,16 @@ impl Prover<'_> {
     }
 }
 
-/// A node above the pages or inside one, so that one traversal serves both.
+/// A node above the pages, inside one or inside a block, so that one traversal serves all.
 trait TrieNode: Copy {
     /// For a branch, returns a key that has its prefix, and the prefix's length.
     fn get_branch_prefix(&self) -> Option<(&Key, u16)>;
 
     fn get_child(&self, side: usize) -> Self;
 
-    fn get_child_hash(&self, side: usize) -> &Hash;
+    fn get_child_hash(&self, side: usize) -> Hash;
 
-    /// Expands a node that is not a branch: a page, or a leaf in one.
+    /// Expands a node that is not a branch: a page, a block or a leaf.
     fn expand_terminal(
         &self,
         prover: &mut Prover<'_>,
@@ -113,8 +116,8 @@ impl TrieNode for &Node {
     }
 
     #[inline]
-    fn get_child_hash(&self, side: usize) -> &Hash {
-        &self.as_branch().expect("only a branch has children").child_hashes[side]
+    fn get_child_hash(&self, side: usize) -> Hash {
+        self.as_branch().expect("only a branch has children").child_hashes[side]
     }
 
     fn expand_terminal(
@@ -141,7 +144,7 @@ impl TrieNode for PageNode<'_> {
     #[inline]
     fn get_branch_prefix(&self) -> Option<(&Key, u16)> {
         let Self { page, subtree } = *self;
-        (!subtree.is_leaf()).then(|| (page.get_key(subtree.start), page.get_bit_count(subtree)))
+        (!subtree.is_item()).then(|| (page.get_key(subtree.start), page.get_bit_count(subtree)))
     }
 
     #[inline]
@@ -150,8 +153,65 @@ impl TrieNode for PageNode<'_> {
     }
 
     #[inline]
-    fn get_child_hash(&self, side: usize) -> &Hash {
-        self.page.get_hash(self.get_child(side).subtree)
+    fn get_child_hash(&self, side: usize) -> Hash {
+        *self.page.get_hash(self.get_child(side).subtree)
+    }
+
+    fn expand_terminal(
+        &self,
+        prover: &mut Prover<'_>,
+        depth: u16,
+        active: ActiveSet,
+        _predicted: &Key,
+    ) -> Result<(), PageError> {
+        let packed = self.page.get_block(self.subtree.start);
+        read_hot_block(self.page.get_hash(self.subtree), packed, |block, hashes| {
+            prover.expand_node(BlockNode::new(block, hashes, 0..block.record_count), depth, active)
+        })
+    }
+}
+
+/// A subtree of a block.
+#[derive(Clone, Copy)]
+struct BlockNode<'a> {
+    block: &'a Block,
+    /// Without them, only the hashes that the proof contains are computed.
+    hashes: Option<&'a BlockHashes>,
+    /// The start, the first record of the right child, and the end.
+    bounds: [usize; 3],
+    /// `None` for a leaf.
+    bit_count: Option<u16>,
+}
+
+impl<'a> BlockNode<'a> {
+    #[inline]
+    fn new(
+        block: &'a Block,
+        hashes: Option<&'a BlockHashes>,
+        Range { start, end }: Range<usize>,
+    ) -> Self {
+        let (middle, bit_count) = (end - start > 1).then(|| block.find_branch(start..end)).unzip();
+        Self { block, hashes, bounds: [start, middle.unwrap_or(end), end], bit_count }
+    }
+}
+
+impl TrieNode for BlockNode<'_> {
+    #[inline]
+    fn get_branch_prefix(&self) -> Option<(&Key, u16)> {
+        self.bit_count.map(|bit_count| (self.block.get_record(self.bounds[0]).0, bit_count))
+    }
+
+    #[inline]
+    fn get_child(&self, side: usize) -> Self {
+        Self::new(self.block, self.hashes, self.bounds[side]..self.bounds[side + 1])
+    }
+
+    #[inline]
+    fn get_child_hash(&self, side: usize) -> Hash {
+        match self.hashes {
+            Some(hashes) => hashes[self.bounds[1]][side],
+            None => self.block.compute_hash(self.bounds[side]..self.bounds[side + 1]),
+        }
     }
 
     fn expand_terminal(
@@ -161,8 +221,8 @@ impl TrieNode for PageNode<'_> {
         active: ActiveSet,
         predicted: &Key,
     ) -> Result<(), PageError> {
-        let key = self.page.get_key(self.subtree.start);
-        prover.writer.write_leaf(depth, key, self.page.get_value(self.subtree.start), predicted);
+        let (key, value) = self.block.get_record(self.bounds[0]);
+        prover.writer.write_leaf(depth, key, value, predicted);
         prover.tracker.match_leaf(active, key);
         Ok(())
     }

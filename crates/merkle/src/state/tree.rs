@@ -63,8 +63,7 @@ impl StateTree {
         access: PageAccess,
         reader: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>, PageError> {
-        let read_page =
-            |page: &Page| page.search_key(key).ok().map(|index| reader(page.get_value(index)));
+        let read_page = |page: &Page| page.read_value(key, reader);
         let Some(mut node) = self.root_node.as_ref() else { return Ok(None) };
         loop {
             match node {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use freshledger_merkle::state::{
-    KEY_MIN, PAGE_BYTES, PageAccess, PageError, PageHandle, PageSource, StateTree,
+    KEY_MIN, PAGE_BYTES, PageAccess, PageError, PageHandle, PageLocation, PageSource, StateTree,
 };
 
 use crate::reference::*;
@@ -34,10 +34,15 @@ impl MemorySource {
                 assert!(page.encode_resident(&mut encoded));
                 let mut slots = self.slots.lock().unwrap();
                 slots.push(Some(encoded));
-                page.mark_stored(self.clone(), slots.len() as u32 - 1);
+                let slot = slots.len() as u32 - 1;
+                page.mark_stored(self.clone(), PageLocation { slot, ..PageLocation::default() });
             }
             page.evict();
         }
+    }
+
+    pub(crate) fn edit_slot(&self, slot: usize, edit: impl FnOnce(&mut [u8])) {
+        edit(self.slots.lock().unwrap()[slot].as_mut().unwrap());
     }
 
     fn count_used_slots(&self) -> usize {
@@ -50,7 +55,12 @@ impl MemorySource {
 }
 
 impl PageSource for MemorySource {
-    fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> std::io::Result<()> {
+    fn read_page(
+        &self,
+        location: &PageLocation,
+        buffer: &mut [u8; PAGE_BYTES],
+    ) -> std::io::Result<()> {
+        let slot = location.slot;
         self.read_count.fetch_add(1, Relaxed);
         self.read_ahead_slots.lock().unwrap().remove(&slot);
         let slots = self.slots.lock().unwrap();
@@ -66,7 +76,7 @@ impl PageSource for MemorySource {
 
     fn admit_page(&self, _page: &Arc<PageHandle>, _resident_bytes: usize) {}
 
-    fn report_damage(&self, _slot: u32, _page: &Arc<PageHandle>) {}
+    fn report_damage(&self, _page: &Arc<PageHandle>) {}
 
     fn record_hit(&self) {}
 

@@ -20,7 +20,7 @@ pub(crate) use account_filter::lacks_permit;
 use borsh::BorshSerialize;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{self, Frontier};
-use freshledger_merkle::state::{Editor, PageError, StateTree};
+use freshledger_merkle::state::{Editor, Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{Command, Epoch, FormatVersion, Head, Leaf, PublicKey, ShardId, decode};
 use prefetch::{KeyedCommand, PREFETCH_COUNT, decode_commands};
@@ -106,6 +106,17 @@ impl StateMachine {
     /// Returns the newest version.
     pub fn version(&self) -> &Arc<ShardVersion> {
         &self.version
+    }
+
+    /// Replaces the newest version by an equal one, whose pages in `first..=last` are packed.
+    /// An error leaves the machine unchanged and usable.
+    pub fn pack_plain_pages(&mut self, first: &Key, last: &Key) -> Result<(), PageError> {
+        let mut editor = self.version.state.edit();
+        editor.pack_plain_pages(first, last)?;
+        let state = editor.finish();
+        assert_eq!(state.root(), self.version.head.state_root, "packing changed the state root");
+        self.version = Arc::new(ShardVersion { state, ..ShardVersion::clone(&self.version) });
+        Ok(())
     }
 
     /// Returns the right edge of the newest version's log tree.

@@ -13,12 +13,12 @@ pub(super) fn choose_cache_bytes(manifest: &Manifest, node: NodeId) -> u64 {
     compute_cache_bytes(read_memory_limit().unwrap_or(0), &members, node)
 }
 
-/// The other half is for the 16 bytes of each record, the allocator and the kernel's page cache.
+/// The rest is for the branches, the page handles, the allocator and the kernel's page cache.
 fn compute_cache_bytes(memory_bytes: u64, members: &[&Member], node: NodeId) -> u64 {
     let own = members.iter().find(|member| member.id == node);
     let node_count = own
         .map_or(1, |own| members.iter().filter(|member| get_host(member) == get_host(own)).count());
-    ((memory_bytes / node_count as u64).saturating_sub(FIXED_BYTES) / 2).max(CACHE_BYTES_MIN)
+    ((memory_bytes / node_count as u64).saturating_sub(FIXED_BYTES) / 8 * 5).max(CACHE_BYTES_MIN)
 }
 
 fn get_host(member: &Member) -> Option<&str> {
@@ -55,7 +55,7 @@ mod tests {
             peer_address: address.into(),
         });
         for (memory_gib, node, expected_mib) in
-            [(32, 1, 15_360), (32, 2, 7_168), (4, 1, 1_024), (4, 3, 256), (4, 9, 1_024)]
+            [(32, 1, 19_200), (32, 2, 8_960), (4, 1, 1_280), (4, 3, 256), (4, 9, 1_280)]
         {
             let actual = compute_cache_bytes(memory_gib << 30, &members.each_ref(), NodeId(node));
             assert_eq!(actual >> 20, expected_mib);

@@ -84,7 +84,7 @@ fn compute_dirty_limit(context: &StorageContext, percent: u64) -> u64 {
 }
 
 /// Returns whether a new checkpoint was saved.
-fn save_checkpoint(context: &StorageContext, shard: &Shard) -> bool {
+pub(super) fn save_checkpoint(context: &StorageContext, shard: &Shard) -> bool {
     // A checkpoint that fails stops the node, while one that waits only keeps the WAL longer.
     if context.shutdown.is_cancelled() || !context.disk_space.can_write(shard.get_dirty_bytes()) {
         return false;

@@ -14,6 +14,7 @@ mod inventory;
 mod mount_tables;
 mod node_archive;
 mod page_scrub;
+mod page_warmup;
 mod rate_limit;
 mod replication_check;
 mod retention_clock;
@@ -204,6 +205,7 @@ impl Shards {
         self.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         self.spawn_thread("segment-scrub", segment_scrub::run_scrub)?;
         self.spawn_thread("archive-listing", segment_scrub::run_listing)?;
+        self.spawn_thread("page-warmup", page_warmup::run_page_warmup)?;
         self.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         self.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
         self.spawn_thread("space-check", disk_space::run_space_check)?;

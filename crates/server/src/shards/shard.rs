@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
-use freshledger_merkle::state::drop_trees;
+use freshledger_merkle::state::{Key, drop_trees};
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::state_machine::{
     KEY_COST_BYTES, RestoreError, StateMachine, StateMachineConfig,
@@ -248,7 +248,8 @@ impl Shard {
         let window = self.window_file.pending.lock().take();
         let version = self.get_version();
         let is_new = version.position != store.saved_position;
-        if is_new {
+        // Packing changes pages without an entry.
+        if is_new || version.state.dirty_bytes().get() > 0 {
             store.save_version(&version)?;
         }
         window.inspect(|window| self.window_file.save_snapshot(window));
@@ -256,6 +257,15 @@ impl Shard {
             report(version.position);
         }
         Ok(is_new)
+    }
+
+    /// Packs the plain pages that intersect `first..=last`, and returns whether it could.
+    pub(super) fn pack_plain_pages(&self, first: &Key, last: &Key) -> bool {
+        self.machine.lock().as_mut().is_some_and(|machine| {
+            let is_packed = machine.pack_plain_pages(first, last).is_ok();
+            self.publish_version(machine.version());
+            is_packed
+        })
     }
 
     /// Builds a state machine at `version`, whose duplicate window the log must hold.

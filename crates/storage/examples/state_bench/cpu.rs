@@ -7,10 +7,13 @@ use freshledger_merkle::state::{
     KEY_MAX, KEY_MIN, PageAccess, Query, StateTree, increment_key, prefetch_paths, verify_proof,
 };
 
-use crate::workload::{Dataset, SKEWS, Traffic, insert_documents};
+use crate::workload::{Dataset, SKEWS, Traffic, apply_writes};
 
 /// Each figure is the median of this many samples, which hides preemption on a shared machine.
 const SAMPLE_COUNT: usize = 1000;
+
+/// Nearly all of this traffic goes to a few hundred documents of each shard.
+const HOT_SKEW: (&str, f64) = ("hot", 1.5);
 
 /// The mean duration of an operation in each sample.
 #[derive(Default)]
@@ -32,17 +35,20 @@ impl Samples {
 
 pub(crate) fn measure_operations(dataset: Dataset) -> Result<()> {
     let mut trees = (0..dataset.shard_count)
-        .map(|shard| insert_documents(&StateTree::new(), &dataset.list_documents(shard)))
+        .map(|shard| {
+            let tree = dataset.insert_accounts(&StateTree::new(), shard)?;
+            dataset.insert_documents(&tree, &dataset.list_documents(shard))
+        })
         .collect::<Result<Vec<_>>>()?;
     measure_rebuild(&trees[0])?;
-    for (name, exponent) in SKEWS.into_iter().rev() {
+    for (name, exponent) in SKEWS.into_iter().rev().chain([HOT_SKEW]) {
         let mut traffic = Traffic::new(dataset, exponent)?;
         for batch_size in [1024, 1] {
             let mut samples = Samples::default();
             for shard in (0..trees.len()).cycle().take(100_000 / batch_size) {
+                let writes = traffic.draw_writes(shard, batch_size);
                 samples.measure(batch_size, || {
-                    let tree = traffic.apply_writes(&trees[shard], shard, batch_size);
-                    tree.map(|tree| trees[shard] = tree)
+                    apply_writes(&trees[shard], &writes).map(|tree| trees[shard] = tree)
                 })?;
             }
             let write_ns = samples.compute_median_nanoseconds();

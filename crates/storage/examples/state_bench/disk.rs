@@ -1,8 +1,10 @@
 //! Load, restart, check and write rates on real files, with their memory and disk costs.
 
 use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -12,7 +14,7 @@ use freshledger_storage::state::{PageCache, StateStore};
 use parking_lot::Mutex;
 
 use crate::Options;
-use crate::workload::{Dataset, RAW_RECORD_BYTES, SKEWS, Traffic, WRITE_BYTES, insert_documents};
+use crate::workload::{Dataset, SKEWS, Traffic, Write, apply_writes};
 
 const DOCUMENTS_PER_CHUNK: usize = 10_000;
 const CHECKS_PER_PROOF: usize = 4;
@@ -21,6 +23,7 @@ const WRITES_PER_BATCH: usize = 8;
 struct Shard {
     store: Mutex<StateStore>,
     tree: Mutex<StateTree>,
+    unsaved_write_count: AtomicU64,
 }
 
 /// Lists the files under `path`, recursively.
@@ -36,9 +39,20 @@ fn read_process_field(file_name: &str, name: &str) -> Result<u64> {
     Ok(value.with_context(|| format!("/proc/self/{file_name} has no {name}"))?.parse()?)
 }
 
-fn describe_memory() -> Result<String> {
-    let [resident, peak] = ["VmRSS:", "VmHWM:"].map(|name| read_process_field("status", name));
-    Ok(format!("resident_mib={} peak_mib={}", resident? >> 10, peak? >> 10))
+/// Returns the CPU time of all threads, which the kernel counts in hundredths of a second.
+fn read_cpu_microseconds() -> Result<u64> {
+    let text = fs::read_to_string("/proc/self/stat")?;
+    let ticks = text.split_whitespace().skip(13).take(2).map(str::parse::<u64>);
+    Ok(ticks.sum::<Result<u64, _>>()? * 10_000)
+}
+
+/// Describes the process's resident size and the allocated size of `directory`.
+fn describe_sizes(directory: &Path, grant_count: u64) -> Result<String> {
+    let block_count: u64 =
+        list_files(directory).iter().flat_map(fs::metadata).map(|file| file.blocks()).sum();
+    let [resident, disk] = [read_process_field("status", "VmRSS:")? << 10, block_count * 512]
+        .map(|bytes| bytes as f64 / grant_count as f64);
+    Ok(format!("resident_bytes_per_grant={resident:.1} disk_bytes_per_grant={disk:.1}"))
 }
 
 /// Calls `function` with each index below `count` on `thread_count` threads.
@@ -79,9 +93,10 @@ pub(crate) fn load_stores(options: &Options, dataset: Dataset, directory: &Path)
     let (cache, start) = (PageCache::new(options.cache_mib << 20), Instant::now());
     let sizes = map_in_parallel(dataset.shard_count, options.threads, |shard| {
         let directory = directory.join(shard.to_string());
-        let (mut store, mut tree) = StateStore::create(&directory, &cache, &[])?;
+        let (mut store, empty_tree) = StateStore::create(&directory, &cache, &[])?;
+        let mut tree = dataset.insert_accounts(&empty_tree, shard)?;
         for documents in dataset.list_documents(shard).chunks(DOCUMENTS_PER_CHUNK) {
-            tree = insert_documents(&tree, documents)?;
+            tree = dataset.insert_documents(&tree, documents)?;
             store.write_dirty_pages(&tree)?;
         }
         store.save_checkpoint(&tree, &[])?;
@@ -89,19 +104,11 @@ pub(crate) fn load_stores(options: &Options, dataset: Dataset, directory: &Path)
     })?;
     let record_count: u64 = sizes.iter().sum();
     println!(
-        "load: record_count={record_count} records_per_second={:.0} {} {}",
+        "load: record_count={record_count} records_per_second={:.0} {}",
         record_count as f64 / start.elapsed().as_secs_f64(),
-        describe_disk(directory, record_count)?,
-        describe_memory()?
+        describe_sizes(directory, dataset.count_grants())?
     );
     Ok(())
-}
-
-fn describe_disk(directory: &Path, record_count: u64) -> Result<String> {
-    let disk_bytes: u64 =
-        list_files(directory).iter().flat_map(fs::metadata).map(|file| file.len()).sum();
-    let ratio = disk_bytes as f64 / (record_count as f64 * RAW_RECORD_BYTES);
-    Ok(format!("disk_mib={} disk_to_raw={ratio:.2}", disk_bytes >> 20))
 }
 
 pub(crate) fn measure_stores(options: &Options, dataset: Dataset, directory: &Path) -> Result<()> {
@@ -110,34 +117,62 @@ pub(crate) fn measure_stores(options: &Options, dataset: Dataset, directory: &Pa
     let (cache, start) = (PageCache::new(options.cache_mib << 20), Instant::now());
     let shards = map_in_parallel(dataset.shard_count, options.threads, |shard| {
         let (store, tree, _) = StateStore::open(&directory.join(shard.to_string()), &cache)?;
-        Ok(Shard { store: Mutex::new(store), tree: Mutex::new(tree) })
+        Ok(Shard {
+            store: Mutex::new(store),
+            tree: Mutex::new(tree),
+            unsaved_write_count: 0.into(),
+        })
     })?;
-    println!("open: seconds={:.3} {}", start.elapsed().as_secs_f64(), describe_memory()?);
+    println!("open: seconds={:.3}", start.elapsed().as_secs_f64());
 
-    let benchmark = Benchmark { options, dataset, cache, shards };
+    let (grant_count, changed_bytes) = (dataset.count_grants(), 0.into());
+    let benchmark =
+        Benchmark { options, dataset, directory, grant_count, cache, shards, changed_bytes };
+    benchmark.warm_cache()?;
     for (name, exponent) in SKEWS {
-        benchmark.run_phase(&format!("warm-up {name}"), exponent, Benchmark::run_checks)?;
         benchmark.run_phase(&format!("checks {name}"), exponent, Benchmark::run_checks)?;
     }
-    for (name, exponent) in SKEWS {
+    // The second uniform phase is the steady state, in which pages have earlier changes.
+    for (name, exponent) in [SKEWS[1], SKEWS[1], SKEWS[0]] {
         benchmark.run_phase(&format!("writes {name}"), exponent, Benchmark::run_writes)?;
     }
-    let record_count = benchmark.shards.iter().map(|shard| shard.tree.lock().record_count()).sum();
-    drop(benchmark);
-    println!("end: {}", describe_disk(directory, record_count)?);
     Ok(())
 }
 
 struct Benchmark<'a> {
     options: &'a Options,
     dataset: Dataset,
+    directory: &'a Path,
+    grant_count: u64,
     cache: Arc<PageCache>,
     shards: Vec<Shard>,
+    /// The keys and values that the writes of the current phase have replaced.
+    changed_bytes: AtomicU64,
 }
 
 impl Benchmark<'_> {
+    fn warm_cache(&self) -> Result<()> {
+        let (start, cpu_before) = (Instant::now(), read_cpu_microseconds()?);
+        map_in_parallel(self.shards.len(), self.options.threads, |shard| {
+            let mut warmup = self.shards[shard].store.lock().start_warmup();
+            while warmup.load_batch() {}
+            Ok(())
+        })?;
+        let (statistics, cpu_us) =
+            (self.cache.get_statistics(), read_cpu_microseconds()? - cpu_before);
+        println!(
+            "warm: seconds={:.2} pages={} cpu_us_per_page={:.1} cache_bytes_per_grant={:.1} {}",
+            start.elapsed().as_secs_f64(),
+            statistics.miss_count,
+            cpu_us as f64 / statistics.miss_count as f64,
+            statistics.resident_bytes as f64 / self.grant_count as f64,
+            describe_sizes(self.directory, self.grant_count)?
+        );
+        Ok(())
+    }
+
     /// Repeats `operation`, which returns its count of checks or writes, on all threads and shards.
-    /// The elapsed time includes a final checkpoint of every dirty shard.
+    /// The figures include a final checkpoint of every dirty shard.
     fn run_phase(
         &self,
         name: &str,
@@ -145,29 +180,28 @@ impl Benchmark<'_> {
         operation: fn(&Self, &mut Traffic, usize) -> Result<usize>,
     ) -> Result<()> {
         let read_counters = || {
-            let [read, written] =
-                ["read_bytes:", "write_bytes:"].map(|name| read_process_field("io", name));
-            anyhow::Ok([self.cache.get_statistics().miss_count, read?, written?])
+            let written = read_process_field("io", "write_bytes:")?;
+            anyhow::Ok([self.cache.get_statistics().miss_count, read_cpu_microseconds()?, written])
         };
         let (before, start, thread_count) =
             (read_counters()?, Instant::now(), self.options.threads);
         let counts = map_in_parallel(thread_count, thread_count, |_| {
             let (mut traffic, mut count) = (Traffic::new(self.dataset, exponent)?, 0);
-            while start.elapsed().as_secs() < self.options.seconds {
+            while count < self.options.operations / thread_count {
                 count += operation(self, &mut traffic, rand::random_range(0..self.shards.len()))?;
             }
             Ok(count)
         })?;
         map_in_parallel(self.shards.len(), thread_count, |shard| self.checkpoint_shard(shard, 0))?;
         let (count, after) = (counts.iter().sum::<usize>() as f64, read_counters()?);
-        let [misses, read_bytes, written_bytes] =
-            [0, 1, 2].map(|index| (after[index] - before[index]) as f64 / count);
+        let [misses, cpu_us, written_bytes] = [0, 1, 2].map(|it| (after[it] - before[it]) as f64);
         println!(
-            "{name}: per_second={:.0} page_reads={misses:.2} read_bytes={read_bytes:.0} \
-             write_amplification={:.1} {}",
+            "{name}: per_second={:.0} cpu_us={:.1} page_reads={:.2} write_amplification={:.1} {}",
             count / start.elapsed().as_secs_f64(),
-            written_bytes / WRITE_BYTES as f64,
-            describe_memory()?
+            cpu_us / count,
+            misses / count,
+            written_bytes / self.changed_bytes.swap(0, Relaxed).max(1) as f64,
+            describe_sizes(self.directory, self.grant_count)?
         );
         Ok(())
     }
@@ -182,18 +216,26 @@ impl Benchmark<'_> {
 
     fn run_writes(&self, traffic: &mut Traffic, shard: usize) -> Result<usize> {
         let Some(mut tree) = self.shards[shard].tree.try_lock() else { return Ok(0) };
-        *tree = traffic.apply_writes(&tree, shard, WRITES_PER_BATCH)?;
+        let writes = traffic.draw_writes(shard, WRITES_PER_BATCH);
+        *tree = apply_writes(&tree, &writes)?;
         drop(tree);
-        // Each shard may dirty an equal share of a quarter of the cache.
-        let dirty_bytes_max = (self.options.cache_mib << 20) / 4 / self.shards.len() as u64;
-        self.checkpoint_shard(shard, dirty_bytes_max)?;
+        let changed_bytes: usize = writes.iter().map(Write::count_bytes).sum();
+        self.changed_bytes.fetch_add(changed_bytes as u64, Relaxed);
+        self.shards[shard].unsaved_write_count.fetch_add(WRITES_PER_BATCH as u64, Relaxed);
+        let shard_grant_count = self.grant_count / self.shards.len() as u64;
+        self.checkpoint_shard(
+            shard,
+            self.options.checkpoint_writes * shard_grant_count / 1_000_000,
+        )?;
         Ok(WRITES_PER_BATCH)
     }
 
-    fn checkpoint_shard(&self, shard: usize, dirty_bytes_max: u64) -> Result<()> {
-        if let Some(mut store) = self.shards[shard].store.try_lock() {
-            let tree = self.shards[shard].tree.lock().clone();
-            if tree.dirty_bytes().get() > dirty_bytes_max {
+    fn checkpoint_shard(&self, shard: usize, unsaved_write_count_max: u64) -> Result<()> {
+        let Shard { store, tree, unsaved_write_count } = &self.shards[shard];
+        if unsaved_write_count.load(Relaxed) > unsaved_write_count_max {
+            let mut store = store.lock();
+            if unsaved_write_count.swap(0, Relaxed) > 0 {
+                let tree = tree.lock().clone();
                 store.save_checkpoint(&tree, &[])?;
             }
         }

@@ -10,25 +10,34 @@ use std::path::PathBuf;
 
 use clap::{Parser, Subcommand};
 
-use crate::workload::Dataset;
+use crate::workload::{Dataset, IdForm};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 struct Options {
-    /// Records in all shards together.
+    /// Grants in all shards together.
     #[arg(long, default_value_t = 1_000_000)]
     records: u64,
     #[arg(long, default_value_t = 21)]
-    shards: u64,
+    shards: usize,
+    #[arg(long, default_value = "uuid")]
+    ids: IdForm,
+    /// Gives each grant a leaf index of its own, as if it had been added by itself.
+    #[arg(long)]
+    aged: bool,
     #[arg(long, default_value_t = 8)]
     threads: usize,
     #[arg(long, default_value_t = 32)]
     cache_mib: u64,
-    /// The duration of each phase of `run`.
-    #[arg(long, default_value_t = 5)]
-    seconds: u64,
+    /// The checks or writes in each phase of `run`.
+    #[arg(long, default_value_t = 200_000)]
+    operations: usize,
+    /// A shard is checkpointed after this many writes for each million of its grants. A node of 333
+    /// million grants checkpoints after at most about 4,000.
+    #[arg(long, default_value_t = 1000)]
+    checkpoint_writes: u64,
     #[command(subcommand)]
     command: Command,
 }
@@ -39,13 +48,18 @@ enum Command {
     Cpu,
     /// Creates the stores as a rebuild does, replacing any in the directory.
     Load { directory: PathBuf },
-    /// Opens the stores that `load` created, then times checks and writes.
+    /// Opens the stores that `load` created, fills the cache, then times checks and writes.
     Run { directory: PathBuf },
 }
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
-    let dataset = Dataset::new(options.records, options.shards);
+    let dataset = Dataset {
+        grant_count: options.records,
+        shard_count: options.shards,
+        id_form: options.ids,
+        is_aged: options.aged,
+    };
     match &options.command {
         Command::Cpu => cpu::measure_operations(dataset),
         Command::Load { directory } => disk::load_stores(&options, dataset, directory),

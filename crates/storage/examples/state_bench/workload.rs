@@ -1,130 +1,198 @@
-//! A deterministic data set: documents with a header and 1 to 7 direct grants.
+//! A deterministic data set with the ledger's own records, in the shape of `freshledger-bench`:
+//! documents with a header and a Pareto-distributed number of grants, and a few deleted accounts.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use anyhow::{Result, ensure};
-use freshledger_merkle::state::{Editor, KEY_MIN, Key, ProvenRecords, Query, StateTree};
+use clap::ValueEnum;
+use freshledger_merkle::state::{Editor, Key, ProvenRecords, Query, StateTree};
+use freshledger_protocol::{
+    Entry, EntryPosition, Header, Identifier, ObjectKey, ObjectKind, ObjectStatus, Principal, Role,
+    decode, encode,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rand_distr::Zipf;
 
-const DOCUMENT_KIND: u8 = 1;
-const ACCOUNT_KIND: u8 = 3;
-const HEADER_VALUE_BYTES: usize = 17;
-const GRANT_VALUE_BYTES: usize = 46;
 const MEAN_GRANT_COUNT: u64 = 4;
-
-/// The keys and values that one write changes.
-pub(crate) const WRITE_BYTES: usize = 2 * size_of::<Key>() + HEADER_VALUE_BYTES + GRANT_VALUE_BYTES;
-/// The mean size of a key with its value.
-pub(crate) const RAW_RECORD_BYTES: f64 = size_of::<Key>() as f64
-    + (HEADER_VALUE_BYTES as u64 + MEAN_GRANT_COUNT * GRANT_VALUE_BYTES as u64) as f64
-        / (1 + MEAN_GRANT_COUNT) as f64;
+const GRANT_COUNT_MAX: u64 = 900;
+/// Gives the truncated Pareto distribution a mean of 4.
+const PARETO_SHAPE: f64 = 1.235;
+const GRANTS_PER_DELETED_ACCOUNT: u64 = 5000;
+/// Leaf indexes are below this, as in a shard that has taken 35 days of writes.
+const LOG_SIZE: u64 = 1 << 30;
 
 /// Names and Zipf exponents of the traffic patterns.
 pub(crate) const SKEWS: [(&str, f64); 2] = [("zipf", 0.9), ("uniform", 0.0)];
 
+#[derive(Clone, Copy, ValueEnum)]
+pub(crate) enum IdForm {
+    /// A textual UUID
+    Uuid,
+    /// An email address of 28 characters
+    Email,
+    /// 36 random characters in no alphabet that packs
+    Opaque,
+}
+
 /// Document `n` is on shard `n % shard_count`.
 #[derive(Clone, Copy)]
 pub(crate) struct Dataset {
-    document_count: u64,
+    /// The expected number of grants.
+    pub(crate) grant_count: u64,
     pub(crate) shard_count: usize,
+    pub(crate) id_form: IdForm,
+    /// Whether a leaf of its own added each grant, instead of the one that created the document.
+    pub(crate) is_aged: bool,
+}
+
+/// The header and some grants of one document.
+pub(crate) struct Write(Vec<(Key, Vec<u8>)>);
+
+impl Write {
+    pub(crate) fn count_bytes(&self) -> usize {
+        self.0.iter().map(|(key, value)| key.len() + value.len()).sum()
+    }
+
+    fn insert_records(&self, editor: &mut Editor) -> Result<()> {
+        Ok(self.0.iter().try_for_each(|(key, value)| editor.insert(*key, value))?)
+    }
 }
 
 impl Dataset {
-    pub(crate) fn new(record_count: u64, shard_count: u64) -> Self {
-        let document_count = record_count / (1 + MEAN_GRANT_COUNT);
-        Self { document_count, shard_count: shard_count as usize }
+    fn count_documents(self) -> u64 {
+        self.grant_count / MEAN_GRANT_COUNT
+    }
+
+    /// Returns the number of grants that the data set really has.
+    pub(crate) fn count_grants(self) -> u64 {
+        (0..self.count_documents()).map(|document| list_users(document).count() as u64).sum()
     }
 
     /// Returns the documents of `shard` in key order.
     pub(crate) fn list_documents(self, shard: usize) -> Vec<u64> {
         let mut documents =
-            Vec::from_iter((shard as u64..self.document_count).step_by(self.shard_count));
+            Vec::from_iter((shard as u64..self.count_documents()).step_by(self.shard_count));
+        documents.sort_by_cached_key(|&document| make_object(ObjectKind::Document, document));
         documents
-            .sort_by_cached_key(|&document| *make_digest(document).first_chunk::<8>().unwrap());
-        documents
+    }
+
+    fn make_user(self, user: u64) -> Principal {
+        let mut random = SmallRng::seed_from_u64(user);
+        let mut draw_text = |length, bytes: RangeInclusive<u8>| {
+            String::from_iter((0..length).map(|_| char::from(random.random_range(bytes.clone()))))
+        };
+        let id = match self.id_form {
+            IdForm::Email => format!("{}@example.com", draw_text(16, b'a'..=b'z')),
+            IdForm::Opaque => draw_text(36, b'!'..=b'~'),
+            IdForm::Uuid => {
+                let mut text = format!("{:032x}", random.random::<u128>());
+                [20, 16, 12, 8].into_iter().for_each(|index| text.insert(index, '-'));
+                text
+            }
+        };
+        Principal::User(Identifier::parse("user", id).expect("the id has no control character"))
+    }
+
+    fn build_write(self, document: u64, users: Range<u64>, leaf_index: u64) -> Write {
+        let object = make_object(ObjectKind::Document, document);
+        let grants = users.map(|user| {
+            let age = if self.is_aged { draw_leaf_index(user) % (leaf_index + 1) } else { 0 };
+            let (principal, role) = (self.make_user(user), Role::ALL[user as usize % 4]);
+            let key = object.to_entry_key(&EntryPosition::for_principal(&principal));
+            let entry = Entry { principal, role: Some(role), added_index: Some(leaf_index - age) };
+            (key, encode(&entry))
+        });
+        let header = (object.to_header_key(), encode_header(ObjectStatus::Active, leaf_index));
+        Write([header].into_iter().chain(grants).collect())
+    }
+
+    /// Returns a tree with the deleted accounts of `shard`.
+    pub(crate) fn insert_accounts(self, tree: &StateTree, shard: usize) -> Result<StateTree> {
+        let mut editor = tree.edit();
+        let accounts = shard as u64..self.grant_count / GRANTS_PER_DELETED_ACCOUNT;
+        for account in accounts.step_by(self.shard_count) {
+            let header = encode_header(ObjectStatus::Deleted, draw_leaf_index(account));
+            editor.insert(make_object(ObjectKind::Account, !account).to_header_key(), &header)?;
+        }
+        Ok(editor.finish())
+    }
+
+    pub(crate) fn insert_documents(self, tree: &StateTree, documents: &[u64]) -> Result<StateTree> {
+        let mut editor = tree.edit();
+        for &document in documents {
+            let write = self.build_write(document, list_users(document), draw_leaf_index(document));
+            write.insert_records(&mut editor)?;
+        }
+        Ok(editor.finish())
     }
 }
 
-/// Stands in for SHA-256 of an identifier, whose cost is not the tree's.
-fn make_digest(identifier: u64) -> [u8; 32] {
+/// The digest stands in for SHA-256 of an identifier, whose cost is not the tree's.
+fn make_object(kind: ObjectKind, identifier: u64) -> ObjectKey {
     let mut digest = [0; 32];
     SmallRng::seed_from_u64(identifier).fill_bytes(&mut digest);
-    digest
+    ObjectKey { kind, digest }
 }
 
-fn make_key(kind: u8, object: u64, section: u8, suffix: [u8; 32]) -> Key {
-    let mut key = KEY_MIN;
-    (key[0], key[33]) = (kind, section);
-    key[1..33].copy_from_slice(&make_digest(object));
-    key[34..].copy_from_slice(&suffix);
-    key
+fn encode_header(status: ObjectStatus, leaf_index: u64) -> Vec<u8> {
+    encode(&Header { status, last_leaf_index: leaf_index, version: Some(leaf_index) })
+}
+
+fn draw_leaf_index(seed: u64) -> u64 {
+    SmallRng::seed_from_u64(seed.rotate_left(32)).random_range(0..LOG_SIZE)
 }
 
 fn list_users(document: u64) -> Range<u64> {
-    let grant_count = SmallRng::seed_from_u64(!document).random_range(1..2 * MEAN_GRANT_COUNT);
-    document * 8..document * 8 + grant_count
+    let uniform = 1.0 - SmallRng::seed_from_u64(!document).random::<f64>();
+    let grant_count = (uniform.powf(-1.0 / PARETO_SHAPE) as u64).min(GRANT_COUNT_MAX);
+    let first = document * (GRANT_COUNT_MAX + 1);
+    first..first + grant_count
 }
 
-/// Writes the header of `document` and the grants of `users`. Each value holds `version`.
-fn write_document(
-    editor: &mut Editor,
-    document: u64,
-    users: Range<u64>,
-    version: u8,
-) -> Result<()> {
-    editor.insert(make_key(DOCUMENT_KIND, document, 0, [0; 32]), &[version; HEADER_VALUE_BYTES])?;
-    for user in users {
-        let mut value = [version; GRANT_VALUE_BYTES];
-        value[..8].copy_from_slice(&user.to_le_bytes());
-        editor.insert(make_key(DOCUMENT_KIND, document, 2, make_digest(user)), &value)?;
-    }
-    Ok(())
-}
-
-pub(crate) fn insert_documents(tree: &StateTree, documents: &[u64]) -> Result<StateTree> {
+/// Applies `writes` as one batch. Each reads its header first.
+pub(crate) fn apply_writes(tree: &StateTree, writes: &[Write]) -> Result<StateTree> {
     let mut editor = tree.edit();
-    for &document in documents {
-        write_document(&mut editor, document, list_users(document), 0)?;
+    for write in writes {
+        ensure!(editor.read_value(&write.0[0].0, |_| ())?.is_some(), "a document has no header");
+        write.insert_records(&mut editor)?;
     }
     Ok(editor.finish())
 }
 
 /// Draws documents by rank within a shard.
 pub(crate) struct Traffic {
-    shard_count: u64,
+    dataset: Dataset,
     ranks: Zipf<f64>,
     random: SmallRng,
 }
 
 impl Traffic {
     pub(crate) fn new(dataset: Dataset, exponent: f64) -> Result<Self> {
-        let shard_count = dataset.shard_count as u64;
-        let ranks = Zipf::new((dataset.document_count / shard_count) as f64, exponent)?;
-        Ok(Self { shard_count, ranks, random: rand::make_rng() })
+        let rank_count = dataset.count_documents() / dataset.shard_count as u64;
+        Ok(Self {
+            dataset,
+            ranks: Zipf::new(rank_count as f64, exponent)?,
+            random: rand::make_rng(),
+        })
     }
 
     fn draw_document(&mut self, shard: usize) -> u64 {
-        (self.random.sample(self.ranks) as u64 - 1) * self.shard_count + shard as u64
+        (self.random.sample(self.ranks) as u64 - 1) * self.dataset.shard_count as u64 + shard as u64
     }
 
-    /// Applies `write_count` writes as one batch. Each reads a header, then replaces it and a grant.
-    pub(crate) fn apply_writes(
-        &mut self,
-        tree: &StateTree,
-        shard: usize,
-        write_count: usize,
-    ) -> Result<StateTree> {
-        let mut editor = tree.edit();
-        for _ in 0..write_count {
+    /// Draws `write_count` writes on `shard`. Each replaces a header and a grant.
+    pub(crate) fn draw_writes(&mut self, shard: usize, write_count: usize) -> Vec<Write> {
+        let draw_write = |_| {
             let document = self.draw_document(shard);
-            let header = editor.get(&make_key(DOCUMENT_KIND, document, 0, [0; 32]))?;
-            ensure!(header.is_some(), "document {document} has no header");
             let user = self.random.random_range(list_users(document));
-            write_document(&mut editor, document, user..user + 1, self.random.random())?;
-        }
-        Ok(editor.finish())
+            self.dataset.build_write(
+                document,
+                user..user + 1,
+                self.random.random_range(0..LOG_SIZE),
+            )
+        };
+        (0..write_count).map(draw_write).collect()
     }
 
     /// Draws `check_count` checks on `shard`. One in five is a denial.
@@ -132,17 +200,18 @@ impl Traffic {
         let mut checks = Checks { queries: Vec::new(), expected_users: Vec::new() };
         for _ in 0..check_count {
             let document = self.draw_document(shard);
-            let users = list_users(document);
+            let (users, object) =
+                (list_users(document), make_object(ObjectKind::Document, document));
             let is_allowed = self.random.random_ratio(4, 5);
             let user = if is_allowed { self.random.random_range(users) } else { users.end };
-            let first = make_key(DOCUMENT_KIND, document, 0, [0; 32]);
-            let last = make_key(DOCUMENT_KIND, document, 1, [0xff; 32]);
+            let principal = self.dataset.make_user(user);
+            let last = object.to_entry_key(&EntryPosition::LAST_INDIRECT);
             checks.queries.extend([
-                Query { first, last, limit: 256 },
-                Query::for_key(make_key(DOCUMENT_KIND, document, 2, make_digest(user))),
-                Query::for_key(make_key(ACCOUNT_KIND, user, 0, [0; 32])),
+                Query { first: object.to_header_key(), last, limit: 256 },
+                Query::for_key(object.to_entry_key(&EntryPosition::for_principal(&principal))),
+                Query::for_key(make_object(ObjectKind::Account, user).to_header_key()),
             ]);
-            checks.expected_users.push(is_allowed.then_some(user.to_le_bytes()));
+            checks.expected_users.push(is_allowed.then_some(principal));
         }
         checks
     }
@@ -150,15 +219,15 @@ impl Traffic {
 
 pub(crate) struct Checks {
     pub(crate) queries: Vec<Query>,
-    expected_users: Vec<Option<[u8; 8]>>,
+    expected_users: Vec<Option<Principal>>,
 }
 
 impl Checks {
     pub(crate) fn compare_results(&self, results: &ProvenRecords<'_>) -> Result<()> {
         for (index, expected_user) in self.expected_users.iter().enumerate() {
             let [header, grant, account] = [0, 1, 2].map(|offset| &results[3 * index + offset]);
-            let user = grant.first().and_then(|record| record.value.first_chunk());
-            let is_expected = header.len() == 1 && user == expected_user.as_ref();
+            let entry = grant.first().map(|record| decode::<Entry>(record.value)).transpose()?;
+            let is_expected = header.len() == 1 && entry.map(|it| it.principal) == *expected_user;
             ensure!(is_expected && account.is_empty(), "check {index} has a wrong answer");
         }
         Ok(())

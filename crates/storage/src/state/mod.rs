@@ -5,15 +5,20 @@
 mod cache;
 mod page_file;
 mod page_index;
+mod page_writer;
+mod patch;
+mod slot_allocator;
 mod store;
 #[cfg(test)]
 mod tests;
+mod warmup;
 
 use std::fs::File;
 use std::path::Path;
 
 pub use cache::{CacheStatistics, PageCache};
 pub use store::StateStore;
+pub use warmup::CacheWarmup;
 
 use crate::StorageError;
 use crate::error::WithPath;

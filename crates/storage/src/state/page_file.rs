@@ -1,16 +1,19 @@
-//! A shard's file of fixed-size page slots. A slot is written only while nothing refers to it.
+//! A shard's file of fixed-size slots. Except by a repair, a slot is written only while no page
+//! refers to it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
-use freshledger_merkle::state::{PAGE_BYTES, PageHandle, PageSource};
+use freshledger_merkle::state::{PAGE_BYTES, PageHandle, PageLocation, PageSource};
 use parking_lot::{Mutex, RwLock};
 
+use super::patch::{extract_page, restore_slot};
+use super::slot_allocator::{FIRST_SLOT, SlotAllocator};
 use super::{PageCache, sync_file};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -20,42 +23,19 @@ use crate::file::{
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTPAGE", version: 1 };
 
-/// Slot 0 holds the file header.
-const FIRST_SLOT: u32 = 1;
-
-/// Bounds the writes that a WAL fsync can find queued ahead of it on the same device.
-const PAGES_PER_SYNC: usize = 256;
 /// Shorter runs of free slots stay allocated, because each hole splits an extent of the file.
 const HOLE_SLOTS_MIN: usize = 16;
 
 /// A page that does not fit in the queue is reported again by its next read or scrub.
 const DAMAGED_PAGES_MAX: usize = 1024;
 
-struct SlotAllocator {
-    /// Lowest first, so that a batch is written in file order and adjacent slots coalesce.
-    free_slots: BinaryHeap<Reverse<u32>>,
-    /// Free slots without disk space. They are used last, or the file would fill up again.
-    hole_slots: BinaryHeap<Reverse<u32>>,
-    slot_count: u32,
-}
-
-impl SlotAllocator {
-    fn allocate_slot(&mut self) -> u32 {
-        if let Some(Reverse(slot)) = self.free_slots.pop().or_else(|| self.hole_slots.pop()) {
-            return slot;
-        }
-        self.slot_count = self.slot_count.checked_add(1).expect("a page file is below 16 TiB");
-        self.slot_count - 1
-    }
-}
-
 pub(super) struct PageFile {
     /// Locked for writing only to replace a file that was unlinked.
     file: RwLock<File>,
     path: PathBuf,
-    allocator: Mutex<SlotAllocator>,
-    /// The pages that await a repair, by slot.
-    pub(super) damaged_pages: Mutex<BTreeMap<u32, Weak<PageHandle>>>,
+    pub(super) allocator: Mutex<SlotAllocator>,
+    /// The pages that await a repair.
+    pub(super) damaged_pages: Mutex<Vec<Weak<PageHandle>>>,
     pub(super) cache: Arc<PageCache>,
 }
 
@@ -83,11 +63,11 @@ impl PageFile {
         sync_file(&file, path)
     }
 
-    /// Opens the file. Every slot that `is_slot_used` does not mark is free.
+    /// Opens the file, whose used slots `allocator` knows.
     pub(super) fn open(
         path: PathBuf,
         cache: &Arc<PageCache>,
-        is_slot_used: &[bool],
+        allocator: SlotAllocator,
     ) -> Result<Arc<Self>, StorageError> {
         let file = File::options().read(true).write(true).open(&path).with_required_path(&path)?;
         configure_reads(&file).with_path(&path)?;
@@ -95,16 +75,10 @@ impl PageFile {
         file.read_exact_at(&mut header, 0).with_required_path(&path)?;
         FORMAT.strip_header(&header, &path)?;
 
-        let slot_count = FIRST_SLOT.max(is_slot_used.len() as u32);
+        let slot_count = allocator.slot_count();
         if file.metadata().with_path(&path)?.len() < get_slot_offset(slot_count) {
             return Err(StorageError::corrupt(&path, format!("it has under {slot_count} slots")));
         }
-        let free_slots = (FIRST_SLOT..slot_count).filter(|&slot| !is_slot_used[slot as usize]);
-        let allocator = SlotAllocator {
-            free_slots: free_slots.map(Reverse).collect(),
-            hole_slots: BinaryHeap::new(),
-            slot_count,
-        };
         Ok(Arc::new(Self {
             file: RwLock::new(file),
             path,
@@ -144,37 +118,38 @@ impl PageFile {
         sync_file(&file, &self.path).map(|()| true)
     }
 
-    /// Makes dirty `pages` durable and evictable. After an error the unwritten pages stay dirty.
-    pub(super) fn write_pages(
-        self: &Arc<Self>,
-        pages: &[&Arc<PageHandle>],
-        is_sync_deferred: bool,
+    /// Durably restores the bytes that its slot holds of `page`, whose encoding is `encoded`.
+    pub(super) fn repair_page(
+        &self,
+        page: &PageHandle,
+        encoded: &[u8],
     ) -> Result<(), StorageError> {
-        let mut buffer = Vec::with_capacity(pages.len().min(PAGES_PER_SYNC) * PAGE_BYTES);
-        for batch in pages.chunks(PAGES_PER_SYNC) {
-            buffer.clear();
-            for page in batch {
-                assert!(page.encode_resident(&mut buffer), "a dirty page is always resident");
-            }
-            let mut allocator = self.allocator.lock();
-            let slots = Vec::from_iter(batch.iter().map(|_| allocator.allocate_slot()));
-            drop(allocator);
-            let sync_batch = |()| if is_sync_deferred { Ok(()) } else { self.sync_pages() };
-            if let Err(error) = self.write_slots(&slots, &buffer).and_then(sync_batch) {
-                self.allocator.lock().free_slots.extend(slots.into_iter().map(Reverse));
-                return Err(error);
-            }
-            for (page, slot) in batch.iter().zip(slots) {
-                page.mark_stored(self.clone(), slot);
-            }
-        }
+        let (location, mut bytes) = (page.location().expect("the page is stored"), [0; PAGE_BYTES]);
+        // If the slot is unreadable, its other pages fail their checksums and are repaired in turn.
+        let _ = self.file.read().read_exact_at(&mut bytes, get_slot_offset(location.slot));
+        restore_slot(location, encoded, &mut bytes);
+        self.write_slots(&[location.slot], &bytes)?;
+        self.sync_pages()?;
+        self.damaged_pages.lock().retain(|other| !std::ptr::eq(other.as_ptr(), page));
         Ok(())
     }
+
+    /// Starts the device read of `slots` without waiting for it.
+    #[cfg(target_os = "linux")]
+    pub(super) fn read_slots_ahead(&self, slots: Range<u32>) {
+        use rustix::fs::{Advice, fadvise};
+        let length = std::num::NonZero::new((slots.len() * PAGE_BYTES) as u64);
+        // The read that follows reports any error.
+        let _ = fadvise(&*self.file.read(), get_slot_offset(slots.start), length, Advice::WillNeed);
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub(super) fn read_slots_ahead(&self, _slots: Range<u32>) {}
 
     /// Returns the space of free slots to the file system, except for the lowest `reserved_count`.
     pub(super) fn release_free_space(&self, reserved_count: usize) {
         let mut allocator = self.allocator.lock();
-        if allocator.free_slots.len() <= reserved_count + allocator.slot_count as usize / 8 {
+        if allocator.free_slots.len() <= reserved_count + allocator.slot_count() as usize / 8 {
             return;
         }
         let mut slots = Vec::from_iter(allocator.free_slots.drain().map(|Reverse(slot)| slot));
@@ -190,7 +165,7 @@ impl PageFile {
         allocator.hole_slots.extend(holes.into_iter().map(Reverse));
     }
 
-    /// Writes one page of `encoded` to each of `slots`.
+    /// Writes [`PAGE_BYTES`] of `encoded` to each of `slots`.
     pub(super) fn write_slots(
         &self,
         slots: &[u32],
@@ -223,35 +198,36 @@ fn punch_hole(_file: &File, _adjacent_slots: &[u32]) -> io::Result<()> {
 }
 
 impl PageSource for PageFile {
-    fn read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> io::Result<()> {
+    fn read_page(&self, location: &PageLocation, buffer: &mut [u8; PAGE_BYTES]) -> io::Result<()> {
         self.cache.record_miss();
-        self.file.read().read_exact_at(buffer, get_slot_offset(slot))
+        self.file.read().read_exact_at(buffer, get_slot_offset(location.slot))?;
+        *buffer = extract_page(location, buffer);
+        Ok(())
     }
 
-    fn try_read_page(&self, slot: u32, buffer: &mut [u8; PAGE_BYTES]) -> bool {
-        let result = crate::nonblocking::read_at(&self.file.read(), buffer, get_slot_offset(slot));
-        result.inspect(|()| self.cache.record_miss()).is_ok()
+    fn try_read_page(&self, location: &PageLocation, buffer: &mut [u8; PAGE_BYTES]) -> bool {
+        let offset = get_slot_offset(location.slot);
+        let is_read = crate::nonblocking::read_at(&self.file.read(), buffer, offset).is_ok();
+        if is_read {
+            self.cache.record_miss();
+            *buffer = extract_page(location, buffer);
+        }
+        is_read
     }
 
-    #[cfg(target_os = "linux")]
     fn read_ahead(&self, slot: u32) {
-        use rustix::fs::{Advice, fadvise};
-        let length = std::num::NonZero::new(PAGE_BYTES as u64);
-        // The read that follows reports any error.
-        let _ = fadvise(&*self.file.read(), get_slot_offset(slot), length, Advice::WillNeed);
+        self.read_slots_ahead(slot..slot + 1);
     }
-
-    #[cfg(not(target_os = "linux"))]
-    fn read_ahead(&self, _slot: u32) {}
 
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize) {
         self.cache.admit_page(page, resident_bytes);
     }
 
-    fn report_damage(&self, slot: u32, page: &Arc<PageHandle>) {
-        let mut damaged_pages = self.damaged_pages.lock();
+    fn report_damage(&self, page: &Arc<PageHandle>) {
+        let (mut damaged_pages, page) = (self.damaged_pages.lock(), Arc::downgrade(page));
+        damaged_pages.retain(|other| other.strong_count() > 0 && !other.ptr_eq(&page));
         if damaged_pages.len() < DAMAGED_PAGES_MAX {
-            damaged_pages.insert(slot, Arc::downgrade(page));
+            damaged_pages.push(page);
         }
     }
 
@@ -263,7 +239,6 @@ impl PageSource for PageFile {
         if resident_bytes > 0 {
             self.cache.subtract_resident_page(resident_bytes);
         }
-        self.damaged_pages.lock().remove(&slot);
-        self.allocator.lock().free_slots.push(Reverse(slot));
+        self.allocator.lock().release_reference(slot);
     }
 }

@@ -1,12 +1,15 @@
 //! The page index: an append-only log of which slots hold which pages, one delta per checkpoint.
 
+use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use borsh::io::{Error, ErrorKind, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_merkle::state::{KEY_MIN, PageDiff, PageHandle, PageSummary, Prefix};
+use freshledger_merkle::state::{
+    KEY_MIN, PageDiff, PageFormat, PageHandle, PageLocation, PageSummary, Prefix,
+};
 
 use super::{PageCache, sync_file};
 use crate::StorageError;
@@ -17,8 +20,13 @@ use crate::file::{
 };
 use crate::tail::save_tail;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"FLSTINDX", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: *b"FLSTINDX", version: 3 };
+/// It lists only plain pages, each at the start of its own slot.
+const PLAIN_FORMAT: FileFormat = FileFormat { version: 1, ..FORMAT };
 const EXTENSION: &str = "index";
+
+/// The pages of an index, by slot and offset.
+type PageMap = HashMap<(u32, u16), (PageSummary, PageLocation)>;
 
 /// The committed part of an index file. Bytes past `length` belong to an interrupted checkpoint.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -82,24 +90,26 @@ impl PageIndex {
         })
     }
 
-    /// Replays the deltas and returns the page in each slot.
-    pub(super) fn read_slots(
+    /// Replays the deltas and returns the pages, in no particular order.
+    pub(super) fn read_pages(
         &self,
         directory: &Path,
-    ) -> Result<Vec<Option<PageSummary>>, StorageError> {
+    ) -> Result<Vec<(PageSummary, PageLocation)>, StorageError> {
         let path = self.get_path(directory);
         let bytes = fs::read(&path).with_required_path(&path)?;
         let committed = bytes
             .get(..self.length as usize)
             .filter(|committed| crc32fast::hash(committed) == self.checksum)
             .ok_or_else(|| StorageError::corrupt(&path, "its checksum is not the checkpoint's"))?;
-        let mut input = FORMAT.strip_header(committed, &path)?;
-        let mut slots = Vec::new();
+        let plain_input = PLAIN_FORMAT.strip_header(committed, &path);
+        let is_plain = plain_input.is_ok();
+        let mut input = plain_input.or_else(|_| FORMAT.strip_header(committed, &path))?;
+        let mut pages = PageMap::new();
         while !input.is_empty() {
-            apply_delta(&mut input, &mut slots)
+            apply_delta(&mut input, is_plain, &mut pages)
                 .map_err(|error| StorageError::corrupt(&path, error.to_string()))?;
         }
-        Ok(slots)
+        Ok(pages.into_values().collect())
     }
 
     /// Removes every index file except this one.
@@ -114,35 +124,53 @@ impl PageIndex {
 }
 
 fn encode_delta(diff: &PageDiff, output: &mut impl Write) -> Result<(), Error> {
-    let get_slot = |page: &PageHandle| page.slot().expect("an indexed page is stored");
-    Vec::from_iter(diff.removed.iter().map(|page| get_slot(page))).serialize(output)?;
+    fn get_location(page: &PageHandle) -> &PageLocation {
+        page.location().expect("an indexed page is stored")
+    }
+    let removed = diff.removed.iter().map(|page| get_location(page));
+    Vec::from_iter(removed.map(|location| (location.slot, location.offset))).serialize(output)?;
     (diff.added.len() as u32).serialize(output)?;
     for page in &diff.added {
-        let PageSummary { prefix, hash, record_count, encoded_bytes } = page.summary();
-        (get_slot(page), hash, record_count, encoded_bytes, prefix.bit_count())
-            .serialize(output)?;
+        let PageSummary { prefix, hash, record_count, encoded_bytes, format } = page.summary();
+        let PageLocation { slot, offset, length, patch } = get_location(page);
+        (slot, offset, hash, record_count, encoded_bytes, prefix.bit_count()).serialize(output)?;
         output.write_all(prefix.as_bytes())?;
+        (*format == PageFormat::Packed, length, patch.len() as u8).serialize(output)?;
+        output.write_all(patch)?;
     }
     Ok(())
 }
 
-fn apply_delta(input: &mut &[u8], slots: &mut Vec<Option<PageSummary>>) -> Result<(), Error> {
+fn apply_delta(input: &mut &[u8], is_plain: bool, pages: &mut PageMap) -> Result<(), Error> {
     let make_error = |message: String| Error::new(ErrorKind::InvalidData, message);
-    for slot in Vec::<u32>::deserialize(input)? {
-        let removed = slots.get_mut(slot as usize).and_then(Option::take);
-        removed.ok_or_else(|| make_error(format!("a delta removes the empty slot {slot}")))?;
+    let read_position = |input: &mut &[u8]| match is_plain {
+        true => Ok((u32::deserialize(input)?, 0)),
+        false => <(u32, u16)>::deserialize(input),
+    };
+    for _ in 0..u32::deserialize(input)? {
+        let position @ (slot, offset) = read_position(input)?;
+        pages.remove(&position).ok_or_else(|| {
+            make_error(format!("a delta removes no page at offset {offset} of slot {slot}"))
+        })?;
     }
     for _ in 0..u32::deserialize(input)? {
-        let (slot, hash, record_count, encoded_bytes, bit_count) =
-            <(u32, _, _, _, u16)>::deserialize(input)?;
+        let position @ (slot, offset) = read_position(input)?;
+        let (hash, record_count, encoded_bytes, bit_count) = <(_, _, _, u16)>::deserialize(input)?;
         let mut key = KEY_MIN;
         let bytes = key.get_mut(..usize::from(bit_count.div_ceil(8)));
         input.read_exact(
             bytes.ok_or_else(|| make_error(format!("a prefix has {bit_count} bits")))?,
         )?;
+        let (is_packed, length, patch_length) = match is_plain {
+            true => (false, encoded_bytes, 0),
+            false => <(bool, u16, u8)>::deserialize(input)?,
+        };
+        let mut patch = vec![0; usize::from(patch_length)].into_boxed_slice();
+        input.read_exact(&mut patch)?;
         let prefix = Prefix::new(&key, bit_count);
-        slots.resize(slots.len().max(slot as usize + 1), None);
-        slots[slot as usize] = Some(PageSummary { prefix, hash, record_count, encoded_bytes });
+        let format = if is_packed { PageFormat::Packed } else { PageFormat::Plain };
+        let summary = PageSummary { prefix, hash, record_count, encoded_bytes, format };
+        pages.insert(position, (summary, PageLocation { slot, offset, length, patch }));
     }
     Ok(())
 }

@@ -1,6 +1,6 @@
 //! A shard's durable state: shadow paging, committed by renaming the checkpoint record.
 //!
-//! A slot is freed when its page handle is dropped. The store holds the tree of the durable
+//! A slot is freed when the last handle of a page in it is dropped. The store holds the tree of the durable
 //! checkpoint as any reader holds a version, so no slot that recovery needs is ever overwritten.
 
 use std::fs;
@@ -12,15 +12,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
 use freshledger_merkle::state::{EMPTY_ROOT, Key, PageDiff, PageHandle, StateTree};
 
-use super::PageCache;
 use super::page_file::PageFile;
 use super::page_index::PageIndex;
+use super::slot_allocator::SlotAllocator;
+use super::{CacheWarmup, PageCache};
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{FileFormat, evict_cached_pages, remove_file_if_present, sync_parent_directory};
 use crate::tail::load_with_tail_repair;
 
-const FORMAT: FileFormat = FileFormat { magic: *b"FLSTCKPT", version: 1 };
+const FORMAT: FileFormat = FileFormat { magic: *b"FLSTCKPT", version: 3 };
+/// The same record, written by a release that cannot read packed pages or their index.
+const PLAIN_FORMAT: FileFormat = FileFormat { version: 1, ..FORMAT };
 pub(super) const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 pub(super) const PAGE_FILE_NAME: &str = "pages";
 
@@ -39,6 +42,8 @@ pub struct StateStore {
     page_file: Arc<PageFile>,
     /// The contents of the checkpoint file.
     record: CheckpointRecord,
+    /// The format of that file, and thereby of the index.
+    format: FileFormat,
     checkpoint_tree: StateTree,
     /// The last tree whose pages were all written; the next write skips what it shares with it.
     written_tree: StateTree,
@@ -77,22 +82,23 @@ impl StateStore {
         cache: &Arc<PageCache>,
     ) -> Result<(Self, StateTree, Vec<u8>), StorageError> {
         let checkpoint_path = directory.join(CHECKPOINT_FILE_NAME);
-        let CheckpointRecord { root, index, metadata } = FORMAT
-            .read_record(&checkpoint_path)?
-            .ok_or_else(|| StorageError::corrupt(&checkpoint_path, "it does not exist"))?;
-        let slots =
-            load_with_tail_repair(&index.get_path(directory), || index.read_slots(directory))?;
-        let is_slot_used = Vec::from_iter(slots.iter().map(Option::is_some));
-        let page_file = PageFile::open(directory.join(PAGE_FILE_NAME), cache, &is_slot_used)?;
+        let (format, record) = match PLAIN_FORMAT.read_record(&checkpoint_path) {
+            Err(StorageError::UnsupportedVersion { .. }) => {
+                (FORMAT, FORMAT.read_record(&checkpoint_path)?)
+            }
+            result => (PLAIN_FORMAT, result?),
+        };
+        let CheckpointRecord { root, index, metadata } =
+            record.ok_or_else(|| StorageError::corrupt(&checkpoint_path, "it does not exist"))?;
+        let mut pages =
+            load_with_tail_repair(&index.get_path(directory), || index.read_pages(directory))?;
+        let allocator = SlotAllocator::new(pages.iter().map(|(_, location)| location.slot));
+        let page_file = PageFile::open(directory.join(PAGE_FILE_NAME), cache, allocator)?;
 
-        let mut summaries = Vec::from_iter(
-            slots.iter().zip(0..).filter_map(|(summary, slot)| Some((summary.as_ref()?, slot))),
-        );
-        summaries.sort_unstable_by_key(|&(summary, _)| &summary.prefix);
-        let pages = Vec::from_iter(summaries.into_iter().map(|(summary, slot)| {
-            Arc::new(PageHandle::new_stored(*summary, page_file.clone(), slot))
+        pages.sort_unstable_by_key(|(summary, _)| summary.prefix);
+        let pages = Vec::from_iter(pages.into_iter().map(|(summary, location)| {
+            Arc::new(PageHandle::new_stored(summary, page_file.clone(), location))
         }));
-        drop(slots);
         let tree =
             StateTree::from_pages(&pages).filter(|tree| tree.root() == root).ok_or_else(|| {
                 StorageError::corrupt(&checkpoint_path, "the page index has another root hash")
@@ -103,6 +109,7 @@ impl StateStore {
             directory: directory.to_owned(),
             page_file,
             record: CheckpointRecord { root, index, metadata: metadata.clone() },
+            format,
             checkpoint_tree: tree.clone(),
             written_tree: tree.clone(),
             is_commit_uncertain: false,
@@ -113,6 +120,11 @@ impl StateStore {
         // previous checkpoint's slots are free from here on, so it must not come back.
         sync_parent_directory(&checkpoint_path)?;
         Ok((store, tree, metadata))
+    }
+
+    /// Returns the task of loading the pages of the last checkpoint into the cache.
+    pub fn start_warmup(&self) -> CacheWarmup {
+        CacheWarmup::new(self.page_file.clone(), &self.checkpoint_tree)
     }
 
     /// Syncs pages only at a checkpoint, so that a slot which is rewritten often reaches the disk
@@ -146,7 +158,7 @@ impl StateStore {
         let pages = Vec::from_iter(diff.added.iter().filter(|page| !self.holds_page(page)));
         assert!(pages.iter().all(|page| page.slot().is_none()), "tree belongs to another store");
         self.recent_page_count += pages.len();
-        self.page_file.write_pages(&pages, self.is_sync_deferred)?;
+        self.page_file.write_pages(&pages, &diff.removed, self.is_sync_deferred)?;
         self.written_tree = tree.clone();
         Ok(())
     }
@@ -173,7 +185,11 @@ impl StateStore {
     ) -> Result<(), StorageError> {
         let diff = tree.diff_pages(&self.checkpoint_tree);
         self.write_added_pages(tree, &diff)?;
-        let (base_index, delta) = match self.record.index.plan_compaction(&diff) {
+        let compacted_index = match self.format.version == FORMAT.version {
+            true => self.record.index.plan_compaction(&diff),
+            false => Some(self.record.index.start_next_generation()),
+        };
+        let (base_index, delta) = match compacted_index {
             Some(empty_index) => (empty_index, tree.diff_pages(&StateTree::new())),
             None => (self.record.index, diff),
         };
@@ -195,7 +211,7 @@ impl StateStore {
         FORMAT.write_record(&self.directory.join(CHECKPOINT_FILE_NAME), &record)?;
         self.is_commit_uncertain = false;
 
-        self.record = record;
+        (self.record, self.format) = (record, FORMAT);
         self.checkpoint_tree = tree;
         index.remove_other_generations(&self.directory)
     }
@@ -206,14 +222,15 @@ impl StateStore {
         self.check_last_commit()?;
         let mut repaired_count = 0;
         evict_cached_pages(&self.record.index.get_path(&self.directory));
-        let slots = self.record.index.read_slots(&self.directory).or_else(|_| {
+        let pages = self.record.index.read_pages(&self.directory).or_else(|_| {
             repaired_count += 1;
             self.rewrite_index()?;
-            self.record.index.read_slots(&self.directory)
+            self.record.index.read_pages(&self.directory)
         })?;
-        repaired_count += u64::from(self.page_file.scrub_file(slots.len() as u32)?);
+        let slot_count = pages.iter().map(|(_, location)| location.slot + 1).max();
+        repaired_count += u64::from(self.page_file.scrub_file(slot_count.unwrap_or(0))?);
         let checkpoint_path = self.directory.join(CHECKPOINT_FILE_NAME);
-        Ok(repaired_count + u64::from(FORMAT.scrub_record(&checkpoint_path, &self.record)?))
+        Ok(repaired_count + u64::from(self.format.scrub_record(&checkpoint_path, &self.record)?))
     }
 
     fn rewrite_index(&mut self) -> Result<(), StorageError> {
@@ -225,7 +242,7 @@ impl StateStore {
 
     /// Returns the pages that failed a read or a verification, and await [`Self::repair_page`].
     pub fn list_damaged_pages(&self) -> Vec<Arc<PageHandle>> {
-        self.page_file.damaged_pages.lock().values().filter_map(Weak::upgrade).collect()
+        self.page_file.damaged_pages.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// Rewrites the stored copy of `page` from its resident copy, or else from `records`, which
@@ -236,15 +253,12 @@ impl StateStore {
         page: &PageHandle,
         records: impl IntoIterator<Item = (&'a Key, &'a [u8])>,
     ) -> Result<bool, StorageError> {
-        let Some(slot) = page.slot().filter(|_| self.holds_page(page)) else { return Ok(false) };
         let mut encoded = Vec::new();
-        if !page.encode_resident(&mut encoded) && !page.encode_records(records, &mut encoded) {
-            return Ok(false);
+        let is_known = self.holds_page(page)
+            && (page.encode_resident(&mut encoded) || page.encode_records(records, &mut encoded));
+        if is_known {
+            self.page_file.repair_page(page, &encoded)?;
         }
-        // A slot is a whole block, so a torn write damages no other page.
-        self.page_file.write_slots(&[slot], &encoded)?;
-        self.page_file.sync_pages()?;
-        self.page_file.damaged_pages.lock().remove(&slot);
-        Ok(true)
+        Ok(is_known)
     }
 }

@@ -25,7 +25,8 @@ fn scrub_repairs_pages_that_nobody_reads() {
         disk.corrupt_file(PAGE_FILE);
         // The file is compared directly, because a read through the tree would queue the repair.
         for page in node.version.state.list_pages(&KEY_MIN, usize::MAX) {
-            let start = page.slot().unwrap() as usize * PAGE_BYTES;
+            let location = page.location().unwrap();
+            let start = location.slot as usize * PAGE_BYTES + usize::from(location.offset);
             let range = start..start + usize::from(page.summary().encoded_bytes);
             wait_until(|| read_file()[range.clone()] == expected[range.clone()]);
         }

@@ -44,3 +44,20 @@ fn cache_that_never_fills_forgets_dropped_pages() {
     assert!(cache.count_queue_entries() < 3 * tree.list_pages(&KEY_MIN, usize::MAX).len());
     assert_eq!(cache.get_statistics().miss_count, 0);
 }
+
+#[test]
+fn warmup_loads_every_page_that_fits_and_evicts_none() {
+    let (directory, _cache, mut store, tree) = create_store(0);
+    store.save_checkpoint(&write_records(&tree, 0..50_000, 1), b"").unwrap();
+    for (budget_bytes, is_complete) in [(64 << 20, true), (6 << 20, false)] {
+        let cache = PageCache::new(budget_bytes);
+        let (store, tree, _) = StateStore::open(directory.path(), &cache).unwrap();
+        let mut warmup = store.start_warmup();
+        while warmup.load_batch() {}
+        let pages = tree.list_pages(&KEY_MIN, usize::MAX);
+        let resident_count = pages.iter().filter_map(|page| page.evict()).count();
+        assert_eq!(resident_count as u64, cache.get_statistics().miss_count);
+        assert_eq!(resident_count == pages.len(), is_complete);
+        assert!(resident_count > pages.len() / 4);
+    }
+}

@@ -69,8 +69,9 @@ fn corrupt_page_is_repaired_only_from_its_own_records() {
     store.save_checkpoint(&tree, b"").unwrap();
     let page = &tree.list_pages(&make_key(5), 1)[0];
     let (slot, prefix) = (page.slot().unwrap(), page.summary().prefix);
+    let offset = usize::from(page.location().unwrap().offset);
     let corrupt_page = || {
-        flip_bit(&directory.path().join(PAGE_FILE_NAME), slot as usize * PAGE_BYTES + 90);
+        flip_bit(&directory.path().join(PAGE_FILE_NAME), slot as usize * PAGE_BYTES + offset + 90);
         assert_eq!(page.verify_stored_copy(), Err(PageError::Corrupt { slot }));
     };
     let repair_from = |peer_tree: &StateTree| {

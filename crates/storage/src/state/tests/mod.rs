@@ -3,6 +3,8 @@
 mod cache;
 mod checkpoint;
 mod corruption;
+mod migration;
+mod patches;
 pub(super) mod power_loss;
 
 use std::ops::Range;

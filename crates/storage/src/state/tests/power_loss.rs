@@ -65,6 +65,30 @@ impl DiskModel {
     }
 }
 
+/// Runs `checkpoint` on `directory`, whose files are durable. Returns what a power loss at each step
+/// could leave, and whether the checkpoint was committed by then.
+pub(super) fn capture_crash_images(
+    directory: &Path,
+    checkpoint: impl FnOnce(),
+) -> Vec<(DirectoryImage, bool)> {
+    let entries = fs::read_dir(directory).unwrap().map(Result::unwrap);
+    let synced_files = entries.map(|it| (it.file_name(), fs::read(it.path()).unwrap())).collect();
+    MODEL.set(Some(DiskModel { synced_files, ..DiskModel::default() }));
+    checkpoint();
+    let mut model = MODEL.take().unwrap();
+    let interrupted_count = model.crash_images.len();
+    model.capture_crash_images(directory);
+    model.crash_images.into_iter().zip((0..).map(|index| index >= interrupted_count)).collect()
+}
+
+pub(super) fn restore_image(image: DirectoryImage) -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for (name, bytes) in image {
+        fs::write(directory.path().join(name), bytes).unwrap();
+    }
+    directory
+}
+
 fn edit_round(tree: &StateTree, round: u8) -> StateTree {
     let start = u32::from(round) * 150;
     write_records(tree, start..start + if round.is_multiple_of(3) { 600 } else { 8 }, round)
@@ -114,10 +138,7 @@ fn assert_every_power_loss_recovers(configure_store: fn(&mut StateStore)) {
 
 /// Also checkpoints again, over whatever the interrupted checkpoint left behind.
 fn assert_image_recovers(image: DirectoryImage, expected_tree: &StateTree, expected_round: u8) {
-    let directory = tempfile::tempdir().unwrap();
-    for (name, bytes) in image {
-        fs::write(directory.path().join(name), bytes).unwrap();
-    }
+    let directory = restore_image(image);
     assert_recovers(directory.path(), expected_tree, &[expected_round]);
     let (mut store, tree, _) = StateStore::open(directory.path(), &PageCache::new(0)).unwrap();
     store.save_checkpoint(&write_records(&tree, 0..30, 99), b"next").unwrap();

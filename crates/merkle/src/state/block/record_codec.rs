@@ -1,0 +1,253 @@
+//! Packs a sequence of records. `docs/storage-formats.md` defines the bytes.
+//!
+//! It recognizes the ledger's headers and entries by their bytes. Any other key and value is stored
+//! literally, so a change to those types can cost space but never a record.
+
+use freshledger_proof::hash_concatenation;
+
+use super::id_codec::{pack_id, unpack_id};
+use super::varint::{read_varint, write_varint};
+use crate::Hash;
+use crate::state::prefix::count_common_bits;
+use crate::state::proof_codec::trim_trailing_zeros;
+use crate::state::{KEY_BYTES, Key};
+
+/// The offset in a key of its principal's digest.
+pub(super) const DIGEST_OFFSET: usize = KEY_BYTES - size_of::<Hash>();
+
+// A record starts with a tag: these flags, and its form in the high 4 bits.
+const HAS_KEY: u8 = 1;
+const HAS_REMAINDER: u8 = 2;
+const HAS_INDEX: u8 = 4;
+const HAS_INDEX_DELTA: u8 = 8;
+
+/// Lower forms are entries: 0 without a role, or else the role plus 1.
+const HEADER_FORM: u8 = 7;
+/// The forms from `HEADER_FORM` up to this one are headers, by status.
+const LITERAL_FORM: u8 = 15;
+
+const ANYONE_TAG: u8 = 0;
+const LINK_TAG: u8 = 3;
+const PRINCIPAL_TAG_MAX: u8 = 31;
+
+/// A value, divided into the fields that pack.
+struct Fields<'a> {
+    form: u8,
+    /// An entry's principal: its tag and its id.
+    principal: Option<(u8, &'a [u8])>,
+    /// A header's newest leaf.
+    last_leaf_index: Option<u64>,
+    /// A header's version, or the leaf that added an entry.
+    index: Option<u64>,
+    remainder: &'a [u8],
+}
+
+impl<'a> Fields<'a> {
+    fn parse(key: &Key, value: &'a [u8]) -> Self {
+        let literal = Self {
+            form: LITERAL_FORM,
+            principal: None,
+            last_leaf_index: None,
+            index: None,
+            remainder: value,
+        };
+        let fields = match key[DIGEST_OFFSET..] == Hash::default() {
+            true => Self::parse_header(value),
+            false => Self::parse_entry(key, value),
+        };
+        fields.unwrap_or(literal)
+    }
+
+    fn parse_header(mut value: &'a [u8]) -> Option<Self> {
+        let form = value.split_off_first()?.checked_add(HEADER_FORM)?;
+        let last_leaf_index = Some(u64::from_le_bytes(split_array(&mut value)?));
+        let index = split_option(&mut value)?.map(u64::from_le_bytes);
+        let fields = Self { form, principal: None, last_leaf_index, index, remainder: value };
+        (form < LITERAL_FORM).then_some(fields)
+    }
+
+    fn parse_entry(key: &Key, mut value: &'a [u8]) -> Option<Self> {
+        let principal @ (tag, id) = split_principal(&mut value)?;
+        let form = split_option(&mut value)?.map_or(0, |[role]| role.saturating_add(1));
+        let index = split_option(&mut value)?.map(u64::from_le_bytes);
+        let is_entry = form < HEADER_FORM
+            && tag <= PRINCIPAL_TAG_MAX
+            && key[DIGEST_OFFSET..] == hash_principal(tag, id);
+        let principal = Some(principal);
+        is_entry.then_some(Self { form, principal, last_leaf_index: None, index, remainder: value })
+    }
+}
+
+#[inline]
+fn split_array<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
+    input.split_off(..N)?.first_chunk().copied()
+}
+
+/// Reads a Borsh `Option`. The outer `None` means that `input` does not start with one.
+fn split_option<const N: usize>(input: &mut &[u8]) -> Option<Option<[u8; N]>> {
+    match input.split_off_first()? {
+        0 => Some(None),
+        1 => split_array(input).map(Some),
+        _ => None,
+    }
+}
+
+/// Returns the length of the id of a principal whose encoding has no length field.
+fn get_fixed_id_length(tag: u8) -> Option<usize> {
+    match tag {
+        ANYONE_TAG => Some(0),
+        LINK_TAG => Some(size_of::<Hash>()),
+        _ => None,
+    }
+}
+
+#[inline]
+fn split_principal<'a>(value: &mut &'a [u8]) -> Option<(u8, &'a [u8])> {
+    let tag = *value.split_off_first()?;
+    let read_length = || Some(u32::from_le_bytes(split_array(value)?) as usize);
+    let length = get_fixed_id_length(tag).or_else(read_length)?;
+    Some((tag, value.split_off(..length)?))
+}
+
+#[inline]
+fn hash_principal(tag: u8, id: &[u8]) -> Hash {
+    hash_concatenation([&[tag], id])
+}
+
+/// Writes the digest of the principal in an entry's `value` to its `key`.
+#[inline]
+pub(super) fn derive_digest(key: &mut Key, mut value: &[u8]) -> Option<()> {
+    let (tag, id) = split_principal(&mut value)?;
+    key[DIGEST_OFFSET..].copy_from_slice(&hash_principal(tag, id));
+    Some(())
+}
+
+/// The state that one record passes to the next. A sequence is read from the state that wrote it.
+pub(in crate::state) struct RecordCodec {
+    /// The previous record's key. An entry's lacks its digest.
+    pub(super) key: Key,
+    index: u64,
+}
+
+impl RecordCodec {
+    pub(in crate::state) fn new(first_key: &Key) -> Self {
+        Self { key: *first_key, index: 0 }
+    }
+
+    pub(in crate::state) fn write_record(&mut self, key: &Key, value: &[u8], output: &mut Vec<u8>) {
+        let (fields, tag_offset, mut key) = (Fields::parse(key, value), output.len(), *key);
+        let mut tag = fields.form << 4;
+        output.push(0);
+        if fields.principal.is_some() {
+            key[DIGEST_OFFSET..].fill(0);
+            self.key[DIGEST_OFFSET..].fill(0);
+        }
+        if key != self.key {
+            let shared_length = usize::from(count_common_bits(&key, &self.key) / 8);
+            let suffix = trim_trailing_zeros(&key[shared_length..]);
+            output.extend_from_slice(&[shared_length as u8, suffix.len() as u8]);
+            output.extend_from_slice(suffix);
+            (self.key, tag) = (key, tag | HAS_KEY);
+        }
+        if let Some((principal_tag, id)) = fields.principal {
+            let offset = output.len();
+            output.push(0);
+            output[offset] = principal_tag << 3 | pack_id(id, output);
+        }
+        if let Some(index) = fields.last_leaf_index {
+            self.write_index_delta(index, output);
+        }
+        if let Some(index) = fields.index {
+            tag |= HAS_INDEX;
+            if index != self.index {
+                tag |= HAS_INDEX_DELTA;
+                self.write_index_delta(index, output);
+            }
+        }
+        if !fields.remainder.is_empty() {
+            tag |= HAS_REMAINDER;
+            write_varint(fields.remainder.len() as u64, output);
+            output.extend_from_slice(fields.remainder);
+        }
+        output[tag_offset] = tag;
+    }
+
+    fn write_index_delta(&mut self, index: u64, output: &mut Vec<u8>) {
+        let delta = index.wrapping_sub(std::mem::replace(&mut self.index, index)).cast_signed();
+        write_varint((delta << 1 ^ delta >> 63).cast_unsigned(), output);
+    }
+
+    #[inline]
+    fn read_index_delta(&mut self, input: &mut &[u8]) -> Option<()> {
+        let zigzag = read_varint(input)?;
+        self.index = self.index.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        Some(())
+    }
+
+    /// Reads one record's key into `self.key`, and appends its value to `values`. Returns whether
+    /// the key needs [`derive_digest`], or `None` if `input` is malformed.
+    #[inline]
+    pub(super) fn read_record(&mut self, input: &mut &[u8], values: &mut Vec<u8>) -> Option<bool> {
+        let tag = *input.split_off_first()?;
+        let (form, is_entry) = (tag >> 4, tag >> 4 < HEADER_FORM);
+        if is_entry {
+            self.key[DIGEST_OFFSET..].fill(0);
+        }
+        if tag & HAS_KEY != 0 {
+            let [shared_length, suffix_length] = split_array(input)?;
+            replace_suffix(&mut self.key, shared_length, input.split_off(..suffix_length.into())?)?;
+        }
+        if is_entry {
+            read_principal(input, values)?;
+            values.push(u8::from(form > 0));
+            values.extend(form.checked_sub(1));
+        } else if form < LITERAL_FORM {
+            self.read_index_delta(input)?;
+            values.push(form - HEADER_FORM);
+            values.extend_from_slice(&self.index.to_le_bytes());
+        }
+        if tag & HAS_INDEX_DELTA != 0 {
+            self.read_index_delta(input)?;
+        }
+        if tag & HAS_INDEX != 0 {
+            values.push(1);
+            values.extend_from_slice(&self.index.to_le_bytes());
+        } else if form < LITERAL_FORM {
+            values.push(0);
+        }
+        if tag & HAS_REMAINDER != 0 {
+            let length = usize::try_from(read_varint(input)?).ok()?;
+            values.extend_from_slice(input.split_off(..length)?);
+        }
+        Some(is_entry)
+    }
+}
+
+#[inline]
+fn read_principal(input: &mut &[u8], values: &mut Vec<u8>) -> Option<()> {
+    let byte = *input.split_off_first()?;
+    let (tag, id_form) = (byte >> 3, byte & 7);
+    values.push(tag);
+    if get_fixed_id_length(tag).is_some() {
+        return unpack_id(id_form, input, values);
+    }
+    values.extend_from_slice(&[0; 4]);
+    let start = values.len();
+    unpack_id(id_form, input, values)?;
+    let length = (values.len() - start) as u32;
+    values[start - 4..start].copy_from_slice(&length.to_le_bytes());
+    Some(())
+}
+
+/// Keeps the first `shared_length` bytes of `key`, followed by `suffix` and zeros.
+#[inline]
+pub(in crate::state) fn replace_suffix(
+    key: &mut Key,
+    shared_length: u8,
+    suffix: &[u8],
+) -> Option<()> {
+    let unshared = key.get_mut(usize::from(shared_length)..)?;
+    unshared.fill(0);
+    unshared.get_mut(..suffix.len())?.copy_from_slice(suffix);
+    Some(())
+}

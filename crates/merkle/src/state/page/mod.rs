@@ -1,0 +1,237 @@
+//! A resident page: one subtree as a flat, sorted array of items and their hashes.
+//!
+//! In a finished page every item is a [block](super::block). An edit replaces the blocks that it
+//! changes by one item for each record, until [`Page::finish`] packs them again.
+//!
+//! A trie of `n` items has one branch between each two adjacent items, so each item also holds a
+//! branch. The root of a subtree is the branch with the shortest prefix in its index range.
+
+mod edit;
+mod encoding;
+
+use std::cmp::Ordering;
+use std::ops::Range;
+
+pub use encoding::{PAGE_BYTES, PageFormat};
+
+use super::block::PackedBlock;
+use super::cache_line::prefetch_slice;
+use super::prefix::{count_common_bits, get_bit};
+use super::{Key, Prefix};
+use crate::Hash;
+
+// An item is: prefix | its hash | hash of the branch before it | packed records, or one value.
+const HASH_BYTES: usize = size_of::<Hash>();
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// The start of the item in `Page::data`.
+    offset: u16,
+    /// The length of the item's prefix, which for one record is its key.
+    bit_count: u16,
+    /// The number of key bits shared with the previous item; 0 for the first item.
+    common_bit_count: u16,
+    /// For the branch before this item, the distance in items to each child that is a branch.
+    /// Being relative, it stays valid until its own subtree changes.
+    child_distances: [u8; 2],
+    record_count: u8,
+    weight: u8,
+    is_block: bool,
+    /// Whether the hashes of this item's ancestors, and a record's own, must be recomputed.
+    is_stale: bool,
+}
+
+impl Entry {
+    #[inline]
+    fn get_hash_offset(&self) -> usize {
+        usize::from(self.offset + self.bit_count.div_ceil(8))
+    }
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Page {
+    entries: Vec<Entry>,
+    data: Vec<u8>,
+    /// [`Subtree::middle`] of the whole page, or `None` if it has changed since `finish`.
+    root_middle: Option<u8>,
+}
+
+/// The items `start..end` of a finished page, which are all the items below one node.
+#[derive(Clone, Copy)]
+pub(super) struct Subtree {
+    pub(super) start: usize,
+    /// The first item of the right child. Meaningless for one item.
+    middle: usize,
+    end: usize,
+}
+
+impl Subtree {
+    pub(super) fn is_item(self) -> bool {
+        self.end - self.start == 1
+    }
+}
+
+impl Page {
+    pub(super) fn item_count(&self) -> usize {
+        self.entries.len()
+    }
+
+    pub(super) fn count_records(&self) -> usize {
+        self.entries.iter().map(|entry| usize::from(entry.record_count)).sum()
+    }
+
+    /// Includes the allocator's rounding to one of four size classes for each power of two.
+    pub(super) fn resident_bytes(&self) -> usize {
+        let sizes = [self.data.capacity(), self.entries.capacity() * size_of::<Entry>()];
+        sizes.iter().map(|size| size.next_multiple_of((size.next_power_of_two() / 8).max(8))).sum()
+    }
+
+    /// Returns the common prefix of all keys. The page must not be empty.
+    pub(super) fn compute_prefix(&self) -> Prefix {
+        self.compute_range_prefix(0..self.item_count())
+    }
+
+    fn compute_range_prefix(&self, indexes: Range<usize>) -> Prefix {
+        let (first, last) = (self.get_key(indexes.start), self.get_key(indexes.end - 1));
+        Prefix::new(
+            first,
+            count_common_bits(first, last).min(self.entries[indexes.start].bit_count),
+        )
+    }
+
+    #[inline]
+    fn get_offset(&self, index: usize) -> usize {
+        self.entries.get(index).map_or(self.data.len(), |entry| usize::from(entry.offset))
+    }
+
+    /// Returns a key that has the prefix of the item at `index`. Its later bits are arbitrary.
+    #[inline]
+    pub(super) fn get_key(&self, index: usize) -> &Key {
+        self.get_entry_key(&self.entries[index])
+    }
+
+    #[inline]
+    fn get_entry_key(&self, entry: &Entry) -> &Key {
+        self.data[usize::from(entry.offset)..].first_chunk().expect("an item is as long as a key")
+    }
+
+    /// Returns the packed records of a block, or the value of a record.
+    #[inline]
+    pub(super) fn get_payload(&self, index: usize) -> &[u8] {
+        let start = self.entries[index].get_hash_offset() + 2 * HASH_BYTES;
+        &self.data[start..self.get_offset(index + 1)]
+    }
+
+    /// Returns the item at `index`, which must be a block.
+    #[inline]
+    pub(super) fn get_block(&self, index: usize) -> PackedBlock<'_> {
+        let prefix = Prefix::new(self.get_key(index), self.entries[index].bit_count);
+        PackedBlock { prefix, bytes: self.get_payload(index) }
+    }
+
+    /// Returns the index of the item whose prefix `key` has, or else of the first item above it.
+    fn search_key(&self, key: &Key) -> Result<usize, usize> {
+        self.entries.binary_search_by(|entry| {
+            let common_bit_count = count_common_bits(self.get_entry_key(entry), key);
+            match common_bit_count < entry.bit_count {
+                true => [Ordering::Greater, Ordering::Less][get_bit(key, common_bit_count)],
+                false => Ordering::Equal,
+            }
+        })
+    }
+
+    /// Returns the indexes of the items whose prefixes intersect the non-empty `first..=last`.
+    fn find_items(&self, first: &Key, last: &Key) -> Range<usize> {
+        let (Ok(start) | Err(start)) = self.search_key(first);
+        start..self.search_key(last).map_or_else(|end| end, |index| index + 1)
+    }
+
+    pub(super) fn read_value<T>(&self, key: &Key, reader: impl FnOnce(&[u8]) -> T) -> Option<T> {
+        let index = self.search_key(key).ok()?;
+        match self.entries[index].is_block {
+            true => self.get_block(index).read_value(key, reader),
+            false => Some(reader(self.get_payload(index))),
+        }
+    }
+
+    /// Calls `visitor` with the first `limit` records of `first..=last`, and returns their count.
+    pub(super) fn visit_range(
+        &self,
+        first: &Key,
+        last: &Key,
+        limit: usize,
+        mut visitor: impl FnMut(&Key, &[u8]),
+    ) -> usize {
+        let mut count = 0;
+        for index in self.find_items(first, last) {
+            if count == limit {
+                break;
+            }
+            self.visit_item(index, |key, value| {
+                if count < limit && (first..=last).contains(&key) {
+                    visitor(key, value);
+                    count += 1;
+                }
+            });
+        }
+        count
+    }
+
+    fn visit_item(&self, index: usize, mut visitor: impl FnMut(&Key, &[u8])) {
+        if !self.entries[index].is_block {
+            return visitor(self.get_key(index), self.get_payload(index));
+        }
+        self.get_block(index).unpack().list_records().for_each(|(key, value)| visitor(key, value));
+    }
+
+    #[inline]
+    pub(super) fn get_root(&self) -> Subtree {
+        let middle = usize::from(self.root_middle.expect("the page is finished"));
+        Subtree { start: 0, middle, end: self.item_count() }
+    }
+
+    /// Returns the length of the prefix of `branch`.
+    #[inline]
+    pub(super) fn get_bit_count(&self, branch: Subtree) -> u16 {
+        self.entries[branch.middle].common_bit_count
+    }
+
+    #[inline]
+    pub(super) fn get_child(&self, branch: Subtree, side: usize) -> Subtree {
+        let Subtree { start, middle, end } = branch;
+        let distance = usize::from(self.entries[middle].child_distances[side]);
+        let select = |left, right| std::hint::select_unpredictable(side == 0, left, right);
+        Subtree {
+            start: select(start, middle),
+            middle: select(middle.wrapping_sub(distance), middle + distance),
+            end: select(middle, end),
+        }
+    }
+
+    #[inline]
+    pub(super) fn get_hash(&self, subtree: Subtree) -> &Hash {
+        self.read_hash(self.get_hash_offset(subtree))
+    }
+
+    #[inline]
+    fn read_hash(&self, offset: usize) -> &Hash {
+        self.data[offset..].first_chunk().expect("an item holds its hashes")
+    }
+
+    #[inline]
+    fn get_hash_offset(&self, subtree: Subtree) -> usize {
+        let index =
+            std::hint::select_unpredictable(subtree.is_item(), subtree.start, subtree.middle);
+        self.entries[index].get_hash_offset() + usize::from(!subtree.is_item()) * HASH_BYTES
+    }
+
+    #[inline]
+    pub(super) fn prefetch_entries(&self) {
+        prefetch_slice(&self.entries);
+    }
+
+    pub(super) fn prefetch_contents(&self) {
+        self.prefetch_entries();
+        prefetch_slice(&self.data);
+    }
+}

@@ -1,0 +1,78 @@
+//! After a start, loads the state into the cache, and then packs the pages of older releases.
+
+use std::time::Duration;
+
+use freshledger_merkle::state::{KEY_MIN, Key, PAGE_BYTES, PageFormat, increment_key};
+
+use super::cancelled::Cancelled;
+use super::checkpoints::save_checkpoint;
+use super::context::StorageContext;
+use super::shard::{Shard, free_retired_versions};
+
+/// Each keeps one batch of reads queued on the device.
+const WARMUP_THREAD_COUNT: usize = 4;
+/// A shard applies no entry while it packs one batch.
+const PAGES_PER_BATCH: usize = 256;
+/// A checkpoint makes the progress durable, and frees the slots of the replaced pages for reuse.
+const PAGES_PER_CHECKPOINT: usize = 64 * PAGES_PER_BATCH;
+const DISK_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) fn run_page_warmup(context: &StorageContext) -> Result<(), Cancelled> {
+    std::thread::scope(|scope| {
+        for index in 0..WARMUP_THREAD_COUNT {
+            let shards = context.shards.iter().skip(index).step_by(WARMUP_THREAD_COUNT);
+            scope.spawn(move || shards.for_each(|shard| warm_shard(context, shard)));
+        }
+    });
+    context.shards.iter().try_for_each(|shard| pack_shard(context, shard))
+}
+
+fn warm_shard(context: &StorageContext, shard: &Shard) {
+    let mut warmup = shard.store.lock().state.start_warmup();
+    while !context.shutdown.is_cancelled() && warmup.load_batch() {}
+}
+
+/// A page that cannot be packed now stays readable, until a write or the next start packs it.
+fn pack_shard(context: &StorageContext, shard: &Shard) -> Result<(), Cancelled> {
+    let (mut next_key, mut packed_count, mut saved_count) = (Some(KEY_MIN), 0, 0);
+    while let Some(first) = next_key {
+        // Packed pages stay in memory until a checkpoint has room for them.
+        while !context.disk_space.can_write(shard.get_dirty_bytes()) {
+            context.sleep(DISK_POLL_INTERVAL)?;
+        }
+        let (page_count, last) = pack_batch(shard, &first);
+        next_key = last.as_ref().and_then(increment_key);
+        packed_count += page_count;
+        if packed_count > saved_count
+            && (next_key.is_none() || packed_count >= saved_count + PAGES_PER_CHECKPOINT)
+        {
+            free_retired_versions([shard]);
+            save_checkpoint(context, shard);
+            saved_count = packed_count;
+        }
+        context.throttle_bytes(&context.transfer_limit, (page_count * PAGE_BYTES) as u64)?;
+    }
+    if packed_count > 0 {
+        tracing::info!(
+            shard = shard.id.0,
+            packed_count,
+            "packed the state pages of an older release"
+        );
+    }
+    Ok(())
+}
+
+/// Packs pages from `first` on. Returns their count, and the last key that the batch covered.
+fn pack_batch(shard: &Shard, first: &Key) -> (usize, Option<Key>) {
+    let mut pages = shard.get_version().state.list_pages(first, PAGES_PER_BATCH);
+    let Some(last) = pages.last().map(|page| page.summary().prefix.last_key()) else {
+        return (0, None);
+    };
+    pages.retain(|page| page.summary().format == PageFormat::Plain);
+    // The reads precede the lock, so that applying does not wait for the disk.
+    pages.iter().for_each(|page| page.read_ahead());
+    let is_packed = !pages.is_empty()
+        && pages.iter().all(|page| page.load_into_cache().is_ok())
+        && shard.pack_plain_pages(first, &last);
+    (if is_packed { pages.len() } else { 0 }, Some(last))
+}
