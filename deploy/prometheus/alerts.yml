@@ -110,6 +110,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has repaired damaged data, so its disk may be failing."
 
+      - alert: FreshledgerNodeSlow
+        expr: avg_over_time(freshledger_slow[5m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is far slower than its peers, and the cause is {{ $labels.cause }}."
+
+      - alert: FreshledgerDiskHung
+        expr: freshledger_disk_wait_seconds >= 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} does not answer, so its cell tolerates one failure fewer."
+
       - alert: FreshledgerClockSkewed
         expr: freshledger_clock_skewed == 1
         for: 1m

@@ -142,6 +142,26 @@ tests:
           - {labels: '{alertname="FreshledgerDiskLosingData"}', value: 1}
           - {labels: '{alertname="FreshledgerFilesDamaged"}', value: 1}
 
+  - name: node a is slow for a minute, node b for longer, and later the disk of b hangs
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_slow{instance="a",cause="cpu"}', values: 0x4 1 0x25}
+      - {series: 'freshledger_slow{instance="b",cause="disk_sync"}', values: 0x9 1x20}
+      - {series: 'freshledger_disk_wait_seconds{instance="b"}', values: 0x9 0.1x9 30+60x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 8m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 16m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerNodeSlow"}', value: 1}
+      - expr: *firing
+        eval_time: 23m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerDiskHung"}', value: 1}
+          - {labels: '{alertname="FreshledgerNodeSlow"}', value: 1}
+
   - name: the clock of node a is skewed, and later node b cannot bound the cell's time
     interval: 1m
     input_series:

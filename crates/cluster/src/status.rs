@@ -8,7 +8,7 @@ use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
     Cell, Epoch, Manifest, Member, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
-    StatusDetails,
+    SlowMember, StatusDetails,
 };
 use serde::Serialize;
 
@@ -81,6 +81,8 @@ pub struct NodeReport {
     pub manifest_version: Option<u64>,
     /// Old log segments that it has yet to copy from its peers.
     pub missing_segment_count: Option<u64>,
+    /// How it is slow, in its own view or else in that of a peer.
+    pub slow: Option<SlowMember>,
     /// Its release and format versions; the default if it did not answer.
     #[serde(flatten)]
     pub details: StatusDetails,
@@ -109,6 +111,7 @@ pub struct CellReport {
     /// Whether every shard has a majority of replicas that sign.
     pub available: bool,
     /// How many more nodes can fail before a shard loses its active majority or its last whole log.
+    /// A node with a hung disk counts as failed.
     pub tolerated_failure_count: usize,
 }
 
@@ -177,7 +180,12 @@ impl ClusterDirectory {
         let manifest = self.load_manifest()?;
         let mut ids: Vec<_> = manifest.members().map(|member| member.id).collect();
         ids.sort_unstable();
-        let nodes = self.query_nodes(&manifest, &ids)?;
+        let mut nodes = self.query_nodes(&manifest, &ids)?;
+        for index in 0..nodes.len() {
+            let observers = std::iter::once(&nodes[index]).chain(&nodes);
+            let mut slow_members = observers.flat_map(|observer| &observer.details.slow_members);
+            nodes[index].slow = slow_members.find(|slow| slow.node == nodes[index].id).copied();
+        }
         let shards: Vec<_> =
             manifest.shards().iter().map(|shard| build_shard_report(shard, &nodes)).collect();
         let cells = manifest.cells.iter().enumerate();
@@ -269,6 +277,7 @@ impl ClusterDirectory {
             waiting_for: Vec::new(),
             manifest_version: None,
             missing_segment_count: None,
+            slow: None,
             details: StatusDetails::default(),
             config: self.node_config_path(member.id),
             data_directory: config.map(|config| config.data_directory.clone()),
@@ -313,6 +322,9 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
         counts.min().expect("a cell has a shard")
     };
     let signer_count = count_weakest_shard(|_, state| state >= ReplicaState::Backfilling);
+    let working_count = count_weakest_shard(|node, state| {
+        state == ReplicaState::Active && !node.details.is_disk_hung()
+    });
     let whole_log_count = count_weakest_shard(|node, state| {
         state == ReplicaState::Active && node.missing_segment_count == Some(0)
     });
@@ -323,7 +335,7 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
         active_replica_count,
         available: signer_count >= QUORUM,
         // A backfilling replica signs, but its disk may not survive a restart.
-        tolerated_failure_count: active_replica_count
+        tolerated_failure_count: working_count
             .saturating_sub(QUORUM)
             .min(whole_log_count.saturating_sub(1)),
     }

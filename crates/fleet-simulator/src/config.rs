@@ -6,6 +6,8 @@ use clap::{Parser, value_parser};
 use freshledger_protocol::limits::{CELL_SIZE, SHARD_COUNT_MAX};
 use humantime::parse_duration;
 
+use crate::Slowdown;
+
 const SHARDS_PER_CELL: u32 = 22;
 
 /// The parameters of a run. The defaults are one cell of the reference deployment, with all clients
@@ -47,6 +49,10 @@ pub struct Config {
     /// The time of the first disturbance
     #[arg(long, default_value = "7s", value_parser = parse_duration)]
     pub warmup: Duration,
+
+    /// What slows the node of a scenario with a slow node. Without it, the run is their baseline
+    #[arg(long)]
+    pub slowdown: Option<Slowdown>,
 
     /// New clients in each second of a gradual herd
     #[arg(long, default_value_t = 400)]

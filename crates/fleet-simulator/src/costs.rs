@@ -17,6 +17,13 @@ pub(crate) const STEAL_STALL_RATE: u32 = 700;
 pub(crate) const THREAD_WAKEUP: Duration = Duration::from_micros(50);
 pub(crate) const WAL_SYNC: Duration = Duration::from_micros(1_500);
 
+/// The parameters of a [`Slowdown`](crate::Slowdown).
+pub(crate) const STOP_DURATION: Duration = Duration::from_millis(30);
+pub(crate) const SLOW_DISK_OPERATION: Duration = Duration::from_millis(100);
+pub(crate) const COLD_ANSWER_INTERVAL: u64 = 20;
+pub(crate) const SLOW_LINK_DELAY: Duration = Duration::from_millis(300);
+pub(crate) const LOSS_PROBABILITY: f64 = 0.05;
+
 /// Reading or writing one frame, with its system call and its encryption.
 pub(crate) const FRAME: Duration = Duration::from_micros(13);
 /// One side of a TLS handshake.

@@ -16,7 +16,7 @@ mod timeline;
 
 pub use config::Config;
 pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording};
-pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, Scenario};
+pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, SLOW_NODE, Scenario, Slowdown};
 pub use simulation::run_simulation;
-pub use summary::{Summary, Violation};
+pub use summary::{SettledSummary, Summary, Violation};
 pub use timeline::format_timeline;

@@ -44,7 +44,7 @@ pub enum Counter {
     Refusals,
     /// `Pending` notices that nodes sent.
     Notices,
-    /// Reports to a client that its node is down.
+    /// Reports to a client that a node is down or slow.
     DownReports,
     /// Bytes of responses, with their padding.
     ResponseBytes,
@@ -73,6 +73,8 @@ pub enum Gauge {
     WindowBytes,
     /// Requests that wait for the window.
     WaitingRequests,
+    /// The largest share of a member's clients that should avoid it.
+    AvoidedPercent,
     /// Memory of unanswered requests and unsent responses.
     MemoryBytes,
 }
@@ -85,6 +87,9 @@ pub(crate) struct CallRecord {
     pub(crate) started_at: Duration,
     /// `None` if it failed.
     pub(crate) completed_at: Option<Duration>,
+    /// Whether its client began at [`SLOW_NODE`](crate::SLOW_NODE): it last used that node before the
+    /// warmup's end, or else started its first handshake there.
+    pub(crate) began_at_slow_node: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -184,8 +189,27 @@ impl Recording {
 
     /// Summarizes the calls of `kinds` that started in `period`.
     pub fn summarize_calls(&self, kinds: &[CallKind], period: &Range<Duration>) -> CallSummary {
-        let is_selected =
-            |call: &&CallRecord| kinds.contains(&call.kind) && period.contains(&call.started_at);
+        self.summarize_selected(|call| {
+            kinds.contains(&call.kind) && period.contains(&call.started_at)
+        })
+    }
+
+    /// Summarizes those of them whose clients began at the slow node, and the others.
+    pub fn summarize_by_first_node(
+        &self,
+        kinds: &[CallKind],
+        period: &Range<Duration>,
+    ) -> [CallSummary; 2] {
+        [true, false].map(|began_at_slow_node| {
+            self.summarize_selected(|call| {
+                call.began_at_slow_node == began_at_slow_node
+                    && kinds.contains(&call.kind)
+                    && period.contains(&call.started_at)
+            })
+        })
+    }
+
+    fn summarize_selected(&self, is_selected: impl Fn(&&CallRecord) -> bool) -> CallSummary {
         let compute_latency_ms = |call: &CallRecord| {
             let latency = call.completed_at.map(|at| at - call.started_at);
             latency.map_or(f64::INFINITY, |latency| latency.as_micros() as f64 / 1e3)

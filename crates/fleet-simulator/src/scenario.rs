@@ -19,6 +19,25 @@ const CELL_CHECK_CAPACITY: u32 = 400_000;
 /// It holds two members of the first cell.
 const FAILED_ZONE: DisturbanceKind = DisturbanceKind::Fault(Fault::ZoneFailure(0));
 const FAULTY_NODE: NodeId = NodeId(2);
+/// The node that the slowdowns affect. Another member of its cell is in its zone.
+pub const SLOW_NODE: NodeId = FAULTY_NODE;
+
+/// Why a node is slow.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Slowdown {
+    /// All threads of the process share one core
+    OneCore,
+    /// The process is stopped for 30 of every 60 ms
+    Stops,
+    /// Each disk operation takes 100 ms, and one shard's answer in 20 needs a read
+    SlowDisk,
+    /// No disk operation ends, and as many answers need a read
+    HungDisk,
+    /// Each packet that the machine sends is 300 ms late
+    Delay,
+    /// The machine loses 5% of the packets that it sends or receives
+    Loss,
+}
 
 /// A failure of nodes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -29,6 +48,8 @@ pub enum Fault {
     Pause(NodeId),
     /// The hypervisor withholds half of the time from the whole machine.
     CpuSteal(NodeId),
+    /// The node answers, but slowly.
+    Slow(NodeId, Slowdown),
     /// The node applies no entry.
     Lag(NodeId),
     /// The node loses all packets from and to its peers, but none of its clients'.
@@ -121,6 +142,14 @@ pub enum Scenario {
     Pause,
     /// The headline, with a machine that runs at half speed for 2 s
     CpuSteal,
+    /// A node has `--slowdown` from 1 s before a gradual herd until its end
+    SlowNode,
+    /// The same while a zone is down
+    SlowNodeZoneDown,
+    /// The same for every node, with all zones up
+    SlowCell,
+    /// A node has `--slowdown` in every other second, beside a gradual herd
+    FlappingNode,
     /// A node applies nothing for 5 s
     Lag,
     /// A node is cut from its peers for 3 s
@@ -157,6 +186,24 @@ impl Scenario {
             _ => config,
         };
         Plan { disturbances: self.list_disturbances(&config), config }
+    }
+
+    fn list_slowdowns(self, config: &Config) -> impl Iterator<Item = Disturbance> {
+        let (start, duration) = (config.warmup, SECOND + config.herd_duration);
+        let slowdowns: Vec<_> = match self {
+            Self::SlowCell => {
+                (1..=config.count_nodes()).map(|id| (NodeId(id), start, duration)).collect()
+            }
+            Self::FlappingNode => (0..duration.as_secs() as u32)
+                .step_by(2)
+                .map(|index| (SLOW_NODE, start + SECOND * index, SECOND))
+                .collect(),
+            _ => vec![(SLOW_NODE, start, duration)],
+        };
+        slowdowns.into_iter().filter_map(|(node, start, duration)| {
+            let kind = DisturbanceKind::Fault(Fault::Slow(node, config.slowdown?));
+            Some(kind.schedule_at(start, duration))
+        })
     }
 
     fn list_disturbances(self, config: &Config) -> Vec<Disturbance> {
@@ -200,6 +247,10 @@ impl Scenario {
                 build_fault(Fault::CpuSteal(FAULTY_NODE), 2),
             ]
             .concat(),
+            Self::SlowNode | Self::SlowNodeZoneDown | Self::SlowCell | Self::FlappingNode => {
+                let lost_zone = (self == Self::SlowNodeZoneDown).then_some(lost_zone);
+                self.list_slowdowns(config).chain(lost_zone).chain([build_herd(SECOND)]).collect()
+            }
             Self::Lag => build_fault(Fault::Lag(FAULTY_NODE), 5),
             Self::PeerPartition => build_fault(Fault::PeerPartition(FAULTY_NODE), 3),
             Self::Restart => build_fault(Fault::Restart, 1),

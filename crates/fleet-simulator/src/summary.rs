@@ -41,6 +41,31 @@ pub enum Violation {
     Elections(u64),
 }
 
+/// The calls of a period that begins a second after a node became slow.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize)]
+pub struct SettledSummary {
+    /// The fleet's steady checks.
+    pub checks: CallSummary,
+    /// The fleet's grants and revocations.
+    pub writes: CallSummary,
+    /// The checks of the clients that began at the slow node, and those of the others.
+    pub checks_by_first_node: [CallSummary; 2],
+    /// The same for restores.
+    pub restores_by_first_node: [CallSummary; 2],
+}
+
+impl SettledSummary {
+    fn new(plan: &Plan, recording: &Recording) -> Self {
+        let period = &(plan.config.warmup + Duration::from_secs(1)..plan.find_scheduled_end());
+        Self {
+            checks: recording.summarize_calls(&[CallKind::Check], period),
+            writes: recording.summarize_calls(CallKind::WRITES, period),
+            checks_by_first_node: recording.summarize_by_first_node(&[CallKind::Check], period),
+            restores_by_first_node: recording.summarize_by_first_node(&[CallKind::Restore], period),
+        }
+    }
+}
+
 /// The figures of a run. Those without a stated period cover the time from the warmup's end to the
 /// end of the disturbances.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize)]
@@ -57,12 +82,18 @@ pub struct Summary {
     pub revocations: CallSummary,
     /// The herd's time-to-ready.
     pub restores: CallSummary,
+    /// The same from 1 s after the warmup's end, by when work must have left a slow node.
+    pub settled: SettledSummary,
     /// The checks completed per second until the last disturbance's scheduled end, times the scale.
     pub check_goodput: f64,
     /// The retries as a percentage of the requests.
     pub retry_percent: f64,
     /// TLS handshakes.
     pub handshake_count: u64,
+    /// The largest share of its clients that avoided any node, in percent.
+    pub avoided_percent_max: u64,
+    /// Leadership transfers.
+    pub transfer_count: u64,
     /// Packets that a full queue dropped.
     pub drop_count: u64,
     /// The most memory that one node held for requests and responses.
@@ -100,10 +131,13 @@ impl Summary {
             grants: recording.summarize_calls(&[CallKind::Grant], period),
             revocations: recording.summarize_calls(&[CallKind::Revocation], period),
             restores: recording.summarize_calls(&[CallKind::Restore], period),
+            settled: SettledSummary::new(plan, recording),
             check_goodput: (goodput * f64::from(plan.config.scale)).round(),
             retry_percent: 100.0 * sum_counter(Counter::Retries) as f64
                 / sum_counter(Counter::Requests).max(1) as f64,
             handshake_count: sum_counter(Counter::Handshakes),
+            avoided_percent_max: recording.find_maximum(Gauge::AvoidedPercent, period),
+            transfer_count: sum_counter(Counter::Transfers),
             drop_count: sum_counter(Counter::Drops),
             memory_bytes_max: recording.find_maximum(Gauge::MemoryBytes, period),
             unexplained_election_count: count_unexplained_elections(plan, recording),

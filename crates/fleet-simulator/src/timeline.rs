@@ -44,6 +44,7 @@ fn list_columns(recording: &Recording, period: &Range<Duration>) -> Vec<(&'stati
         ("link_ms", find_maximum(Gauge::LinkDelay) / 1e3),
         ("window_kB", find_maximum(Gauge::WindowBytes) / 1e3),
         ("waiting", find_maximum(Gauge::WaitingRequests)),
+        ("avoided_%", find_maximum(Gauge::AvoidedPercent)),
         ("rounds", sum_counter(Counter::Rounds)),
         ("transfers", sum_counter(Counter::Transfers)),
         ("elections", sum_counter(Counter::Elections)),

@@ -28,6 +28,7 @@ mod record;
 mod replacement;
 pub mod schedule;
 mod signing;
+mod slow_members;
 mod status;
 pub mod wire;
 mod write;
@@ -52,6 +53,7 @@ pub use read::{EntryPosition, LeafRead, Read};
 pub use record::{Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Version};
 pub use replacement::Replacement;
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
+pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
 pub use status::{
     ClockStatus, NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };

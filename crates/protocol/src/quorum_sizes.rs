@@ -6,7 +6,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ClusterId, Epoch, NodeId, ShardMask, Signable, Signature};
+use crate::schedule::{deserialize_trailer, serialize_trailer};
+use crate::{AvoidedShares, ClusterId, Epoch, NodeId, ShardMask, Signable, Signature};
 
 /// What a member signs about the quorum sizes that it has observed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
@@ -43,4 +44,7 @@ pub struct Greeting {
     pub sizes: Vec<u64>,
     /// Those that another member has observed, if the node holds a statement.
     pub statement: Option<SignedSizes>,
+    /// The members that are slow or down. Only the ALPN protocol `freshledger/3` carries it.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub shares: Option<AvoidedShares>,
 }

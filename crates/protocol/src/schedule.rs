@@ -13,6 +13,8 @@ pub const SILENCE_MAX: Duration = Duration::from_millis(600);
 /// A node that has a quorum sends a notice at once for the first request after this long without a
 /// frame, and for the first after a `WatchMember`. A NAT may have dropped the connection meanwhile.
 pub const IDLE_DURATION: Duration = Duration::from_secs(4);
+/// A longer round trip is not explained by the distance between zones.
+pub const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 /// The cost of a request apart from its shards.
 pub const REQUEST_COST: usize = 4_096;
 /// The cost of a head with its consistency proof.

@@ -3,10 +3,12 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{DecodeError, Epoch, FormatVersion, NodeId, ShardId};
+use crate::{DecodeError, Epoch, FormatVersion, NodeId, ShardId, SlowMember};
 
 /// The name of this program's release.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
+
+const HUNG_DISK_WAIT_MS: u64 = 1_000;
 
 /// Returns the release and the supported format versions, as `--version` prints them.
 pub fn describe_release() -> String {
@@ -96,6 +98,10 @@ pub struct StatusDetails {
     pub supported_format_version: Option<u8>,
     /// The comparison of its clock with its peers', from format version 3 on.
     pub clock: Option<ClockStatus>,
+    /// The members of its cell that it finds slow, itself included, from format version 3 on.
+    pub slow_members: Vec<SlowMember>,
+    /// The recent age of its oldest unfinished sync or read.
+    pub disk_wait_ms: u64,
 }
 
 impl StatusDetails {
@@ -118,6 +124,11 @@ impl StatusDetails {
             supported_format_version: Some(newest_version.0),
             ..Self::default()
         }
+    }
+
+    /// Returns whether the node's disk has stopped answering, so that it counts as failed.
+    pub fn is_disk_hung(&self) -> bool {
+        self.disk_wait_ms >= HUNG_DISK_WAIT_MS
     }
 
     /// Returns the JSON object.

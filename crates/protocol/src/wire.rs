@@ -89,6 +89,9 @@ pub enum Request {
     FollowUp(FollowUpRequest),
     /// The node's status with its details. A node of release 0.1.0 refuses the connection.
     GetDetailedStatus,
+    /// Like [`Self::WatchMember`], but a member that is only slow gets a [`Response::MemberSlow`].
+    /// A node knows it if its greeting has shares.
+    WatchMemberSpeed(NodeId),
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.
@@ -247,6 +250,9 @@ pub enum Response {
     StateProofs(Vec<(ShardId, Vec<u8>)>),
     /// Answers [`Request::GetDetailedStatus`], with the JSON of [`NodeStatus::details`].
     DetailedStatus(NodeStatus, String),
+    /// Answers [`Request::WatchMemberSpeed`]: the member answers, but this client should avoid it
+    /// until the next [`Self::MemberState`].
+    MemberSlow,
 }
 
 /// Answers for one or more shards under one certificate.

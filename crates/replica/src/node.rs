@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedManifest,
+    AvoidedShares, Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedManifest,
 };
 
 use crate::certification::{
@@ -13,7 +13,7 @@ use crate::certification::{
     RaftAccess,
 };
 use crate::consensus::{
-    Consensus, ConsensusCounters, FrameError, MembershipError, Startup, StartupError,
+    Consensus, ConsensusCounters, FrameError, MembershipError, ServiceDelays, Startup, StartupError,
 };
 use crate::{
     AppliedEntry, BrokenVariant, ClientRequest, Output, RaftPosition, RequestHandle, ShardVersion,
@@ -159,6 +159,16 @@ impl Node {
     /// Returns the present round trip to the fastest peer.
     pub fn get_peer_round_trip(&self) -> Duration {
         self.consensus.get_peer_round_trip()
+    }
+
+    /// Returns the shares of clients that should avoid slow members, once after each heartbeat.
+    pub fn poll_avoided_shares(&mut self) -> Option<AvoidedShares> {
+        self.consensus.poll_avoided_shares()
+    }
+
+    /// Takes what the runtime has measured since the previous result of [`Self::poll_avoided_shares`].
+    pub fn handle_service_delays(&mut self, delays: ServiceDelays) {
+        self.consensus.handle_service_delays(delays);
     }
 
     /// Lists the members of the cell that have stopped answering this node.

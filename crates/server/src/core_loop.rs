@@ -95,6 +95,7 @@ impl CoreLoop {
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
             self.context.service.handle_peer_round_trip(self.node.get_peer_round_trip());
+            self.exchange_delays();
             // A peer's frames may be among the events that are still queued.
             if !is_batch_full {
                 self.report_silent_peers();
@@ -118,6 +119,14 @@ impl CoreLoop {
                 Some((self.clock.0 + self.node.get_lease_expiry(shard)).into());
         }
         *self.context.lease_expiries.lock() = expiries;
+    }
+
+    fn exchange_delays(&mut self) {
+        if let Some(shares) = self.node.poll_avoided_shares() {
+            let delays = self.context.service.exchange_delays(Instant::now().into(), shares);
+            self.node.handle_service_delays(delays);
+            self.context.deliver_notifications();
+        }
     }
 
     fn report_silent_peers(&mut self) {

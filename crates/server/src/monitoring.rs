@@ -9,7 +9,7 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use freshledger_protocol::{ClockStatus, NodeStatus, ReplicaState, ReplicaStatus};
+use freshledger_protocol::{ClockStatus, NodeStatus, ReplicaState, ReplicaStatus, SlowCause};
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
 use hyper::server::conn::http1;
@@ -87,6 +87,7 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     context.metrics.clone().register_in(registry);
     register_status(registry, &status);
     status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
+    register_slowness(registry, &status);
     register_core_metrics(registry, &metrics);
     register_storage_metrics(registry, &context);
     register_load(registry, context.service.get_load());
@@ -160,6 +161,20 @@ fn register_clock(registry: &mut Registry, clock: ClockStatus) {
             ),
         ],
     );
+}
+
+fn register_slowness(registry: &mut Registry, status: &NodeStatus) {
+    let slow = status.details.slow_members.iter().find(|slow| slow.node == status.node);
+    let causes = Family::<[(&str, &str); 1], Gauge>::default();
+    for cause in SlowCause::ALL {
+        let is_cause = slow.is_some_and(|slow| slow.cause == cause);
+        causes.get_or_create(&[("cause", cause.get_name())]).set(is_cause.into());
+    }
+    registry.register("slow", "1 if it is far slower than its peers, by cause", causes);
+    let share = ConstGauge::new(slow.map_or(0.0, |slow| f64::from(slow.avoided_percent) / 100.0));
+    registry.register("slow_avoided_ratio", "Share of its clients that then avoid it", share);
+    let wait = ConstGauge::new(status.details.disk_wait_ms as f64 / 1e3);
+    registry.register("disk_wait_seconds", "Age of the oldest unfinished sync or read", wait);
 }
 
 fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {

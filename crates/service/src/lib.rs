@@ -7,6 +7,7 @@
 mod admission;
 mod answer_queue;
 mod budget;
+mod delay_probe;
 mod fair_queue;
 mod member_watch;
 mod request;
@@ -18,6 +19,7 @@ mod window;
 
 pub use admission::{Decision, Load};
 pub use answer_queue::{Answer, AnswerJob, BatchId};
+pub use delay_probe::DiskRead;
 pub use request::Query;
 pub use service::{Notification, Service, ServiceConfig};
 pub use session::{Action, Backend, Completion, Session};

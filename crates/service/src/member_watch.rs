@@ -1,19 +1,41 @@
-//! Tells clients when the node that they use has stopped answering its peers.
+//! Tells clients when the node that they use has stopped answering its peers, or is slow.
 //!
 //! A client that sends a few requests a second cannot tell a failed node from a late answer. Its
 //! spare connection is to a node that exchanges frames with that one all the time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::NodeId;
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_protocol::{AvoidedShares, NodeId};
 
 use crate::tuning::{MEMBER_RECOVERY_DELAY, QUEUE_DELAY_MAX, STALL_TIMEOUT};
 
+/// What a watcher is told about its member.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MemberHealth {
+    Up,
+    Slow,
+    Down,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct WatcherKey {
+    member: NodeId,
+    /// The client avoids the member while its share is higher. So a change of the share moves only
+    /// the clients in between, and only they get a frame.
+    percentile: u8,
+    connection_id: u64,
+}
+
 pub(crate) struct MemberWatch<Address> {
-    /// The session of each watched member and connection id.
-    watchers: BTreeMap<(NodeId, u64), Address>,
+    watchers: BTreeMap<WatcherKey, Address>,
+    /// The watches that have begun.
+    watch_count: u64,
+    /// The connections that began with a watch.
+    pub(crate) spare_count: usize,
+    shares: AvoidedShares,
     /// The members that were reported as down, and since when each answers again.
     down_members: BTreeMap<NodeId, Option<Instant>>,
     silent_peers: Vec<NodeId>,
@@ -28,6 +50,9 @@ impl<Address: Clone> MemberWatch<Address> {
     pub(crate) fn new() -> Self {
         Self {
             watchers: BTreeMap::new(),
+            watch_count: 0,
+            spare_count: 0,
+            shares: AvoidedShares::default(),
             down_members: BTreeMap::new(),
             silent_peers: Vec::new(),
             has_quorum: true,
@@ -36,20 +61,43 @@ impl<Address: Clone> MemberWatch<Address> {
         }
     }
 
-    pub(crate) fn count_watchers(&self) -> usize {
-        self.watchers.len()
+    pub(crate) fn add_watcher(
+        &mut self,
+        member: NodeId,
+        connection_id: u64,
+        address: Address,
+    ) -> WatcherKey {
+        // It is coprime to 100 and near the golden ratio, so consecutive watchers spread evenly.
+        const PERCENTILE_STRIDE: u64 = 61;
+        self.watch_count += 1;
+        let percentile =
+            (self.watch_count * PERCENTILE_STRIDE % u64::from(AvoidedShares::PERCENT_MAX)) as u8;
+        let key = WatcherKey { member, percentile, connection_id };
+        self.watchers.insert(key, address);
+        key
     }
 
-    pub(crate) fn add_watcher(&mut self, member: NodeId, connection_id: u64, address: Address) {
-        self.watchers.insert((member, connection_id), address);
+    pub(crate) fn remove_watcher(&mut self, key: WatcherKey) {
+        self.watchers.remove(&key);
     }
 
-    pub(crate) fn remove_watcher(&mut self, member: NodeId, connection_id: u64) {
-        self.watchers.remove(&(member, connection_id));
+    pub(crate) fn find_health(&self, key: WatcherKey) -> MemberHealth {
+        if self.down_members.contains_key(&key.member) {
+            MemberHealth::Down
+        } else if key.percentile < self.shares.get_percent(key.member) {
+            MemberHealth::Slow
+        } else {
+            MemberHealth::Up
+        }
     }
 
-    pub(crate) fn is_down(&self, member: NodeId) -> bool {
-        self.down_members.contains_key(&member)
+    pub(crate) fn handle_shares(&mut self, shares: AvoidedShares) {
+        let previous = std::mem::replace(&mut self.shares, shares);
+        let entries = previous.0.iter().chain(&self.shares.0);
+        for member in entries.map(|(member, _)| *member).collect::<BTreeSet<_>>() {
+            let (old, new) = (previous.get_percent(member), self.shares.get_percent(member));
+            self.mark_percentiles_outdated(member, old.min(new)..old.max(new));
+        }
     }
 
     /// Returns whether every peer has been silent for longer than congestion explains.
@@ -96,7 +144,13 @@ impl<Address: Clone> MemberWatch<Address> {
     }
 
     fn mark_outdated(&mut self, member: NodeId) {
-        let watchers = self.watchers.range((member, 0)..=(member, u64::MAX));
+        self.mark_percentiles_outdated(member, 0..AvoidedShares::PERCENT_MAX);
+    }
+
+    fn mark_percentiles_outdated(&mut self, member: NodeId, percentiles: Range<u8>) {
+        let build_key = |percentile| WatcherKey { member, percentile, connection_id: 0 };
+        let watchers =
+            self.watchers.range(build_key(percentiles.start)..build_key(percentiles.end));
         self.outdated_watchers.extend(watchers.map(|(_, address)| address.clone()));
     }
 }

@@ -3,10 +3,12 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
+use freshledger_replica::consensus::ServiceDelays;
 use parking_lot::Mutex;
 
 use crate::admission::{Admission, Decision, Load};
+use crate::delay_probe::DelayProbe;
 use crate::member_watch::MemberWatch;
 use crate::window::SegmentCounts;
 
@@ -40,6 +42,7 @@ pub struct Service<Address> {
     pub(crate) config: ServiceConfig,
     pub(crate) admission: Admission<Address>,
     pub(crate) members: Mutex<MemberWatch<Address>>,
+    pub(crate) delays: Mutex<DelayProbe>,
     /// Whether `members` may have outdated watchers. It changes only under that lock.
     has_member_change: AtomicBool,
     /// For each shard, the largest size that this node has seen certified.
@@ -55,6 +58,7 @@ impl<Address: Clone> Service<Address> {
             config,
             admission: Admission::new(config.window_bytes_max),
             members: Mutex::new(MemberWatch::new()),
+            delays: Mutex::default(),
             has_member_change: AtomicBool::new(false),
             certified_sizes: (0..config.shard_count).map(|_| AtomicU64::new(0)).collect(),
             peer_round_trip_micros: AtomicU64::new(0),
@@ -71,6 +75,7 @@ impl<Address: Clone> Service<Address> {
 
     /// Must be called every [`SERVICE_TICK_INTERVAL`](crate::SERVICE_TICK_INTERVAL).
     pub fn handle_tick(&self, now: Instant, segments: SegmentCounts) {
+        self.delays.lock().record_segments(segments);
         self.admission.handle_tick(segments, self.get_peer_round_trip());
         self.update_members(|members| {
             members.handle_tick(now);
@@ -94,6 +99,13 @@ impl<Address: Clone> Service<Address> {
     /// Each tick uses the newest.
     pub fn handle_peer_round_trip(&self, round_trip: Duration) {
         self.peer_round_trip_micros.store(round_trip.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Takes a result of [`Node::poll_avoided_shares`](freshledger_replica::Node::poll_avoided_shares),
+    /// and returns the delays for that node.
+    pub fn exchange_delays(&self, now: Instant, shares: AvoidedShares) -> ServiceDelays {
+        self.update_members(|members| members.handle_shares(shares));
+        self.delays.lock().take_delays(now)
     }
 
     /// Returns an input for the session at an address.

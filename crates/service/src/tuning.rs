@@ -62,6 +62,8 @@ pub(crate) const RETENTION_LEAF_COUNT_MAX: u64 = 32_768;
 pub(crate) const RETAINED_CERTIFICATES_MAX: usize = 64;
 /// A member counts as down for this long after its silence, in which time it catches up.
 pub(crate) const MEMBER_RECOVERY_DELAY: Duration = Duration::from_secs(1);
+/// What a lost segment costs a client, whose connection is too idle for a fast retransmit.
+pub(crate) const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
 
 const _: () = {
     assert!(WINDOW_MIN <= WINDOW_INITIAL && WINDOW_INITIAL <= WINDOW_MAX_DEFAULT);

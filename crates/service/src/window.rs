@@ -21,6 +21,17 @@ pub struct SegmentCounts {
     pub retransmitted_count: u64,
 }
 
+impl SegmentCounts {
+    pub(crate) fn subtract(self, earlier: Self) -> Self {
+        Self {
+            sent_count: self.sent_count.saturating_sub(earlier.sent_count),
+            retransmitted_count: self
+                .retransmitted_count
+                .saturating_sub(earlier.retransmitted_count),
+        }
+    }
+}
+
 pub(crate) struct Window {
     segments: SegmentCounts,
     size: usize,
@@ -53,11 +64,8 @@ impl Window {
 
     /// Returns whether the link has lost packets since the previous call.
     pub(crate) fn detect_loss(&mut self, segments: SegmentCounts) -> bool {
-        let previous = std::mem::replace(&mut self.segments, segments);
-        let retransmitted_count =
-            segments.retransmitted_count.saturating_sub(previous.retransmitted_count);
-        retransmitted_count * LOSS_SEGMENT_COUNT
-            > segments.sent_count.saturating_sub(previous.sent_count)
+        let recent = segments.subtract(std::mem::replace(&mut self.segments, segments));
+        recent.retransmitted_count * LOSS_SEGMENT_COUNT > recent.sent_count
     }
 
     /// Adapts the size to the last tick, in which requests waited if `was_full`.

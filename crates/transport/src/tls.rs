@@ -31,8 +31,9 @@ use crate::{ConnectStep, FrameReader, Socket, TlsIdentity, append_frame, resolve
 
 /// A node encrypts this much before it writes. rustls's 64 KiB would split a restore's response.
 const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
-/// The ALPN protocol with which a client asks for a [`Greeting`]. An older node ignores it.
-const GREETING_PROTOCOL: &[u8] = b"freshledger/2";
+/// The ALPN protocols with which a client asks for a [`Greeting`], with and without its shares. An
+/// older node ignores those that it does not know.
+const GREETING_PROTOCOLS: [&[u8]; 2] = [b"freshledger/3", b"freshledger/2"];
 const GREETING_BYTES_MAX: usize = 2_048;
 
 /// An established connection, in either direction. `tokio::io::split` yields its two halves.
@@ -68,7 +69,7 @@ impl ClientTls {
     /// each of its handshakes.
     #[must_use]
     pub fn with_greeting(mut self) -> Self {
-        Arc::make_mut(&mut self.0).alpn_protocols = vec![GREETING_PROTOCOL.to_vec()];
+        Arc::make_mut(&mut self.0).alpn_protocols = GREETING_PROTOCOLS.map(Vec::from).into();
         self
     }
 
@@ -99,7 +100,7 @@ impl ClientTls {
 /// Reads the greeting of a new `stream`, if the node has agreed to send one. It arrives with the
 /// handshake, and nothing follows it before the client's first frame.
 pub async fn read_greeting(stream: &mut TlsStream) -> io::Result<Option<Greeting>> {
-    if stream.get_ref().1.alpn_protocol() != Some(GREETING_PROTOCOL) {
+    if stream.get_ref().1.alpn_protocol().is_none() {
         return Ok(None);
     }
     let mut reader = FrameReader::new(stream, GREETING_BYTES_MAX);
@@ -147,7 +148,7 @@ impl NodeTls {
         let client_acceptor =
             build_server_config(WebPkiClientVerifier::no_client_auth(), &resolver);
         let mut greeting_acceptor = ServerConfig::clone(&client_acceptor);
-        greeting_acceptor.alpn_protocols = vec![GREETING_PROTOCOL.to_vec()];
+        greeting_acceptor.alpn_protocols = GREETING_PROTOCOLS.map(Vec::from).into();
         greeting_acceptor.send_half_rtt_data = true;
         Ok(Self {
             root_key: *root_key,
@@ -196,11 +197,13 @@ impl NodeTls {
     ) -> io::Result<TlsStream> {
         let start =
             LazyConfigAcceptor::new(Acceptor::default(), Socket::for_client(stream)?).await?;
-        let is_requested =
-            start.client_hello().alpn().into_iter().flatten().any(|name| name == GREETING_PROTOCOL);
-        let handshake = if is_requested {
-            let mut frame = Vec::new();
-            append_frame(&mut frame, &get_greeting());
+        let [accepts_shares, accepts_greeting] = GREETING_PROTOCOLS.map(|protocol| {
+            start.client_hello().alpn().into_iter().flatten().any(|name| name == protocol)
+        });
+        let handshake = if accepts_shares || accepts_greeting {
+            let (mut frame, mut greeting) = (Vec::new(), get_greeting());
+            greeting.shares.take_if(|_| !accepts_shares);
+            append_frame(&mut frame, &greeting);
             start.into_stream_with(self.greeting_acceptor.clone(), |connection| {
                 connection.writer().write_all(&frame).expect("a greeting fits in the TLS buffer");
             })

@@ -42,7 +42,7 @@ impl AttestedSizes {
     pub(crate) fn new(
         manifest: &Manifest,
         node: NodeId,
-        Greeting { sizes: node_sizes, statement }: Greeting,
+        Greeting { sizes: node_sizes, statement, .. }: Greeting,
         signature_count: &Arc<AtomicU64>,
     ) -> Option<Self> {
         let cell = manifest.cells.iter().find(|cell| cell.find_member(node).is_some())?;

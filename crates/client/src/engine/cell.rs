@@ -29,6 +29,8 @@ pub(super) struct CellClient {
     pub(super) credits: PerClass<usize>,
     /// Since when jobs have waited without a sign of progress from any node.
     pub(super) waiting_since: Option<Instant>,
+    /// An overtaken read may move once the client has sent the request with this id.
+    pub(super) next_overtaken_id: u64,
     queues: PerClass<JobQueue>,
     /// Failed jobs, with the time of their retry.
     delayed: Vec<(Instant, Vec<Job>)>,
@@ -43,6 +45,7 @@ impl CellClient {
             requests: SentRequests::default(),
             credits: PerClass([INITIAL_CREDIT; _]),
             waiting_since: None,
+            next_overtaken_id: 0,
             queues: PerClass::default(),
             delayed: Vec::new(),
             scan_at: now,
@@ -85,6 +88,7 @@ impl CellClient {
 
     /// Sends the jobs that have credit. Those of `held_class` only cause connections to be opened.
     pub(super) fn send_jobs(&mut self, context: &mut Context, held_class: Option<Class>) {
+        self.move_late_requests(context);
         loop {
             for class in Class::ALL {
                 self.send_class(context, class, held_class == Some(class));

@@ -10,8 +10,8 @@ use rand::RngExt;
 
 use super::context::{Action, Context};
 use super::tuning::{
-    CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
-    SILENCE_BACKOFF, SUSPICION_DELAY,
+    AVOIDANCE_DURATION, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX,
+    CONNECTION_LIFETIME, LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 
 /// The frame that a node owes its client.
@@ -24,23 +24,40 @@ enum DueFrame {
     Progress,
 }
 
+/// What the other connection's node, or a greeting, has said about a node.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Health {
+    Up,
+    /// With the time at which the connection expires unless the node recovers.
+    Slow(Instant),
+    Down,
+}
+
 pub(super) struct Connection {
     pub(super) node: NodeId,
     pub(super) expires_at: Instant,
-    suspicion_delay: Duration,
+    pub(super) suspicion_delay: Duration,
     silence_timeout: Duration,
     /// Since when a frame is due.
     silence: Option<(Instant, DueFrame)>,
     /// From when the node acknowledges the next request at once.
     idle_at: Instant,
-    /// Whether the spare's node reports this one as down.
-    pub(super) is_down: bool,
+    has_sent_request: bool,
+    pub(super) health: Health,
+    /// The consecutive answers that were late.
+    late_answer_count: u32,
+    /// Until when such answers make the other connection the preferred one.
+    late_until: Instant,
+    /// The id of the newest request that has an answer.
+    pub(super) answered_id: u64,
     pub(super) refused_shards: ShardMask,
     pub(super) refused_at: Option<Instant>,
     /// Whether a refusal makes it the spare, until it is replaced. One period of lag does not.
     pub(super) is_unreliable: bool,
     /// The id of this connection's `WatchMember` request, and that member.
     pub(super) watch: Option<(u64, NodeId)>,
+    /// Whether the node tells a slow member from one that is down.
+    pub(super) reports_speed: bool,
     pub(super) decoder: ResponseDecoder,
 }
 
@@ -59,7 +76,12 @@ impl Connection {
             silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
             silence: None,
             idle_at: context.now + IDLE_DELAY,
-            is_down: false,
+            has_sent_request: false,
+            health: Health::Up,
+            late_answer_count: 0,
+            late_until: context.now,
+            answered_id: 0,
+            reports_speed: false,
             refused_shards: ShardMask::EMPTY,
             refused_at: None,
             is_unreliable: false,
@@ -69,6 +91,7 @@ impl Connection {
     }
 
     pub(super) fn record_request(&mut self, now: Instant) {
+        self.has_sent_request = true;
         let is_idle = now >= std::mem::replace(&mut self.idle_at, now + IDLE_DELAY);
         let due_frame = if is_idle { DueFrame::Acknowledgement } else { DueFrame::Response };
         self.silence.get_or_insert((now, due_frame));
@@ -81,6 +104,8 @@ impl Connection {
         has_unanswered_request: bool,
     ) {
         let due_frame = if is_notice { DueFrame::Progress } else { DueFrame::Response };
+        // A node that reports a queue is compared with its peers by them.
+        self.late_answer_count *= u32::from(!is_notice);
         self.silence = has_unanswered_request.then_some((now, due_frame));
         self.idle_at = now + IDLE_DELAY;
     }
@@ -89,18 +114,53 @@ impl Connection {
         self.record_response(now, true, self.silence.is_some());
     }
 
-    /// Takes a report of the other connection's node about this one's.
-    pub(super) fn record_state(&mut self, is_down: bool) {
-        self.is_down = is_down;
-        self.silence.take_if(|_| is_down);
+    /// Notes the answer to request `id` of `sent_at`. Peers cannot see a slow path to this client alone.
+    pub(super) fn record_latency(&mut self, now: Instant, id: u64, sent_at: Instant) {
+        self.answered_id = self.answered_id.max(id);
+        let is_late = now > sent_at + 2 * self.suspicion_delay;
+        self.late_answer_count = if is_late { self.late_answer_count.saturating_add(1) } else { 0 };
+        if !is_late {
+            self.late_until = now;
+        } else if self.late_answer_count >= LATE_ANSWER_COUNT_MAX {
+            self.late_until = now + AVOIDANCE_DURATION;
+        }
+    }
+
+    pub(super) fn record_health(&mut self, health: Health) {
+        self.health = health;
+        self.silence.take_if(|_| health == Health::Down);
+    }
+
+    pub(super) fn is_down(&self) -> bool {
+        self.health == Health::Down
+    }
+
+    pub(super) fn is_slow(&self) -> bool {
+        matches!(self.health, Health::Slow(_))
+    }
+
+    /// The higher, the slower its node is. The members' report counts more than the client's own samples.
+    pub(super) fn rank_speed(&self, now: Instant) -> (bool, bool) {
+        (self.is_slow(), now < self.late_until)
+    }
+
+    pub(super) fn has_expired(&self, now: Instant) -> bool {
+        now >= self.expires_at || matches!(self.health, Health::Slow(time) if now >= time)
     }
 
     pub(super) fn watch_member(&mut self, context: &mut Context, member: NodeId) {
         if self.watch.is_none_or(|(_, watched)| watched != member) {
             let id = context.generate_request_id();
             context.statistics.probe_count += 1;
-            (self.watch, self.idle_at) = (Some((id, member)), context.now);
-            let frame = encode(&RequestFrame::new(id, Request::WatchMember(member)));
+            self.watch = Some((id, member));
+            if !self.has_sent_request {
+                self.idle_at = context.now;
+            }
+            let request = match self.reports_speed {
+                true => Request::WatchMemberSpeed(member),
+                false => Request::WatchMember(member),
+            };
+            let frame = encode(&RequestFrame::new(id, request));
             context.actions.push_back(Action::Send(self.node, frame));
         }
     }
@@ -130,6 +190,6 @@ impl Connection {
 
     /// The higher, the sooner the connection is replaced.
     pub(super) fn rank_defects(&self, now: Instant) -> (bool, bool, bool) {
-        (self.is_down, self.refused_at.is_some(), now >= self.expires_at)
+        (self.is_down(), self.refused_at.is_some(), self.has_expired(now))
     }
 }

@@ -2,16 +2,19 @@
 //!
 //! The result is the first live candidate in the given order, not the nearest one, so a herd from one
 //! zone spreads evenly. At most one zone is down, so TCP connects to two zones race. Only the expected
-//! winner gets a TLS handshake, which costs CPU. The race always keeps one attempt, however slow it is.
+//! winner gets a TLS handshake, which costs CPU. Another live node is connected meanwhile, in case the
+//! greeting is late or redirects the client. The race always keeps one attempt, however slow it is.
 
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{Member, NodeId};
+use freshledger_protocol::schedule::ZONE_ROUND_TRIP_MAX;
+use freshledger_protocol::{AvoidedShares, Member, NodeId};
+use rand::RngExt;
 
 use super::context::{Action, Context};
 use super::tuning::{
     CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY, IDLE_CONNECT_TIME_MAX,
-    LOCAL_CONNECT_TIME_MAX, ZONE_ROUND_TRIP_MAX,
+    LOCAL_CONNECT_TIME_MAX,
 };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -23,6 +26,11 @@ enum Stage {
     Failed,
 }
 
+/// Returns how long a connect to a live node may take, if another took `connect_time`.
+fn compute_connect_timeout(connect_time: Duration) -> Duration {
+    (connect_time + connect_time / 4).max(LOCAL_CONNECT_TIME_MAX)
+}
+
 pub(super) struct Connector {
     /// In order of preference.
     candidates: Vec<(Member, Stage)>,
@@ -32,6 +40,10 @@ pub(super) struct Connector {
     race_count: u32,
     /// The earliest time of a further handshake.
     handshake_at: Instant,
+    /// When a third connect starts, unless a connection is then ready for a further handshake.
+    third_connect_at: Option<Instant>,
+    /// Whether a greeting has made it go on. A second one does not.
+    is_redirected: bool,
     /// Whether each candidate was tried without success since the owner last reset this.
     pub(super) has_exhausted_candidates: bool,
 }
@@ -49,6 +61,8 @@ impl Connector {
             race_at: now,
             race_count: 0,
             handshake_at: now,
+            third_connect_at: None,
+            is_redirected: false,
             has_exhausted_candidates: false,
         }
     }
@@ -89,12 +103,51 @@ impl Connector {
         Some(now - started_at)
     }
 
+    /// Takes the `shares` in the greeting of `node`, after [`Self::take_connection`]. Returns whether
+    /// this client avoids `node`. The race then goes on among the members that it does not avoid.
+    pub(super) fn follow_redirect(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        shares: &AvoidedShares,
+    ) -> bool {
+        if self.is_redirected || shares.get_percent(node) == 0 {
+            return false;
+        }
+        let percentile = context.rng.random_range(0..AvoidedShares::PERCENT_MAX);
+        let is_avoided = |member: NodeId| percentile < shares.get_percent(member);
+        if !is_avoided(node) || self.candidates.iter().all(|(member, _)| is_avoided(member.id)) {
+            return false;
+        }
+        let avoided = self.list_open_candidates().filter(|member| is_avoided(member.id));
+        context.actions.extend(avoided.map(|member| Action::Close(member.id)));
+        self.candidates.retain(|(member, _)| !is_avoided(member.id));
+        (self.is_redirected, self.started_at) = (true, context.now);
+        if !self.has_handshake() {
+            self.handshake_at = context.now;
+        }
+        if self.list_open_candidates().next().is_none() {
+            self.race_at = context.now;
+        }
+        true
+    }
+
+    fn has_handshake(&self) -> bool {
+        self.candidates.iter().any(|(_, stage)| matches!(stage, Stage::InHandshake { .. }))
+    }
+
     pub(super) fn close_attempts(self, context: &mut Context) {
         context.actions.extend(self.list_open_candidates().map(|member| Action::Close(member.id)));
     }
 
     pub(super) fn advance_attempts(&mut self, context: &mut Context) {
         self.start_handshake(context);
+        if self.third_connect_at.take_if(|time| context.has_reached(*time)).is_some()
+            && self.list_open_candidates().count() == 2
+            && self.list_connected().next().is_none()
+        {
+            self.start_connect(context);
+        }
         if !context.has_reached(self.handshake_at) || !context.has_reached(self.race_at) {
             return;
         }
@@ -173,8 +226,7 @@ impl Connector {
             *connect_time > LOCAL_CONNECT_TIME_MAX || self.candidates[*other].0.zone != member.zone
         });
         if let Some((_, started_at, connect_time)) = remote_connect {
-            let timeout = (connect_time + connect_time / 4).max(LOCAL_CONNECT_TIME_MAX);
-            return !context.has_reached(started_at + timeout);
+            return !context.has_reached(started_at + compute_connect_timeout(connect_time));
         }
         let started_at = *started_at;
         // A third connect measures the round trip that the preferred one should take.
@@ -191,8 +243,10 @@ impl Connector {
         if !context.has_reached(self.handshake_at) || self.must_await_preferred(context, index) {
             return;
         }
-        let is_first =
-            !self.candidates.iter().any(|(_, stage)| matches!(stage, Stage::InHandshake { .. }));
+        let is_first = !self.has_handshake();
+        // In a congested network, a late connect is no sign of a failed zone.
+        self.third_connect_at = (is_first && connect_time <= ZONE_ROUND_TRIP_MAX)
+            .then(|| started_at + compute_connect_timeout(connect_time));
         let (member, stage) = &mut self.candidates[index];
         context.actions.push_back(Action::Handshake(member.id));
         *stage = Stage::InHandshake { started_at };

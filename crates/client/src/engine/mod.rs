@@ -9,6 +9,7 @@ mod connector;
 mod context;
 mod delivery;
 mod gate;
+mod late_requests;
 mod pool;
 mod queue;
 mod requests;
@@ -25,16 +26,18 @@ use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_protocol::{Greeting, NodeId, ShardId, SignedManifest};
 use freshledger_verifier::InvalidProof;
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use self::cell::CellClient;
+use self::connection::Health;
 pub use self::context::Action;
 use self::context::Context;
 use self::delivery::{Deliveries, deliver_proof};
 pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
 use self::gate::CallGate;
 use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
+use self::tuning::AVOIDANCE_DURATION;
 pub use crate::job::Step;
 pub use crate::runtime::Runtime;
 use crate::state::ClientState;
@@ -103,7 +106,10 @@ impl Engine {
 
     /// Takes the `greeting` that came with the handshake of the authenticated `node`. Call it before
     /// [`Self::handle_handshake`].
-    pub fn handle_greeting(&mut self, node: NodeId, greeting: Greeting) {
+    pub fn handle_greeting(&mut self, node: NodeId, mut greeting: Greeting) {
+        if let Some(index) = self.find_cell_index(node) {
+            self.cells[index].pool.greeting_shares = greeting.shares.take();
+        }
         self.context.state.trust.lock().tracker.record_greeting(node, greeting);
     }
 
@@ -264,10 +270,15 @@ fn handle_response(
             }
         }
         (&Response::MemberState { is_down }, Some(member)) => {
-            cell.pool.record_member_state(context, member, is_down);
+            let health = if is_down { Health::Down } else { Health::Up };
+            cell.pool.record_health(context, member, health);
             if is_down {
                 cell.retry_requests(context, member, &Unavailable::SilentNode(member).into());
             }
+        }
+        (Response::MemberSlow, Some(member)) => {
+            let duration = AVOIDANCE_DURATION.mul_f64(context.rng.random_range(0.5..1.5));
+            cell.pool.record_health(context, member, Health::Slow(context.now + duration));
         }
         _ => {}
     }
@@ -283,6 +294,9 @@ fn handle_response(
         }
         _ => cell.requests.take_answered(node, id, &response)?,
     };
+    if let Some(connection) = cell.pool.find_connection(node).filter(|_| class != Class::Bulk) {
+        connection.record_latency(context.now, id, request.sent_at);
+    }
     let result = match response {
         Response::Refused(_, refusal) => {
             cell.handle_refusal(context, request, refusal);

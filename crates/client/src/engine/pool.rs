@@ -1,4 +1,4 @@
-//! A cell's connections: one in use, and a spare in another zone whose node watches the first.
+//! A cell's connections: one in use, and a spare in another zone. Each one's node watches the other.
 //!
 //! All of a shard's requests go to one node at a time. Heads on one connection arrive in order and
 //! linked, whereas answers that cross between connections cost a further round trip.
@@ -6,16 +6,18 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{Member, NodeId, ShardId, ShardMask};
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_protocol::{AvoidedShares, Member, NodeId, ShardId, ShardMask};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::connection::Connection;
+use super::connection::{Connection, Health};
 use super::connector::Connector;
 use super::context::{Action, Context};
 use super::tuning::{
-    BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
-    MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF, SUSPICION_DELAY,
+    AVOIDANCE_DURATION, BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX,
+    CONNECTION_LIFETIME, MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF,
+    SUSPICION_DELAY,
 };
 
 pub(super) struct Pool {
@@ -37,6 +39,11 @@ pub(super) struct Pool {
     refusal_period: Option<Range<Instant>>,
     /// How long the cell was unreachable before the last connection, until a node answers.
     outage_duration: Duration,
+    /// Whether two members seem to be down. The cell then survives no further failure, so the zone
+    /// of a spare does not matter, and spares spread evenly over the three that are left.
+    is_degraded: bool,
+    /// From the greeting of the connection that is about to be added.
+    pub(super) greeting_shares: Option<AvoidedShares>,
 }
 
 impl Pool {
@@ -52,6 +59,8 @@ impl Pool {
             silent_node: None,
             refusal_period: None,
             outage_duration: Duration::ZERO,
+            is_degraded: false,
+            greeting_shares: None,
         }
     }
 
@@ -83,30 +92,53 @@ impl Pool {
     }
 
     pub(super) fn is_connected(&self) -> bool {
-        !self.connections.is_empty()
+        self.connections.iter().any(|connection| !connection.is_down())
     }
 
     /// Adds the connection whose handshake has finished, and returns the nodes whose connections it replaces.
     pub(super) fn add_connection(&mut self, context: &mut Context, node: NodeId) -> Vec<NodeId> {
-        let now = context.now;
-        let Some(connect_time) =
-            self.find_connector().and_then(|connector| connector.take_connection(node, now))
-        else {
-            return Vec::new();
-        };
-        if let (Some((connector, _)), []) = (&self.connector, &self.connections[..]) {
+        let (now, shares) = (context.now, self.greeting_shares.take());
+        let Some((connector, _)) = &mut self.connector else { return Vec::new() };
+        let Some(connect_time) = connector.take_connection(node, now) else { return Vec::new() };
+        if self.connections.is_empty() {
             self.outage_duration = now - connector.started_at;
         }
-        self.stop_connector(context);
+        let mut connection = Connection::new(context, node, connect_time);
+        connection.reports_speed = shares.is_some();
+        self.is_degraded = shares.as_ref().is_some_and(|it| it.count_down() >= CELL_SIZE - QUORUM);
+        let is_redirected =
+            shares.is_some_and(|shares| connector.follow_redirect(context, node, &shares));
         let kept_node = self.find_best_node(now);
+        let get_zone = |node| self.find_member(node).map(|member| &member.zone);
+        if !self.is_degraded && kept_node.and_then(get_zone) == get_zone(node) {
+            connection.expires_at = now + AVOIDANCE_DURATION;
+        }
         let replaced = self
             .connections
             .iter()
             .map(|connection| connection.node)
             .filter(|node| Some(*node) != kept_node)
             .collect();
-        self.connections.push(Connection::new(context, node, connect_time));
+        // A watch begins with a member that is up.
+        for other in &mut self.connections {
+            other.watch = None;
+            other.health = if other.is_slow() { Health::Up } else { other.health };
+        }
+        if is_redirected {
+            // It is used only if no other node answers, and the next connection replaces it.
+            connection.record_health(Health::Down);
+        } else {
+            self.stop_connector(context);
+            self.schedule_next_connection(context, kept_node.is_some());
+        }
+        self.connections.push(connection);
         self.members.sort_by_key(|member| member.id == node);
+        context.statistics.connection_count += 1;
+        replaced
+    }
+
+    fn schedule_next_connection(&mut self, context: &mut Context, has_spare: bool) {
+        let now = context.now;
         if now >= self.connect_at + MAINTENANCE_DELAY_MAX {
             self.recent_connection_count = 0;
         }
@@ -120,22 +152,20 @@ impl Pool {
             self.connect_at.max(self.find_retry_time(MAINTENANCE_DELAY_MAX).unwrap_or(now));
         self.recent_connection_count += 1;
         self.postpone_maintenance(context);
-        if self.connections.len() == 1 && self.outage_duration < SUSPICION_DELAY {
+        if !has_spare && self.outage_duration < SUSPICION_DELAY {
             // Without a spare, a request goes to a node whose failure its peers have long reported.
             // A slow connect indicates a herd, whose further handshakes must be spread out.
             self.maintain_at = now + MAINTENANCE_DELAY_MIN;
         }
-        context.statistics.connection_count += 1;
-        replaced
     }
 
     /// Returns the node whose connection stays when another one opens: the newest of the best.
     /// Of two expired connections, the one with an unanswered request stays.
     fn find_best_node(&self, now: Instant) -> Option<NodeId> {
-        let connections = self.connections.iter().rev().filter(|connection| !connection.is_down);
+        let connections = self.connections.iter().rev().filter(|connection| !connection.is_down());
         connections
             .min_by_key(|it| {
-                (it.rank_defects(now), now >= it.expires_at && !it.is_awaiting_frame())
+                (it.rank_defects(now), it.is_slow(), it.has_expired(now) && !it.is_awaiting_frame())
             })
             .map(|connection| connection.node)
     }
@@ -172,16 +202,20 @@ impl Pool {
             .map(|(_, member)| member)
     }
 
-    pub(super) fn record_member_state(
-        &mut self,
-        context: &mut Context,
-        node: NodeId,
-        is_down: bool,
-    ) {
-        if let Some(connection) = self.find_connection(node) {
-            connection.record_state(is_down);
-        }
+    pub(super) fn record_health(&mut self, context: &mut Context, node: NodeId, health: Health) {
+        let Some(connection) = self.find_connection(node) else { return };
+        connection.record_health(health);
+        // The next greeting tells whether the rest of its zone has failed too.
+        self.is_degraded |= connection.reports_speed && health == Health::Down;
         self.postpone_maintenance(context);
+    }
+
+    /// Lists the connections whose late requests can move, because the other one has no defect.
+    pub(super) fn list_with_alternative(&self) -> impl Iterator<Item = &Connection> {
+        self.connections.iter().filter(|connection| {
+            let mut others = self.connections.iter().filter(|other| other.node != connection.node);
+            others.any(|other| other.health == Health::Up && other.refused_at.is_none())
+        })
     }
 
     /// Makes the other connection the preferred one for `shards`.
@@ -222,8 +256,9 @@ impl Pool {
     pub(super) fn route_shard(&mut self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
         let rank_connection = |connection: &Connection| {
             (
-                connection.is_down,
+                connection.is_down(),
                 connection.refused_at.filter(|_| connection.refused_shards.contains(shard)),
+                connection.rank_speed(context.now),
             )
         };
         let ranked = self
@@ -231,7 +266,7 @@ impl Pool {
             .iter()
             .map(|connection| (rank_connection(connection), connection.node));
         let best = ranked.min_by_key(|(rank, _)| *rank);
-        if let Some(((false, None), node)) = best {
+        if let Some(((false, None, _), node)) = best {
             return Some(node);
         }
         if self
@@ -263,13 +298,15 @@ impl Pool {
             |connection: &Connection| connection.rank_defects(context.now) != Default::default();
         // An expired connection first becomes the spare, so that its requests end before it closes.
         if let [first, spare] = &self.connections[..]
-            && context.now >= first.expires_at
+            && first.has_expired(context.now)
             && !has_defect(spare)
         {
             self.connections.swap(0, 1);
             return self.postpone_maintenance(context);
         }
-        if self.connections.len() < CONNECTION_COUNT_MAX || self.connections.iter().any(has_defect)
+        if self.connections.len() < CONNECTION_COUNT_MAX
+            || self.connections.iter().any(has_defect)
+            || self.connections.iter().all(Connection::is_slow)
         {
             self.request_connection(context);
         }
@@ -293,6 +330,7 @@ impl Pool {
             .filter(|_| {
                 self.connections.iter().filter(|it| it.refused_at.is_some()).count()
                     < CONNECTION_COUNT_MAX
+                    && !self.is_degraded
             })
             .and_then(|node| self.find_member(node))
             .map(|member| &member.zone);
@@ -320,7 +358,7 @@ impl Pool {
             let connection = &self.connections[index];
             let (node, suspicion_time) = (connection.node, connection.find_suspicion_time());
             let has_alternative =
-                self.connections.iter().any(|other| other.node != node && !other.is_down);
+                self.connections.iter().any(|other| other.node != node && !other.is_down());
             let doubling_count =
                 if has_alternative { self.silent_connection_count } else { u32::MAX };
             let closing_time = connection.find_closing_time(doubling_count);
@@ -353,10 +391,7 @@ impl Pool {
         self.connections.sort_by_key(|it| it.is_unreliable && it.refused_at.is_some());
         if let [first, spare] = &mut self.connections[..] {
             spare.watch_member(context, first.node);
-            // The refused shards go to the spare, which may have failed together with their leader.
-            if first.refused_at.is_some() {
-                first.watch_member(context, spare.node);
-            }
+            first.watch_member(context, spare.node);
         }
     }
 }

@@ -62,7 +62,17 @@ impl SentRequests {
     }
 
     pub(super) fn has_request(&self, node: NodeId) -> bool {
-        self.requests.range((node, 0)..=(node, u64::MAX)).next().is_some()
+        self.list_requests(node).next().is_some()
+    }
+
+    /// Lists the requests to `node` with their ids, oldest first.
+    pub(super) fn list_requests(&self, node: NodeId) -> impl Iterator<Item = (u64, &SentRequest)> {
+        self.requests.range((node, 0)..=(node, u64::MAX)).map(|((_, id), request)| (*id, request))
+    }
+
+    /// Removes request `id` to `node`. Later responses to it are ignored.
+    pub(super) fn remove_request(&mut self, node: NodeId, id: u64) -> Option<SentRequest> {
+        self.requests.remove(&(node, id)).inspect(|request| self.release_usage(request))
     }
 
     pub(super) fn find_class(&self, node: NodeId, id: u64) -> Option<Class> {
@@ -147,10 +157,7 @@ impl SentRequests {
             _ => unanswered,
         };
         if named.is_empty() || named == unanswered {
-            return self
-                .requests
-                .remove(&(node, id))
-                .inspect(|request| self.release_usage(request));
+            return self.remove_request(node, id);
         }
         let jobs: Vec<_> = request.jobs.extract_if(.., |job| named.contains(job.shard)).collect();
         self.usage[request.class].cost -= sum_costs(&jobs);

@@ -34,12 +34,19 @@ pub(super) const SILENCE_BACKOFF: Backoff = Backoff::from_millis(1_000, 8_000);
 /// A wait for a node grows by this multiple of its connect time, which measures its distance and load.
 pub(super) const CONNECT_TIME_FACTOR: u32 = 6;
 
+/// After this many consecutive answers that took twice the suspicion delay, the other connection is preferred.
+pub(super) const LATE_ANSWER_COUNT_MAX: u32 = 8;
+/// How long that preference lasts. A connection whose node is reported as slow for about this long is replaced.
+pub(super) const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
+/// A late read moves to the spare if its node has answered a request that is this many requests newer.
+pub(super) const OVERTAKING_REQUEST_COUNT: u64 = 16;
+/// At most one in this many requests moves for that reason.
+pub(super) const OVERTAKEN_REQUEST_INTERVAL: u64 = 100;
+
 /// The time until further members get a TCP connect, and between a cell's replaced connections.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff::from_millis(150, 600);
 /// A faster connect may be within the client's zone, so it does not measure the round trip to the others.
 pub(super) const LOCAL_CONNECT_TIME_MAX: Duration = Duration::from_micros(1_500);
-/// A client prefers its own zone to one with a longer round trip than this.
-pub(super) const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 /// The rest of a slower connect counts as time in a queue.
 pub(super) const IDLE_CONNECT_TIME_MAX: Duration = Duration::from_millis(3);
 /// A paused process still completes TCP connects, so a late handshake is followed by another.

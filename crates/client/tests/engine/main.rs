@@ -12,5 +12,6 @@ mod node_changes;
 mod restores;
 mod revoke_all;
 mod runtime;
+mod slow_nodes;
 mod write_conditions;
 mod writes;

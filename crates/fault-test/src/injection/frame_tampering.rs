@@ -117,7 +117,7 @@ impl RestoreTampering {
             }
             _ => return None,
         }
-        Some(Greeting { sizes, statement: Some(statement) })
+        Some(Greeting { sizes, statement: Some(statement), shares: None })
     }
 
     /// Returns the encoded replacement of `frame`, if this tampering changes it.

@@ -19,6 +19,8 @@ pub(super) struct ClientDriver {
     connections: Vec<(NodeId, ConnectionId)>,
     pub(super) socket_events: Vec<(ConnectionId, SocketEvent)>,
     pub(super) wakeup: Wakeup,
+    /// The node of the last certified response before the warmup's end, or else of the first handshake.
+    pub(super) first_node: Option<NodeId>,
     /// The cost of the present run.
     cpu_time: Duration,
 }
@@ -42,6 +44,7 @@ impl ClientDriver {
             connections: Vec::new(),
             socket_events: Vec::new(),
             wakeup: Wakeup::default(),
+            first_node: None,
             cpu_time: Duration::ZERO,
         }
     }
@@ -92,6 +95,9 @@ impl ClientDriver {
                 self.cpu_time += costs::FRAME + costs::PROOF_VERIFICATION_PER_KIB * kib_count;
                 if let Some(response) = self.executor.engine.handle_frame(node, &payload) {
                     self.executor.engine.handle_verified(response.verify());
+                    if machine.now < machine.config.warmup {
+                        self.first_node = Some(node);
+                    }
                 }
             }
             SocketEvent::Closed => {
@@ -108,7 +114,10 @@ impl ClientDriver {
                 let connection = machine.open_connection(get_machine_index(node), Some(self.index));
                 self.connections.push((node, connection));
             }
-            Action::Handshake(node) => self.queue_message(machine, node, Message::ClientHello),
+            Action::Handshake(node) => {
+                self.first_node.get_or_insert(node);
+                self.queue_message(machine, node, Message::ClientHello);
+            }
             Action::Send(node, payload) => {
                 machine.add_count(Counter::Requests, 1);
                 self.queue_message(machine, node, Message::from_payload(payload));

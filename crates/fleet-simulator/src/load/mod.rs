@@ -14,7 +14,7 @@ use self::workload::{CHECKS_PER_CALL, Call, Workload};
 use crate::deployment::Deployment;
 use crate::machine::{Input, Machine, RunQueue, sample_next_time, to_virtual_time};
 use crate::scenario::LOAD_START;
-use crate::{CallKind, Disturbance, DisturbanceKind};
+use crate::{CallKind, Disturbance, DisturbanceKind, SLOW_NODE};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Timer {
@@ -196,7 +196,8 @@ impl<'a> LoadHost<'a> {
         }
         self.run_queue.finish_task(machine, cpu_time);
         while let Some(outcome) = client.executor.poll_output() {
-            let record = self.workload.record_outcome(machine.now + cpu_time, outcome);
+            let mut record = self.workload.record_outcome(machine.now + cpu_time, outcome);
+            record.began_at_slow_node = client.first_node == Some(SLOW_NODE);
             self.call_count -= 1;
             self.disturbance_call_count -= usize::from(!CallKind::STEADY.contains(&record.kind));
             machine.recording.calls.push(record);

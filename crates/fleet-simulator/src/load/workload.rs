@@ -154,6 +154,7 @@ impl<'a> Workload<'a> {
             None => {}
         }
         CallRecord {
+            began_at_slow_node: false,
             kind,
             item_count: item_count as u32,
             started_at,

@@ -24,10 +24,10 @@ use self::sockets::Socket;
 use self::time::EventQueue;
 pub(crate) use self::time::{Wakeup, to_instant, to_virtual_time};
 use crate::costs::{
-    PROPAGATION_DELAY_MAX, PROPAGATION_DELAY_MIN, STALL_DURATION_MAX, STALL_DURATION_MIN,
-    STALL_SHAPE, STEAL_STALL_RATE,
+    LOSS_PROBABILITY, PROPAGATION_DELAY_MAX, PROPAGATION_DELAY_MIN, SLOW_LINK_DELAY,
+    STALL_DURATION_MAX, STALL_DURATION_MIN, STALL_SHAPE, STEAL_STALL_RATE,
 };
-use crate::{Config, Counter, Gauge, Recording};
+use crate::{Config, Counter, Gauge, Recording, Slowdown};
 
 pub(crate) enum SocketEvent {
     Received(Message),
@@ -82,6 +82,9 @@ pub(crate) struct Machine<Timer> {
     inputs: VecDeque<Input<Timer>>,
     link: Link,
     pub(crate) has_cpu_steal: bool,
+    pub(crate) slowdown: Option<Slowdown>,
+    /// On one core, the work of other threads that the next session waits for.
+    priority_cpu_time: Duration,
     /// For each destination, the arrival time of the last packet. No later one overtakes it.
     arrival_times: Vec<Duration>,
     sockets: HashMap<ConnectionId, Box<Socket>>,
@@ -112,6 +115,8 @@ impl<Timer> Machine<Timer> {
             inputs: VecDeque::new(),
             link: Link::default(),
             has_cpu_steal: false,
+            slowdown: None,
+            priority_cpu_time: Duration::ZERO,
             arrival_times: vec![
                 Duration::ZERO;
                 (config.count_nodes() + config.load_host_count) as usize
@@ -160,7 +165,15 @@ impl<Timer> Machine<Timer> {
 
     /// Returns how long all cores together take for work of `cpu_time`.
     pub(crate) fn scale_cpu_time(&self, cpu_time: Duration) -> Duration {
-        cpu_time * self.config.scale / self.config.core_count
+        let is_pinned = self.slowdown == Some(Slowdown::OneCore);
+        cpu_time * self.config.scale / if is_pinned { 1 } else { self.config.core_count }
+    }
+
+    /// Notes that a thread with a higher priority than the sessions has run for `duration`.
+    pub(crate) fn preempt_sessions(&mut self, duration: Duration) {
+        if self.slowdown == Some(Slowdown::OneCore) {
+            self.priority_cpu_time += duration;
+        }
     }
 
     /// Advances the clock to the next input of the process, if there is one before `end`.
@@ -198,7 +211,10 @@ impl<Timer> Machine<Timer> {
     fn send_packet(&mut self, packet: Packet) {
         self.add_count(Counter::Packets, 1);
         let Some(sent_at) = self.queue_on_link(&packet) else { return };
-        let delay = self.rng.random_range(PROPAGATION_DELAY_MIN..PROPAGATION_DELAY_MAX);
+        let mut delay = self.rng.random_range(PROPAGATION_DELAY_MIN..PROPAGATION_DELAY_MAX);
+        if self.slowdown == Some(Slowdown::Delay) {
+            delay += SLOW_LINK_DELAY;
+        }
         let arrival_time = &mut self.arrival_times[packet.destination as usize];
         *arrival_time = (sent_at + delay).max(*arrival_time);
         self.outbox.push((*arrival_time, packet));
@@ -212,7 +228,9 @@ impl<Timer> Machine<Timer> {
 
     /// Returns when `packet` has passed the link, or `None` if it is dropped.
     fn queue_on_link(&mut self, packet: &Packet) -> Option<Duration> {
-        if self.filter.drops_packet(packet) {
+        if self.filter.drops_packet(packet)
+            || (self.slowdown == Some(Slowdown::Loss) && self.rng.random_bool(LOSS_PROBABILITY))
+        {
             return None;
         }
         let passed_at = self.link.queue_packet(&self.config, self.now, packet);

@@ -43,7 +43,10 @@ impl<Task: Copy + Ord, Timer: Copy> RunQueue<Task, Timer> {
     }
 
     pub(crate) fn finish_task(&mut self, machine: &mut Machine<Timer>, cpu_time: Duration) {
-        self.busy_until = machine.now + machine.scale_cpu_time(cpu_time);
+        // The other threads have used a part of the time in which no task ran.
+        let idle_time = machine.now.saturating_sub(self.busy_until);
+        let preemption = std::mem::take(&mut machine.priority_cpu_time).saturating_sub(idle_time);
+        self.busy_until = machine.now + machine.scale_cpu_time(cpu_time) + preemption;
         self.is_active = !self.tasks.is_empty();
         if self.is_active {
             machine.schedule_timer(self.busy_until, self.timer);

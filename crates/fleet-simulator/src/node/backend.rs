@@ -4,10 +4,10 @@ use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_merkle::log::prove_prefix;
+use freshledger_merkle::log::{hash_leaf, prove_prefix};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{CredentialRole, ShardId, ShardMask};
+use freshledger_protocol::{CredentialRole, ShardId, ShardMask, encode};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::prove_shard;
 use freshledger_service::{Answer, AnswerJob, Backend, Query};
@@ -20,6 +20,8 @@ pub(super) struct MeteredBackend<'a> {
     storage: &'a Storage,
     leased_shards: ShardMask,
     path_padding_bytes: usize,
+    /// Whether some answers need a disk read.
+    pub(super) has_cold_pages: bool,
     pub(super) cpu_time: Cell<Duration>,
     /// The padding of the proofs that are not yet in a frame.
     pub(super) padding_bytes: Cell<usize>,
@@ -35,6 +37,7 @@ impl<'a> MeteredBackend<'a> {
             storage,
             leased_shards,
             path_padding_bytes,
+            has_cold_pages: false,
             cpu_time: Cell::default(),
             padding_bytes: Cell::new(0),
         }
@@ -72,6 +75,16 @@ impl Backend for MeteredBackend<'_> {
     }
 
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
+        let is_cold = self.has_cold_pages
+            && job.request.reads.first().is_some_and(|read| {
+                u64::from(hash_leaf(&encode(read))[0]).is_multiple_of(costs::COLD_ANSWER_INTERVAL)
+            });
+        (!is_cold).then(|| self.prove_job(job))
+    }
+}
+
+impl MeteredBackend<'_> {
+    pub(super) fn prove_job(&self, job: &AnswerJob) -> Answer {
         let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
         let (state_path_count, log_path_count) = (request.reads.len(), 1 + request.writes.len());
         self.add_cpu_time(costs::PROOF * (state_path_count + log_path_count) as u32);
@@ -87,6 +100,6 @@ impl Backend for MeteredBackend<'_> {
             log,
             PageAccess::CachedOnly,
         );
-        Some(Ok(answer.expect("the state and the log are in memory")))
+        Ok(answer.expect("the state and the log are in memory"))
     }
 }

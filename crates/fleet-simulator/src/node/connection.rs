@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshledger_protocol::wire::Response;
 use freshledger_protocol::{decode, encode};
-use freshledger_service::{Action, Completion, Service, Session};
+use freshledger_service::{Action, AnswerJob, BatchId, Completion, Service, Session};
 
 use super::backend::MeteredBackend;
 use super::core_thread::CoreThread;
@@ -19,6 +19,8 @@ pub(super) struct Connection {
     session: Session<ConnectionId>,
     pub(super) messages: VecDeque<Message>,
     pub(super) completions: Vec<Completion>,
+    /// The jobs that need the disk, which the owner drains.
+    pub(super) disk_jobs: Vec<(BatchId, AnswerJob)>,
     pub(super) wakeup: Wakeup,
     pub(super) must_close: bool,
 }
@@ -34,6 +36,7 @@ impl Connection {
             session: Session::new(to_instant(machine.now), service, id, CREDENTIAL),
             messages: VecDeque::new(),
             completions: Vec::new(),
+            disk_jobs: Vec::new(),
             wakeup: Wakeup::default(),
             must_close: false,
         }
@@ -62,7 +65,7 @@ impl Connection {
                     self.completions
                         .push(Completion::Answered(handle, backend.answer_query(query)));
                 }
-                Action::ReadDisk(..) => unreachable!("prove_cached answers every job"),
+                Action::ReadDisk(batch, job, _) => self.disk_jobs.push((batch, job)),
                 Action::Close => self.must_close = true,
             }
         }
@@ -119,7 +122,7 @@ impl Connection {
             match frame.response {
                 Response::Refused(..) => machine.add_count(Counter::Refusals, 1),
                 Response::Pending => machine.add_count(Counter::Notices, 1),
-                Response::MemberState { is_down: true } => {
+                Response::MemberState { is_down: true } | Response::MemberSlow => {
                     machine.add_count(Counter::DownReports, 1)
                 }
                 _ => {}

@@ -133,6 +133,7 @@ impl CoreThread {
         let statement_count = after.consensus.statement_count - before.consensus.statement_count;
         let signature_count = new.signature_count - old.signature_count + statement_count;
         self.busy_until += costs::SIGNING * signature_count as u32;
+        machine.preempt_sessions(self.busy_until - machine.now);
         machine.add_count(Counter::Rounds, new.round_count - old.round_count);
         machine.add_count(
             Counter::Elections,

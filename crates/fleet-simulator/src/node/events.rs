@@ -16,6 +16,9 @@ pub(crate) enum Timer {
     WakeSession(ConnectionId),
     TickService,
     FinishSync,
+    FinishDiskRead,
+    /// The end of one stop of [`Slowdown::Stops`](crate::Slowdown::Stops).
+    Resume,
     ApplyEntries,
 }
 

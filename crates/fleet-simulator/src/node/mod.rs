@@ -15,9 +15,9 @@ use freshledger_replica::consensus::format_record;
 use self::events::Timer;
 use self::process::Process;
 use self::storage::Storage;
-use crate::Fault;
 use crate::deployment::{Deployment, get_machine_index, get_zone};
 use crate::machine::{Input, Machine, PacketFilter};
+use crate::{Fault, Slowdown, costs::STOP_DURATION};
 
 pub(crate) struct NodeHost<'a> {
     pub(crate) machine: Machine<Timer>,
@@ -58,6 +58,7 @@ impl<'a> NodeHost<'a> {
         while let Some(input) = self.machine.poll_input(end) {
             match input {
                 Input::Timer(Timer::UpdateFaults) => self.update_faults(),
+                Input::Timer(Timer::Resume) => self.handle_deferred_inputs(),
                 input => self.handle_input(input),
             }
         }
@@ -67,8 +68,19 @@ impl<'a> NodeHost<'a> {
         let Self { machine, id, storage, process: Some(process), faults, .. } = self else {
             return;
         };
-        let is_apply = matches!(input, Input::Timer(Timer::ApplyEntries));
-        if faults.contains(&Fault::Pause(*id)) || (is_apply && faults.contains(&Fault::Lag(*id))) {
+        let phase_index = (machine.now.as_nanos() / STOP_DURATION.as_nanos()) as u32;
+        let is_stopped = machine.slowdown == Some(Slowdown::Stops) && phase_index % 2 == 1;
+        if is_stopped && self.deferred_inputs.is_empty() {
+            machine.schedule_timer(STOP_DURATION * (phase_index + 1), Timer::Resume);
+        }
+        let is_blocked = match input {
+            Input::Timer(Timer::ApplyEntries) => faults.contains(&Fault::Lag(*id)),
+            Input::Timer(Timer::FinishSync | Timer::FinishDiskRead) => {
+                machine.slowdown == Some(Slowdown::HungDisk)
+            }
+            _ => false,
+        };
+        if is_stopped || is_blocked || faults.contains(&Fault::Pause(*id)) {
             return self.deferred_inputs.push(input);
         }
         match input {
@@ -89,6 +101,10 @@ impl<'a> NodeHost<'a> {
             drops_peers: faults.contains(&Fault::PeerPartition(*id)),
         };
         machine.has_cpu_steal = faults.contains(&Fault::CpuSteal(*id));
+        machine.slowdown = faults.iter().find_map(|fault| match fault {
+            Fault::Slow(node, slowdown) if node == id => Some(*slowdown),
+            _ => None,
+        });
         machine.is_listening = !faults.contains(&Fault::Restart);
         if machine.is_listening {
             process.get_or_insert_with(|| Process::start(machine, deployment, *id, storage));
@@ -97,6 +113,10 @@ impl<'a> NodeHost<'a> {
             machine.cancel_timers(|timer| *timer != Timer::UpdateFaults);
             storage.discard_volatile_state();
         }
+        self.handle_deferred_inputs();
+    }
+
+    fn handle_deferred_inputs(&mut self) {
         std::mem::take(&mut self.deferred_inputs)
             .into_iter()
             .for_each(|input| self.handle_input(input));

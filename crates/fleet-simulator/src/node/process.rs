@@ -1,27 +1,29 @@
 //! One run of a node's process: it routes inputs between the core thread, the storage and the sessions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use freshledger_protocol::{NodeId, ShardMask};
 use freshledger_service::{
-    Completion, SERVICE_TICK_INTERVAL, Service, ServiceConfig, WINDOW_MAX_DEFAULT,
+    Completion, DiskRead, SERVICE_TICK_INTERVAL, Service, ServiceConfig, WINDOW_MAX_DEFAULT,
 };
 
 use super::backend::MeteredBackend;
 use super::connection::Connection;
 use super::core_thread::CoreThread;
 use super::events::{CoreInput, NodeMachine, Timer};
-use super::storage::Storage;
-use crate::Gauge;
+use super::storage::{Storage, get_disk_time};
 use crate::deployment::Deployment;
 use crate::machine::{ConnectionId, Message, RunQueue, SocketEvent, to_instant};
+use crate::{Gauge, Slowdown};
 
 pub(super) struct Process {
     core: CoreThread,
     service: Arc<Service<ConnectionId>>,
     connections: BTreeMap<ConnectionId, Box<Connection>>,
     run_queue: RunQueue<ConnectionId, Timer>,
+    /// The unfinished reads with their results, oldest first.
+    disk_reads: VecDeque<(ConnectionId, Completion, Option<DiskRead<ConnectionId>>)>,
     /// As of the core's last batch.
     leased_shards: ShardMask,
     path_padding_bytes: usize,
@@ -46,6 +48,7 @@ impl Process {
             service: Arc::new(service.with_window_divisor(machine.config.scale as usize)),
             connections: BTreeMap::new(),
             run_queue: RunQueue::new(Timer::RunSession),
+            disk_reads: VecDeque::new(),
             leased_shards: ShardMask::EMPTY,
             path_padding_bytes: deployment.dataset.path_padding_bytes,
         }
@@ -58,7 +61,7 @@ impl Process {
         timer: Timer,
     ) {
         match timer {
-            Timer::UpdateFaults => {}
+            Timer::UpdateFaults | Timer::Resume => {}
             Timer::RunCore => self.run_core(machine, storage),
             Timer::RunSession => self.run_session(machine, storage),
             Timer::WakeSession(id) => {
@@ -71,6 +74,10 @@ impl Process {
             Timer::FinishSync => {
                 storage.finish_sync(machine);
                 self.core.queue_input(machine, CoreInput::WalSynced(storage.get_synced_sequence()));
+            }
+            Timer::FinishDiskRead => {
+                let (id, completion, _) = self.disk_reads.pop_front().expect("each has a timer");
+                self.queue_completion(machine, id, completion);
             }
             Timer::ApplyEntries => {
                 for entry in storage.apply_entries(machine) {
@@ -113,6 +120,12 @@ impl Process {
         let has_lease = |shard: &_| machine.now < self.core.node.get_lease_expiry(*shard);
         self.leased_shards = storage.shards.keys().copied().filter(has_lease).collect();
         self.service.handle_peer_round_trip(self.core.node.get_peer_round_trip());
+        if let Some(shares) = self.core.node.poll_avoided_shares() {
+            let percent = shares.0.iter().map(|(_, percent)| *percent).max().unwrap_or(0);
+            machine.raise_gauge(Gauge::AvoidedPercent, percent.into());
+            let delays = self.service.exchange_delays(to_instant(machine.now), shares);
+            self.core.node.handle_service_delays(delays);
+        }
         if let Some(silent_peers) = self.core.poll_silent_peers() {
             self.service.handle_silent_peers(to_instant(machine.now), silent_peers);
         }
@@ -120,9 +133,17 @@ impl Process {
 
     fn run_session(&mut self, machine: &mut NodeMachine, storage: &Storage) {
         let id = self.run_queue.start_task();
-        let backend = MeteredBackend::new(storage, self.leased_shards, self.path_padding_bytes);
+        let mut backend = MeteredBackend::new(storage, self.leased_shards, self.path_padding_bytes);
+        backend.has_cold_pages =
+            matches!(machine.slowdown, Some(Slowdown::SlowDisk | Slowdown::HungDisk));
         if let Some(connection) = self.connections.get_mut(&id) {
             connection.run_session(machine, &mut self.core, &backend);
+            for (batch, job) in connection.disk_jobs.drain(..) {
+                let result = Completion::Proven(batch, job.request.shard, backend.prove_job(&job));
+                let read = self.service.track_disk_read(to_instant(machine.now), &job);
+                self.disk_reads.push_back((id, result, read));
+                machine.schedule_timer(machine.now + get_disk_time(machine), Timer::FinishDiskRead);
+            }
             if connection.must_close {
                 self.close_connection(machine, id);
             } else if !connection.completions.is_empty() {

@@ -1,6 +1,6 @@
 //! A node's WAL and apply threads, and the state that survives a restart.
 //!
-//! Every page is cached, and the applied state counts as a checkpoint.
+//! Every page that a write needs is cached, and the applied state counts as a checkpoint.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,8 +10,16 @@ use freshledger_replica::consensus::WalReplay;
 use freshledger_replica::{AppliedEntry, CommittedEntry, Mark};
 
 use super::events::{NodeMachine, Timer};
-use crate::costs;
 use crate::deployment::ShardState;
+use crate::{Slowdown, costs};
+
+/// Returns the duration of a sync or a read. The end of a hung one is deferred further.
+pub(super) fn get_disk_time(machine: &NodeMachine) -> Duration {
+    match machine.slowdown {
+        Some(Slowdown::SlowDisk) => costs::SLOW_DISK_OPERATION,
+        _ => costs::WAL_SYNC,
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Storage {
@@ -57,7 +65,7 @@ impl Storage {
     fn start_sync(&mut self, machine: &mut NodeMachine) {
         if self.syncing_count == 0 && !self.unsynced.is_empty() {
             self.syncing_count = self.unsynced.len();
-            machine.schedule_timer(machine.now + costs::WAL_SYNC, Timer::FinishSync);
+            machine.schedule_timer(machine.now + get_disk_time(machine), Timer::FinishSync);
         }
     }
 
@@ -90,6 +98,7 @@ impl Storage {
         let write_count: usize = applied.iter().map(|entry| entry.results.len()).sum();
         self.applying_until =
             machine.now + machine.scale_cpu_time(costs::APPLY * write_count as u32);
+        machine.preempt_sessions(self.applying_until - machine.now);
         if !self.unapplied.is_empty() {
             machine.schedule_timer(self.applying_until, Timer::ApplyEntries);
         }

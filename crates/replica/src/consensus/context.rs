@@ -7,9 +7,11 @@ use rand::rngs::StdRng;
 
 use super::Tuning;
 use super::clock::CellClock;
+use super::delays::DelayMeter;
 use super::outbox::Outbox;
 use super::pacing::Pacer;
 use super::placement::FailureDetector;
+use super::slow_members::SlowMembers;
 use super::wal_tracker::WalTracker;
 use crate::Time;
 
@@ -52,6 +54,8 @@ pub(super) struct Context {
     pub(super) pacer: Pacer,
     pub(super) detector: FailureDetector,
     pub(super) clock: CellClock,
+    pub(super) delays: DelayMeter,
+    pub(super) slow_members: SlowMembers,
     pub(super) counters: ConsensusCounters,
     /// Bytes of the commands in all replicas' queues.
     pub(super) queued_bytes: u64,

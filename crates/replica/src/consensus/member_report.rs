@@ -5,17 +5,19 @@ use freshledger_protocol::{FormatVersion, NodeId};
 
 use super::Consensus;
 use super::clock::ClockReading;
+use super::delays::DelayReport;
 use super::frame::PeerMessage;
 use super::placement::Fitness;
 
 /// A member's state at the instant at which it answers a [`PeerMessage::ReportRequest`].
-#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct MemberReport {
     /// Echoes the request, so that the receiver can compute the round trip.
     pub(super) requested_at: ClockReading,
     /// The sender's wall clock.
     pub(super) unix_ms: u64,
     pub(super) fitness: Fitness,
+    pub(super) delays: DelayReport,
 }
 
 impl Consensus {
@@ -27,7 +29,8 @@ impl Consensus {
 
     pub(super) fn answer_report_request(&mut self, from: NodeId, requested_at: ClockReading) {
         let (unix_ms, fitness) = (self.context.now.unix_ms, self.context.assess_fitness());
-        let report = MemberReport { requested_at, unix_ms, fitness };
+        let delays = self.context.delays.report.clone();
+        let report = MemberReport { requested_at, unix_ms, fitness, delays };
         self.context.outbox.send(from, PeerMessage::Report(report));
     }
 
@@ -36,5 +39,6 @@ impl Consensus {
         context.detector.record_fitness(from, report.fitness, context.tick);
         context.clock.record_sample(from, report.requested_at, report.unix_ms, context.now);
         context.update_clock();
+        context.slow_members.record_report(from, report.delays, context.tick);
     }
 }

@@ -6,6 +6,7 @@
 mod clock;
 mod configuration;
 mod context;
+mod delays;
 mod error;
 mod frame;
 mod frame_access;
@@ -23,6 +24,7 @@ mod raft_message;
 mod recovery;
 mod replica;
 mod replica_set;
+mod slow_members;
 mod startup;
 #[cfg(test)]
 mod tests;
@@ -41,6 +43,7 @@ use freshledger_protocol::{
 use self::configuration::Configuration;
 pub use self::context::ConsensusCounters;
 use self::context::Context;
+pub use self::delays::ServiceDelays;
 pub use self::error::{FrameError, MembershipError};
 pub use self::frame::PEER_FRAME_BYTES_MAX;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
@@ -90,11 +93,14 @@ pub struct Consensus {
 impl Consensus {
     /// Advances the clock. Call it before each batch of inputs and at [`Self::next_deadline`].
     pub fn handle_time(&mut self, now: Time) {
-        self.context.now = now;
+        let previous = std::mem::replace(&mut self.context.now, now).monotonic;
         self.context.update_clock();
         if now.monotonic < self.next_tick_time {
             return;
         }
+        self.context
+            .delays
+            .record_tick(now.monotonic - self.next_tick_time, now.monotonic - previous);
         // Missed ticks are skipped: the node's own stall says nothing about its peers.
         self.next_tick_time = now.monotonic + self.context.tuning.tick_interval();
         self.context.tick += 1;
@@ -108,6 +114,7 @@ impl Consensus {
             self.broadcast(&PeerMessage::Ping { tick });
             self.context.detector.start_round_trip(tick, now.monotonic);
             self.record_lease_ping();
+            self.compare_delays();
             self.request_reports();
             self.announce_support();
         }
@@ -170,6 +177,7 @@ impl Consensus {
                 PeerMessage::Pong { tick, eligible_shards } => {
                     context.detector.record_pong(from, tick, eligible_shards, context.tick);
                     context.detector.finish_round_trip(tick, context.now.monotonic);
+                    context.delays.record_pong(from, tick, context.tick, context.now.monotonic);
                     self.record_lease_pong(from, tick, eligible_shards);
                 }
                 PeerMessage::ReportRequest(reading) => self.answer_report_request(from, reading),
@@ -379,6 +387,8 @@ impl Consensus {
                 .collect(),
             details: StatusDetails {
                 clock: self.context.get_clock_status(),
+                slow_members: self.context.slow_members.list_slow_members(),
+                disk_wait_ms: self.context.delays.get_disk_wait_ms(),
                 ..StatusDetails::new(self.format_version())
             },
         }

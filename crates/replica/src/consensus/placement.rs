@@ -26,6 +26,8 @@ const UNFIT_TICKS: u64 = 6 * ELECTION_TICKS;
 pub(super) enum UnfitReason {
     /// Its clock is outside the bound.
     ClockSkew,
+    /// It is far slower than the other members.
+    Slow,
 }
 
 /// What a node reports about its ability to lead any shard. It is separate from a pong's
@@ -40,7 +42,16 @@ pub(super) struct Fitness {
 impl Context {
     /// Decides whether this node is unfit to lead.
     pub(super) fn find_unfit_reason(&self) -> Option<UnfitReason> {
-        self.clock.get_status().is_skewed.then_some(UnfitReason::ClockSkew)
+        let is_slow = self.slow_members.should_hand_over(self.node);
+        (self.clock.get_status().is_skewed.then_some(UnfitReason::ClockSkew))
+            .or(is_slow.then_some(UnfitReason::Slow))
+    }
+
+    /// Returns by how many ticks this node's own slowness delays every pong.
+    pub(super) fn count_own_delay_ticks(&self) -> u64 {
+        let round_trip = self.detector.get_round_trip(self.now.monotonic);
+        let tick_count = round_trip.div_duration_f32(self.tuning.tick_interval()) as u64;
+        if self.slow_members.is_slow(self.node) { tick_count.min(self.tick) } else { 0 }
     }
 
     pub(super) fn assess_fitness(&self) -> Fitness {
@@ -68,6 +79,8 @@ pub(super) fn list_succession(cell: &Cell, shard: ShardId) -> impl Iterator<Item
 struct PeerHealth {
     up_since_tick: u64,
     expiry_tick: u64,
+    /// Like `expiry_tick`, but it runs from the arrival of the last pong.
+    silence_tick: u64,
     eligible_shards: ShardMask,
     /// The shards that ceased to be eligible while the peer was up. A replica that is still
     /// starting is not among them.
@@ -85,6 +98,7 @@ impl Default for PeerHealth {
         Self {
             up_since_tick: 0,
             expiry_tick: PONG_TIMEOUT_TICKS,
+            silence_tick: PONG_TIMEOUT_TICKS,
             eligible_shards: ShardMask::EMPTY,
             lagging_shards: ShardMask::EMPTY,
             lag_tick: None,
@@ -122,6 +136,7 @@ impl FailureDetector {
             health.lag_tick = Some(tick);
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
+        health.silence_tick = tick + PONG_TIMEOUT_TICKS;
         health.eligible_shards = shards;
     }
 
@@ -152,13 +167,16 @@ impl FailureDetector {
         self.frame_ticks.insert(peer, tick);
     }
 
-    /// Holds sooner than `!is_up`: a wrong guess moves only clients, and no leadership.
+    /// Holds sooner than `!is_up`, since a wrong guess moves only clients. It does not hold for a
+    /// peer whose pongs are only late, with which a quorum still works.
     pub(super) fn is_silent(&self, peer: NodeId, tick: u64) -> bool {
-        !self.is_up(peer, tick) || tick >= self.frame_ticks.get(&peer).unwrap_or(&0) + SILENCE_TICKS
+        tick >= self.get_health(peer).silence_tick
+            || tick >= self.frame_ticks.get(&peer).unwrap_or(&0) + SILENCE_TICKS
     }
 
     pub(super) fn record_failure(&mut self, peer: NodeId) {
-        self.peers.entry(peer).or_default().expiry_tick = 0;
+        let health = self.peers.entry(peer).or_default();
+        (health.expiry_tick, health.silence_tick) = (0, 0);
     }
 
     pub(super) fn is_up(&self, peer: NodeId, tick: u64) -> bool {

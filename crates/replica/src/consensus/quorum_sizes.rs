@@ -13,7 +13,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{FormatVersion, Greeting, NodeId, ShardId, SignedSizes, SizeStatement};
+use freshledger_protocol::{
+    AvoidedShares, FormatVersion, Greeting, NodeId, ShardId, SignedSizes, SizeStatement,
+};
 
 use super::Consensus;
 use super::frame::{PeerMessage, SizeReport};
@@ -41,7 +43,9 @@ impl Consensus {
             let pairs = statement.sizes.iter().zip(&sizes);
             pairs.map(|(signed, own)| u128::from(*signed.min(own))).sum::<u128>()
         });
-        Greeting { statement: statement.cloned(), sizes }
+        let mut shares = self.context.slow_members.list_shares();
+        shares.0.extend(self.list_silent_peers().map(|peer| (peer, AvoidedShares::DOWN)));
+        Greeting { statement: statement.cloned(), sizes, shares: Some(shares) }
     }
 
     pub(super) fn handle_size_report(&mut self, from: NodeId, report: SizeReport) {

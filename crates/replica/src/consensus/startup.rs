@@ -120,6 +120,8 @@ impl Startup {
             outbox: Default::default(),
             pacer: Default::default(),
             detector: Default::default(),
+            delays: Default::default(),
+            slow_members: Default::default(),
             clock: Default::default(),
             counters: Default::default(),
             queued_bytes: 0,

@@ -176,10 +176,18 @@ impl SessionDriver<'_> {
                         completions,
                     ))
                 }
-                Action::ReadDisk(batch, job, deadline) => drop(spawn_blocking(move || {
-                    let answer = backend.prove_blocking(&job, deadline);
-                    drop(completions.send(Completion::Proven(batch, job.request.shard, answer)));
-                })),
+                Action::ReadDisk(batch, job, deadline) => {
+                    let read = backend.context.service.track_disk_read(Instant::now(), &job);
+                    spawn_blocking(move || {
+                        let answer = backend.prove_blocking(&job, deadline);
+                        drop(read);
+                        drop(completions.send(Completion::Proven(
+                            batch,
+                            job.request.shard,
+                            answer,
+                        )));
+                    });
+                }
                 Action::Query(handle, query) => drop(tokio::spawn(async move {
                     let result = backend.answer_query(query).await;
                     let response = result

@@ -63,6 +63,10 @@ impl<Address: Clone> Session<Address> {
         certified: CertifiedShards,
         certified_at: Instant,
     ) {
+        // With several requests, the wait may be for the connection's own proofs.
+        if self.requests.len() == 1 {
+            self.service.delays.lock().record_thread_wait(now - certified_at);
+        }
         let CertifiedShards { handle, round, nonce_index, versions, write_leaf_indexes, times } =
             certified;
         let certified_shards: ShardMask =

@@ -16,11 +16,12 @@ use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion}
 
 pub use self::completion::Completion;
 use self::follow_up::RetainedVersions;
-use self::watch::Watch;
+use self::watch::{Role, Watch};
 use crate::admission::Decision;
 use crate::answer_queue::{Answer, AnswerJob, AnswerQueue, BatchId};
 use crate::budget::Reservation;
 use crate::fair_queue::WaitingRequest;
+use crate::member_watch::MemberHealth;
 use crate::request::{Query, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::stages::StageTimes;
@@ -132,6 +133,7 @@ pub struct Session<Address: Clone> {
     unhinted_handles: VecDeque<RequestHandle>,
     /// The admitted follow-ups that may have shards without a certificate.
     follow_ups: Vec<RequestHandle>,
+    role: Option<Role>,
     watch: Option<Watch>,
     /// Whether no request has been queued since `watch` began.
     has_new_watch: bool,
@@ -165,6 +167,7 @@ impl<Address: Clone> Session<Address> {
             retained_versions: VecDeque::new(),
             unhinted_handles: VecDeque::new(),
             follow_ups: Vec::new(),
+            role: None,
             watch: None,
             has_new_watch: false,
             responses: VecDeque::new(),
@@ -189,7 +192,12 @@ impl<Address: Clone> Session<Address> {
         let RequestFrame { id, request, schedule } = frame;
         let mut shards = ShardMask::EMPTY;
         let work = match request {
-            Request::WatchMember(member) => return self.start_watch(id, member),
+            Request::WatchMember(member) => {
+                return self.start_watch(id, member, MemberHealth::Down);
+            }
+            Request::WatchMemberSpeed(member) => {
+                return self.start_watch(id, member, MemberHealth::Slow);
+            }
             Request::Certified(request) => {
                 shards = collect_shards(request.shards.iter().map(|request| request.shard));
                 (backend.check_manifest_version(request.manifest_version))
@@ -209,6 +217,7 @@ impl<Address: Clone> Session<Address> {
                 Ok(Work::Query(Query::InstallManifest(Box::new(manifest))))
             }
         };
+        self.role.get_or_insert(Role::Primary);
         let result = work.and_then(|work| {
             backend.authorize(work.find_required_role())?;
             work.validate(&self.service)?;

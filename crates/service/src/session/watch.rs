@@ -1,42 +1,60 @@
-//! A spare connection's watch of another member.
+//! A connection's watch of another member.
 
 use freshledger_protocol::wire::{Response, ResponseFrame};
 use freshledger_protocol::{NodeId, ShardMask};
 
 use super::{OVERLOADED, Session};
+use crate::member_watch::{MemberHealth, WatcherKey};
 
-/// The member that a spare connection watches.
+/// The member that a connection watches.
 pub(super) struct Watch {
     id: u64,
-    member: NodeId,
-    is_reported_down: bool,
+    key: WatcherKey,
+    /// How the client is told of a slow member. One that knows no better is told that it is down.
+    slow_health: MemberHealth,
+    reported_health: MemberHealth,
+}
+
+/// Whether a connection counts toward `spare_count_max`, which its first request decides.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Primary,
+    Spare,
 }
 
 impl<Address: Clone> Session<Address> {
-    pub(super) fn start_watch(&mut self, id: u64, member: NodeId) {
+    pub(super) fn start_watch(&mut self, id: u64, member: NodeId, slow_health: MemberHealth) {
         let mut members = self.service.members.lock();
+        if self.role.is_none() {
+            if members.spare_count >= self.service.config.spare_count_max {
+                let refusal = Response::Refused(ShardMask::EMPTY, OVERLOADED);
+                return self.responses.push_back(ResponseFrame::new(id, refusal));
+            }
+            members.spare_count += 1;
+            self.role = Some(Role::Spare);
+        }
         if let Some(previous) = self.watch.take() {
-            members.remove_watcher(previous.member, self.connection_id);
+            members.remove_watcher(previous.key);
         }
-        if members.count_watchers() >= self.service.config.spare_count_max {
-            return self.responses.push_back(ResponseFrame::new(
-                id,
-                Response::Refused(ShardMask::EMPTY, OVERLOADED),
-            ));
-        }
-        members.add_watcher(member, self.connection_id, self.address.clone());
+        let key = members.add_watcher(member, self.connection_id, self.address.clone());
         drop(members);
-        self.watch = Some(Watch { id, member, is_reported_down: false });
+        self.watch = Some(Watch { id, key, slow_health, reported_health: MemberHealth::Up });
         self.has_new_watch = true;
         self.report_member();
     }
 
     pub(super) fn report_member(&mut self) {
         let Some(watch) = &mut self.watch else { return };
-        let is_down = self.service.members.lock().is_down(watch.member);
-        if is_down != std::mem::replace(&mut watch.is_reported_down, is_down) {
-            self.responses
-                .push_back(ResponseFrame::new(watch.id, Response::MemberState { is_down }));
+        let health = match self.service.members.lock().find_health(watch.key) {
+            MemberHealth::Slow => watch.slow_health,
+            health => health,
+        };
+        if health != std::mem::replace(&mut watch.reported_health, health) {
+            let response = match health {
+                MemberHealth::Slow => Response::MemberSlow,
+                _ => Response::MemberState { is_down: health == MemberHealth::Down },
+            };
+            self.responses.push_back(ResponseFrame::new(watch.id, response));
         }
     }
 }
@@ -44,7 +62,9 @@ impl<Address: Clone> Session<Address> {
 impl<Address: Clone> Drop for Session<Address> {
     fn drop(&mut self) {
         if let Some(watch) = &self.watch {
-            self.service.members.lock().remove_watcher(watch.member, self.connection_id);
+            let mut members = self.service.members.lock();
+            members.remove_watcher(watch.key);
+            members.spare_count -= usize::from(self.role == Some(Role::Spare));
         }
     }
 }

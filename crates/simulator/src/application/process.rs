@@ -267,7 +267,9 @@ impl ClientProcess {
                     Request::Certified(request) => {
                         self.record_request(environment, node, request)?
                     }
-                    Request::WatchMember(_) => environment.increment_counter(Counter::SpareWatch),
+                    Request::WatchMember(_) | Request::WatchMemberSpeed(_) => {
+                        environment.increment_counter(Counter::SpareWatch)
+                    }
                     _ => {}
                 }
                 self.sockets.send_request(environment, node, frame);

@@ -150,7 +150,10 @@ impl Connections {
         connection.session.handle_refused(backend.now, backend, handle, shards, refusal);
     }
 
-    pub(super) fn report_peers(&mut self, backend: &NodeBackend) {
+    pub(super) fn report_peers(&mut self, backend: &mut NodeBackend) {
+        if let Some(shares) = backend.node.poll_avoided_shares() {
+            backend.node.handle_service_delays(self.service.exchange_delays(backend.now, shares));
+        }
         self.service.handle_peer_round_trip(backend.node.get_peer_round_trip());
         if !backend.node.list_silent_peers().eq(self.silent_peers.iter().copied()) {
             self.silent_peers = backend.node.list_silent_peers().collect();

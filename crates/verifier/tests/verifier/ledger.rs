@@ -79,7 +79,11 @@ pub(crate) fn build_greeting(cell: &Cell, signer: NodeId, sizes: Vec<u64>) -> Gr
     let (cluster_id, epoch, shards) = (get_root_key().to_cluster_id(), cell.epoch, cell.shards);
     let signature =
         build_key(signer.0).sign(&SizeStatement { cluster_id, epoch, shards, sizes: &sizes });
-    Greeting { statement: Some(SignedSizes { signer, sizes: sizes.clone(), signature }), sizes }
+    Greeting {
+        statement: Some(SignedSizes { signer, sizes: sizes.clone(), signature }),
+        sizes,
+        shares: None,
+    }
 }
 
 pub(crate) fn build_id(text: &str) -> Identifier {

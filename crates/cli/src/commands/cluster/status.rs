@@ -2,7 +2,7 @@
 
 use freshledger_cluster::{CellReport, ClusterStatus, NodeReport, NodeState};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
-use freshledger_protocol::{ClockStatus, StatusDetails};
+use freshledger_protocol::{ClockStatus, SlowCause, SlowMember, StatusDetails};
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};
@@ -27,8 +27,9 @@ fn format_status(status: &ClusterStatus) -> String {
         "NODE\tCELL\tZONE\tADDRESS\tPID\tRELEASE\tFORMAT\tLEADERS\tSTATE\t",
         node_rows,
     );
-    let clocks = status.nodes.iter().filter_map(describe_clock);
-    let cells: Vec<_> = clocks.chain(status.cells.iter().map(describe_cell)).collect();
+    let problems =
+        status.nodes.iter().flat_map(|node| [describe_clock(node), describe_slowness(node)]);
+    let cells: Vec<_> = problems.flatten().chain(status.cells.iter().map(describe_cell)).collect();
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
     format!(
@@ -65,6 +66,25 @@ fn describe_clock(node: &NodeReport) -> Option<String> {
         return None;
     };
     Some(format!("node {}: {problem}", node.id))
+}
+
+/// Returns a line for a node whose disk hangs, or that is far slower than its peers.
+fn describe_slowness(node: &NodeReport) -> Option<String> {
+    if node.details.is_disk_hung() {
+        let wait_ms = node.details.disk_wait_ms;
+        return Some(format!("node {}: its disk has not answered for {wait_ms} ms", node.id));
+    }
+    let SlowMember { node, cause, delay_ms, avoided_percent } = node.slow?;
+    let delay = match cause {
+        SlowCause::Cpu => "wait for a CPU",
+        SlowCause::DiskSync => "wait for WAL syncs",
+        SlowCause::DiskRead => "wait for disk reads",
+        SlowCause::PacketLoss => "mean delay from packet loss",
+        SlowCause::RoundTrip => "added round trip",
+    };
+    Some(format!(
+        "node {node}: slow, by its {delay} (now {delay_ms} ms); {avoided_percent}% of its clients avoid it"
+    ))
 }
 
 fn describe_cell(report: &CellReport) -> String {

@@ -199,7 +199,9 @@ impl Replica {
         if self.raft.lead_transferee.is_some() {
             return true;
         }
-        let (shard, tick) = (self.shard(), context.tick);
+        // Behind a slow link every peer would count as down.
+        let delay_ticks = context.count_own_delay_ticks();
+        let (shard, tick) = (self.shard(), context.tick - delay_ticks);
         let is_urgent = context.is_retired
             || !self.can_campaign(context)
             || self.timers.backlog_ticks > LAGGING_SUCCESSOR_DELAY_TICKS;
@@ -223,8 +225,12 @@ impl Replica {
             .filter(|&node| is_urgent || context.detector.is_fit(node, tick));
         if let Some(successor) = successor {
             context.counters.transfer_count += 1;
-            self.timers.transfer_deadline_tick = tick + ELECTION_TICKS;
+            self.timers.transfer_deadline_tick = context.tick + delay_ticks + ELECTION_TICKS;
             self.step_local(MessageType::MsgTransferLeader, successor);
+            // The successor gets the entries that are in flight first, which saves a slow round trip.
+            if delay_ticks > 0 {
+                self.raft.send_timeout_now(successor.0.into());
+            }
         }
         successor.is_some()
     }

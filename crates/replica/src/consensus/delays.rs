@@ -1,0 +1,164 @@
+//! Measures a node's own delays and its round trips to each peer, once in a heartbeat interval.
+//!
+//! Each figure is a quantile of the last [`SAMPLE_COUNT`] samples, so one stall changes none of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::schedule::ZONE_ROUND_TRIP_MAX;
+use freshledger_protocol::{NodeId, SlowCause};
+
+/// A longer round trip or wait for a CPU indicates an overload.
+pub(super) const CONGESTED_MICROS: u32 = 25_000;
+/// 600 ms by default.
+const SAMPLE_COUNT: usize = 12;
+/// A pong is timed only if its ping is among this many newest ones.
+const TIMED_PING_COUNT: usize = 64;
+/// The estimate of a peer's distance rises by at most this with each pong, or 1.2 ms in a minute.
+const DISTANCE_STEP: Duration = Duration::from_micros(1);
+/// The causes that a node measures itself: all that precede [`SlowCause::RoundTrip`].
+const LOCAL_CAUSE_COUNT: usize = SlowCause::RoundTrip as usize;
+
+/// What the runtime has measured outside the core since the previous heartbeat.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ServiceDelays {
+    /// The mean wait of a certified request for a client thread.
+    pub thread_wait: Duration,
+    /// The age of the oldest unfinished read of state pages.
+    pub disk_read_age: Duration,
+    /// The mean delay that retransmissions add to a TCP segment of a client.
+    pub retransmission_delay: Duration,
+}
+
+/// One member's delays, in microseconds.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct DelayReport {
+    /// By the index of the [`SlowCause`].
+    pub(super) local_micros: [u32; LOCAL_CAUSE_COUNT],
+    /// The part of the round trip to each peer that its distance does not explain.
+    pub(super) round_trip_micros: Vec<(NodeId, u32)>,
+    /// Whether even its fastest peer was late at one of the last two heartbeats. This shows an
+    /// overload sooner than any quantile.
+    pub(super) is_congested: bool,
+}
+
+#[derive(Debug, Default)]
+struct Samples(VecDeque<u32>);
+
+impl Samples {
+    fn push(&mut self, sample: Duration) {
+        self.0.truncate(SAMPLE_COUNT - 1);
+        self.0.push_front(sample.as_micros().try_into().unwrap_or(u32::MAX));
+    }
+
+    /// Returns the value that `count` samples reach. Missing samples count as zero.
+    fn find_reached_by(&self, count: usize) -> u32 {
+        let mut sorted = [0; SAMPLE_COUNT];
+        sorted.iter_mut().zip(&self.0).for_each(|(slot, sample)| *slot = *sample);
+        sorted.sort_unstable();
+        sorted[SAMPLE_COUNT - count]
+    }
+
+    fn find_median(&self) -> u32 {
+        self.find_reached_by(SAMPLE_COUNT / 2)
+    }
+
+    /// A node that is stopped for half of the time answers every second ping at once.
+    fn find_upper_quartile(&self) -> u32 {
+        self.find_reached_by(SAMPLE_COUNT / 4)
+    }
+}
+
+#[derive(Debug, Default)]
+struct PeerSamples {
+    round_trips: Samples,
+    /// The round trip without a queue.
+    distance: Option<Duration>,
+    /// The node's tick at the last pong.
+    pong_tick: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct DelayMeter {
+    local: [Samples; LOCAL_CAUSE_COUNT],
+    peers: BTreeMap<NodeId, PeerSamples>,
+    fastest_round_trips: Samples,
+    /// The tick and the time of each recent ping, newest first.
+    pings: VecDeque<(u64, Duration)>,
+    /// Of the core's thread, since the previous heartbeat.
+    longest_stall: Duration,
+    service_delays: ServiceDelays,
+    /// As of the last heartbeat.
+    pub(super) report: DelayReport,
+}
+
+impl DelayMeter {
+    /// Records a tick that came `lateness` after its deadline, and `gap` after the previous input.
+    pub(super) fn record_tick(&mut self, lateness: Duration, gap: Duration) {
+        // The stall began before the deadline. In an idle core, most of the gap is no stall.
+        self.longest_stall = self.longest_stall.max(gap.min(3 * lateness));
+    }
+
+    pub(super) fn record_service_delays(&mut self, delays: ServiceDelays) {
+        self.service_delays = delays;
+    }
+
+    /// Records the present round trip to the fastest peer, once for each heartbeat.
+    pub(super) fn record_fastest_round_trip(&mut self, round_trip: Duration) {
+        self.fastest_round_trips.push(round_trip);
+    }
+
+    /// Records the ping of `tick`, and updates the report. `sync_age` is that of the oldest unsynced record.
+    pub(super) fn record_heartbeat(&mut self, tick: u64, now: Duration, sync_age: Duration) {
+        self.pings.truncate(TIMED_PING_COUNT - 1);
+        self.pings.push_front((tick, now));
+        let ServiceDelays { thread_wait, disk_read_age, retransmission_delay } =
+            std::mem::take(&mut self.service_delays);
+        let cpu_wait = thread_wait.max(std::mem::take(&mut self.longest_stall));
+        let delays = [cpu_wait, sync_age, disk_read_age, retransmission_delay];
+        self.local.iter_mut().zip(delays).for_each(|(samples, delay)| samples.push(delay));
+        // A full link drops packets too. That is load, which the round trip already shows.
+        if self.fastest_round_trips.find_reached_by(2) > CONGESTED_MICROS {
+            self.local[SlowCause::PacketLoss as usize] = Samples::default();
+        }
+        let round_trips = self.peers.iter().map(|(&peer, samples)| {
+            let distance_micros = samples.distance.unwrap_or_default().as_micros() as u32;
+            (peer, samples.round_trips.find_upper_quartile().saturating_sub(distance_micros))
+        });
+        self.report = DelayReport {
+            local_micros: self.local.each_ref().map(Samples::find_median),
+            round_trip_micros: round_trips.collect(),
+            is_congested: self
+                .fastest_round_trips
+                .0
+                .iter()
+                .take(2)
+                .any(|it| *it > CONGESTED_MICROS),
+        };
+    }
+
+    pub(super) fn record_pong(&mut self, peer: NodeId, ping_tick: u64, tick: u64, now: Duration) {
+        let Some((_, sent_at)) = self.pings.iter().find(|(other, _)| *other == ping_tick) else {
+            return;
+        };
+        let samples = self.peers.entry(peer).or_default();
+        // After a pause, a peer answers all of its pings at once. That is one stall.
+        if std::mem::replace(&mut samples.pong_tick, tick) != tick {
+            samples.round_trips.push(now - *sent_at);
+            let distance_max = samples.distance.map_or(Duration::MAX, |it| it + DISTANCE_STEP);
+            samples.distance = Some((now - *sent_at).min(distance_max).min(ZONE_ROUND_TRIP_MAX));
+        }
+    }
+
+    /// Returns how long syncs or reads have waited for the disk during half of the samples.
+    pub(super) fn get_disk_wait_ms(&self) -> u64 {
+        let get_delay = |cause: SlowCause| self.report.local_micros[cause as usize];
+        (get_delay(SlowCause::DiskSync).max(get_delay(SlowCause::DiskRead)) / 1_000).into()
+    }
+
+    /// Returns the upper quartile of the whole round trip to `peer`, in microseconds.
+    pub(super) fn find_round_trip(&self, peer: NodeId) -> Option<u32> {
+        Some(self.peers.get(&peer)?.round_trips.find_upper_quartile())
+    }
+}
