@@ -16,7 +16,10 @@ fn spare_is_in_another_zone_and_watches_the_node_in_use() {
         let (harness, node, spare) = Harness::with_spare(seed);
         assert_ne!(get_zone(node), get_zone(spare));
         assert_eq!(harness.connections[&spare].watch.unwrap().1, node);
-        assert_eq!((harness.connections[&node].watch, harness.handshake_count), (None, 2));
+        assert_eq!(
+            (harness.connections[&node].watch.unwrap().1, harness.handshake_count),
+            (spare, 2)
+        );
     }
 }
 
