@@ -10,8 +10,8 @@ use rand::RngExt;
 
 use super::context::{Action, Context};
 use super::tuning::{
-    AVOIDANCE_DURATION, CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX,
-    CONNECTION_LIFETIME, LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
+    CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
+    LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 
 /// The frame that a node owes its client.
@@ -46,8 +46,6 @@ pub(super) struct Connection {
     pub(super) health: Health,
     /// The consecutive answers that were late.
     late_answer_count: u32,
-    /// Until when such answers make the other connection the preferred one.
-    late_until: Instant,
     /// The id of the newest request that has an answer.
     pub(super) answered_id: u64,
     pub(super) refused_shards: ShardMask,
@@ -79,7 +77,6 @@ impl Connection {
             has_sent_request: false,
             health: Health::Up,
             late_answer_count: 0,
-            late_until: context.now,
             answered_id: 0,
             reports_speed: false,
             refused_shards: ShardMask::EMPTY,
@@ -119,11 +116,6 @@ impl Connection {
         self.answered_id = self.answered_id.max(id);
         let is_late = now > sent_at + 2 * self.suspicion_delay;
         self.late_answer_count = if is_late { self.late_answer_count.saturating_add(1) } else { 0 };
-        if !is_late {
-            self.late_until = now;
-        } else if self.late_answer_count >= LATE_ANSWER_COUNT_MAX {
-            self.late_until = now + AVOIDANCE_DURATION;
-        }
     }
 
     pub(super) fn record_health(&mut self, health: Health) {
@@ -139,9 +131,8 @@ impl Connection {
         matches!(self.health, Health::Slow(_))
     }
 
-    /// The higher, the slower its node is. The members' report counts more than the client's own samples.
-    pub(super) fn rank_speed(&self, now: Instant) -> (bool, bool) {
-        (self.is_slow(), now < self.late_until)
+    pub(super) fn is_late(&self) -> bool {
+        self.late_answer_count >= LATE_ANSWER_COUNT_MAX
     }
 
     pub(super) fn has_expired(&self, now: Instant) -> bool {

@@ -258,7 +258,7 @@ impl Pool {
             (
                 connection.is_down(),
                 connection.refused_at.filter(|_| connection.refused_shards.contains(shard)),
-                connection.rank_speed(context.now),
+                connection.is_slow(),
             )
         };
         let ranked = self
@@ -296,9 +296,9 @@ impl Pool {
         }
         let has_defect =
             |connection: &Connection| connection.rank_defects(context.now) != Default::default();
-        // An expired connection first becomes the spare, so that its requests end before it closes.
+        // An expired or late connection becomes the spare, so that its requests end before it closes.
         if let [first, spare] = &self.connections[..]
-            && first.has_expired(context.now)
+            && (first.has_expired(context.now) || (first.is_late() && !spare.is_late()))
             && !has_defect(spare)
         {
             self.connections.swap(0, 1);

@@ -34,9 +34,9 @@ pub(super) const SILENCE_BACKOFF: Backoff = Backoff::from_millis(1_000, 8_000);
 /// A wait for a node grows by this multiple of its connect time, which measures its distance and load.
 pub(super) const CONNECT_TIME_FACTOR: u32 = 6;
 
-/// After this many consecutive answers that took twice the suspicion delay, the other connection is preferred.
+/// After this many consecutive answers that took twice the suspicion delay, a connection becomes the spare.
 pub(super) const LATE_ANSWER_COUNT_MAX: u32 = 8;
-/// How long that preference lasts. A connection whose node is reported as slow for about this long is replaced.
+/// A connection whose node is reported as slow for about this long is replaced.
 pub(super) const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 /// A late read moves to the spare if its node has answered a request that is this many requests newer.
 pub(super) const OVERTAKING_REQUEST_COUNT: u64 = 16;
