@@ -148,8 +148,9 @@ impl Client {
     ///
     /// It is for a caller that awaits each write, and that regards a canceled or killed one as in
     /// progress until its deadline. Such a write may follow a narrowing of another key of its
-    /// object that begins before that deadline. By default, only the reissue of a contended write may.
-    /// `journal/one-request-writes.md` measures the gain: 1.03 requests for each write instead of 1.24.
+    /// object that begins before that deadline. By default, only a write to a contended object may.
+    /// It saves about 0.01 requests for each write, and 0.2 in a cell below format version 3
+    /// (`journal/send-time.md`).
     pub fn with_first_attempt_expiry(&self) -> Self {
         Self { has_first_attempt_expiry: true, ..self.clone() }
     }
@@ -187,7 +188,7 @@ impl Client {
     /// Returns the time since this client sent the nonce of its newest head of `shard`, or `None` if
     /// it has had none certified.
     pub fn get_head_age(&self, shard: ShardId) -> Option<Duration> {
-        self.state.trust.lock().growth.get(shard.index())?.compute_head_age(self.runtime.get_time())
+        self.state.trust.lock().growth.compute_head_age(shard, self.runtime.get_time())
     }
 
     /// Returns the newest manifest that the client has verified.

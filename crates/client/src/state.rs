@@ -9,7 +9,7 @@ use freshledger_protocol::{
 use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
 use parking_lot::Mutex;
 
-use crate::shard_growth::ShardGrowth;
+use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 
 /// The inputs of a client that uses no files.
@@ -53,10 +53,11 @@ pub(crate) struct CellState {
 /// What the client has verified.
 pub(crate) struct Trust {
     pub(crate) tracker: HeadTracker,
-    /// By shard index.
-    pub(crate) growth: Vec<ShardGrowth>,
+    pub(crate) growth: LogGrowth,
     /// From the last receipt, on any shard.
     pub(crate) time_sample: Option<TimeSample>,
+    /// By cell index, from the last receipt with a leaf of version 3.
+    pub(crate) cell_samples: Vec<Option<TimeSample>>,
 }
 
 impl ClientState {
@@ -72,8 +73,9 @@ impl ClientState {
         };
         let trust = Trust {
             tracker: HeadTracker::from_saved(&parts.heads),
-            growth: vec![ShardGrowth::default(); manifest.shard_count.into()],
+            growth: LogGrowth::new(manifest.shard_count),
             time_sample: None,
+            cell_samples: vec![None; manifest.cells.len()],
         };
         Self {
             shard_count: manifest.shard_count,

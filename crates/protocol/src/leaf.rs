@@ -20,6 +20,9 @@ pub enum Command {
     /// Applies the rest of its Raft entry under at least this version. It adds no leaf, and has a
     /// lasting effect only through the `format_version` of the entry's leaves.
     Upgrade(FormatVersion),
+    /// Applies the rest of its Raft entry as if no write had a send time, because this leaf or a
+    /// recent one may be stamped too early. It adds no leaf, and can only cause rejections.
+    IgnoreSendTimes,
 }
 
 /// One entry of a shard's log tree. Its encoding is the RFC 6962 leaf input.
@@ -27,7 +30,8 @@ pub enum Command {
 pub struct Leaf {
     /// The version of the rules that decided this leaf.
     pub format_version: FormatVersion,
-    /// The cell's Unix time in milliseconds, by its leader. Only a write's expiry is compared with it.
+    /// The cell's Unix time in milliseconds, by its leader. Only a write's expiry or send time is
+    /// compared with it.
     pub timestamp_ms: u64,
     /// What happened.
     pub content: LeafContent,

@@ -18,13 +18,17 @@ pub const WINDOW_DEFAULT: u64 = 131_072;
 pub const WINDOW_MAX: u64 = 1 << 24;
 
 /// The assumed bound on the error between nodes' clocks: the time between two leaves exceeds the
-/// difference of their timestamps by at most this. Only a write's expiry depends on it.
+/// difference of their timestamps by at most this. Only a write's expiry and send time depend
+/// on it, and so do the outcomes of writes with a send time.
 pub const CLOCK_ERROR_MAX: Duration = Duration::from_millis(250);
 /// How far a write's expiry may be after its leaf's timestamp. Outcomes depend on it.
 pub const WRITE_LIFETIME_MS_MAX: u64 = 8_192;
 /// How far a client sets an attempt's expiry after the attempt's start, in ledger time. A grant to
-/// an object that is narrowed during every attempt needs a latency below this.
+/// an object that is narrowed during every attempt needs a latency below this. A send time counts for
+/// this long, so outcomes depend on it.
 pub const ATTEMPT_LIFETIME_MAX: Duration = Duration::from_millis(400);
+/// An object that had a removal this shortly before a write's leaf is contended. Outcomes depend on it.
+pub const CONTENTION_INTERVAL_MS: u64 = 1_000;
 /// How long after its call was canceled or killed a widening write can follow a new narrowing.
 pub const CANCELED_WRITE_VALIDITY_MAX: Duration =
     ATTEMPT_LIFETIME_MAX.saturating_add(CLOCK_ERROR_MAX);

@@ -13,7 +13,7 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Write {
     /// Identifies the write and its retries. It is random, except for any
-    /// [expiry](RequestId::with_expiry).
+    /// [expiry](RequestId::with_expiry) or [send time](RequestId::with_send_time).
     pub request_id: RequestId,
     /// A size of the shard's log that the writer has seen. The write applies only while
     /// `base_size <= size < base_size + window`.

@@ -372,5 +372,7 @@ fn trailer_is_absent_or_complete() {
 #[test]
 fn expiry_and_upgrade_command_have_fixed_bytes() {
     assert_hex(RequestId([0xaa; 16]).with_expiry(1000).0, "aaaaaaaaaaaaaaaae803000000000000");
+    assert_hex(RequestId([0xaa; 16]).with_send_time(1000).0, "aaaaaaaaaaaaaaaae803000000000080");
+    assert_hex(encode(&Command::IgnoreSendTimes), "04");
     assert_hex(encode(&Command::Upgrade(FormatVersion::V2)), "0302");
 }

@@ -63,6 +63,12 @@ define_variants! {
     KeepAnswersAcrossIncarnations,
     /// A widening write may follow a narrowing of another key of its object at any time.
     WritesNeverExpire,
+    /// A write's send time is compared with timestamps as if clocks had no error.
+    ExactSendTimes,
+    /// A write with a send time may follow a narrowing of an object that had none before.
+    AllObjectsContended,
+    /// A leader lets send times count although a recent leaf may be stamped too early.
+    UncheckedSendTimes,
     /// A leader takes its own clock as the cell's time.
     UncomparedClocks,
     /// A node that sees a higher incarnation of itself does not repeat gate 1.

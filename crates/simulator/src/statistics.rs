@@ -102,6 +102,10 @@ pub enum Counter {
     CanceledCall,
     /// A grant was canceled while its reissue was delayed.
     CanceledReissue,
+    /// A widening write took effect while its send time counted.
+    WideningWithSendTime,
+    /// One followed a narrowing of a contended object that began after its call was canceled.
+    ContendedCanceledWrite,
     /// A call revoked all grants of a document.
     RevokeAll,
     /// A client rejected a replayed response.

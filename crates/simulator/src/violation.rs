@@ -33,6 +33,9 @@ pub enum Property {
     /// No widening write follows a narrowing that began after its call returned, or later than
     /// [`CANCELLATION_DELAY_MAX`](crate::CANCELLATION_DELAY_MAX) after its call was canceled.
     AbandonedWrite,
+    /// No widening write without an expiry follows a narrowing that began after its call was
+    /// canceled, unless its object was narrowed during the call or shortly before.
+    QuietObject,
     /// A revocation of all grants leaves no grant of a call that had ended before it began.
     RevokeAll,
     /// A term has one leader, and all replicas apply the same entries with the same results.

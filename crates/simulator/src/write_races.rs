@@ -165,6 +165,32 @@ fn cancel_slow_grant(world: &mut World, random: &mut Random) -> Result<(), Viola
     release_requests(world)
 }
 
+/// Cancels a delayed first attempt, revokes another principal at once or up to a lifetime later, and
+/// then delivers the attempt. The document may have had a revocation before. One clock is ahead for
+/// the writer's time sample, and behind for the second revocation.
+pub(crate) fn cancel_first_attempt(
+    world: &mut World,
+    random: &mut Random,
+) -> Result<(), Violation> {
+    let (node, offset_ms) = (world.shuffle_nodes()[0], random.choose_from(&[0, 120, 120, 1_000]));
+    world.inject_fault(Fault::SetClockOffset(node, offset_ms.min(120)))?;
+    let race = Race::start(world, random, build_user(0), false)?;
+    world.inject_fault(Fault::SetClockOffset(node, -offset_ms))?;
+    if random.random() {
+        race.revoke_grant(world, build_user(1))?;
+        world.run_for(random.random_range(Duration::ZERO..ATTEMPT_DELAY_MAX))?;
+    }
+    hold_requests(world)?;
+    let call = race.start_grant(world, random, Principal::Anyone, WRITE_TIMEOUT);
+    wait_for_requests(world, random, 1)?;
+    world.cancel_call(call)?;
+    world.run_for(random.draw_duration(2 * CANCELLATION_DELAY_MAX))?;
+    race.revoke_grant(world, build_user(0))?;
+    world.inject_fault(Fault::SetClockOffset(node, 0))?;
+    world.run_for(random.draw_duration(STEP_TIMEOUT))?;
+    release_requests(world)
+}
+
 /// Cancels a delayed grant or lets it time out, and delivers it during a revocation of all grants.
 fn race_revoke_all(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     let grantee = random.choose_from(&[|| build_user(0), build_link])();

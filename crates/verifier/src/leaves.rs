@@ -3,7 +3,7 @@
 use freshledger_proof::log;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Leaf, LeafContent, LeafRead, Outcome, RequestId, ShardId, Write, decode,
+    FormatVersion, Leaf, LeafContent, LeafRead, Outcome, RequestId, ShardId, Write, decode,
 };
 
 use crate::{CertifiedHead, InvalidProof};
@@ -20,6 +20,8 @@ pub struct WriteReceipt {
     pub is_first_write: bool,
     /// The timestamp of that leaf.
     pub timestamp_ms: u64,
+    /// The version of that leaf.
+    pub format_version: FormatVersion,
     pub(crate) request_id: RequestId,
 }
 
@@ -34,6 +36,7 @@ impl WriteReceipt {
             outcome: *outcome,
             is_first_write: previous_leaf_index.is_none(),
             timestamp_ms: leaf.timestamp_ms,
+            format_version: leaf.format_version,
             request_id: write.request_id,
         })
     }

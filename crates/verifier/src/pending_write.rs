@@ -10,6 +10,9 @@
 //! clocks read. An attempt gets one after the rejection of a recent base, or from
 //! [`AttemptBase::time_sample`]. It may then follow such a narrowing, but only for a short time.
 //!
+//! Any other attempt states its send time, if there is an [`AttemptBase::cell_sample`]. Narrowings
+//! that precede it then do not count, and it acts as an expiry on an object that was contended before.
+//!
 //! Each attempt consumes a new proof of the write's conditions, which also limits its base.
 
 use std::collections::HashSet;
@@ -43,6 +46,21 @@ impl TimeSample {
         Self { timestamp_ms, attempt }
     }
 
+    /// Returns a ledger time that has passed at `now`, and when an attempt with that send time has
+    /// expired on every node. The limit by `deadline` holds even if the client's clock has jumped
+    /// since this sample, whose true age is then 0.
+    fn compute_send_time(&self, now: Instant, deadline: Instant) -> Option<(u64, Instant)> {
+        let age = now.checked_duration_since(self.attempt.end)?;
+        let (expiry_ms, expired_at) =
+            limit_expiry(self.timestamp_ms, age + ATTEMPT_LIFETIME_MAX, now, deadline)?;
+        let send_time_ms = expiry_ms.checked_sub(ATTEMPT_LIFETIME_MAX.as_millis() as u64)?;
+        self.is_unexpired_at_age(expiry_ms, age).then_some((send_time_ms, expired_at))
+    }
+
+    fn is_unexpired_at_age(&self, expiry_ms: u64, age: Duration) -> bool {
+        Duration::from_millis(expiry_ms - self.timestamp_ms) > age
+    }
+
     /// Returns the distance from `timestamp_ms` to the expiry of an attempt that begins when this
     /// sample has `age`. The leaf is at least that old, so the rest bounds the attempt's validity.
     fn compute_lifetime(&self, age: Duration) -> Duration {
@@ -64,6 +82,9 @@ pub struct AttemptBase {
     /// Gives even a first attempt an expiry, which stays valid if the call is canceled. It may be
     /// from any shard, and of any age.
     pub time_sample: Option<TimeSample>,
+    /// Gives an attempt without an expiry a send time. It may be of any age, but must be from the
+    /// shard's own cell, and from a leaf of version 3: only those clocks are compared.
+    pub cell_sample: Option<TimeSample>,
 }
 
 /// What follows an attempt.
@@ -106,6 +127,7 @@ pub struct PendingWrite {
     /// For the next attempt only.
     condition_proof: Option<ConditionProof>,
     expired_at: Option<Instant>,
+    has_expiry: bool,
     /// [`AttemptBase::is_recent`] of the newest attempt, or `true` if the caller chose the base.
     is_base_recent: bool,
     /// The leaf that rejected the previous attempt, if `is_base_recent` held for that.
@@ -121,6 +143,7 @@ impl PendingWrite {
             identity: None,
             condition_proof: None,
             expired_at: None,
+            has_expiry: false,
             is_base_recent: false,
             rejection: None,
         }
@@ -161,11 +184,17 @@ impl PendingWrite {
         Ok(())
     }
 
-    /// Returns when the newest attempt's expiry has passed on every node, if it has one. If its
+    /// Returns when the newest attempt's expiry or send time stops counting on every node. If its
     /// outcome is unknown, the call must not return earlier: the write could then follow a narrowing
     /// that begins after the call.
     pub fn expired_at(&self) -> Option<Instant> {
         self.expired_at
+    }
+
+    /// Returns whether the newest attempt has an expiry. If so, its rejection usually means that
+    /// another write named the same key.
+    pub fn has_expiry(&self) -> bool {
+        self.has_expiry
     }
 
     /// Returns how many leading `writes` may be sent together: those before a second write to any
@@ -210,12 +239,10 @@ impl PendingWrite {
             let base_size = write.take_condition_proof().into_base_size(base.size);
             let (request_id, base_size) =
                 write.request.identity.unwrap_or((generate_id(), base_size));
-            let expiry = write.take_expiry(base, now, deadline);
-            let request_id =
-                expiry.map_or(request_id, |(expiry_ms, _)| request_id.with_expiry(expiry_ms));
-            write.identity = Some((request_id, base_size));
+            let (timed_id, expired_at) = write.add_time(request_id, base, now, deadline).unzip();
+            write.identity = Some((timed_id.unwrap_or(request_id), base_size));
             write.is_base_recent = base.is_recent || !write.needs_base();
-            write.expired_at = expiry.map(|(_, expired_at)| expired_at);
+            write.expired_at = expired_at;
         }
         Ok(())
     }
@@ -224,6 +251,28 @@ impl PendingWrite {
         let proof = self.condition_proof.take();
         let proof = proof.or_else(|| ConditionProof::for_unconditional(self.body()));
         proof.expect("each attempt needs a new proof of the write's conditions")
+    }
+
+    /// Returns `request_id` with an expiry or else a send time, and when that stops counting.
+    fn add_time(
+        &mut self,
+        request_id: RequestId,
+        base: &AttemptBase,
+        now: Instant,
+        deadline: Instant,
+    ) -> Option<(RequestId, Instant)> {
+        let expiry = self.take_expiry(base, now, deadline);
+        self.has_expiry = expiry.is_some();
+        if let Some((expiry_ms, expired_at)) = expiry {
+            return Some((request_id.with_expiry(expiry_ms), expired_at));
+        }
+        let sample = base.cell_sample.as_ref().filter(|_| self.may_use_earlier_sample())?;
+        let (send_time_ms, expired_at) = sample.compute_send_time(now, deadline)?;
+        Some((request_id.with_send_time(send_time_ms), expired_at))
+    }
+
+    fn may_use_earlier_sample(&self) -> bool {
+        self.needs_base() && !self.body().is_only_narrowing()
     }
 
     /// Returns the next attempt's expiry, and when it has passed on every node.
@@ -237,15 +286,12 @@ impl PendingWrite {
             let lifetime = sample.compute_lifetime(now - sample.attempt.end);
             return limit_expiry(sample.timestamp_ms, lifetime, sample.attempt.end, deadline);
         }
-        if !self.needs_base() || self.body().is_only_narrowing() {
-            return None;
-        }
-        let sample = base.time_sample.as_ref()?;
+        let sample = base.time_sample.as_ref().filter(|_| self.may_use_earlier_sample())?;
         let age = now.checked_duration_since(sample.attempt.end)?;
         let (timestamp_ms, lifetime) = (sample.timestamp_ms, sample.compute_lifetime(age));
         // The limit counts from `now`, so it holds even if the clock jumped and the true age is 0.
         limit_expiry(timestamp_ms, lifetime, now, deadline)
-            .filter(|(expiry_ms, _)| Duration::from_millis(expiry_ms - timestamp_ms) > age)
+            .filter(|(expiry_ms, _)| sample.is_unexpired_at_age(*expiry_ms, age))
     }
 
     /// Returns the write of the attempt in progress.

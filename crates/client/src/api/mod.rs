@@ -12,6 +12,7 @@ mod restore;
 mod revoke_all;
 mod stray_ids;
 mod target;
+mod write_base;
 mod write_conditions;
 mod write_pipeline;
 mod writes;

@@ -1,12 +1,13 @@
 //! Sends a call's writes in chunks. The verifier's [`PendingWrite`] decides on each attempt.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::SHARD_WRITES_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Outcome, RequestId, ShardId, Write, WriteBody};
+use freshledger_protocol::{FormatVersion, Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
     AttemptBase, HistorySearch, PendingWrite, TimeSample, WriteDecision, WriteProof, WriteReceipt,
     WriteRequest,
@@ -31,6 +32,7 @@ const REISSUE_DELAY_MAX: Duration = Duration::from_secs(1);
 /// A chunk ends with the write that reaches this size. Even the largest then fits in one request.
 const CHUNK_BYTES: usize = 192 << 10;
 
+type ProofResult = Result<WriteProof, Error>;
 pub(super) type IndexedResult = (usize, Result<Receipt, Error>);
 
 /// The writes of one call.
@@ -134,7 +136,7 @@ impl<'a> WritePipeline<'a> {
         // Consecutive chunks with a recent base of which every write must be reissued.
         let mut rejection_count = 0;
         let mut expired_at = None;
-        let mut base_age_max = self.compute_first_base_age_max(shard, queue.len());
+        let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
@@ -149,10 +151,12 @@ impl<'a> WritePipeline<'a> {
             let (proofs, is_base_recent) =
                 sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
             let attempt = started_at..self.context.runtime.get_time();
-            if let Some(Ok(WriteProof::Logged { receipt, .. })) = proofs.last() {
-                let sample = TimeSample::new(receipt.timestamp_ms, attempt.clone());
-                self.context.state.trust.lock().time_sample = Some(sample);
-            }
+            self.record_time_sample(shard, &proofs, attempt.clone());
+            // Without an expiry, only attempts in quick succession get past an object's narrowings.
+            let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
+                true => is_base_recent,
+                false => chunk.iter().any(PendingWrite::has_expiry),
+            };
             for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
                 if matches!(proof, Err(Error::OutcomeUnknown(_))) {
                     expired_at = expired_at.max(pending.expired_at());
@@ -172,7 +176,7 @@ impl<'a> WritePipeline<'a> {
             }
             let is_rejected = results.len() == result_count;
             rejection_count =
-                if is_rejected { rejection_count + u32::from(is_base_recent) } else { 0 };
+                if is_rejected { rejection_count + u32::from(counts_rejection) } else { 0 };
             self.context.has_started = is_rejected;
             base_age_max = RECENT_BASE_AGE;
             if rejection_count > IMMEDIATE_REISSUE_COUNT {
@@ -191,12 +195,23 @@ impl<'a> WritePipeline<'a> {
         results
     }
 
-    /// A batch needs a recent base: outside the window, each of its writes would search a history.
-    fn compute_first_base_age_max(self, shard: ShardId, write_count: usize) -> Duration {
-        let state = self.context.state;
-        match write_count {
-            1 => state.trust.lock().growth[shard.index()].compute_base_age_max(state.window),
-            _ => RECENT_BASE_AGE,
+    fn record_time_sample(self, shard: ShardId, proofs: &[ProofResult], attempt: Range<Instant>) {
+        let Some(Ok(WriteProof::Logged { receipt, .. })) = proofs.last() else { return };
+        let sample = Some(TimeSample::new(receipt.timestamp_ms, attempt));
+        let mut trust = self.context.state.trust.lock();
+        if receipt.format_version >= FormatVersion::V3 {
+            trust.cell_samples[self.context.state.get_cell_index(shard)].clone_from(&sample);
+        }
+        trust.time_sample = sample;
+    }
+
+    fn build_attempt_base(self, shard: ShardId, size: u64, is_recent: bool) -> AttemptBase {
+        let trust = self.context.state.trust.lock();
+        AttemptBase {
+            size,
+            is_recent,
+            time_sample: trust.time_sample.clone().filter(|_| self.has_first_attempt_expiry),
+            cell_sample: trust.cell_samples[self.context.state.get_cell_index(shard)].clone(),
         }
     }
 
@@ -230,22 +245,20 @@ impl<'a> WritePipeline<'a> {
         chunk: &mut [PendingWrite],
         fresh_size: Option<u64>,
         base_age_max: Duration,
-    ) -> Result<(Vec<Result<WriteProof, Error>>, bool), Error> {
+    ) -> Result<(Vec<ProofResult>, bool), Error> {
         let (size, cached_age) = match fresh_size {
             Some(size) => (size, None),
             None if chunk.iter().any(PendingWrite::needs_base) => {
-                self.get_base_size(shard, base_age_max).await?
+                self.context.get_base_size(shard, base_age_max).await?
             }
             None => (0, Some(Duration::ZERO)),
         };
         let is_fetched = cached_age.is_none();
         let is_recent = cached_age.is_none_or(|age| age < RECENT_BASE_AGE);
-        let get_time_sample = || self.context.state.trust.lock().time_sample.clone();
-        let time_sample = self.has_first_attempt_expiry.then(get_time_sample).flatten();
         let mut generator = self.create_generator();
         PendingWrite::begin_attempts(
             chunk,
-            &AttemptBase { size, is_recent, time_sample },
+            &self.build_attempt_base(shard, size, is_recent),
             self.context.runtime.get_time(),
             self.context.deadline,
             || self.caller_check.is_none_or(|is_caller_waiting| is_caller_waiting()),
@@ -283,29 +296,7 @@ impl<'a> WritePipeline<'a> {
         Ok((join_all(searches).await, is_recent))
     }
 
-    /// Returns a size of `shard`, and its age if it was cached. That is below `age_max`.
-    async fn get_base_size(
-        self,
-        shard: ShardId,
-        age_max: Duration,
-    ) -> Result<(u64, Option<Duration>), Error> {
-        {
-            let trust = self.context.state.trust.lock();
-            if let Some(evidence) = trust.tracker.find_fork(shard) {
-                return Err(Error::Fork(evidence));
-            }
-            let now = self.context.runtime.get_time();
-            if let Some(head) = trust.tracker.get_head(shard)
-                && let Some(age) = trust.growth[shard.index()].compute_head_age(now)
-                && age < age_max
-            {
-                return Ok((head.size, Some(age)));
-            }
-        }
-        Ok((self.context.certify_request(ShardRequest::new(shard, 0)).await?.head.size, None))
-    }
-
-    async fn search_history(self, write: Write) -> Result<WriteProof, Error> {
+    async fn search_history(self, write: Write) -> ProofResult {
         let context = CallContext { has_started: true, ..self.context.with_class(Class::Read) };
         let mut search = HistorySearch::new(&context.state.get_manifest(), write);
         loop {

@@ -175,7 +175,7 @@ impl Deliveries {
 fn deliver_answer(context: &mut Context, recipient: Recipient, answer: CertifiedAnswer) {
     let Recipient { sent_at, jobs, mut recorded, .. } = recipient;
     let head = answer.head().clone();
-    context.state.trust.lock().growth[head.shard.index()].record_head(sent_at, head.size);
+    context.state.trust.lock().growth.record_head(head.shard, sent_at, head.size);
     let state = (jobs[0].class == Class::Restore).then(|| answer.to_state());
     let mut results = answer.into_results();
     for job in jobs.into_iter().rev() {

@@ -61,6 +61,25 @@ async fn restore_takes_one_request() {
 }
 
 #[tokio::test]
+async fn second_write_fetches_all_heads_of_its_cell_and_waits_only_for_its_own() {
+    let cluster = Cluster::start(64).await;
+    let client = cluster.create_client();
+    let first_shard = client.write(build_grant(0, 0)).await.unwrap().shard;
+    let mut grants = (1..).map(|index| build_grant(index, 0));
+    let grant = grants.find(|grant| grant.compute_shard(64) != first_shard).unwrap();
+    let (shard, (sender, receiver)) = (grant.compute_shard(64), std::sync::mpsc::channel());
+    cluster.set_handler(move |mut exchange| {
+        if let Request::Certified(request) = &mut exchange.request {
+            sender.send(request.shards.len()).unwrap();
+            request.shards.retain(|request| request.shard == shard);
+        }
+        exchange.send_answer();
+    });
+    assert!(client.write(grant).await.unwrap().is_changed);
+    assert_eq!(receiver.recv(), Ok(63));
+}
+
+#[tokio::test]
 async fn concurrent_calls_share_a_nonce_and_get_their_own_answers() {
     let cluster = Cluster::start(2).await;
     (0..100).step_by(3).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));

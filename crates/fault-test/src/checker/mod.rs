@@ -16,6 +16,7 @@ mod principal_index;
 mod reads;
 mod replay;
 mod report;
+mod send_time;
 mod timeline;
 mod writes;
 

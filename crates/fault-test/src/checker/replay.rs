@@ -11,6 +11,7 @@ use freshledger_protocol::{
 use super::account_filter::FilterReplay;
 use super::hashing::{StateRecord, compute_state_root};
 use super::principal_index::PrincipalIndex;
+use super::send_time::{SendSizes, find_send_sizes};
 use super::{Property, ShardLog, Violations};
 use crate::history::{Call, History, Operation};
 use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
@@ -37,6 +38,8 @@ struct ObjectLog {
     written_sizes: [u64; SLOT_COUNT as usize + 1],
     /// The log size after the newest narrowing.
     narrowed_size: u64,
+    /// The index of each revocation, removal and trash.
+    removal_indexes: Vec<u64>,
     /// The index of the newest leaf that lowered a role.
     lowering_index: Option<u64>,
     /// The index of the first leaf of format version 2, unless all of this object's leaves precede it.
@@ -113,6 +116,7 @@ impl ObjectLog {
         }
         if call.has_tag || call.iter_changes().any(is_removal) {
             self.narrowed_size = index + 1;
+            self.removal_indexes.push(index);
         }
         let new_state = call.iter_changes().fold(state, ObjectState::apply_change);
         if new_state == state {
@@ -124,7 +128,13 @@ impl ObjectLog {
 
     /// Returns whether the rules of `leaf` count a narrowing between its base and itself.
     fn is_narrowed_since_base(&self, leaf: &WriteLeaf) -> bool {
-        let base_size = leaf.write.base_size;
+        let base_size = leaf.send_sizes.map_or(leaf.write.base_size, |sizes| sizes.sent_size);
+        if let Some(SendSizes { sent_size, contention_index }) = leaf.send_sizes
+            && let Some(index) = self.removal_indexes.iter().rfind(|index| **index < sent_size)
+            && *index >= contention_index
+        {
+            return false;
+        }
         match leaf.upgrade_index {
             None => false,
             Some(index) if base_size < index => self.last_leaf_index >= Some(base_size),
@@ -207,6 +217,8 @@ struct WriteLeaf {
     /// The index of the first leaf of format version 2, unless this leaf precedes it.
     upgrade_index: Option<u64>,
     timestamp_ms: u64,
+    /// `None` for a rejection as late, because a leader may ignore any send time.
+    send_sizes: Option<SendSizes>,
     write: Write,
     outcome: Outcome,
     previous_leaf_index: Option<u64>,
@@ -229,7 +241,7 @@ impl Replay {
     ) -> anyhow::Result<Self> {
         let namespace = history.header.namespace;
         let mut replay = Self::default();
-        let mut has_foreign_write = false;
+        let (mut has_foreign_write, mut timestamps_ms) = (false, Vec::new());
         let (mut upgrade_index, mut principal_index) = (None, PrincipalIndex::default());
         let revoked_documents = collect_revoked_documents(history);
         for (bytes, index) in log.leaves.iter().zip(0..) {
@@ -239,6 +251,7 @@ impl Replay {
             upgrade_index =
                 upgrade_index.or((leaf.format_version >= FormatVersion::V2).then_some(index));
             principal_index.apply_leaf(index, &leaf);
+            timestamps_ms.push(leaf.timestamp_ms);
             if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
                 replay.membership_leaves.push((index, leaf.content.clone()));
             }
@@ -249,12 +262,13 @@ impl Replay {
             if replay.filter.apply_write(index, &write.body, leaf.format_version) {
                 continue;
             }
-            let timestamp_ms = leaf.timestamp_ms;
+            let has_send_times = leaf.format_version >= FormatVersion::V3 && outcome != STALE_BASE;
             let leaf = WriteLeaf {
                 shard,
                 index,
                 upgrade_index,
-                timestamp_ms,
+                timestamp_ms: leaf.timestamp_ms,
+                send_sizes: find_send_sizes(&write, &timestamps_ms).filter(|_| has_send_times),
                 write,
                 outcome,
                 previous_leaf_index,

@@ -3,7 +3,9 @@
 use freshledger_fault_test::checker::Property::{P4, R7};
 use freshledger_fault_test::history::Call;
 use freshledger_fault_test::model::{Change, ObjectId, WriteCall};
-use freshledger_protocol::{FormatVersion, Leaf, ObjectStatus, Outcome, Rejection, Role};
+use freshledger_protocol::{
+    FormatVersion, Leaf, LeafContent, ObjectStatus, Outcome, Rejection, Role,
+};
 
 use crate::script::{DOCUMENT, EXPIRY_MS, Script};
 use crate::{GROUP, GROUP_GRANT, REVOCATION, UNKNOWN, build_granted, build_write};
@@ -60,6 +62,22 @@ fn widening_after_its_expiry_is_reported_from_format_version_2_on() {
     (0..3)
         .fold(expired, |script, index| script.edit_leaf(index, set_version_1))
         .assert_violations(&[]);
+}
+
+#[test]
+fn widening_with_a_send_time_is_reported_after_a_concurrent_narrowing_of_a_quiet_object() {
+    for (narrowing_ms, leaf_ms, expected) in
+        [(9_750, 10_399, &[][..]), (9_751, 10_000, &[P4, R7]), (9_750, 10_400, &[P4, R7])]
+    {
+        let script = build_late_grant(DOCUMENT, REVOCATION, Outcome::Changed).set_start(15);
+        let script = script.edit_leaf(1, |leaf| leaf.timestamp_ms = narrowing_ms);
+        let script = script.edit_leaf(2, |leaf| {
+            (leaf.format_version, leaf.timestamp_ms) = (FormatVersion::V3, leaf_ms);
+            let LeafContent::Write { write, .. } = &mut leaf.content else { unreachable!() };
+            write.request_id = write.request_id.with_send_time(10_000);
+        });
+        script.assert_violations(expected);
+    }
 }
 
 #[test]

@@ -11,6 +11,7 @@ mod prefetch;
 mod principal_index;
 mod replay;
 mod restore;
+mod timeline;
 mod window;
 mod write;
 
@@ -65,6 +66,8 @@ struct Batch {
     format_version: FormatVersion,
     /// Whether this batch has seen that the principal index needs no migration.
     is_index_complete: bool,
+    /// See [`Command::IgnoreSendTimes`].
+    ignores_send_times: bool,
     results: Vec<WriteResult>,
 }
 
@@ -164,6 +167,7 @@ impl StateMachine {
             is_activated: *is_activated,
             format_version: self.window.get_format_version(),
             is_index_complete: false,
+            ignores_send_times: false,
             results: Vec::new(),
         }
     }
@@ -187,13 +191,17 @@ impl StateMachine {
                 batch.raise_format_version(version);
                 None
             }
+            Command::IgnoreSendTimes => {
+                batch.ignores_send_times = true;
+                None
+            }
         };
         let Some(content) = content else { return Ok(None) };
         let leaf = Leaf { format_version: batch.format_version, timestamp_ms, content };
         self.leaf_bytes.clear();
         leaf.serialize(&mut self.leaf_bytes).expect("writing to a Vec cannot fail");
         let hash = log::hash_leaf(&self.leaf_bytes);
-        self.window.record_format_version(self.frontier.size(), leaf.format_version);
+        self.window.record_leaf(self.frontier.size(), &leaf);
         self.window.record_leaf_bytes(self.leaf_bytes.len());
         self.frontier.append(hash);
         self.window.advance_size(self.frontier.size());

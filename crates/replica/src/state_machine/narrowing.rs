@@ -1,28 +1,57 @@
-//! Finds the narrowings of an object since a write's base.
+//! Decides whether a widening write may follow its object's narrowings since its base.
 //!
 //! A revocation, a removal or a trash is evident from its leaf, so the window remembers it. A leaf
 //! does not show whether a grant lowered a role, so the state holds the index of the last such leaf.
 
 use freshledger_merkle::state::PageError;
-use freshledger_protocol::{FormatVersion, ObjectKey, ObjectStatus};
+use freshledger_protocol::limits::CLOCK_ERROR_MAX;
+use freshledger_protocol::{FormatVersion, ObjectKey, ObjectStatus, Write};
 
 use super::plan::{NARROWING_POSITION, Plan, read_record, write_record};
 use super::{Batch, StateMachine};
+use crate::BrokenVariant;
 
 impl StateMachine {
-    /// Returns whether the rules treat `object`, which has a leaf at or after `base_size`, as
-    /// narrowed since then.
-    pub(super) fn is_narrowed_since(
+    /// Returns whether a narrowing of `object`, which has a leaf at or after the base of `write`,
+    /// rejects that widening write in a leaf with `timestamp_ms`.
+    pub(super) fn has_conflicting_narrowing(
+        &self,
+        batch: &Batch,
+        object: &ObjectKey,
+        write: &Write,
+        timestamp_ms: u64,
+    ) -> Result<bool, PageError> {
+        if batch.format_version < FormatVersion::V2
+            || write.request_id.is_unexpired_at(timestamp_ms)
+            || BrokenVariant::WritesNeverExpire.is_enabled()
+        {
+            return Ok(false);
+        }
+        let has_send_times = batch.format_version >= FormatVersion::V3 && !batch.ignores_send_times;
+        let send_time_ms = write.request_id.get_send_time_at(timestamp_ms);
+        let Some(send_time_ms) = send_time_ms.filter(|_| has_send_times) else {
+            return self.is_narrowed_since(batch, object, write.base_size);
+        };
+        // The leaves below this size existed when the write was sent, even with the clock error.
+        let timeline = self.window.get_timeline();
+        let error_ms = match BrokenVariant::ExactSendTimes.is_enabled() {
+            true => 0,
+            false => CLOCK_ERROR_MAX.as_millis() as u64,
+        };
+        let sent_size = write.base_size.max(timeline.find_size_before(send_time_ms, error_ms));
+        let is_contended = timeline.is_contended(*object, sent_size, timestamp_ms)
+            || BrokenVariant::AllObjectsContended.is_enabled();
+        Ok(!is_contended && self.is_narrowed_since(batch, object, sent_size)?)
+    }
+
+    fn is_narrowed_since(
         &self,
         batch: &Batch,
         object: &ObjectKey,
         base_size: u64,
     ) -> Result<bool, PageError> {
-        if batch.format_version < FormatVersion::V2 {
-            return Ok(false);
-        }
         // Version 1 records no narrowings, so after a base of that version any leaf counts as one.
-        if !self.window.has_narrowings_since(base_size)
+        if self.window.has_version_1_since(base_size)
             || self.window.may_be_written(object, &NARROWING_POSITION, base_size)
         {
             return Ok(true);

@@ -18,9 +18,7 @@ impl From<Command> for KeyedCommand {
     fn from(command: Command) -> Self {
         let object = match &command {
             Command::Write(_, write) => write.body.compute_object_key(),
-            Command::Epoch(_) | Command::Activation(..) | Command::Upgrade(_) => {
-                ObjectKey::for_membership()
-            }
+            _ => ObjectKey::for_membership(),
         };
         Self { object, command }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_merkle::state::PageError;
-use freshledger_protocol::{Command, Leaf, LeafContent, decode};
+use freshledger_protocol::{Command, Leaf, LeafContent, Outcome, Rejection, decode};
 
 use super::StateMachine;
 use crate::RaftPosition;
@@ -43,6 +43,11 @@ impl StateMachine {
             let index = self.frontier.size();
             let leaf: Leaf = decode(bytes).map_err(|_| ReplayError::Malformed { index })?;
             batch.raise_format_version(leaf.format_version);
+            // No leaf records `Command::IgnoreSendTimes`, whose only effect is this outcome.
+            batch.ignores_send_times = matches!(
+                leaf.content,
+                LeafContent::Write { outcome: Outcome::Rejected(Rejection::StaleBase), .. }
+            );
             let command = match leaf.content {
                 LeafContent::Write { credential, write, .. } => Command::Write(credential, write),
                 LeafContent::Epoch(manifest) => Command::Epoch(manifest),

@@ -92,7 +92,7 @@ impl StateMachine {
             for bytes in reader.read_leaves(frontier.size(), remaining_count, READ_BYTES_MAX)? {
                 let index = frontier.size();
                 let leaf: Leaf = decode(&bytes).map_err(|_| RestoreError::MalformedLeaf(index))?;
-                window.record_format_version(index, leaf.format_version);
+                window.record_leaf(index, &leaf);
                 if let LeafContent::Write { write, outcome, .. } = leaf.content {
                     let object = write.body.compute_object_key();
                     let assignments = Assignments::new(&write.body);

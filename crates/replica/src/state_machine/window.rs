@@ -1,4 +1,4 @@
-//! The duplicate window: the request ids, written keys and format version of the last `window` leaves.
+//! The duplicate window: the request ids, written keys, timestamps and format version of the last `window` leaves.
 //!
 //! Every answer is a function of those leaves alone, so a stored window is only a shortcut.
 
@@ -6,8 +6,11 @@ use std::collections::VecDeque;
 use std::hash::{BuildHasher, Hash};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{EntryPosition, FormatVersion, ObjectKey, Outcome, RequestId};
+use freshledger_protocol::{EntryPosition, FormatVersion, Leaf, ObjectKey, Outcome, RequestId};
 use hashbrown::{DefaultHashBuilder, HashTable};
+
+use super::plan::NARROWING_POSITION;
+use super::timeline::Timeline;
 
 /// Keys remembered for each leaf of the window. Without a bound, writes of 1,000 changes would need
 /// gigabytes for one shard. Outcomes depend on this constant and the next, so neither may change.
@@ -36,8 +39,9 @@ pub(super) struct Window {
     keys_start_index: u64,
     /// The version of the newest leaf.
     format_version: FormatVersion,
-    /// The leaves of the window have at least version 2 from this index on.
-    upgrade_index: u64,
+    /// The index after the last leaf of version 1.
+    version_1_size: u64,
+    timeline: Timeline,
     #[borsh(skip)]
     work: Work,
 }
@@ -61,7 +65,8 @@ impl Window {
             keys: RecentKeys::new(),
             keys_start_index: 0,
             format_version: FormatVersion::default(),
-            upgrade_index: 0,
+            version_1_size: 0,
+            timeline: Timeline::default(),
             work: Work::default(),
         }
     }
@@ -96,18 +101,22 @@ impl Window {
         self.format_version
     }
 
-    /// Returns whether every leaf at or after `base_size`, which is in the window, has a
-    /// version that records narrowings.
-    pub(super) fn has_narrowings_since(&self, base_size: u64) -> bool {
-        self.format_version >= FormatVersion::V2 && self.upgrade_index <= base_size
+    pub(super) fn get_timeline(&self) -> &Timeline {
+        &self.timeline
     }
 
-    /// Remembers the `version` of the newest leaf.
-    pub(super) fn record_format_version(&mut self, leaf_index: u64, version: FormatVersion) {
-        if self.format_version < FormatVersion::V2 {
-            self.upgrade_index = leaf_index;
+    /// Returns whether a leaf at or after `base_size`, which is in the window, has version 1.
+    pub(super) fn has_version_1_since(&self, base_size: u64) -> bool {
+        base_size < self.version_1_size
+    }
+
+    /// Remembers the version and the timestamp of the newest `leaf`.
+    pub(super) fn record_leaf(&mut self, leaf_index: u64, leaf: &Leaf) {
+        self.format_version = leaf.format_version;
+        if leaf.format_version == FormatVersion::V1 {
+            self.version_1_size = leaf_index + 1;
         }
-        self.format_version = version;
+        self.timeline.record_leaf(leaf_index, leaf.timestamp_ms);
     }
 
     /// Returns the index of the leaf in the window that holds `request_id`.
@@ -133,6 +142,7 @@ impl Window {
         let start_index = size.saturating_sub(self.window);
         self.requests.remove_below(start_index, size);
         self.keys.remove_below(start_index, size);
+        self.timeline.remove_below(start_index);
     }
 
     /// Remembers the write in the newest leaf.
@@ -159,6 +169,9 @@ impl Window {
                 self.keys_start_index = self.keys.pop_oldest(self.size) + 1;
             }
             self.keys.push_key(compute_fingerprint(object, position), leaf_index);
+            if *position == NARROWING_POSITION {
+                self.timeline.record_removal(leaf_index, *object);
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use freshledger_protocol::{
 
 use super::plan::{Assignments, Plan, read_record, write_record};
 use super::{Batch, StateMachine, lacks_permit};
-use crate::{BrokenVariant, WriteResult};
+use crate::WriteResult;
 
 impl StateMachine {
     /// Returns the content of the leaf that `write` adds, if it adds one.
@@ -120,10 +120,7 @@ impl StateMachine {
         if plan.list_widened_positions().any(is_overwritten) {
             return Ok(true);
         }
-        let is_unexpired = write.request_id.is_unexpired_at(timestamp_ms)
-            || BrokenVariant::WritesNeverExpire.is_enabled();
-        Ok(!is_unexpired
-            && plan.list_widened_positions().next().is_some()
-            && self.is_narrowed_since(batch, &plan.object, write.base_size)?)
+        Ok(plan.list_widened_positions().next().is_some()
+            && self.has_conflicting_narrowing(batch, &plan.object, write, timestamp_ms)?)
     }
 }

@@ -5,4 +5,5 @@ mod model;
 mod principal_index;
 mod recovery;
 mod rules;
+mod send_times;
 mod shard;

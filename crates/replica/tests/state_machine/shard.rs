@@ -10,7 +10,7 @@ use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{CommittedEntry, EntryData, RaftPosition};
 
 pub(crate) const WRITER: CredentialId = CredentialId(1);
-/// The timestamp of every entry.
+/// The default timestamp of an entry.
 pub(crate) const TIMESTAMP_MS: u64 = 7;
 
 pub(crate) struct TestShard {
@@ -19,6 +19,8 @@ pub(crate) struct TestShard {
     pub(crate) log: MemoryLog,
     /// The version that the leader has activated.
     pub(crate) leader_version: FormatVersion,
+    /// The timestamp of the next entry.
+    pub(crate) timestamp_ms: u64,
     request_count: u128,
 }
 
@@ -32,6 +34,7 @@ impl TestShard {
             machine,
             log: MemoryLog::default(),
             leader_version: FormatVersion::NEWEST,
+            timestamp_ms: TIMESTAMP_MS,
             request_count: 0,
         }
     }
@@ -63,7 +66,7 @@ impl TestShard {
     pub(crate) fn apply_commands(&mut self, commands: &[Command]) -> Vec<Option<u64>> {
         let upgrade = [Command::Upgrade(self.leader_version)];
         let commands = upgrade.iter().chain(commands).map(encode).collect();
-        self.apply_data(encode(&EntryData { timestamp_ms: TIMESTAMP_MS, commands }))
+        self.apply_data(encode(&EntryData { timestamp_ms: self.timestamp_ms, commands }))
     }
 
     /// Returns the outcome of `write`, or `None` if it is outside the window.

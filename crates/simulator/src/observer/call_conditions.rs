@@ -9,6 +9,7 @@ use freshledger_protocol::{
 };
 
 use super::history::LoggedWrite;
+use super::reference::Effect;
 use super::{Observer, Timestamp};
 use crate::violation::{build_violation, check_property};
 use crate::{CallId, Counter, Violation};
@@ -106,6 +107,36 @@ impl Observer {
 
     pub(crate) fn record_call_end(&mut self, call: CallId, end: CallEnd) {
         self.conditions.ends.insert(call, end);
+    }
+
+    /// Checks that `write`, which takes effect in `leaf`, follows a narrowing that began after its
+    /// call ended only if it has an expiry, or if its object was contended.
+    pub(super) fn check_quiet_object(
+        &mut self,
+        write: &Write,
+        effect: &Effect,
+        leaf: &Leaf,
+    ) -> Result<(), Violation> {
+        if !effect.is_widening
+            || write.request_id.is_unexpired_at(leaf.timestamp_ms)
+            || !self.deadlines.is_covered(write, leaf)
+        {
+            return Ok(());
+        }
+        let has_send_time = write.request_id.get_send_time_at(leaf.timestamp_ms).is_some();
+        self.statistics.add_count(Counter::WideningWithSendTime, has_send_time.into());
+        let end_time = self.conditions.find_latest_time(write.request_id, |end| end.time);
+        let narrowing_start = self.deadlines.get_narrowing_start(&effect.object_key);
+        if narrowing_start > end_time {
+            self.statistics.add_count(Counter::ContendedCanceledWrite, 1);
+            check_property!(
+                QuietObject,
+                self.deadlines.was_contended(write, &effect.object_key, end_time),
+                "{write:?} of a call that ended at {end_time:?} follows a narrowing of a quiet \
+                 object that began at {narrowing_start:?}"
+            );
+        }
+        Ok(())
     }
 
     /// Checks `leaf`, the newest of `shard`, against the call that sent its write.

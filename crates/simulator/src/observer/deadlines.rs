@@ -12,12 +12,19 @@ use super::reference::Effect;
 use crate::Violation;
 use crate::violation::check_property;
 
+/// The documented second, and the clock error.
+const CONTENTION_AGE_MAX: Duration = Duration::from_millis(1_250);
+
 #[derive(Default)]
 pub(crate) struct Deadlines {
     /// The start and the deadline of each write's call, and whether its expiry is relative.
     calls: BTreeMap<RequestId, (Range<Duration>, bool)>,
     /// The latest start of a logged narrowing of each object.
     narrowing_starts: BTreeMap<ObjectKey, Duration>,
+    /// The start of each narrowing of each object, and when it was first applied.
+    narrowings: BTreeMap<ObjectKey, Vec<Range<Duration>>>,
+    /// When the newest leaf was first applied.
+    leaf_time: Duration,
     pub(crate) clock_errors: ClockErrors,
 }
 
@@ -33,6 +40,7 @@ impl Deadlines {
 
     /// Notes that `leaf` exists at the true time `now`. Clients may derive expiries from it.
     pub(super) fn record_leaf(&mut self, now: Duration, leaf: &Leaf) {
+        self.leaf_time = now;
         // A simulated cell upgrades from version 1 directly to a version that compares clocks.
         if leaf.format_version == FormatVersion::V1 {
             self.clock_errors.record_uncompared_leaf(now);
@@ -47,13 +55,27 @@ impl Deadlines {
         let sampled_at = call.start.saturating_sub(Duration::from_millis(sample_age_ms));
         let narrowing_start = self.get_narrowing_start(&write.body.compute_object_key());
         let is_extended = self.clock_errors.may_extend_expiry(sampled_at, narrowing_start)
-            && write.request_id.is_unexpired_at(leaf.timestamp_ms);
+            && (write.request_id.is_unexpired_at(leaf.timestamp_ms)
+                || write.request_id.get_send_time_at(leaf.timestamp_ms).is_some());
         leaf.format_version >= FormatVersion::V2 && !is_extended
     }
 
     /// Returns the latest start of a logged narrowing of `object_key`, or zero.
     pub(super) fn get_narrowing_start(&self, object_key: &ObjectKey) -> Duration {
         self.narrowing_starts.get(object_key).copied().unwrap_or_default()
+    }
+
+    /// Returns whether `object_key` had a narrowing between the contention interval before the call
+    /// of `write` and `end_time`.
+    pub(super) fn was_contended(
+        &self,
+        write: &Write,
+        object_key: &ObjectKey,
+        end_time: Duration,
+    ) -> bool {
+        let start = self.calls[&write.request_id].0.start.saturating_sub(CONTENTION_AGE_MAX);
+        let mut narrowings = self.narrowings.get(object_key).into_iter().flatten();
+        narrowings.any(|narrowing| start <= narrowing.end && narrowing.start <= end_time)
     }
 
     /// Checks the next `write` that takes effect in its shard's log.
@@ -73,6 +95,7 @@ impl Deadlines {
         );
         if effect.is_narrowing {
             *narrowing_start = call.start.max(*narrowing_start);
+            self.narrowings.entry(effect.object_key).or_default().push(call.start..self.leaf_time);
         }
         Ok(())
     }

@@ -13,6 +13,7 @@ use freshledger_replica::{CommittedEntry, RaftIndex, ShardVersion};
 use super::Timestamp;
 use super::positions::ShardPositions;
 use super::reference::{Effect, Object};
+use super::send_times::find_conflict_start;
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
 
@@ -28,7 +29,8 @@ pub(super) struct LoggedWrite {
 pub(super) struct TrueLeaf {
     /// `None` for the leaves of a membership change.
     pub(super) logged: Option<LoggedWrite>,
-    format_version: FormatVersion,
+    pub(super) format_version: FormatVersion,
+    pub(super) timestamp_ms: u64,
     raft_index: RaftIndex,
     /// When a client first accepted a head that includes the leaf.
     pub(super) accepted_at: Timestamp,
@@ -113,22 +115,23 @@ impl ShardHistory {
 
     pub(super) fn append_leaf(
         &mut self,
-        Leaf { format_version, timestamp_ms, content }: Leaf,
+        leaf: Leaf,
         raft_index: RaftIndex,
         window: u64,
     ) -> Result<(), Violation> {
-        let logged = match content {
-            LeafContent::Write { write, outcome, .. } => {
-                let is_expired = format_version >= FormatVersion::V2
-                    && !write.request_id.is_unexpired_at(timestamp_ms);
-                let effect = self.check_outcome(&write, outcome, window, is_expired)?;
-                Some(LoggedWrite { write, outcome, effect })
+        let logged = match leaf.content {
+            LeafContent::Write { ref write, outcome, .. } => {
+                let entry = &self.entries[&raft_index];
+                let conflict_start = find_conflict_start(&self.leaves, window, entry, &leaf, write);
+                let effect = self.check_outcome(write, outcome, window, conflict_start)?;
+                Some(LoggedWrite { write: write.clone(), outcome, effect })
             }
             LeafContent::Epoch(_) | LeafContent::Activation(..) => None,
         };
         self.leaves.push(TrueLeaf {
             logged,
-            format_version,
+            format_version: leaf.format_version,
+            timestamp_ms: leaf.timestamp_ms,
             raft_index,
             accepted_at: Timestamp::NEVER,
             acknowledged_at: Timestamp::NEVER,
@@ -153,7 +156,7 @@ impl ShardHistory {
         write: &Write,
         outcome: Outcome,
         window: u64,
-        is_expired: bool,
+        conflict_start: Option<u64>,
     ) -> Result<Option<Effect>, Violation> {
         let index = self.size();
         let is_in_window = (write.base_size..write.base_size + window).contains(&index);
@@ -165,7 +168,7 @@ impl ShardHistory {
                 && other.positions.iter().any(|position| effect.positions.contains(position))
         });
         let is_rejected_as_expired =
-            is_expired && self.is_narrowed_since(&effect.object_key, write.base_size);
+            conflict_start.is_some_and(|size| self.is_narrowed_since(&effect.object_key, size));
         let is_document = matches!(write.body, WriteBody::Document { .. });
         let expected = if is_document && previous.status == ObjectStatus::Deleted {
             Outcome::Rejected(Rejection::DocumentDeleted)

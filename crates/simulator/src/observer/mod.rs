@@ -12,6 +12,7 @@ mod decision;
 mod history;
 mod positions;
 mod reference;
+mod send_times;
 mod signatures;
 mod writes;
 
@@ -154,11 +155,9 @@ impl Observer {
                     let history = &self.shards[shard.index()];
                     let object =
                         history.find_object(&write.body.compute_object_key(), history.size());
-                    self.deadlines.check_write(
-                        write,
-                        &object.compute_effect(&write.body),
-                        &leaf,
-                    )?;
+                    let effect = object.compute_effect(&write.body);
+                    self.deadlines.check_write(write, &effect, &leaf)?;
+                    self.check_quiet_object(write, &effect, &leaf)?;
                 }
             }
             self.shards[shard.index()].append_leaf(

@@ -18,6 +18,7 @@ use crate::late_writes::*;
 use crate::recovery_traces::*;
 use crate::restores::*;
 use crate::script::ScriptResult;
+use crate::send_times::*;
 use crate::write_races::*;
 
 fn run_with_variant<T>(
@@ -146,6 +147,16 @@ fn uncompared_clocks_let_a_late_grant_follow_a_narrowing() {
     ] {
         assert_violation(variant, expected, script);
     }
+}
+
+#[test]
+fn each_rule_for_send_times_keeps_a_canceled_grant_from_a_quiet_document() {
+    let script = a_canceled_grant_follows_no_narrowing_of_a_quiet_document;
+    assert_violation(BrokenVariant::AllObjectsContended, Property::QuietObject, script);
+    let script = a_narrowing_that_is_stamped_early_by_the_bound_still_counts;
+    assert_violation(BrokenVariant::ExactSendTimes, Property::QuietObject, script);
+    let script = a_narrowing_that_is_stamped_by_an_unchecked_clock_still_counts;
+    assert_violation(BrokenVariant::UncheckedSendTimes, Property::QuietObject, script);
 }
 
 #[test]

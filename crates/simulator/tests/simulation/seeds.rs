@@ -12,7 +12,8 @@ fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
     }
     let faults = [CrashAtStorageStep, CrashDuringRecovery, SecondBadDisk, RejectedReplay];
     let recoveries = [StartWithMark, StartWithoutMark, Election, Snapshot, WalTruncation];
-    let writes = [AcknowledgedWrite, DuplicateWrite, StaleBaseWrite, ExpiredWrite];
+    let writes =
+        [AcknowledgedWrite, DuplicateWrite, StaleBaseWrite, ExpiredWrite, WideningWithSendTime];
     let scenarios = [
         HostSwitch,
         SignatureForFaultyCoordinator,

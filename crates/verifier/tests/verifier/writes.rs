@@ -28,7 +28,7 @@ impl WriteTest {
         let manifest = Manifest { window: WINDOW as u64, ..build_manifest(1, 1, 1) };
         let mut ledger = TestLedger::from_manifest(sign_manifest(manifest));
         ledger.apply_script(script);
-        let base = AttemptBase { size: 0, is_recent: true, time_sample: None };
+        let base = AttemptBase { size: 0, is_recent: true, time_sample: None, cell_sample: None };
         Self { ledger, base, pending: PendingWrite::new(0, request.into()), start: Instant::now() }
     }
 
@@ -150,6 +150,30 @@ fn expiry_from_a_time_sample_precedes_the_deadline_even_if_the_true_age_is_zero(
 }
 
 #[test]
+fn send_time_stops_counting_before_the_deadline_even_if_the_true_age_is_zero() {
+    // The sample has timestamp 5,000. The attempt begins `age_ms` after it, at 10 ms of its call.
+    for (age_ms, timeout_ms, expected) in [
+        (0, 60_000, Some((5_000, 660))),
+        (2_000, 60_000, Some((7_000, 2_660))),
+        (2_000, 2_500, Some((6_840, 2_500))),
+        (2_000, 2_260, None),
+        (0, 260, None),
+        (8_100, 60_000, Some((12_792, 8_452))),
+        (8_192, 60_000, None),
+    ] {
+        let mut test = WriteTest::new(parse_body(GRANT), "");
+        test.base.cell_sample = Some(TimeSample::new(5_000, test.start..test.start + LATENCY));
+        test.start += Duration::from_millis(age_ms);
+        let write = test.try_begin_attempt(0, timeout_ms, true).unwrap();
+        let (send_time_ms, expired_at_ms) = expected.unzip();
+        let expected_id = send_time_ms.map_or(derive_id(0), |ms| derive_id(0).with_send_time(ms));
+        assert_eq!(write.request_id, expected_id, "age_ms {age_ms}, timeout_ms {timeout_ms}");
+        let expired_at = expired_at_ms.map(|ms| test.start + Duration::from_millis(ms));
+        assert_eq!(test.pending.expired_at(), expired_at);
+    }
+}
+
+#[test]
 fn attempt_expires_within_400_ms_of_its_start_however_slow_the_previous_one_was() {
     // The sample's leaf has timestamp 0, and is at least `age_ms` old when the attempt begins.
     for (latency_ms, age_ms, expected_ms) in
@@ -189,6 +213,7 @@ fn reissue_of_a_role_change_without_a_new_read_panics() {
 fn time_sample_gives_no_expiry_to_a_revocation_or_a_fixed_identity() {
     for request in [WriteRequest::from(parse_body(REVOKE)), build_fixed_write().into()] {
         let mut test = WriteTest::new(request, "").with_time_sample(0);
+        test.base.cell_sample = test.base.time_sample.clone();
         test.begin_attempt(0);
         assert_eq!(test.pending.expired_at(), None);
     }

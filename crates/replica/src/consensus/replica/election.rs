@@ -48,11 +48,17 @@ pub(super) struct Timers {
     previous_commit_index: u64,
     /// Consecutive ticks in which the leader was backlogged and appended nothing.
     pub(super) backlog_ticks: u64,
+    /// Entries after this tick were stamped by this leader, while it could bound the cell's time.
+    pub(super) unchecked_clock_tick: u64,
 }
 
 impl Timers {
     pub(super) fn start_leadership(&mut self, tick: u64) {
-        *self = Self { check_quorum_tick: tick + CHECK_QUORUM_TICKS, ..Self::default() };
+        *self = Self {
+            check_quorum_tick: tick + CHECK_QUORUM_TICKS,
+            unchecked_clock_tick: tick,
+            ..Self::default()
+        };
     }
 }
 

@@ -1,12 +1,13 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
+use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::{Command, Epoch, FormatVersion, decode, encode};
 
 use super::Replica;
-use crate::EntryData;
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
+use crate::{BrokenVariant, EntryData};
 
 /// A batch is closed once its commands take this many bytes.
 const BATCH_BYTES_TARGET: u64 = 256 << 10;
@@ -74,6 +75,16 @@ impl Replica {
         batch
     }
 
+    /// Returns whether an entry may have been stamped too early since a write was sent whose send
+    /// time still counts. A narrowing in that entry would seem to precede the write.
+    fn has_recent_unchecked_entry(&self, context: &Context) -> bool {
+        // The first of these ticks may follow that entry at once.
+        let tick_count = (context.tick - self.timers.unchecked_clock_tick).saturating_sub(1);
+        u128::from(tick_count) * context.tuning.tick_interval().as_nanos()
+            < CANCELED_WRITE_VALIDITY_MAX.as_nanos()
+            && !BrokenVariant::UncheckedSendTimes.is_enabled()
+    }
+
     pub(super) fn append_commands(
         &mut self,
         context: &mut Context,
@@ -82,6 +93,7 @@ impl Replica {
     ) {
         let timestamp_ms = context.clock.get_timestamp().unwrap_or(context.now.unix_ms);
         if context.get_clock_status().is_some_and(|status| !status.accepts_expiries) {
+            self.timers.unchecked_clock_tick = context.tick;
             // Its coordinator proposes such a write again: to the next leader, or once it has expired.
             let dropped =
                 commands.extract_if(.., |command| relies_on_expiry(command, timestamp_ms));
@@ -91,6 +103,9 @@ impl Replica {
             }
         }
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
+        if context.format_version >= FormatVersion::V3 && self.has_recent_unchecked_entry(context) {
+            commands.insert(0, encode(&Command::IgnoreSendTimes));
+        }
         if context.format_version > FormatVersion::V1 {
             commands.insert(0, encode(&Command::Upgrade(context.format_version)));
         }

@@ -145,3 +145,26 @@ fn expiries_are_suspended_after_all_clocks_are_set_back_until_the_old_ones_have_
     cluster.run_for_ms(2_000);
     assert!(matches!(order_write(&mut cluster, GRANT, -1_000), Some((_, true))));
 }
+
+#[test]
+fn send_times_count_only_650_ms_after_an_election_or_an_entry_with_an_unchecked_timestamp() {
+    let assert_ignored_for_650_ms = |cluster: &mut Cluster| {
+        for (wait_ms, expected) in [(0, true), (400, true), (200, false)] {
+            cluster.run_for_ms(wait_ms);
+            order_write(cluster, REVOCATION, 0).unwrap();
+            assert_eq!(cluster.host(1).machines[0].ignores_send_times, expected, "{wait_ms} ms");
+        }
+    };
+    let mut cluster = start_with_offsets([0, 0, -1_000, 0, 0]);
+    cluster.kill_nodes(&[4, 5]);
+    cluster.run_for_ms(2_000);
+    order_write(&mut cluster, REVOCATION, 0).unwrap();
+    cluster.clock_offsets_ms = [0; 5];
+    cluster.run_for_ms(60);
+    assert_ignored_for_650_ms(&mut cluster);
+
+    let mut cluster = start_with_offsets([1_000, 0, 0, 0, 0]);
+    cluster.wait_until(|cluster| cluster.is_leader(2));
+    cluster.run_for_ms(60);
+    assert_ignored_for_650_ms(&mut cluster);
+}

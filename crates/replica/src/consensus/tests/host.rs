@@ -16,6 +16,8 @@ pub(super) struct Machine {
     pub(super) format_version: FormatVersion,
     /// The timestamp of the newest entry.
     pub(super) timestamp_ms: u64,
+    /// Whether the last entry with commands has [`Command::IgnoreSendTimes`].
+    pub(super) ignores_send_times: bool,
 }
 
 impl Machine {
@@ -38,10 +40,11 @@ impl Machine {
             return;
         }
         let EntryData { timestamp_ms, commands } = decode(&entry.data).unwrap();
-        self.timestamp_ms = timestamp_ms;
+        (self.timestamp_ms, self.ignores_send_times) = (timestamp_ms, false);
         for command in commands {
             match decode(&command) {
                 Ok(Command::Upgrade(version)) => self.format_version = version,
+                Ok(Command::IgnoreSendTimes) => self.ignores_send_times = true,
                 _ => self.commands.push(command),
             }
         }
