@@ -1,6 +1,8 @@
 //! The HTTP endpoints `/metrics`, `/health` and `/ready`.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use freshledger_protocol::{ClockStatus, NodeStatus, ReplicaState, ReplicaStatus,
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::encoding::text::encode;
@@ -22,6 +25,7 @@ use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio::task::AbortHandle;
 
 use crate::context::NodeContext;
 use crate::events::CoreStatus;
@@ -44,14 +48,31 @@ pub(crate) async fn serve_monitoring(listener: TcpListener, context: Arc<NodeCon
         .route("/metrics", get(render_metrics))
         .with_state(context);
     let free_connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(permit) = Arc::clone(&free_connections).acquire_owned().await {
+    // The connections that have sent no complete request, oldest first.
+    let mut idle_connections = VecDeque::<(Arc<AtomicBool>, AbortHandle)>::new();
+    loop {
         let stream = TokioIo::new(accept_connection(&listener).await);
-        let service = TowerToHyperService::new(router.clone());
+        idle_connections
+            .retain(|(has_request, task)| !has_request.load(Relaxed) && !task.is_finished());
+        // Otherwise idle connections would keep a health check in the backlog until their timeout.
+        if free_connections.available_permits() == 0 {
+            idle_connections.pop_front().into_iter().for_each(|(_, task)| task.abort());
+        }
+        let Ok(permit) = Arc::clone(&free_connections).acquire_owned().await else { return };
+        let has_request = Arc::new(AtomicBool::new(false));
+        let (flag, router) = (Arc::clone(&has_request), TowerToHyperService::new(router.clone()));
+        let service = service_fn(move |request| {
+            flag.store(true, Relaxed);
+            router.call(request)
+        });
         let connection = http1::Builder::new().keep_alive(false).serve_connection(stream, service);
-        tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             _ = tokio::time::timeout(CONNECTION_TIMEOUT, connection).await;
             drop(permit);
         });
+        idle_connections.push_back((has_request, task.abort_handle()));
+        // The new connection reads its request before further ones can evict it.
+        tokio::task::yield_now().await;
     }
 }
 

@@ -73,6 +73,25 @@ fn idle_monitoring_connection_is_closed() {
 }
 
 #[test]
+fn health_check_does_not_wait_for_the_timeout_of_idle_connections() {
+    let cluster = create_cluster();
+    cluster.start_node(NODE).unwrap();
+    wait_for_endpoint(&cluster, "/health", 200, "healthy\n");
+    let address = cluster.load_node_config(NODE).unwrap().metrics_listen_address;
+    // Connections are accepted in order. If each of these left only at its timeout, as 64 at a time
+    // then would, the last one would be the only one that is still open after the health check.
+    wait_until(|| {
+        let streams = Vec::from_iter((0..5 * 64 + 1).map(|_| TcpStream::connect(address).unwrap()));
+        wait_for_endpoint(&cluster, "/health", 200, "healthy\n");
+        let is_open = |stream: &&TcpStream| {
+            stream.set_nonblocking(true).unwrap();
+            stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        };
+        (48..64).contains(&streams.iter().filter(is_open).count())
+    });
+}
+
+#[test]
 fn metrics_report_disk_space_and_the_certificate_in_use() {
     let start_time = UNIX_EPOCH.elapsed().unwrap();
     let cluster = create_cluster();
