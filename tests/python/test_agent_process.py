@@ -3,15 +3,17 @@
 import contextlib
 import http.client
 import json
+import os
 import resource
 import socket
 import stat
+from pathlib import Path
 
 import pytest
 
 from independent_verifier.saved_heads import verify_saved_heads
-from local_agent import JSON_HEADERS, OPENAPI, start_agent
-from local_cluster import run_program, wait_until
+from local_agent import JSON_HEADERS, OPENAPI, Agent, start_agent
+from local_cluster import Cluster, run_program, wait_until
 
 CHECK_BODY = json.dumps({"document": "d", "principal": "user:ann"}).encode()
 
@@ -138,3 +140,11 @@ def test_connection_beyond_the_limit_is_refused(config_path):
             response.begin()
             assert (response.status, json.load(response)["error"]) == (503, "overloaded")
         wait_until(lambda: agent.send_request("POST", "/v1/check", CHECK_BODY).status == 200)
+
+
+def test_only_the_agent_disables_huge_pages(cluster: Cluster, agent: Agent) -> None:
+    def has_huge_pages(pid: int) -> bool:
+        return "THP_enabled:\t1" in Path(f"/proc/{pid}/status").read_text()
+
+    assert not has_huge_pages(agent.process.pid)
+    assert has_huge_pages(cluster.list_nodes()[0]["pid"]) == has_huge_pages(os.getpid())

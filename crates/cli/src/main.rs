@@ -5,6 +5,7 @@ mod client_arguments;
 mod cluster_arguments;
 mod commands;
 mod exit;
+mod huge_pages;
 mod output;
 mod quoting;
 mod unknown_target;
@@ -49,6 +50,9 @@ fn main() -> ExitCode {
         }
         Err(help_or_version) => help_or_version.exit(),
     };
+    if !matches!(arguments.command, Command::Agent(_)) {
+        huge_pages::resume_huge_pages();
+    }
     let is_json = arguments.json;
     commands::run_command(arguments.command, is_json)
         .and_then(|report| output::print_report(&report, is_json))

@@ -24,7 +24,9 @@ use freshledger_protocol::DocumentChange;
 
 use crate::output::Report;
 
+// Only the chosen command's arguments are built, which shortens every start.
 #[derive(Debug, Subcommand)]
+#[command(defer = true)]
 pub(crate) enum Command {
     /// Start a temporary local cluster, show the main job and its failure cases, and clean up
     Demo,
