@@ -6,6 +6,7 @@
 
 mod access;
 mod caller;
+mod check_limiter;
 mod deadline;
 mod endpoints;
 mod error;

@@ -2,12 +2,27 @@
 
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
+
 /// Bytes in a request body: about 400,000 UUIDs for `/v1/reconcile`.
 pub(crate) const BODY_BYTES_MAX: usize = 16 << 20;
 /// Bytes in the bodies of all requests in progress, beyond each one's [`UNMETERED_BODY_BYTES`].
 pub(crate) const PENDING_BODY_BYTES_MAX: usize = 4 * BODY_BYTES_MAX;
 /// Any single check or revocation fits in this, so bulk requests cannot cause its refusal.
 pub(crate) const UNMETERED_BODY_BYTES: usize = 4 << 10;
+/// Commas and opening brackets in a body. Each may begin a value, which is up to 100 times larger
+/// in memory. A full body of ids with six characters has fewer.
+pub(crate) const BODY_SEPARATORS_MAX: usize = 2_000_000;
+/// The same for a cursor, which has under 1,000.
+pub(crate) const CURSOR_SEPARATORS_MAX: usize = 10_000;
+/// Larger bodies are parsed one at a time.
+pub(crate) const PARALLEL_BODY_BYTES_MAX: usize = 64 << 10;
+/// Bytes of a message that may quote the body.
+pub(crate) const MESSAGE_BYTES_MAX: usize = 2 << 10;
+/// Checks of all batches in progress. Any check may need the reads of 256 groups.
+pub(crate) const RUNNING_CHECKS_MAX: usize = 2_048;
+/// What one batch counts toward that at most, because the client sends it in rounds of this size.
+pub(crate) const BATCH_RUNNING_CHECKS_MAX: usize = 256;
 /// Bytes in a connection's read buffer, which must hold a request's line and headers.
 pub(crate) const CONNECTION_BUFFER_BYTES_MAX: usize = 64 << 10;
 /// Checks, evaluations or writes in one request. They share one timeout.
@@ -25,3 +40,14 @@ pub(crate) const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const RESTORE_CHECKS_MAX: usize = BATCH_ITEMS_MAX;
 /// Time from a process's first check until its checks leave the restore class.
 pub(crate) const RESTORE_DURATION: Duration = Duration::from_secs(10);
+
+/// Descriptors for the runtime, the listeners, the client's files, and a connection that is refused.
+const RESERVED_DESCRIPTOR_COUNT: usize = 64;
+
+/// Returns the open connections of each listener that leave the client a descriptor for its files,
+/// and two for each of `node_count` nodes.
+pub(crate) fn compute_connection_limit(listener_count: usize, node_count: usize) -> usize {
+    let file_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
+    let free_count = file_limit.saturating_sub(RESERVED_DESCRIPTOR_COUNT + 2 * node_count);
+    (free_count / listener_count).clamp(1, CONNECTIONS_MAX)
+}

@@ -1,14 +1,15 @@
-//! Whether every shard has been certified since the start, none has forked, and the heads are stored.
+//! Whether every shard has been certified since the start, none has forked, the heads are stored, and
+//! the nodes accept the credential.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshledger_client::{Client, ForkEvidence};
+use freshledger_client::{Client, Error, ForkEvidence};
 use freshledger_protocol::ShardId;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::error::ApiError;
@@ -20,6 +21,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a poll waits. It is well below the 1 s after which common probes give up.
 const POLL_TIMEOUT: Duration = Duration::from_millis(250);
+/// An answer of at most this age shows that the credential is accepted, so a busy agent sends no probe.
+const ANSWER_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// Receives the evidence of each shard's first fork or rollback, to store it.
 pub type ForkHandler = Box<dyn Fn(&ForkEvidence) + Send + Sync>;
@@ -30,7 +33,15 @@ pub(crate) struct Readiness {
     forked_shards: Mutex<BTreeSet<ShardId>>,
     fork_handler: ForkHandler,
     polled: Notify,
-    stored_heads: SetOnce<()>,
+    progress: watch::Sender<Progress>,
+}
+
+/// Each change ends the wait of the polls in progress.
+#[derive(Default, Clone)]
+struct Progress {
+    has_stored_heads: bool,
+    /// Why the nodes refused the credential, until they accept it.
+    credential_error: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -49,12 +60,40 @@ impl Readiness {
             forked_shards: Mutex::default(),
             fork_handler,
             polled: Notify::new(),
-            stored_heads: SetOnce::new(),
+            progress: watch::Sender::default(),
         }
     }
 
+    /// Does the work that readiness needs, and never returns.
+    pub(crate) async fn maintain_readiness(&self, client: &Client, restore: &Restore) {
+        self.certify_shards(client, restore).await;
+        // The shards take turns, so that an unreachable cell does not hide a revocation.
+        for shard in (0..client.manifest().shard_count).map(ShardId).cycle() {
+            self.polled.notified().await;
+            if self.needs_update(client) {
+                let result = client.fetch_head(shard).await;
+                self.progress.send_modify(|progress| match result {
+                    Ok(_) => progress.credential_error = None,
+                    Err(error @ Error::Unauthorized(_)) => {
+                        progress.credential_error = Some(error.to_string());
+                    }
+                    Err(_) => {}
+                });
+                sleep(RETRY_DELAY).await;
+            }
+        }
+    }
+
+    fn needs_update(&self, client: &Client) -> bool {
+        let Progress { has_stored_heads, credential_error } = self.progress.borrow().clone();
+        let is_recent = |shard| client.get_head_age(shard).is_some_and(|age| age < ANSWER_AGE_MAX);
+        !has_stored_heads
+            || credential_error.is_some()
+            || !client.manifest().shards().iter().any(is_recent)
+    }
+
     /// Returns once every shard has had a fresh head that extends the stored one, and is stored.
-    pub(crate) async fn certify_shards(&self, client: &Client, restore: &Restore) {
+    async fn certify_shards(&self, client: &Client, restore: &Restore) {
         _ = timeout(FIRST_CALL_TIMEOUT, self.polled.notified()).await;
         restore.wait_for_head_fetches().await;
         let shards = client.manifest().shards();
@@ -64,7 +103,7 @@ impl Readiness {
         while client.force_flush().await.is_err() {
             sleep(RETRY_DELAY).await;
         }
-        _ = self.stored_heads.set(());
+        self.progress.send_modify(|progress| progress.has_stored_heads = true);
     }
 
     async fn certify_shard(&self, client: &Client, shard: ShardId) {
@@ -83,9 +122,12 @@ impl Readiness {
 
     /// Starts the work that readiness still needs, and waits briefly for it. A 503 that came a few
     /// milliseconds too early would cost the caller its whole polling interval.
-    pub(crate) async fn wait_for_update(&self) {
-        self.polled.notify_one();
-        _ = timeout(POLL_TIMEOUT, self.stored_heads.wait()).await;
+    pub(crate) async fn wait_for_update(&self, client: &Client) {
+        let mut progress = self.progress.subscribe();
+        if self.needs_update(client) {
+            self.polled.notify_one();
+            _ = timeout(POLL_TIMEOUT, progress.changed()).await;
+        }
     }
 
     /// Makes the agent unready until it exits, if `error` proves a fork or rollback.
@@ -105,9 +147,13 @@ impl Readiness {
         let forked_shards = self.forked_shards.lock().clone();
         let (shards, shard_errors) = (client.manifest().shards(), self.shard_errors.lock());
         let is_uncertified = |shard: &ShardId| client.get_head_age(*shard).is_none();
-        let messages = errors.iter().map(|error| &error.message);
+        let Progress { has_stored_heads, credential_error } = self.progress.borrow().clone();
+        let messages = errors.iter().map(|error| &error.message).chain(&credential_error);
         ReadinessReport {
-            ready: self.stored_heads.initialized() && errors.is_empty() && forked_shards.is_empty(),
+            ready: has_stored_heads
+                && credential_error.is_none()
+                && errors.is_empty()
+                && forked_shards.is_empty(),
             uncertified_shards: shards.iter().filter(is_uncertified).collect(),
             forked_shards,
             message: messages.chain(shard_errors.values()).next().cloned(),

@@ -1,14 +1,16 @@
 //! Builds HTTP responses.
 
 use bytes::Bytes;
+use futures_util::FutureExt;
 use futures_util::stream::BoxStream;
-use http_body_util::{Either, Full, StreamBody};
+use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
 use hyper::header::{
     CACHE_CONTROL, CONNECTION, CONTENT_TYPE, HeaderValue, RETRY_AFTER, WWW_AUTHENTICATE,
 };
 use serde::Serialize;
+use tokio::sync::OwnedSemaphorePermit;
 
 use crate::error::ApiError;
 
@@ -39,6 +41,31 @@ pub(crate) fn build_full_response(
 
 pub(crate) fn build_stream_response(frames: FrameStream) -> Response {
     build_response(StatusCode::OK, "application/x-ndjson", Either::Right(StreamBody::new(frames)))
+}
+
+/// Bytes that hold a permit until the HTTP server has written them.
+struct MeteredBytes {
+    bytes: Bytes,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for MeteredBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Makes `response` hold its request's `permit`, so that responses that nobody reads are bounded too.
+/// A stream does not: it is produced only as it is read, and may never end.
+pub(crate) fn attach_permit(response: Response, permit: OwnedSemaphorePermit) -> Response {
+    response.map(|body| match body {
+        Either::Left(full) if permit.num_permits() > 0 => {
+            let Ok(collected) = full.collect().now_or_never().expect("a full body is ready");
+            let metered = MeteredBytes { bytes: collected.to_bytes(), _permit: permit };
+            Either::Left(Full::new(Bytes::from_owner(metered)))
+        }
+        body => body,
+    })
 }
 
 pub(crate) fn append_line(lines: &mut Vec<u8>, value: &impl Serialize) {

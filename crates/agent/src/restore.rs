@@ -67,6 +67,7 @@ impl Restore {
     /// Returns a result for each of `checks`, in order.
     pub(crate) async fn check_many(
         &self,
+        client: &Client,
         checks: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
         if checks.is_empty() {
@@ -77,19 +78,11 @@ impl Restore {
         match mode {
             CheckMode::Restore => {
                 let _head_fetch = self.head_fetches.try_read();
-                self.client.restore_checks(checks).await
+                client.restore_checks(checks).await
             }
-            CheckMode::RestorePriority => self.restore_client.check_many(checks).await,
-            CheckMode::Read => self.client.check_many(checks).await,
+            CheckMode::RestorePriority => client.with_restore_priority().check_many(checks).await,
+            CheckMode::Read => client.check_many(checks).await,
         }
-    }
-
-    pub(crate) async fn check_one(
-        &self,
-        document: Identifier,
-        principal: Principal,
-    ) -> Result<CheckResult, Error> {
-        self.check_many(&[(document, principal)]).await.pop().expect("one check has one result")
     }
 
     /// Returns the client for a call that begins with the heads of all shards, and a guard to hold

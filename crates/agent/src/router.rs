@@ -13,7 +13,7 @@ use crate::error::{ApiError, ErrorKind};
 use crate::request_body::receive_json;
 use crate::request_head::{validate_get, validate_post};
 use crate::response::{
-    ApiResult, JSON_MEDIA_TYPE, Response, build_full_response, build_json_response,
+    ApiResult, JSON_MEDIA_TYPE, Response, attach_permit, build_full_response, build_json_response,
 };
 
 const OPENAPI_DESCRIPTION: &str = include_str!("../openapi.json");
@@ -71,8 +71,8 @@ async fn route_request(
                 return Ok(refuse_method("POST"));
             }
             validate_post(&request)?;
-            let (input, _permit) = receive_json(request.into_body(), &state.byte_budget).await?;
-            $handler($context, input).await
+            let (input, permit) = receive_json(request.into_body(), &state.body_budget).await?;
+            Ok(attach_permit($handler($context, input).await?, permit))
         }};
     }
     let writer = Writer { state, caller, has_exact_ids: false };
@@ -115,7 +115,7 @@ async fn route_request(
 }
 
 async fn report_readiness(state: &State) -> Response {
-    state.readiness.wait_for_update().await;
+    state.readiness.wait_for_update(&state.client).await;
     let report = state.readiness.build_report(&state.client);
     let status = if report.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     build_json_response(status, &report)

@@ -13,19 +13,18 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use tokio::io::AsyncWriteExt;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
 use crate::caller::Caller;
+use crate::check_limiter::CheckLimiter;
 use crate::endpoints::State;
 use crate::error::{ApiError, ErrorKind};
-use crate::limits::{
-    CONNECTION_BUFFER_BYTES_MAX, CONNECTIONS_MAX, IDLE_TIMEOUT, PENDING_BODY_BYTES_MAX,
-};
+use crate::limits::{CONNECTION_BUFFER_BYTES_MAX, IDLE_TIMEOUT, compute_connection_limit};
 use crate::listener::{Listener, StartError, Stream};
 use crate::readiness::{ForkHandler, Readiness};
+use crate::request_body::BodyBudget;
 use crate::restore::Restore;
 use crate::router::handle_request;
 
@@ -73,7 +72,8 @@ impl Agent {
             client,
             root_key: options.root_key,
             public_url: options.public_url,
-            byte_budget: Semaphore::new(PENDING_BODY_BYTES_MAX),
+            body_budget: BodyBudget::default(),
+            check_limiter: CheckLimiter::default(),
             shutdown: CancellationToken::new(),
         });
         Ok(Self { state, listeners, tcp_address, drain_timeout: options.drain_timeout })
@@ -88,10 +88,14 @@ impl Agent {
     /// progress. No answer is sent after it returns, so a [`Client::flush`] then stores every head.
     pub async fn serve(self, stop_signal: impl Future<Output = ()>) {
         let Self { state, listeners, drain_timeout, .. } = self;
-        let start_listener = |listener| serve_listener(Arc::clone(&state), listener, drain_timeout);
+        let connection_limit =
+            compute_connection_limit(listeners.len(), state.client.manifest().members().count());
+        let start_listener = |listener| {
+            serve_listener(Arc::clone(&state), listener, connection_limit, drain_timeout)
+        };
         let tasks = JoinSet::from_iter(listeners.into_iter().map(start_listener));
-        let certification = state.readiness.certify_shards(&state.client, &state.restore);
-        tokio::join!(state.shutdown.run_until_cancelled(certification), async {
+        let readiness = state.readiness.maintain_readiness(&state.client, &state.restore);
+        tokio::join!(state.shutdown.run_until_cancelled(readiness), async {
             stop_signal.await;
             state.shutdown.cancel();
         });
@@ -99,13 +103,18 @@ impl Agent {
     }
 }
 
-async fn serve_listener(state: Arc<State>, listener: Listener, drain_timeout: Duration) {
+async fn serve_listener(
+    state: Arc<State>,
+    listener: Listener,
+    connection_limit: usize,
+    drain_timeout: Duration,
+) {
     let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
     while let Some(accepted) = state.shutdown.run_until_cancelled(listener.accept()).await {
         while connections.try_join_next().is_some() {}
         match accepted {
-            Ok((stream, _)) if connections.len() >= CONNECTIONS_MAX => {
-                refuse_connection(stream).await
+            Ok((stream, _)) if connections.len() >= connection_limit => {
+                refuse_connection(stream, connection_limit).await
             }
             Ok((stream, peer_uid)) => {
                 let (state, caller) = (Arc::clone(&state), Caller::new(stream, peer_uid));
@@ -140,8 +149,8 @@ async fn serve_connection(state: Arc<State>, caller: Caller, watcher: Watcher) {
 
 /// Answers without reading a request, so it never waits for the peer: the response fits in the
 /// empty send buffer.
-async fn refuse_connection(mut stream: Stream) {
-    let message = format!("open connections exceed the limit of {CONNECTIONS_MAX}");
+async fn refuse_connection(mut stream: Stream, connection_limit: usize) {
+    let message = format!("open connections exceed the limit of {connection_limit}");
     let body = serde_json::json!(ApiError::new(ErrorKind::Overloaded, message)).to_string();
     let response = format!(
         "HTTP/1.1 503 Service Unavailable\r\nconnection: close\r\nretry-after: 1\r\n\

@@ -10,6 +10,7 @@ use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::CallContext;
+use crate::credential::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
@@ -30,7 +31,7 @@ pub(crate) type CallerCheck = dyn Fn() -> bool + Send + Sync;
 pub struct Client {
     state: Arc<ClientState>,
     runtime: Arc<dyn Runtime>,
-    /// With the task that flushes it, which ends with the last clone.
+    /// With the task that flushes it and reloads the credential, which ends with the last clone.
     head_store: Option<(Arc<HeadStore>, Arc<AbortOnDropHandle<()>>)>,
     timeout: Duration,
     deadline: Option<Instant>,
@@ -59,8 +60,10 @@ impl Client {
         client.resolve_names().await;
         let flushes = Arc::clone(&head_store)
             .flush_periodically(Arc::clone(&client.state), Arc::clone(&client.runtime));
-        client.head_store =
-            Some((head_store, Arc::new(AbortOnDropHandle::new(tokio::spawn(flushes)))));
+        let reloads =
+            reload_periodically(Arc::clone(&client.state), config.credential_file.clone());
+        let task = tokio::spawn(async { _ = tokio::join!(flushes, reloads) });
+        client.head_store = Some((head_store, Arc::new(AbortOnDropHandle::new(task))));
         Ok(client)
     }
 
@@ -116,14 +119,14 @@ impl Client {
         self.state.fixed_coordinator.map_or(Ok(()), |node| self.find_member(node).map(drop))
     }
 
-    /// Returns the timeout of each call.
-    pub fn timeout(&self) -> Duration {
-        self.timeout
-    }
-
     /// Returns a clone whose calls have this `timeout`.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns the time limit of each call.
+    pub fn timeout(&self) -> Duration {
+        self.timeout.min(TIMEOUT_MAX)
     }
 
     /// Returns a clone whose calls end at `deadline`, or at their timeout if that is earlier.
@@ -251,7 +254,7 @@ impl Client {
     }
 
     pub(crate) fn begin_call(&self) -> CallContext<'_> {
-        let timeout_at = self.runtime.get_time() + self.timeout.min(TIMEOUT_MAX);
+        let timeout_at = self.runtime.get_time() + self.timeout();
         let deadline = self.deadline.map_or(timeout_at, |deadline| deadline.min(timeout_at));
         CallContext {
             state: &self.state,

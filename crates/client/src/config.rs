@@ -15,7 +15,7 @@ use crate::cluster_copy::require_original_config;
 pub struct ClientConfig {
     /// The cluster's root public key, as 64 hex digits.
     pub root_key: PublicKey,
-    /// The file that holds the client's credential.
+    /// The file that holds the client's credential. The client adopts a new one within a second.
     pub credential_file: PathBuf,
     /// The file that holds a manifest of any age. The client replaces it with newer ones.
     pub manifest_file: PathBuf,

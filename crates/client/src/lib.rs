@@ -9,6 +9,7 @@ mod call;
 mod client;
 pub mod cluster_copy;
 mod config;
+mod credential;
 pub mod engine;
 mod error;
 mod head_store;

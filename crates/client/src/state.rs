@@ -1,14 +1,15 @@
 //! The state that a client's calls, its engine and its background tasks share.
 
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use freshledger_protocol::{
-    CredentialRole, NodeId, ShardId, ShardMask, SignedCredential, SignedManifest,
+    CredentialRole, NodeId, PublicKey, ShardId, ShardMask, SignedCredential, SignedManifest,
 };
 use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
 use parking_lot::Mutex;
 
+use crate::credential::CurrentCredential;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 
@@ -26,7 +27,8 @@ pub struct ClientParts {
 pub(crate) struct ClientState {
     pub(crate) shard_count: u8,
     pub(crate) window: u64,
-    pub(crate) credential: SignedCredential,
+    pub(crate) root_key: PublicKey,
+    pub(crate) credential: Mutex<Arc<CurrentCredential>>,
     pub(crate) seeds: Vec<String>,
     /// The only coordinator to use in its cell.
     pub(crate) fixed_coordinator: Option<NodeId>,
@@ -39,8 +41,6 @@ pub(crate) struct ClientState {
     /// Whether the last account filter that a check read was complete.
     pub(crate) has_complete_filter: AtomicBool,
     pub(crate) statistics: Mutex<Statistics>,
-    /// `None` if the root key did not sign the credential. Only writers pay for that check.
-    role: OnceLock<Option<CredentialRole>>,
 }
 
 pub(crate) struct CellState {
@@ -80,7 +80,8 @@ impl ClientState {
         Self {
             shard_count: manifest.shard_count,
             window: manifest.window,
-            credential: parts.credential,
+            root_key: *manifest.root_key(),
+            credential: CurrentCredential::new(parts.credential).into(),
             seeds: parts.seeds,
             fixed_coordinator,
             cells: cells.collect(),
@@ -89,7 +90,6 @@ impl ClientState {
             manifest_version: AtomicU64::new(manifest.version),
             has_complete_filter: AtomicBool::new(false),
             statistics: Mutex::default(),
-            role: OnceLock::new(),
         }
     }
 
@@ -103,6 +103,10 @@ impl ClientState {
             None if was_sent => Unavailable::Timeout(shard),
             None => Unavailable::NotSent(shard),
         })
+    }
+
+    pub(crate) fn get_credential(&self) -> Arc<CurrentCredential> {
+        Arc::clone(&self.credential.lock())
     }
 
     pub(crate) fn get_manifest(&self) -> TrustedManifest {
@@ -129,11 +133,8 @@ impl ClientState {
 
     /// Checks the credential locally. A node's refusal would leave a write's outcome unknown.
     pub(crate) fn check_role(&self, required: CredentialRole) -> Result<(), Error> {
-        let role = self.role.get_or_init(|| {
-            let credential = self.credential.verify(self.get_manifest().root_key());
-            credential.ok().map(|credential| credential.role)
-        });
-        Err(Error::Unauthorized(match *role {
+        let role = self.get_credential().get_role(&self.root_key);
+        Err(Error::Unauthorized(match role {
             Some(role) if role >= required => return Ok(()),
             Some(role) => format!("its role is {role}; this call needs {required}"),
             None => "the cluster's root key did not sign it".to_owned(),

@@ -74,7 +74,7 @@ pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult 
         let saved = state.client.check_with_proof(&document, &principal).await?;
         (saved.result, Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON")))
     } else {
-        (state.restore.check_one(document, principal).await?, None)
+        (state.check_single(document, principal).await?, None)
     };
     Ok(build_success(&CheckOutput { proof, ..CheckOutput::new(&result, input.role.0) }))
 }
@@ -82,7 +82,7 @@ pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult 
 pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResult {
     let split_item = |item: CheckItem| ((item.document.0, item.principal.0), item.role.0);
     let (checks, roles): (Vec<_>, Vec<_>) = input.checks.0.into_iter().map(split_item).unzip();
-    let results = state.restore.check_many(&checks).await.into_iter().zip(roles);
+    let results = state.check_batch(&checks).await?.into_iter().zip(roles);
     let outputs = results.map(|(result, role)| Ok(CheckOutput::new(&result?, role)));
     Ok(build_batch_response(state, &Vec::from_iter(outputs)))
 }

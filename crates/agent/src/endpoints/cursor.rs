@@ -7,6 +7,8 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::json_types::{Object, UniqueKeys};
+use crate::limits::CURSOR_SEPARATORS_MAX;
+use crate::request_body::check_separator_count;
 
 /// The contents of a cursor file, so that cursors of the agent and the command line are the same.
 #[derive(Serialize, Deserialize)]
@@ -14,6 +16,7 @@ pub(super) struct Cursor(Box<RawValue>);
 
 impl Cursor {
     pub(super) fn verify(self, root_key: &PublicKey) -> Result<SavedHeads, InputError> {
+        check_separator_count("since", self.0.get().as_bytes(), CURSOR_SEPARATORS_MAX)?;
         serde_json::from_str::<Object<UniqueKeys>>(self.0.get())
             .map_err(|error| InputError::new("since", error.to_string()))?;
         SavedHeads::from_json(self.0.get(), root_key)

@@ -13,11 +13,12 @@ pub(crate) mod writes;
 
 use freshledger_client::Client;
 use freshledger_protocol::PublicKey;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
+use crate::check_limiter::CheckLimiter;
 use crate::readiness::Readiness;
+use crate::request_body::BodyBudget;
 use crate::restore::Restore;
 
 /// What all requests share.
@@ -28,7 +29,7 @@ pub(crate) struct State {
     pub(crate) access: AccessControl,
     pub(crate) readiness: Readiness,
     pub(crate) restore: Restore,
-    /// One permit for each byte that the bodies of further requests may take.
-    pub(crate) byte_budget: Semaphore,
+    pub(crate) body_budget: BodyBudget,
+    pub(crate) check_limiter: CheckLimiter,
     pub(crate) shutdown: CancellationToken,
 }

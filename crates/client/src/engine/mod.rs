@@ -38,6 +38,7 @@ pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
 use self::gate::CallGate;
 use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
 use self::tuning::AVOIDANCE_DURATION;
+use crate::credential::CurrentCredential;
 pub use crate::job::Step;
 pub use crate::runtime::Runtime;
 use crate::state::ClientState;
@@ -50,6 +51,8 @@ use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 pub struct Engine {
     context: Context,
     manifest_version: Option<u64>,
+    /// No open connection has presented an older credential than this.
+    credential: Arc<CurrentCredential>,
     cells: Vec<CellClient>,
     steps: Vec<Step>,
     gates: PerClass<CallGate>,
@@ -65,6 +68,7 @@ impl Engine {
     ) -> Self {
         Self {
             manifest_version: None,
+            credential: state.get_credential(),
             cells: state.cells.iter().map(|_| CellClient::new(now)).collect(),
             steps: Vec::new(),
             gates: PerClass::default(),
@@ -201,6 +205,7 @@ impl Engine {
     pub fn flush(&mut self) {
         self.context.deadline = None;
         self.adopt_manifest();
+        self.adopt_credential();
         let Self { context, cells, gates, .. } = self;
         self.deliveries.advance_links(context, cells);
         cells.iter_mut().for_each(|cell| cell.handle_timers(context));
@@ -233,6 +238,19 @@ impl Engine {
         for (client, cell) in self.cells.iter_mut().zip(&manifest.cells) {
             for node in client.pool.replace_members(context, &cell.members) {
                 client.close_connection(context, node, Unavailable::ReplacedNode(node).into());
+            }
+        }
+    }
+
+    /// A connection presents its credential only once, so a new one needs new connections.
+    fn adopt_credential(&mut self) {
+        let previous = std::mem::replace(&mut self.credential, self.context.state.get_credential());
+        if Arc::ptr_eq(&previous, &self.credential) {
+            return;
+        }
+        for member in self.context.state.get_manifest().members() {
+            if self.cells.iter_mut().any(|cell| cell.pool.find_connection(member.id).is_some()) {
+                self.handle_failure(member.id, "the client has a new credential");
             }
         }
     }

@@ -60,7 +60,10 @@ impl Connection {
         }
         let (read_half, write_half) = tokio::io::split(stream);
         let mut writer = FrameWriter::new(write_half);
-        writer.queue_message(&Hello { wire_version, credential: state.credential.clone() });
+        writer.queue_message(&Hello {
+            wire_version,
+            credential: state.get_credential().signed.clone(),
+        });
         let reader = FrameReader::new(read_half, RESPONSE_BYTES_MAX);
         Ok(Self { reader, writer, needs_flush: true })
     }
