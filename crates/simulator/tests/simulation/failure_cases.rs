@@ -6,7 +6,7 @@ use freshledger_protocol::{DocumentChange, ShardId};
 use freshledger_replica::consensus::Tuning;
 use freshledger_simulator::workload::{build_check, build_document_write, build_user};
 use freshledger_simulator::{
-    Call, CallResult, Config, Counter, CrashKind, DiskFault, Fault, LinkState, StorageStep,
+    Call, CallResult, Config, Counter, CrashKind, DiskFault, Fault, LinkState, StorageStep, World,
 };
 use freshledger_verifier::Decision;
 
@@ -233,4 +233,37 @@ fn followers_do_not_cosign_a_log_root_with_a_flipped_bit() -> ScriptResult {
     }
     restart_nodes(&mut world, &[1], CrashKind::Kill)?;
     assert_denied_after_healing(&mut world)
+}
+
+/// Returns a world in which `corrupt_nodes`, the leader among them, have flipped the same bit.
+fn start_with_flipped_roots(corrupt_nodes: &[u32]) -> ScriptResult<World> {
+    let mut world = start_with_grant(Config::default())?;
+    corrupt_nodes.iter().try_for_each(|node| world.inject_fault(Fault::CorruptLogRoots(*node)))?;
+    let old_size = get_size(&world, 1);
+    let revocation = world.start_call(WRITER, &[1], build_revocation(), CALL_TIMEOUT);
+    world.wait_until("every node applies the revocation", |world| {
+        NODES.iter().all(|node| get_size(world, *node) > old_size)
+    })?;
+    world.cancel_call(revocation)?;
+    assert_eq!(get_leader(&world, 1), Some(1));
+    Ok(world)
+}
+
+/// The same report. Two nodes sign the flipped root, so any one cosigner would complete a quorum.
+#[test]
+fn no_single_follower_cosigns_a_flipped_root_that_lacks_one_signature() -> ScriptResult {
+    for second_node in 2..=5 {
+        let mut world = start_with_flipped_roots(&[1, second_node])?;
+        for node in NODES {
+            let is_corrupt = node == 1 || node == second_node;
+            let expected = if is_corrupt { CallResult::Unknown } else { DENIED };
+            assert_eq!(run_check(&mut world, &[node])?, expected, "through node {node}");
+        }
+        restart_nodes(&mut world, &[1, second_node], CrashKind::Kill)?;
+        assert_denied_after_healing(&mut world)?;
+    }
+    // With a third signature the root is certified, so nothing else has withheld the answers above.
+    let result = start_with_flipped_roots(&[1, 2, 3]).and_then(|mut it| run_check(&mut it, &[1]));
+    assert!(result.is_err(), "a flipped root with three signers gave {result:?}");
+    Ok(())
 }

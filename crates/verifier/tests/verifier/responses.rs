@@ -1,5 +1,10 @@
 //! Honest responses verify, are complete, and stay within their limits.
 
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use freshledger_merkle::Hash;
+use freshledger_merkle::log::{HashReader, LeafReader, MemoryLog, ReadError, Subtree};
 use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::limits::{LEAF_READ_BYTES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::wire::ShardRequest;
@@ -122,5 +127,67 @@ fn appends_after_certification_change_no_byte_of_an_answer() {
         let answer =
             prove_shard(&request, &version, &[Some(5)], 3, &ledger.shards[0].1, PageAccess::Load);
         assert_eq!(answer.as_ref(), Ok(&expected));
+    }
+}
+
+/// Applies a write before and after each read of the prover.
+struct AppendingReader(RefCell<TestLedger>);
+
+impl AppendingReader {
+    fn read_between_appends<T>(&self, read: impl FnOnce(&MemoryLog) -> T) -> T {
+        let ledger = &mut *self.0.borrow_mut();
+        ledger.apply_script("revoke d user:a");
+        let result = read(&ledger.shards[0].1);
+        ledger.apply_script("grant d user:a editor");
+        result
+    }
+}
+
+impl HashReader for AppendingReader {
+    fn read_hashes(&self, subtrees: &[Subtree]) -> Result<Vec<Hash>, ReadError> {
+        self.read_between_appends(|log| log.read_hashes(subtrees))
+    }
+}
+
+impl LeafReader for AppendingReader {
+    fn read_leaves(
+        &self,
+        start: u64,
+        count: u64,
+        bytes_max: usize,
+    ) -> Result<Vec<Bytes>, ReadError> {
+        self.read_between_appends(|log| log.read_leaves(start, count, bytes_max))
+    }
+}
+
+#[test]
+fn response_verifies_despite_an_append_between_every_two_steps_of_its_proofs() {
+    for known_size in 1..=17 {
+        let mut ledger = TestLedger::new(1, &"grant d user:a viewer;".repeat(known_size));
+        let mut tracker = ledger.create_tracker();
+        ledger.refresh_heads(&mut tracker).unwrap();
+        ledger.apply_script("grant d user:b viewer; grant d user:c viewer");
+        let request = ShardRequest {
+            writes: vec![ledger.build_write(parse_body("revoke d user:b"))],
+            leaf_read: Some(LeafRead::Range { start: 1, count: 100 }),
+            ..build_read_request(SHARD, build_access("d", "user:a"))
+        };
+        let pending = tracker.begin_request(generate_nonce(), false, vec![request]);
+        let request = &pending.request().shards[0];
+        let indexes = [ledger.apply_write(&request.writes[0])];
+        let version = ledger.shards[0].0.version().clone();
+        ledger.apply_script("grant d user:a editor");
+
+        let reader = AppendingReader(RefCell::new(ledger));
+        let answer =
+            prove_shard(request, &version, &indexes, request.known_size, &reader, PageAccess::Load);
+        let ledger = reader.0.into_inner();
+        let append_count = ledger.shards[0].1.size() - version.head.size;
+        assert!(append_count >= 5, "append_count is {append_count}");
+        let response = ledger.certify_answers(pending.request().nonce, vec![answer.unwrap()]);
+        let acceptance = tracker.accept_answer(verify_single(&pending, response).unwrap());
+        let results = expect_delivery(acceptance.unwrap()).into_results();
+        assert_eq!(results.reads[0].size(), version.head.size);
+        assert_eq!(results.leaves.len() as u64, version.head.size - 1);
     }
 }
