@@ -3,15 +3,16 @@
 use std::path::Path;
 use std::time::Duration;
 
+use freshledger_fault_test::checker::Report;
 use freshledger_fault_test::scenarios::{RunOptions, RunResult, Scenario, run_scenarios};
 use freshledger_fault_test::workload::Rates;
-use freshledger_protocol::limits::WINDOW_DEFAULT;
+use freshledger_protocol::limits::{CELL_SIZE, WINDOW_DEFAULT};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_freshledger-fault-test");
 const SHARD_COUNT: u8 = 4;
 
 /// Runs `scenario`, and panics if it fails or its history violates a promise.
-fn check_scenario(scenario: Scenario) {
+fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> Report {
     let mut output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     output_directory.disable_cleanup(true);
     println!("after a failure, the history and the logs are in {:?}", output_directory.path());
@@ -21,10 +22,11 @@ fn check_scenario(scenario: Scenario) {
         duration: (scenario == Scenario::Mixed).then_some(Duration::from_secs(6)),
         seed: 1,
         rates: Rates { write_rate: 200, read_rate: 200, restore_rate: 4, race_rate: 10 },
-        shards: SHARD_COUNT,
+        shards: shard_count,
         herd_size: 100,
         window: WINDOW_DEFAULT,
         storage: vec!["checkpoint_interval_seconds=1".into()],
+        account_filter,
         check_timing: false,
     };
     let RunResult { report, scenario_result } = run_scenarios(Path::new(PROGRAM), options).unwrap();
@@ -32,15 +34,16 @@ fn check_scenario(scenario: Scenario) {
     scenario_result.unwrap();
     assert!(report.violations.is_empty());
     assert!(report.position_sample_count > 0);
-    assert_eq!(report.state_root_count, usize::from(SHARD_COUNT));
+    assert_eq!(report.state_root_count, usize::from(shard_count));
     output_directory.disable_cleanup(false);
+    report
 }
 
 macro_rules! define_scenario_tests {
     ($($name:ident: $scenario:ident,)*) => {$(
         #[test]
         fn $name() {
-            check_scenario(Scenario::$scenario);
+            check_scenario(Scenario::$scenario, SHARD_COUNT, false);
         }
     )*};
 }
@@ -96,5 +99,31 @@ define_scenario_tests! {
     role_change_by_hash_never_recreates_a_revoked_link: RoleChangeRace,
     canceled_reissue_expires_however_slow_its_first_attempt_was: CanceledReissue,
     late_grant_never_survives_a_revocation_of_all_grants: RevokeAllRace,
+    stalled_disk_read_blocks_no_check_or_revocation_of_its_client: StalledRead,
     accounts_stay_deleted_across_an_interrupted_activation_of_the_filter: AccountFilter,
+}
+
+#[test]
+fn overlapping_random_faults_break_no_promise_with_the_account_filter() {
+    check_scenario(Scenario::Mixed, SHARD_COUNT, true);
+}
+
+macro_rules! define_slow_node_tests {
+    ($($name:ident: $scenario:ident,)*) => {$(
+        #[test]
+        fn $name() {
+            // Each member leads one shard.
+            let report = check_scenario(Scenario::$scenario, CELL_SIZE as u8, true);
+            assert!(report.unversioned_allow_count > 0);
+        }
+    )*};
+}
+
+define_slow_node_tests! {
+    herds_restore_beside_a_node_on_one_busy_core: OneCore,
+    herds_restore_beside_a_node_that_stops_half_of_the_time: PeriodicStop,
+    herds_restore_beside_a_node_with_a_slow_disk: SlowDisk,
+    herds_restore_beside_a_node_with_a_hung_disk: HungDisk,
+    herds_restore_beside_a_node_with_300_ms_of_delay: NetworkDelay,
+    herds_restore_beside_a_node_with_packet_loss: PacketLoss,
 }

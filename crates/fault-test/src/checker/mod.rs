@@ -30,7 +30,7 @@ use self::replay::{Replay, Revision};
 use self::report::Violations;
 pub use self::report::{FaultSummary, Property, Report, ViolationSummary};
 use self::timeline::Timeline;
-use crate::history::{History, Operation, Reply};
+use crate::history::{History, Operation, ReadValue, Reply};
 use crate::model::ObjectId;
 
 /// The log of one shard, read after the recording ended.
@@ -118,6 +118,9 @@ pub fn check_history(
     Ok(Report {
         operation_count: history.operations.len(),
         read_count: count_replies(|it| matches!(it, Reply::Read { .. } | Reply::Heads(_)).into()),
+        unversioned_allow_count: count_replies(|it| {
+            matches!(it, Reply::Read { value: ReadValue::UnversionedAllow(_), .. }).into()
+        }),
         acknowledged_count: count_replies(|it| matches!(it, Reply::Written { .. }).into()),
         rejected_count: count_replies(|it| matches!(it, Reply::Rejected(_)).into()),
         unknown_count: count_replies(|it| matches!(it, Reply::OutcomeUnknown(_)).into()),

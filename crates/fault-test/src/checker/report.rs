@@ -86,6 +86,8 @@ pub struct Report {
     pub operation_count: usize,
     /// Answered reads.
     pub read_count: usize,
+    /// Those of them that are allows of a restore without the version of the document.
+    pub unversioned_allow_count: usize,
     /// Acknowledged writes.
     pub acknowledged_count: usize,
     /// Writes with a proven rejection.
@@ -119,6 +121,7 @@ impl fmt::Display for Report {
         for (label, count) in [
             ("operations", self.operation_count),
             ("  answered reads", self.read_count),
+            ("    allows without a version", self.unversioned_allow_count),
             ("  acknowledged writes", self.acknowledged_count),
             ("  rejected writes", self.rejected_count),
             ("  unknown outcomes", self.unknown_count),

@@ -1,10 +1,11 @@
 /* Preloaded into the nodes of a test cluster; disk_shim.rs controls it.
  *
- * It intercepts writes and syncs below FAULT_TEST_DATA_DIRECTORY. It fails or delays them as the
- * file "control" in FAULT_TEST_SHIM_DIRECTORY demands. In that directory it also keeps an undo log
- * of each file's writes since its last sync, from which the test simulates a power loss. */
+ * It intercepts reads, writes and syncs below FAULT_TEST_DATA_DIRECTORY. It fails or delays them
+ * as the file "control" in FAULT_TEST_SHIM_DIRECTORY demands. In that directory it also keeps an undo
+ * log of each file's writes since its last sync, from which the test simulates a power loss. */
 
 #define _GNU_SOURCE
+#undef _FORTIFY_SOURCE /* It would define `read` and `pread64` in the headers. */
 #include <errno.h>
 #include <fcntl.h>
 #include <limits.h>
@@ -22,12 +23,15 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-enum mode { HEALTHY, FULL, FAILING_SYNC, STALLED_SYNC, SLOW_SYNC, CRASH_AT_STEP };
+enum mode { HEALTHY, FULL, FAILING_SYNC, STALLED_SYNC, SLOW_SYNC, CRASH_AT_STEP, SLOW, HUNG, STALLED_LEAVES };
+enum operation { READ, WRITE, SYNC, OPERATION_COUNT };
 enum { CURRENT_OFFSET = -1 };
 
 static struct {
     _Atomic uint8_t argument;
     _Atomic uint8_t mode;
+    /* The operations of each type that were delayed or blocked. It starts at offset 4. */
+    _Atomic uint32_t delayed_counts[OPERATION_COUNT];
 } *control;
 static const char *data_directory;
 static int shim_directory;
@@ -38,6 +42,7 @@ struct data_file {
     struct statx status;
     pthread_mutex_t *lock;
     bool is_wal;
+    bool has_leaves;
     char descriptor_path[32];
     char undo_name[64];
 };
@@ -74,12 +79,40 @@ static bool find_data_file(int descriptor, struct data_file *file) {
         return false;
     }
     file->is_wal = strncmp(path + strlen(data_directory), "/wal", 4) == 0;
+    file->has_leaves = strstr(path + strlen(data_directory), ".leaves") != NULL;
     file->lock = &locks[status->stx_ino % (sizeof locks / sizeof *locks)];
     /* The creation time distinguishes files that reuse an inode number. */
     long long created_ns = status->stx_btime.tv_sec * 1000000000 + status->stx_btime.tv_nsec;
     snprintf(file->undo_name, sizeof file->undo_name, "undo/%llu-%lld",
              (unsigned long long)status->stx_ino, status->stx_mask & STATX_BTIME ? created_ns : 0);
     return true;
+}
+
+static bool is_blocked(enum operation operation, const struct data_file *file) {
+    enum mode mode = control->mode;
+    return (mode == HUNG && operation != WRITE) || (mode == STALLED_SYNC && operation == SYNC) ||
+           (mode == STALLED_LEAVES && operation == READ && file->has_leaves);
+}
+
+static void delay_operation(enum operation operation, const struct data_file *file) {
+    bool is_slow = control->mode == SLOW || (control->mode == SLOW_SYNC && operation == SYNC);
+    if (is_slow || is_blocked(operation, file)) {
+        control->delayed_counts[operation]++;
+    }
+    if (is_slow) {
+        usleep(control->argument * 1000);
+    }
+    while (is_blocked(operation, file)) {
+        usleep(1000);
+    }
+}
+
+static ssize_t read_bytes(int descriptor, void *bytes, size_t length, off64_t offset) {
+    struct data_file file;
+    if (control && control->mode != HEALTHY && find_data_file(descriptor, &file)) {
+        delay_operation(READ, &file);
+    }
+    return preadv64v2(descriptor, &(struct iovec){bytes, length}, 1, offset, 0);
 }
 
 /* Appends an `UndoRecord`: the file's size, the offset, and the bytes about to be overwritten. */
@@ -96,7 +129,8 @@ static void append_undo_record(struct data_file *file, int descriptor, off64_t o
     void *old_bytes = malloc(old_length);
     if (old_length > 0) {
         int reader = open(file->descriptor_path, O_RDONLY | O_CLOEXEC);
-        require_success(pread64(reader, old_bytes, old_length, offset) == old_length, "read old bytes");
+        ssize_t read_length = preadv64(reader, &(struct iovec){old_bytes, old_length}, 1, offset);
+        require_success(read_length == old_length, "read old bytes");
         close(reader);
     }
     uint64_t header[] = {status.st_size, offset};
@@ -116,6 +150,7 @@ static ssize_t write_parts(int descriptor, const struct iovec *parts, int part_c
         errno = ENOSPC;
         return -1;
     }
+    delay_operation(WRITE, &file);
     size_t length = 0;
     for (int index = 0; index < part_count; index++) {
         length += parts[index].iov_len;
@@ -144,12 +179,7 @@ static int sync_file(long system_call, int descriptor) {
     if (!find_data_file(descriptor, &file)) {
         return syscall(system_call, descriptor);
     }
-    while (control->mode == STALLED_SYNC) {
-        usleep(1000);
-    }
-    if (control->mode == SLOW_SYNC) {
-        usleep(control->argument * 1000);
-    }
+    delay_operation(SYNC, &file);
     if (control->mode == FAILING_SYNC) {
         errno = EIO;
         return -1;
@@ -161,6 +191,14 @@ static int sync_file(long system_call, int descriptor) {
     discard_undo_log(&file);
     count_checkpoint_step(&file);
     return 0;
+}
+
+ssize_t read(int descriptor, void *bytes, size_t length) {
+    return read_bytes(descriptor, bytes, length, CURRENT_OFFSET);
+}
+
+ssize_t pread64(int descriptor, void *bytes, size_t length, off64_t offset) {
+    return read_bytes(descriptor, bytes, length, offset);
 }
 
 ssize_t write(int descriptor, const void *bytes, size_t length) {

@@ -8,13 +8,17 @@ use std::process::Command;
 use std::time::UNIX_EPOCH;
 
 use borsh::BorshDeserialize;
+use freshledger_protocol::ShardId;
 use rand::RngExt;
 use rand::rngs::SmallRng;
+use rustix::fs::{Advice, fadvise};
 
 use super::disk_damage::list_files;
 
 const LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/disk_shim.so"));
 const LIBRARY_FILE: &str = "disk_shim.so";
+/// The offset of the [`DelayedCounts`] in the control file.
+const COUNTS_OFFSET: usize = 4;
 
 /// How a node's disk behaves.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -30,6 +34,20 @@ pub(crate) enum DiskMode {
     SlowSync(u8),
     /// The process is killed after this many steps. Each sync outside the WAL is two: before, after.
     CrashAtStep(u8),
+    /// Every read, write and sync takes this many milliseconds longer.
+    Slow(u8),
+    /// Every read and sync blocks until the mode changes.
+    Hung,
+    /// Every read of a log segment's leaves, local or archived, blocks until the mode changes.
+    StalledLeaves,
+}
+
+/// The operations that a [`DiskMode`] has delayed or blocked, in all of a node's processes.
+#[derive(Debug, Clone, Copy, BorshDeserialize)]
+pub(crate) struct DelayedCounts {
+    pub(crate) read_count: u32,
+    pub(crate) write_count: u32,
+    pub(crate) sync_count: u32,
 }
 
 /// The state of a file before one write.
@@ -54,6 +72,7 @@ impl DiskShim {
         fs::create_dir_all(data_directory)?;
         fs::write(data_directory.with_file_name(LIBRARY_FILE), LIBRARY)?;
         let control = File::create(directory.join("control"))?;
+        control.set_len((COUNTS_OFFSET + size_of::<DelayedCounts>()) as u64)?;
         let shim = Self { directory, data_directory: data_directory.canonicalize()?, control };
         shim.set_mode(DiskMode::Healthy)?;
         Ok(shim)
@@ -73,8 +92,30 @@ impl DiskShim {
             DiskMode::StalledSync => (3, 0),
             DiskMode::SlowSync(delay_ms) => (4, delay_ms),
             DiskMode::CrashAtStep(step_count) => (5, step_count),
+            DiskMode::Slow(delay_ms) => (6, delay_ms),
+            DiskMode::Hung => (7, 0),
+            DiskMode::StalledLeaves => (8, 0),
         };
         self.control.write_all_at(&[argument, code], 0)
+    }
+
+    pub(crate) fn read_delayed_counts(&self) -> io::Result<DelayedCounts> {
+        borsh::from_slice(&fs::read(self.directory.join("control"))?[COUNTS_OFFSET..])
+    }
+
+    /// Evicts the leaves of `shard` from the page cache. The shim does not see the node's
+    /// nonblocking reads, which that cache serves.
+    pub(crate) fn evict_leaves(&self, shard: ShardId) -> io::Result<()> {
+        let log_directory = self.data_directory.join(format!("shards/{:02}/log", shard.0));
+        for path in list_files(&log_directory)? {
+            if path.extension().is_some_and(|extension| extension == "leaves") {
+                let file = File::open(path)?;
+                // Dirty pages are not evicted.
+                file.sync_data()?;
+                fadvise(&file, 0, None, Advice::DontNeed)?;
+            }
+        }
+        Ok(())
     }
 
     /// Undoes unsynced writes of a stopped node: in each file all of them, or a random suffix.

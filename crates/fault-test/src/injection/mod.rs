@@ -1,6 +1,7 @@
 //! The mechanisms of faults. They need no privileges, and act only on the test's own cluster.
 
 mod clock_shim;
+mod cpu;
 mod disk_damage;
 mod disk_shim;
 mod duplicate_process;
@@ -10,11 +11,12 @@ mod raw_connection;
 mod tampering;
 
 pub(crate) use clock_shim::ClockShim;
+pub(crate) use cpu::CpuFault;
 pub(crate) use disk_damage::{Damage, Disk};
 pub(crate) use disk_shim::{DiskMode, DiskShim};
 pub(crate) use duplicate_process::{DuplicateProcess, InitialState};
 pub(crate) use frame_tampering::{FrameTampering, RestoreTampering};
-pub(crate) use network::{Link, Network};
+pub(crate) use network::{CLIENTS, Link, Network};
 pub(crate) use raw_connection::RawConnection;
 pub(crate) use tampering::{Encoding, Tampering, TamperingProxy};
 

@@ -2,22 +2,25 @@
 //!
 //! A proxy listens on a node's peer address in the manifest, and the node moves to another port.
 //! The proxy terminates TLS, because only the handshake tells which peer is connecting.
+//! One node at a time can also have a proxy for its clients, which relays TCP.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 use std::{fs, io};
 
 use freshledger_cluster::{ClusterDirectory, PortReservation};
 use freshledger_protocol::NodeId;
-use freshledger_transport::{NodeTls, TlsStream};
+use freshledger_transport::NodeTls;
 use parking_lot::RwLock;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf, split};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, split};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::load_node_tls;
 
@@ -26,12 +29,21 @@ const PORT_COUNT: usize = 32;
 const THREAD_COUNT: usize = 3;
 const CHUNK_BYTES_MAX: usize = 16 << 10;
 const QUEUED_CHUNKS_MAX: usize = 1 << 16;
+/// The least retransmission timeout of Linux.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// TCP retransmits a segment before that timeout once this many later ones have arrived.
+const DUPLICATE_ACK_COUNT: usize = 3;
+
+/// Stands for all clients in a link. No member has this id.
+pub(crate) const CLIENTS: NodeId = NodeId(0);
 
 /// A fault of one direction of a link. As in TCP, bytes are late but never lost from a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Link {
     Blocked,
     Delayed(Duration),
+    /// This percentage of the chunks, and all that follow each, wait as if TCP retransmitted it.
+    Lossy(u32),
 }
 
 /// A sender and a receiver.
@@ -44,6 +56,8 @@ struct Shared {
     reset: Notify,
     /// A node whose inbound connections go to another process, and the address of that process.
     redirect: RwLock<Option<(NodeId, SocketAddr)>>,
+    /// The chunks that [`Link::Delayed`] has delayed or [`Link::Lossy`] has retransmitted.
+    late_chunk_count: AtomicU64,
 }
 
 pub(crate) struct Network {
@@ -51,6 +65,26 @@ pub(crate) struct Network {
     runtime: Runtime,
     shared: Arc<Shared>,
     ports: PortReservation,
+}
+
+/// The proxy for the clients of one node.
+pub(crate) struct ClientProxy {
+    node: NodeId,
+    address: SocketAddr,
+    task: JoinHandle<()>,
+}
+
+/// Sets the listen address `key` in the configuration of `node`, for its next start.
+fn set_listen_address(
+    cluster: &ClusterDirectory,
+    node: NodeId,
+    key: &str,
+    address: &str,
+) -> anyhow::Result<()> {
+    let config_path = cluster.node_config_path(node);
+    let mut config: toml::Table = fs::read_to_string(&config_path)?.parse()?;
+    config.insert(key.into(), address.into());
+    Ok(fs::write(config_path, config.to_string())?)
 }
 
 impl Network {
@@ -63,11 +97,8 @@ impl Network {
     /// Puts a proxy in front of `node`, which has not been started yet.
     pub(crate) fn add_node(&self, cluster: &ClusterDirectory, node: NodeId) -> anyhow::Result<()> {
         let proxy_address = cluster.load_node_config(node)?.peer_listen_address;
-        let node_address = format!("127.0.0.1:{}", u32::from(self.ports.base_port()) + node.0);
-        let config_path = cluster.node_config_path(node);
-        let mut config: toml::Table = fs::read_to_string(&config_path)?.parse()?;
-        config.insert("peer_listen_address".into(), node_address.clone().into());
-        fs::write(config_path, config.to_string())?;
+        let node_address = self.get_reserved_address(node);
+        set_listen_address(cluster, node, "peer_listen_address", &node_address)?;
         self.shared.identities.write().insert(node, load_node_tls(cluster, node)?);
         let listener = self.runtime.block_on(TcpListener::bind(proxy_address))?;
         let shared = Arc::clone(&self.shared);
@@ -80,6 +111,50 @@ impl Network {
             }
         });
         Ok(())
+    }
+
+    fn get_reserved_address(&self, node: NodeId) -> String {
+        format!("127.0.0.1:{}", u32::from(self.ports.base_port()) + node.0)
+    }
+
+    /// Puts a proxy in front of the client port of the stopped `node`, for its links with [`CLIENTS`].
+    pub(crate) fn add_client_proxy(
+        &self,
+        cluster: &ClusterDirectory,
+        node: NodeId,
+    ) -> anyhow::Result<ClientProxy> {
+        let address = cluster.load_node_config(node)?.listen_address;
+        let node_address = self.get_reserved_address(CLIENTS);
+        set_listen_address(cluster, node, "listen_address", &node_address)?;
+        let listener = self.runtime.block_on(TcpListener::bind(address))?;
+        let shared = Arc::clone(&self.shared);
+        let task = self.runtime.spawn(async move {
+            let mut relays = JoinSet::new();
+            loop {
+                if let Ok((stream, _)) = listener.accept().await {
+                    let shared = Arc::clone(&shared);
+                    relays.spawn(shared.relay_client(stream, node, node_address.clone()));
+                }
+                while relays.try_join_next().is_some() {}
+            }
+        });
+        Ok(ClientProxy { node, address, task })
+    }
+
+    /// Closes `proxy`. Its node listens on the address in the manifest from its next start.
+    pub(crate) fn remove_client_proxy(
+        &self,
+        cluster: &ClusterDirectory,
+        proxy: ClientProxy,
+    ) -> anyhow::Result<()> {
+        proxy.task.abort();
+        drop(self.runtime.block_on(proxy.task));
+        set_listen_address(cluster, proxy.node, "listen_address", &proxy.address.to_string())
+    }
+
+    /// Returns the number of chunks that were delayed or retransmitted so far.
+    pub(crate) fn count_late_chunks(&self) -> u64 {
+        self.shared.late_chunk_count.load(Ordering::Relaxed)
     }
 
     /// Applies `link` to everything that `senders` send to `receivers`.
@@ -137,11 +212,34 @@ impl Shared {
         let redirect = self.redirect.read().filter(|(node, _)| *node == target);
         let target_address = redirect.map_or(target_address, |(_, address)| address.to_string());
         let outbound = get_identity(source).connect_peer(&target_address, target).await?;
-        let (source_reader, source_writer) = split(inbound);
-        let (target_reader, target_writer) = split(outbound);
         tokio::select! {
             biased;
             () = reset => Ok(()),
+            result = self.relay_streams((source, target), inbound, outbound) => result,
+        }
+    }
+
+    async fn relay_client(
+        self: Arc<Self>,
+        inbound: TcpStream,
+        target: NodeId,
+        target_address: String,
+    ) -> io::Result<()> {
+        let outbound = TcpStream::connect(target_address).await?;
+        inbound.set_nodelay(true)?;
+        outbound.set_nodelay(true)?;
+        self.relay_streams((CLIENTS, target), inbound, outbound).await
+    }
+
+    async fn relay_streams<Stream: AsyncRead + AsyncWrite>(
+        &self,
+        (source, target): Direction,
+        inbound: Stream,
+        outbound: Stream,
+    ) -> io::Result<()> {
+        let (source_reader, source_writer) = split(inbound);
+        let (target_reader, target_writer) = split(outbound);
+        tokio::select! {
             result = self.relay_bytes((source, target), source_reader, target_writer) => result,
             result = self.relay_bytes((target, source), target_reader, source_writer) => result,
         }
@@ -150,8 +248,8 @@ impl Shared {
     async fn relay_bytes(
         &self,
         direction: Direction,
-        mut reader: ReadHalf<TlsStream>,
-        mut writer: WriteHalf<TlsStream>,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let (sender, mut receiver) = mpsc::channel(QUEUED_CHUNKS_MAX);
         let read_chunks = async move {
@@ -167,7 +265,7 @@ impl Shared {
         };
         let write_chunks = async move {
             while let Some((send_time, chunk)) = receiver.recv().await {
-                self.wait_until_deliverable(direction, send_time).await;
+                self.wait_until_deliverable(direction, send_time, || receiver.len()).await;
                 writer.write_all(&chunk).await?;
                 writer.flush().await?;
             }
@@ -176,7 +274,12 @@ impl Shared {
         tokio::try_join!(read_chunks, write_chunks).map(drop)
     }
 
-    async fn wait_until_deliverable(&self, direction: Direction, send_time: Instant) {
+    async fn wait_until_deliverable(
+        &self,
+        direction: Direction,
+        send_time: Instant,
+        count_later_chunks: impl Fn() -> usize,
+    ) {
         let mut links = self.faulty_links.subscribe();
         loop {
             let link = links.borrow_and_update().get(&direction).copied();
@@ -184,10 +287,34 @@ impl Shared {
                 None => return,
                 Some(Link::Blocked) => drop(links.changed().await),
                 Some(Link::Delayed(delay)) => tokio::select! {
-                    () = sleep_until(send_time + delay) => return,
+                    () = sleep_until(send_time + delay) => break,
                     _ = links.changed() => {}
                 },
+                Some(Link::Lossy(percent)) => {
+                    if !rand::random_ratio(percent, 100) {
+                        return;
+                    }
+                    wait_for_retransmission(send_time, percent, count_later_chunks).await;
+                    break;
+                }
             }
         }
+        self.late_chunk_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+/// Waits until TCP would deliver a lost segment, of whose retransmissions `percent` are lost too.
+async fn wait_for_retransmission(
+    send_time: Instant,
+    percent: u32,
+    count_later_chunks: impl Fn() -> usize,
+) {
+    let mut timeout = RETRANSMISSION_TIMEOUT;
+    while send_time.elapsed() < timeout && count_later_chunks() < DUPLICATE_ACK_COUNT {
+        sleep(Duration::from_millis(1)).await;
+    }
+    while rand::random_ratio(percent, 100) {
+        sleep(timeout).await;
+        timeout *= 2;
     }
 }

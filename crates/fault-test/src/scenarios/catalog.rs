@@ -2,9 +2,10 @@
 
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
+use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
     account_filter, altered_frames, check_races, clocks, disk, duplicate, freshness, late_writes,
-    load, mixed, network, process, proxy, write_races,
+    load, mixed, network, process, proxy, stalled_reads, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -111,6 +112,20 @@ pub enum Scenario {
     CanceledReissue,
     /// Deliver a grant that has timed out at each step of a revocation of all grants
     RevokeAllRace,
+    /// Pin a leader to one core with four busy threads; a herd arrives, and another as a zone fails
+    OneCore,
+    /// The same, with a leader that is stopped for 30 ms in every 60
+    PeriodicStop,
+    /// The same, with 100 ms on each of its disk operations
+    SlowDisk,
+    /// The same, while its disk reads and syncs block
+    HungDisk,
+    /// The same, with 300 ms of delay on all that it sends
+    NetworkDelay,
+    /// The same, with an emulated loss of 5% on all its connections
+    PacketLoss,
+    /// Check and revoke while the same client's read of old leaves is blocked in the disk
+    StalledRead,
     /// Activate the account filter while accounts are deleted and nodes are killed
     AccountFilter,
 }
@@ -176,6 +191,13 @@ impl Scenario {
             Self::RoleChangeRace => write_races::revoke_link_during_role_change(harness),
             Self::CanceledReissue => write_races::cancel_reissued_grant(harness),
             Self::AccountFilter => account_filter::activate_during_deletions(harness),
+            Self::OneCore => slow_down_leader(harness, Slowdown::OneCore),
+            Self::PeriodicStop => slow_down_leader(harness, Slowdown::PeriodicStop),
+            Self::SlowDisk => slow_down_leader(harness, Slowdown::SlowDisk),
+            Self::HungDisk => slow_down_leader(harness, Slowdown::HungDisk),
+            Self::NetworkDelay => slow_down_leader(harness, Slowdown::NetworkDelay),
+            Self::PacketLoss => slow_down_leader(harness, Slowdown::PacketLoss),
+            Self::StalledRead => stalled_reads::overtake_stalled_read(harness),
             Self::RevokeAllRace => write_races::deliver_grant_during_revoke_all(harness),
         }
     }

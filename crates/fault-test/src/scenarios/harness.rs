@@ -233,6 +233,10 @@ impl Harness {
         Ok(nodes.iter().try_for_each(|node| self.hosts[node].shim.set_mode(mode))?)
     }
 
+    pub(super) fn get_disk_shim(&self, node: NodeId) -> &DiskShim {
+        &self.hosts[&node].shim
+    }
+
     pub(super) fn set_clock_offset(&self, nodes: &[NodeId], offset_ms: i64) -> Result<()> {
         self.log_action(&format!("clock offset {offset_ms} ms on {nodes:?}"))?;
         Ok(nodes.iter().try_for_each(|node| self.hosts[node].clock.set_offset(offset_ms))?)

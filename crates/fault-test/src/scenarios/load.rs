@@ -29,13 +29,13 @@ const OVERLOAD_CONNECTION_COUNT: usize = 64;
 
 type Herd = Vec<(RecordingClient, Vec<(ObjectId, u8)>)>;
 
-fn create_herd(harness: &mut Harness) -> Herd {
+pub(super) fn create_herd(harness: &mut Harness) -> Herd {
     let rngs = (0..harness.options.herd_size).map(|_| SmallRng::from_rng(&mut harness.rng));
     rngs.map(|rng| harness.pool.prepare_restore(rng, HERD_CHECK_COUNT, false)).collect()
 }
 
 /// Restores all clients of `herd` at once while `action` runs. Every client must become ready.
-fn restore_herd(
+pub(super) fn restore_herd(
     harness: &mut Harness,
     herd: &Herd,
     action: impl FnOnce(&mut Harness) -> Result<()>,

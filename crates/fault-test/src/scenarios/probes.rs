@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use freshledger_client::ClientOptions;
 use freshledger_protocol::{NodeId, NodeStatus, ObjectStatus, Role, ShardId};
 
-use super::harness::{Harness, wait_until};
+use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
 use crate::history::{Call, ReadValue, Reply};
 use crate::model::{ANYONE_SLOT, Change, Kind, MEMBER_ROLE, ObjectId, WriteCall};
 use crate::workload::RecordingClient;
@@ -136,6 +136,22 @@ impl Harness {
     pub(super) fn fetch_status(&self, node: NodeId) -> Option<NodeStatus> {
         let client = self.create_client(None).with_timeout(STATUS_TIMEOUT);
         self.runtime.block_on(client.inner.get_node_status(node)).ok()
+    }
+
+    /// Returns the sum over `nodes` of the metric `name`, which has no labels.
+    pub(super) fn sum_metric(&self, nodes: &[NodeId], name: &str) -> Result<u64> {
+        let config = ureq::Agent::config_builder().proxy(None);
+        let agent = config.timeout_global(Some(PROGRESS_TIMEOUT)).build().new_agent();
+        let fetch_value = |node: &NodeId| {
+            let address = self.cluster.load_node_config(*node)?.metrics_listen_address;
+            let mut response = agent.get(format!("http://{address}/metrics")).call()?;
+            let page = response.body_mut().read_to_string()?;
+            let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+            Ok(value
+                .with_context(|| format!("node {node} has no metric {name}"))?
+                .parse::<u64>()?)
+        };
+        nodes.iter().map(fetch_value).sum()
     }
 
     /// Records the positions of `nodes`, and returns whether all have `size` leaves of the shard of `object`.

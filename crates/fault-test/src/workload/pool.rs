@@ -32,6 +32,7 @@ pub(super) struct PooledClient {
 pub struct ClientPool {
     pub(super) recorder: Arc<Recorder>,
     parts: ClientParts,
+    unpinned_count: usize,
     /// The unpinned clients, then one for each member.
     clients: RwLock<Vec<Arc<PooledClient>>>,
     /// Earlier manifests and heads, oldest first. The first has no heads.
@@ -42,11 +43,27 @@ pub struct ClientPool {
 impl ClientPool {
     /// Creates clients of the cluster that `parts` describes.
     pub fn new(recorder: Arc<Recorder>, parts: ClientParts) -> Arc<Self> {
+        Self::with_client_count(recorder, parts, UNPINNED_CLIENT_COUNT)
+    }
+
+    /// Like [`Self::new`], with `unpinned_count` long-lived clients that choose their own nodes.
+    pub(crate) fn with_client_count(
+        recorder: Arc<Recorder>,
+        parts: ClientParts,
+        unpinned_count: usize,
+    ) -> Arc<Self> {
         let backups = RwLock::new(vec![parts.heads.clone()]);
         let shard_locks = ShardLocks::new(recorder.header);
-        let pool = Self { recorder, parts, clients: RwLock::default(), backups, shard_locks };
+        let pool = Self {
+            recorder,
+            parts,
+            unpinned_count,
+            clients: RwLock::default(),
+            backups,
+            shard_locks,
+        };
         let heads = &pool.parts.heads;
-        let unpinned = (0..UNPINNED_CLIENT_COUNT).map(|_| pool.create_pooled_client(heads, None));
+        let unpinned = (0..unpinned_count).map(|_| pool.create_pooled_client(heads, None));
         pool.clients.write().extend(unpinned);
         pool.replace_pinned_clients(heads);
         Arc::new(pool)
@@ -66,7 +83,7 @@ impl ClientPool {
 
     fn replace_pinned_clients(&self, heads: &SavedHeads) {
         let mut clients = self.clients.write();
-        clients.truncate(UNPINNED_CLIENT_COUNT);
+        clients.truncate(self.unpinned_count);
         let members = heads.manifest().members();
         clients.extend(members.map(|member| self.create_pooled_client(heads, Some(member.id))));
     }
