@@ -1,7 +1,8 @@
 //! The head file, which several processes may share, and the manifest file.
 //!
-//! A writer holds a file lock from reading the stored heads until it has replaced them. The verifier's
-//! [`UnlinkedHeads`] decides what it writes.
+//! The verifier's [`UnlinkedHeads`] decides what a process writes. The process fetches its proofs
+//! without a lock. It then locks the file and reads it again, and replaces it only if that needs no
+//! further proof. It takes no lock if the file already holds its heads or larger ones.
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -13,7 +14,7 @@ use freshledger_transport::{FileError, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest, UnlinkedHeads};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::call::CallContext;
@@ -24,7 +25,8 @@ use freshledger_protocol::schedule::Class;
 
 const FLUSH_INTERVAL: Backoff = Backoff::from_millis(1_000, 1_000);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
-const LOCK_RETRY_DELAY: Duration = Duration::from_millis(2);
+/// Each attempt reads the file, which a thousand processes must not do at the shortest delay.
+const LOCK_BACKOFF: Backoff = Backoff::from_millis(2, 200);
 /// A busy lock, a slow disk or a short outage delays a flush. After this long it is a failure.
 const FLUSH_DELAY_MAX: Duration = Duration::from_secs(10);
 
@@ -111,14 +113,13 @@ impl HeadStore {
         let flushed = timeout_at(context.deadline.into(), self.flushed.lock()).await;
         let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
         let current = context.state.trust.lock().tracker.to_saved();
-        if current.manifest().version == flushed.manifest_file_version
-            && list_sizes(&current).eq(list_sizes(&flushed.heads))
-            && self.pending_flush.lock().is_none()
-        {
+        let must_write = current.manifest().version != flushed.manifest_file_version
+            || self.pending_flush.lock().is_some();
+        if !must_write && list_sizes(&current).eq(list_sizes(&flushed.heads)) {
             return Ok(());
         }
         self.require_write();
-        let result = self.merge_into_files(context, &current, &flushed).await;
+        let result = self.merge_into_files(context, &current, &flushed, must_write).await;
         let mut pending = self.pending_flush.lock();
         if result.is_ok() {
             *flushed =
@@ -135,41 +136,66 @@ impl HeadStore {
         context: CallContext<'_>,
         current: &SavedHeads,
         flushed: &Flushed,
+        must_write: bool,
     ) -> Result<(), Error> {
-        let lock = self.acquire_lock(context.deadline.into()).await?;
-        let stored =
-            self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
-        let mut merged = current.clone();
-        if let Some(stored) = &stored {
-            if stored.manifest().version > current.manifest().version {
-                // Another process has learned of a retired node, which must get no credential.
-                drop(context.state.update_manifest(stored.manifest().signed().clone()));
+        let (mut ancestor, mut lock, mut attempt_count) = (flushed.heads.clone(), None, 0);
+        loop {
+            let stored =
+                self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
+            let mut merged = current.clone();
+            if let Some(stored) = &stored {
+                if stored.manifest().version > current.manifest().version {
+                    // Another process has learned of a retired node, which must get no credential.
+                    drop(context.state.update_manifest(stored.manifest().signed().clone()));
+                }
+                let unlinked = UnlinkedHeads::for_merge(current, stored, &ancestor);
+                lock.take_if(|_| !unlinked.as_ref().is_ok_and(|it| it.pairs().is_empty()));
+                merged = context.link_heads(unlinked).await?;
+                ancestor = UnlinkedHeads::select_ancestor(current, stored, &ancestor);
+                if !must_write
+                    && stored.manifest().version == merged.manifest().version
+                    && list_sizes(stored).eq(list_sizes(&merged))
+                {
+                    drop(lock);
+                    return Ok(self.run_blocking(Self::sync_directory).await?);
+                }
             }
-            merged = context
-                .link_heads(UnlinkedHeads::for_merge(current, stored, &flushed.heads))
-                .await?;
+            if let Some(lock) = lock {
+                let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
+                // The lock moves into the task, which outlives this future if the caller cancels it.
+                let write_files =
+                    move |store: &Self| store.write_files(&merged, is_new_manifest, lock);
+                return Ok(self.run_blocking(write_files).await?);
+            }
+            lock = self.run_blocking(Self::try_lock).await?;
+            if lock.is_none() {
+                let deadline = Instant::from(context.deadline);
+                if Instant::now() >= deadline {
+                    return Err(self.describe_lock_timeout());
+                }
+                let delay = LOCK_BACKOFF.compute_delay(attempt_count, &mut rand::rng());
+                sleep_until(deadline.min(Instant::now() + delay)).await;
+                attempt_count += 1;
+            }
         }
-        let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
-        // The lock moves into the task, which outlives this future if the caller cancels it.
-        self.run_blocking(move |store| store.write_files(&merged, is_new_manifest, lock)).await?;
-        Ok(())
     }
 
     /// Locks a file beside the head file, which itself is replaced and so cannot hold the lock.
-    async fn acquire_lock(self: &Arc<Self>, deadline: Instant) -> Result<File, Error> {
+    fn try_lock(&self) -> Result<Option<File>, FileError> {
         let path = self.head_file.with_added_extension("lock");
-        let describe_error = |error| FileError::new(&path, error);
-        let lock_path = path.clone();
-        let file =
-            self.run_blocking(move |_| File::create(lock_path)).await.map_err(describe_error)?;
-        loop {
-            match file.try_lock() {
-                Ok(()) => return Ok(file),
-                Err(TryLockError::Error(error)) => return Err(describe_error(error).into()),
-                Err(_) if Instant::now() >= deadline => return Err(self.describe_lock_timeout()),
-                Err(_) => sleep(LOCK_RETRY_DELAY).await,
-            }
+        let file = File::create(&path).map_err(|error| FileError::new(&path, error))?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(file)),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(error)) => Err(FileError::new(&path, error)),
         }
+    }
+
+    /// Makes another process's head file durable. That process synced its contents before the rename.
+    fn sync_directory(&self) -> Result<(), FileError> {
+        let sync_parent = |path: PathBuf| File::open(path.parent().unwrap_or(&path))?.sync_all();
+        let result = self.head_file.canonicalize().and_then(sync_parent);
+        result.map_err(|error| FileError::new(&self.head_file, error))
     }
 
     fn describe_lock_timeout(&self) -> Error {

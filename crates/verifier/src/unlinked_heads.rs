@@ -34,6 +34,20 @@ impl UnlinkedHeads {
         Self::new(heads.with_newer_manifest(own.manifest()), pairs)
     }
 
+    /// Returns the `ancestor` for another [`Self::for_merge`] of `own`, once the links of the one with
+    /// these arguments are verified: the smaller head of each shard, which every later file extends.
+    pub fn select_ancestor(
+        own: &SavedHeads,
+        stored: &SavedHeads,
+        ancestor: &SavedHeads,
+    ) -> SavedHeads {
+        let heads = own.heads().iter().filter_map(|own| match stored.get_head(own.shard) {
+            Some(stored) => Some(std::cmp::min_by_key(own, stored, |head| head.size)),
+            None => ancestor.get_head(own.shard),
+        });
+        SavedHeads::new(own.manifest().clone(), heads.cloned())
+    }
+
     /// Selects `fresh`, whose nonces were sent after the heads of `cursor` were accepted.
     ///
     /// # Panics

@@ -3,9 +3,11 @@
 use std::fs;
 use std::os::fd::AsRawFd;
 use std::path::PathBuf;
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientConfig, Error, SavedHeads, load_cursor, save_cursor};
+use freshledger_protocol::wire::Request;
 use freshledger_protocol::{ShardId, SignedManifest};
 use freshledger_transport::TextFile;
 use futures_util::future::join_all;
@@ -137,4 +139,53 @@ async fn held_lock_becomes_a_background_error_only_if_it_lasts() {
     drop(lock);
     client.flush().await.unwrap();
     assert_eq!(client.list_background_errors(), []);
+}
+
+#[tokio::test]
+async fn lock_is_free_during_a_link_and_a_head_stored_meanwhile_is_linked_too() {
+    for is_forked in [false, true] {
+        let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+        let config = cluster.write_config(directory.path());
+        let client = Client::open(&config, OPTIONS).await.unwrap();
+        let fetch_heads = async || cluster.create_client().fetch_heads().await.unwrap();
+        cluster.ledger.lock().write(build_grant(0, 0));
+        save_cursor(&config.head_file, &fetch_heads().await).unwrap();
+        cluster.ledger.lock().write(build_grant(1, 0));
+        let original = is_forked.then(|| cluster.ledger.lock().replace_history(2));
+        let mut concurrent_heads = Some(fetch_heads().await);
+        if let Some(original) = original {
+            *cluster.ledger.lock() = original;
+        }
+        cluster.ledger.lock().write(build_grant(2, 0));
+        let (head_file, (sender, receiver)) = (config.head_file.clone(), mpsc::channel());
+        cluster.set_handler(move |exchange| {
+            if matches!(exchange.request, Request::GetConsistencyProof { .. }) {
+                let lock = fs::File::create(head_file.with_added_extension("lock")).unwrap();
+                sender.send(lock.try_lock().is_ok()).unwrap();
+                concurrent_heads.take().inspect(|heads| save_cursor(&head_file, heads).unwrap());
+            }
+            exchange.send_answer();
+        });
+        client.fetch_heads().await.unwrap();
+        match client.flush().await {
+            Err(Error::Fork(_)) => assert!(is_forked),
+            result => assert_eq!((result, is_forked), (Ok(()), false)),
+        }
+        assert_eq!(read_sizes(&config), [if is_forked { 2 } else { 3 }]);
+        let lock_results = Vec::from_iter(receiver.try_iter());
+        assert!(lock_results.len() >= 2 && !lock_results.contains(&false), "{lock_results:?}");
+    }
+}
+
+#[tokio::test]
+async fn process_whose_heads_are_already_stored_needs_no_lock() {
+    let (cluster, directory) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let config = cluster.write_config(directory.path());
+    let client = Client::open(&config, OPTIONS).await.unwrap();
+    let lock = fs::File::create(directory.path().join("heads.json.lock")).unwrap();
+    lock.lock().unwrap();
+    cluster.ledger.lock().write(build_grant(0, 0));
+    save_cursor(&config.head_file, &cluster.create_client().fetch_heads().await.unwrap()).unwrap();
+    client.fetch_heads().await.unwrap();
+    client.flush().await.unwrap();
 }
