@@ -7,15 +7,21 @@ import argparse
 import json
 import sqlite3
 import sys
+import threading
 import time
 import uuid
+from collections.abc import Callable
+from functools import partial
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from typing import Any
 
 from ledger import Ledger, LedgerError, RejectedError
 
 BATCH_SIZE = 10_000
 RECONCILE_BATCH_SIZE = 50_000
+# The agent keeps a reconciliation going through 300 s of an outage or an overload.
+RECONCILE_TIMEOUT_SECONDS = 600
 SCHEMA = """
     PRAGMA foreign_keys = ON;
     PRAGMA secure_delete = ON;
@@ -36,38 +42,61 @@ class AccessDeniedError(Exception):
     """The ledger proved that the principal has no access."""
 
 
+def retry_until_answered(send_request: Callable[[], Any]) -> Any:
+    while True:
+        try:
+            return send_request()
+        except LedgerError as error:
+            print(f"Cannot reconcile, retrying: {error}", file=sys.stderr)
+            time.sleep(1)
+
+
 class DocumentStore:
+    """Hold `lock` during every method except `reconcile_documents`."""
+
     def __init__(self, database_path: str, ledger: Ledger) -> None:
-        self._database = sqlite3.connect(database_path)
+        self._database = sqlite3.connect(database_path, check_same_thread=False)
         self._database.executescript(SCHEMA)
         self._ledger = ledger
+        self.lock = threading.Lock()
+        # The documents whose ACL a request has reloaded since the reconciliation took its cursor.
+        self._reloaded_documents: set[str] = set()
 
-    def reconcile_documents(self) -> int:
-        """Apply what the database has missed, and return the count of purged documents."""
-        row = self._database.execute("SELECT json FROM ledger_cursor").fetchone()
-        documents = [row[0] for row in self._database.execute("SELECT id FROM documents")]
+    def reconcile_documents(self, ledger: Ledger) -> int:
+        """Apply what the database has missed, and return the count of purged documents.
+
+        It runs beside requests, and repeats only a step that fails.
+        """
+        # Taken before the list, so the cursor skips no change to a document that a request adds.
+        cursor = retry_until_answered(partial(ledger.post, "/v1/heads"))["cursor"]
+        with self.lock:
+            row = self._database.execute("SELECT json FROM ledger_cursor").fetchone()
+            documents = [row[0] for row in self._database.execute("SELECT id FROM documents")]
+            self._reloaded_documents.clear()
         purged_count = 0
-        with self._database:
-            since = json.loads(row[0]) if row else self._rebuild_shares(documents)
-            for start in range(0, max(len(documents), 1), RECONCILE_BATCH_SIZE):
-                missed = self._ledger.post(
-                    "/v1/reconcile",
-                    documents=documents[start : start + RECONCILE_BATCH_SIZE],
-                    since=since,
-                    documents_only=start > 0,
-                    # The ids come straight from the database that stores the cursor.
-                    assume_complete=True,
-                )
+        for start in range(0, max(len(documents), 1), RECONCILE_BATCH_SIZE):
+            batch = documents[start : start + RECONCILE_BATCH_SIZE]
+            request = partial(
+                ledger.post,
+                "/v1/reconcile",
+                documents=batch,
+                since=json.loads(row[0]) if row else cursor,
+                documents_only=start > 0,
+                # The ids come straight from the database that stores the cursor.
+                assume_complete=True,
+            )
+            missed = retry_until_answered(request)
+            with self.lock, self._database:
                 for document in missed["deleted"]:
                     self._purge_document(document)
-                    purged_count += 1
-                self._reload_shares(missed["changed"])
-                # `trashed` and `changed_groups` need no action: this server copies neither.
-                if start == 0:
-                    for account in missed["deleted_accounts"]:
-                        self._database.execute("DELETE FROM shares WHERE principal = ?", [account])
-                    cursor = json.dumps(missed["cursor"])
-                    self._database.execute("REPLACE INTO ledger_cursor VALUES (1, ?)", [cursor])
+                for account in missed.get("deleted_accounts", []):
+                    self._database.execute("DELETE FROM shares WHERE principal = ?", [account])
+            purged_count += len(missed["deleted"])
+            # `trashed` and `changed_groups` need no action: this server copies neither.
+            # Without a stored cursor, any ACL may have changed.
+            self._reload_shares(ledger, missed["changed"] if row else batch)
+        with self.lock, self._database:
+            self._database.execute("REPLACE INTO ledger_cursor VALUES (1, ?)", [json.dumps(cursor)])
         return purged_count
 
     def create_document(self, user: str, content: bytes) -> str:
@@ -130,32 +159,30 @@ class DocumentStore:
 
     def _write_acl(self, path: str, document: str, **fields: object) -> None:
         self._ledger.post(path, document=document, **fields)
+        acl = self._ledger.post("/v1/acl", document=document)
         with self._database:
-            self._reload_shares([document])
+            self._store_shares(document, acl)
+        self._reloaded_documents.add(document)
 
     def _purge_document(self, document: str) -> None:
         self._database.execute("DELETE FROM documents WHERE id = ?", [document])
 
-    def _rebuild_shares(self, documents: list[str]) -> object:
-        """Reload every ACL of a database without a cursor, and return a cursor from before that."""
-        cursor = self._ledger.post("/v1/heads")["cursor"]
-        self._reload_shares(documents)
-        return cursor
-
-    def _reload_shares(self, documents: list[str]) -> None:
+    def _reload_shares(self, ledger: Ledger, documents: list[str]) -> None:
         # One request for each document would cost two sequential certificates for each.
         for start in range(0, len(documents), BATCH_SIZE):
             batch = documents[start : start + BATCH_SIZE]
-            acls = self._ledger.post_for_lines("/v1/acls", documents=batch)
-            for document, acl in zip(batch, acls, strict=True):
-                principals = [
-                    item["principal"] for item in acl["entries"] if not item["is_deleted"]
-                ]
-                self._database.execute("DELETE FROM shares WHERE document = ?", [document])
-                self._database.executemany(
-                    "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
-                    [(principal, document) for principal in principals],
-                )
+            acls = retry_until_answered(partial(ledger.post_for_lines, "/v1/acls", documents=batch))
+            with self.lock, self._database:
+                for document, acl in zip(batch, acls, strict=True):
+                    if document not in self._reloaded_documents:
+                        self._store_shares(document, acl)
+
+    def _store_shares(self, document: str, acl: Any) -> None:
+        self._database.execute("DELETE FROM shares WHERE document = ?", [document])
+        self._database.executemany(
+            "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
+            [(entry["principal"], document) for entry in acl["entries"] if not entry["is_deleted"]],
+        )
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -163,7 +190,8 @@ class RequestHandler(BaseHTTPRequestHandler):
 
     def handle_request(self) -> None:
         try:
-            status, body = self.route_request()
+            with self.store.lock:
+                status, body = self.route_request()
         except AccessDeniedError as error:
             status, body = HTTPStatus.FORBIDDEN, str(error).encode()
         except RejectedError:
@@ -213,17 +241,17 @@ def main() -> None:
     arguments = parser.parse_args()
 
     store = DocumentStore(arguments.database, Ledger(arguments.agent_socket))
-    # A process cannot know that its disk was restored, so every start reconciles.
-    while True:
-        try:
-            print(f"Documents purged: {store.reconcile_documents()}", flush=True)
-            break
-        except LedgerError as error:
-            print(f"Cannot reconcile, retrying: {error}", file=sys.stderr)
-            time.sleep(1)
     RequestHandler.store = store
+
+    def reconcile_documents() -> None:
+        ledger = Ledger(arguments.agent_socket, RECONCILE_TIMEOUT_SECONDS)
+        print(f"Documents purged: {store.reconcile_documents(ledger)}", flush=True)
+
     with HTTPServer(("127.0.0.1", arguments.port), RequestHandler) as server:
         print(f"Listening on 127.0.0.1:{server.server_port}", flush=True)
+        # A process cannot know that its disk was restored, so every start reconciles. Every
+        # request is checked, so none has to wait for that.
+        threading.Thread(target=reconcile_documents, daemon=True).start()
         server.serve_forever()
 
 

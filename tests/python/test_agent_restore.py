@@ -122,6 +122,7 @@ def test_first_start_of_the_app_server_batches_its_listings(
     with start_agent(config_path) as agent:
         options = ("--database", database_path, "--agent-socket", agent.socket_path, "--port", 0)
         with start_process(sys.executable, script, *options) as app:
+            assert app.stdout.readline().startswith("Listening on ")
             assert app.stdout.readline() == "Documents purged: 0\n"
     assert counter.take_counts()["nonces"] < document_count / 4
     with closing(sqlite3.connect(database_path)) as database:

@@ -39,9 +39,10 @@ def test_quickstart_prints_only_verified_decisions(cluster, agent, language):
 
 
 class AppServer:
-    def __init__(self, process):
-        self.purged_count = int(process.stdout.readline().split()[-1])
+    def __init__(self, process, waits_for_purge):
         self.address = process.stdout.readline().split()[-1]
+        if waits_for_purge:
+            self.purged_count = int(process.stdout.readline().split()[-1])
 
     def send_request(self, user, method, path, body=None):
         with contextlib.closing(
@@ -59,11 +60,11 @@ class AppServer:
 
 
 @contextlib.contextmanager
-def start_app_server(database_path, agent):
+def start_app_server(database_path, agent, waits_for_purge=True):
     script = REPOSITORY / "examples/python/app_server.py"
     options = ("--database", database_path, "--agent-socket", agent.socket_path, "--port", 0)
     with start_process(sys.executable, script, *options) as process:
-        yield AppServer(process)
+        yield AppServer(process, waits_for_purge)
 
 
 def query_column(database_path, statement, *parameters):
@@ -87,6 +88,21 @@ def test_app_server_purges_a_deleted_account(agent, tmp_path, has_cursor):
         # This reloads the ACL, which still lists the deleted account.
         assert app.send_request("alice", "DELETE", f"{document}/viewers/bob") == (200, "")
         assert query_column(database_path, "SELECT principal FROM shares") == {"user:alice"}
+
+
+def test_app_server_serves_checked_requests_before_it_has_reconciled(agent, tmp_path):
+    database_path = tmp_path / "app.db"
+    with start_app_server(database_path, agent) as app:
+        kept, deleted = map(app.create_shared_document, ["menu", "salaries"])
+    agent.post("/v1/delete", document=deleted)
+    # The agent refuses this cursor, so the reconciliation never ends.
+    with contextlib.closing(sqlite3.connect(database_path)) as database, database:
+        database.execute("UPDATE ledger_cursor SET json = '{}'")
+    with start_app_server(database_path, agent, waits_for_purge=False) as app:
+        assert app.send_request("bob", "GET", kept) == (200, "menu")
+        assert app.send_request("bob", "GET", deleted) == (403, "deleted")
+        assert app.send_request("bob", "GET", "") == (200, kept)
+        assert query_column(database_path, "SELECT json FROM ledger_cursor") == {"{}"}
 
 
 @contextlib.contextmanager
