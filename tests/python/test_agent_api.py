@@ -324,6 +324,32 @@ def test_reconcile_of_a_wrong_list_keeps_the_cursor(agent, document):
         assert list_changed(result) == []
 
 
+def test_reconcile_reports_only_the_listed_principals(agent, document):
+    groups = [f"group:{document}-{index}" for index in range(2)]
+    accounts = [f"user:{document}-{index}" for index in range(2)]
+    agent.post("/v1/grant", document=document, principal="user:ann", role="viewer")
+    request = {"documents": [document], "principals": [groups[0], accounts[0], "user:ann"]}
+    since = agent.post("/v1/heads")["cursor"]
+    for group, account in zip(groups, accounts, strict=True):
+        agent.post("/v1/group/add", group=group, principal="user:ann")
+        agent.post("/v1/delete-account", principal=account)
+    result = agent.post("/v1/reconcile", since=since, **request)
+    assert (result["changed_groups"], result["deleted_accounts"]) == (groups[:1], accounts[:1])
+    assert "cursor_not_advanced" not in result
+    for fields in ({}, {"since": since, "documents_only": True}):
+        assert agent.send_request("POST", "/v1/reconcile", request | fields).status == 400
+
+
+def test_listing_of_several_batches_is_one_json_object(agent, document):
+    principals = [f"user:{index:05}" for index in range(66_000)]
+    for start in range(0, len(principals), 1_000):
+        grants = [build_grant(principal) for principal in principals[start : start + 1_000]]
+        agent.post("/v1/writes", writes=[build_write(document, *grants)])
+    listing = agent.post("/v1/acl", document=document)
+    assert [entry["principal"] for entry in listing["entries"]] == principals
+    assert (listing["status"], listing["target"]) == ("active", "known")
+
+
 def test_long_change_stream_resumes_from_an_intermediate_cursor(agent, document):
     cursor = agent.post("/v1/heads")["cursor"]
     documents = [f"{document}-{index}" for index in range(10_500)]

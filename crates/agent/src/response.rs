@@ -68,6 +68,10 @@ pub(crate) fn attach_permit(response: Response, permit: OwnedSemaphorePermit) ->
     })
 }
 
+pub(crate) fn build_json_stream_response(frames: FrameStream) -> Response {
+    build_response(StatusCode::OK, JSON_MEDIA_TYPE, Either::Right(StreamBody::new(frames)))
+}
+
 pub(crate) fn append_line(lines: &mut Vec<u8>, value: &impl Serialize) {
     serde_json::to_writer(&mut *lines, value).expect("lines have only string keys");
     lines.push(b'\n');

@@ -12,6 +12,9 @@ use tabwriter::TabWriter;
 use crate::exit::{ExitStatus, classify_error};
 use crate::unknown_target::ReadTarget;
 
+/// Longer output that must be complete before it is printed waits in a temporary file.
+pub(crate) const SPOOL_MEMORY_BYTES_MAX: usize = 1 << 20;
+
 /// The result of a command, in both output formats. `main` prints it after the command has
 /// returned, and so after the trusted heads are stored.
 #[derive(Debug)]
@@ -84,7 +87,16 @@ pub(crate) fn print_json_error(status: ExitStatus, message: &str) {
 ///
 /// A closed pipe is not an error, so that it never changes the exit code of a decision.
 pub(crate) fn print_line(text: &str) -> anyhow::Result<bool> {
-    match io::stdout().write_all(build_safe_line(text).as_bytes()) {
+    write_output(&build_safe_line(text))
+}
+
+/// Like [`print_line`], without a line end.
+pub(crate) fn print_text(text: &str) -> anyhow::Result<bool> {
+    write_output(&escape_text(text))
+}
+
+fn write_output(text: &str) -> anyhow::Result<bool> {
+    match io::stdout().write_all(text.as_bytes()) {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(false),
         result => result.map(|()| true).context("cannot write to standard output"),
     }
@@ -95,9 +107,13 @@ pub(crate) fn print_diagnostic(text: &str) {
     let _ = io::stderr().write_all(build_safe_line(text).as_bytes());
 }
 
+fn build_safe_line(text: &str) -> String {
+    escape_text(text) + "\n"
+}
+
 /// Escapes control and invisible characters, in JSON's notation, so that no text can drive the
 /// terminal or pass for other text.
-fn build_safe_line(text: &str) -> String {
+fn escape_text(text: &str) -> String {
     let mut line = String::with_capacity(text.len() + 1);
     let mut start = 0;
     let is_unsafe = |character: char| {
@@ -110,8 +126,7 @@ fn build_safe_line(text: &str) -> String {
         }
         start = offset + character.len_utf8();
     }
-    line += &text[start..];
-    line + "\n"
+    line + &text[start..]
 }
 
 /// Aligns the tab-separated columns of `header` and `rows`.

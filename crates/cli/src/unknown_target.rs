@@ -1,7 +1,9 @@
 //! The sentences which say that the ledger did not know a command's target.
 
 use freshledger_client::TargetStatus;
-use freshledger_protocol::{DocumentChange, GroupChange, Identifier, Principal, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, GroupChange, Identifier, ObjectKey, Principal, WriteBody,
+};
 
 use crate::quoting::quote_id;
 
@@ -13,6 +15,13 @@ pub(crate) enum ReadTarget<'a> {
 }
 
 impl ReadTarget<'_> {
+    pub(crate) fn to_object(self) -> ObjectKey {
+        match self {
+            Self::Document(id) => ObjectKey::for_document(id),
+            Self::Group(id) => ObjectKey::for_group(id),
+        }
+    }
+
     /// Returns the status and the sentence for this object if it has no record.
     pub(crate) fn describe_unknown(self) -> (TargetStatus, String) {
         let (status, kind, id) = match self {

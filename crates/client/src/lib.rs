@@ -22,8 +22,8 @@ mod tokio_runtime;
 mod trace;
 
 pub use api::{
-    FilterActivation, LeafPage, ObjectSummary, Receipt, Restored, RevocationSummary, TargetStatus,
-    load_cursor, save_cursor,
+    FilterActivation, LeafPage, ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary,
+    TargetStatus, load_cursor, save_cursor,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};

@@ -54,7 +54,7 @@ pub use file::{
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
 pub use history_search::{HistorySearch, SearchError, WriteAbsent, WriteProof};
 pub use leaves::{ProvenLeaf, WriteReceipt};
-pub use listing::{ListedEntry, Listing, ListingScan};
+pub use listing::{ListedEntry, Listing, ListingScan, ListingStep};
 pub use manifest::TrustedManifest;
 pub use membership_check::MembershipCheck;
 pub use pending_write::{AttemptBase, CallEnded, PendingWrite, TimeSample, WriteDecision};

@@ -1,21 +1,25 @@
 //! Decides when proven pages form the complete listing of one version of an object.
+//!
+//! Pages are read once, in order, and the listing has the version of the last. If the object changed
+//! meanwhile, its history since the first page gives the final entry of every principal that a write
+//! named. All other principals had the same entry in every version, so their page is right.
 
 use std::collections::BTreeMap;
-use std::{iter, mem};
 
-use freshledger_protocol::limits::SHARD_LIST_ENTRIES_MAX;
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX};
 use freshledger_protocol::{
-    Entry, EntryPosition, ObjectKey, ObjectStatus, Principal, Read, Role, ShardId, Version,
+    DocumentChange, Entry, EntryPosition, GroupChange, LeafContent, LeafRead, ObjectKey,
+    ObjectStatus, Outcome, Principal, Read, Role, ShardId, Version, WriteBody,
 };
 use serde::Serialize;
+use serde_json::json;
 
-use crate::ProvenRead;
+use crate::{InvalidProof, ProvenLeaf, ProvenRead};
 
 /// Most listings are short, and a small limit lets many of them share one request.
 const FIRST_PAGE_ENTRIES: u32 = 256;
 const PAGE_ENTRIES: u32 = SHARD_LIST_ENTRIES_MAX as u32;
-/// Pages that are read together overlap, so that new entries leave no gap between them.
-const PAGE_STRIDE: usize = SHARD_LIST_ENTRIES_MAX * 9 / 10;
 
 /// All entries of one version of a document or a group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
@@ -32,8 +36,22 @@ pub struct Listing {
     pub entries: Vec<ListedEntry>,
 }
 
-/// One grant or membership.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+impl Listing {
+    /// Returns the JSON of this listing with a `target` field, up to and including the bracket that
+    /// opens its entries. [`ListedEntry::format_json`] continues it, and `]}` ends it.
+    pub fn format_json_prefix(&self, target: impl Serialize) -> String {
+        let Self { status, version, shard, size, .. } = self;
+        let fields = json!({
+            "status": status, "version": version, "shard": shard, "size": size, "target": target,
+        });
+        format!("{},\"entries\":[", fields.to_string().trim_end_matches('}'))
+    }
+}
+
+/// One grant or membership. Entries are ordered by principal.
+#[derive(
+    Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, BorshSerialize, BorshDeserialize,
+)]
 pub struct ListedEntry {
     /// The grantee or member.
     pub principal: Principal,
@@ -44,99 +62,177 @@ pub struct ListedEntry {
     pub is_deleted: bool,
 }
 
-/// One listing in progress. Perform its steps like those of a [`Check`](crate::Check).
+impl ListedEntry {
+    fn new(principal: Principal, role: Option<Role>) -> Self {
+        Self { principal, role, is_deleted: false }
+    }
+
+    /// Returns one or more `entries` as a part of a JSON array, with a comma before it unless `is_first`.
+    pub fn format_json(entries: &[Self], is_first: bool) -> String {
+        let array = serde_json::to_string(entries).expect("entries have only string keys");
+        format!("{}{}", if is_first { "" } else { "," }, &array[1..array.len() - 1])
+    }
+}
+
+/// What a [`ListingScan`] needs next.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ListingStep {
+    /// A read for [`ListingScan::handle_page`].
+    Page(Read),
+    /// A read of this shard's log for [`ListingScan::handle_history`].
+    History(ShardId, LeafRead),
+}
+
+/// One listing in progress. Each step must be sent after the previous one's result. It keeps no page,
+/// so its memory follows only the writes to the object during the listing.
 #[derive(Debug, Clone)]
 pub struct ListingScan {
-    object: ObjectKey,
-    reads: Vec<Read>,
-    /// Pages that cover the first positions without a gap.
-    contiguous_pages: Vec<ProvenRead>,
-    /// Pages that follow a gap, in descending order of position.
-    later_pages: Vec<ProvenRead>,
-    /// The complete listing, while its accounts are read.
-    listing: Option<Listing>,
+    step: Option<ListingStep>,
+    first_version: Version,
+    /// The newest page's fields, without entries.
+    summary: Option<Listing>,
+    /// The final entry of each principal that a write after `first_version` named.
+    changes: BTreeMap<Principal, Option<ListedEntry>>,
 }
 
 impl ListingScan {
     /// Starts a listing of a document's grants or of a group's members.
     pub fn new(object: ObjectKey) -> Self {
-        let reads =
-            vec![Read::List { object, start: EntryPosition::FIRST, limit: FIRST_PAGE_ENTRIES }];
-        Self { object, reads, contiguous_pages: Vec::new(), later_pages: Vec::new(), listing: None }
+        let read = Read::List { object, start: EntryPosition::FIRST, limit: FIRST_PAGE_ENTRIES };
+        let step = Some(ListingStep::Page(read));
+        Self { step, first_version: None, summary: None, changes: BTreeMap::new() }
     }
 
-    /// Returns the reads of the next step.
-    pub fn reads(&self) -> &[Read] {
-        &self.reads
+    /// Returns the next step, or `None` after the last.
+    pub fn step(&self) -> Option<ListingStep> {
+        self.step
     }
 
-    /// Takes one step's results. Returns `None` if another step is needed.
+    /// Returns the entries of `page`. Those for which [`Self::is_final`] holds after the last step
+    /// are in the listing.
     ///
     /// # Panics
-    /// If `results` do not answer [`Self::reads`] in order.
-    pub fn handle_reads(&mut self, results: Vec<ProvenRead>) -> Option<Listing> {
-        assert!(results.iter().map(ProvenRead::read).eq(&self.reads), "results must match reads");
-        if let Some(mut listing) = self.listing.take() {
-            let accounts = listing.entries.iter_mut().filter(|entry| entry.principal.is_account());
-            for (entry, header) in accounts.zip(results) {
-                entry.is_deleted = header.status() == ObjectStatus::Deleted;
-            }
-            return Some(listing);
+    /// If `page` does not answer [`Self::step`].
+    pub fn handle_page(&mut self, page: ProvenRead) -> impl Iterator<Item = ListedEntry> + use<> {
+        assert_eq!(self.step, Some(ListingStep::Page(*page.read())), "page must match step");
+        let (status, version) = (page.status(), page.version());
+        let (shard, size) = (page.shard(), page.size());
+        let summary = Listing { status, version, shard, size, entries: Vec::new() };
+        if self.summary.replace(summary).is_none() {
+            self.first_version = version;
         }
-        self.later_pages.extend(results.into_iter().rev());
-        self.reads = match self.find_gap() {
-            Some(start) => vec![self.build_page_read(start)],
-            None => self.merge_pages(),
+        let object = *page.read().object();
+        self.step = match page.find_next_start() {
+            Some(start) => {
+                Some(ListingStep::Page(Read::List { object, start, limit: PAGE_ENTRIES }))
+            }
+            // Pages start at one leaf, because leaves before `first_version` may be in the archive.
+            None => self.build_history_step(shard, version, 1),
         };
-        self.listing.take_if(|_| self.reads.is_empty())
+        let entries = page.into_entries().into_iter();
+        entries.map(|Entry { principal, role, .. }| ListedEntry::new(principal, role))
     }
 
-    fn build_page_read(&self, start: EntryPosition) -> Read {
-        Read::List { object: self.object, start, limit: PAGE_ENTRIES }
+    fn build_history_step(
+        &self,
+        shard: ShardId,
+        start: Version,
+        count: u32,
+    ) -> Option<ListingStep> {
+        let start = start.filter(|_| start > self.first_version && !self.is_deleted())?;
+        Some(ListingStep::History(shard, LeafRead::History { start, count }))
     }
 
-    /// Extends `contiguous_pages`, and returns the first position that no page covers.
-    fn find_gap(&mut self) -> Option<EntryPosition> {
-        while let Some(page) = self.later_pages.pop() {
-            let page_end = page.find_next_start();
-            self.contiguous_pages.push(page);
-            let next_read = self.later_pages.last().map(ProvenRead::read);
-            if let Some(page_end) = page_end
-                && !matches!(next_read, Some(Read::List { start, .. }) if *start <= page_end)
+    fn is_deleted(&self) -> bool {
+        self.summary.as_ref().is_some_and(|summary| summary.status == ObjectStatus::Deleted)
+    }
+
+    /// Takes the object's `leaves`, newest first.
+    ///
+    /// # Panics
+    /// If `leaves` do not answer [`Self::step`].
+    pub fn handle_history(&mut self, leaves: &[ProvenLeaf]) -> Result<(), InvalidProof> {
+        let Some(ListingStep::History(shard, LeafRead::History { start, count })) = self.step
+        else {
+            panic!("the step is {:?}, not a history", self.step);
+        };
+        let mut next_index = Some(start);
+        for proven in leaves {
+            assert_eq!(Some(proven.index), next_index, "leaves must match step");
+            let leaf = proven.decode()?;
+            next_index = leaf.previous_leaf_index();
+            if let LeafContent::Write { write, outcome: Outcome::Changed, .. } = leaf.content
+                && Some(proven.index) > self.first_version
             {
-                return Some(page_end);
+                self.record_earlier_write(write.body);
             }
         }
-        None
+        self.step = self.build_history_step(shard, next_index, LEAF_READ_COUNT_MAX.min(2 * count));
+        Ok(())
     }
 
-    /// Sets `listing` if all pages have one version. Returns the reads of the next step.
-    fn merge_pages(&mut self) -> Vec<Read> {
-        let pages = mem::take(&mut self.contiguous_pages);
-        let first = &pages[0];
-        let (status, version) = (first.status(), first.version());
-        let (shard, size) = (first.shard(), first.size());
-        let is_one_version = pages.iter().all(|page| page.version() == version);
-        let entries = pages.into_iter().flat_map(ProvenRead::into_entries);
-        let entries: BTreeMap<_, _> =
-            entries.map(|entry| (EntryPosition::for_principal(&entry.principal), entry)).collect();
-        if !is_one_version {
-            // Reading page after page would never finish on an object that changes all the time.
-            // Pages that are sent together normally share a round, and so a head.
-            let later_starts = entries.into_keys().step_by(PAGE_STRIDE).skip(1);
-            let starts = iter::once(EntryPosition::FIRST).chain(later_starts);
-            return starts.map(|start| self.build_page_read(start)).collect();
+    /// Records the changes of `body` that no later change has replaced.
+    fn record_earlier_write(&mut self, body: WriteBody) {
+        let mut record_change = |principal: Principal, role: Option<Option<Role>>| {
+            let entry = role.map(|role| ListedEntry::new(principal.clone(), role));
+            self.changes.entry(principal).or_insert(entry);
+        };
+        match body {
+            WriteBody::Document { changes, .. } => {
+                changes.into_iter().rev().for_each(|change| match change {
+                    DocumentChange::Grant(grantee, role) => {
+                        record_change(grantee, Some(Some(role)))
+                    }
+                    DocumentChange::Revoke(grantee) => record_change(grantee, None),
+                    DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {}
+                })
+            }
+            WriteBody::Group { changes, .. } => {
+                changes.into_iter().rev().for_each(|change| match change {
+                    GroupChange::Add(member) => record_change(member, Some(None)),
+                    GroupChange::Remove(member) => record_change(member, None),
+                })
+            }
+            WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => {}
         }
-        let convert_entry =
-            |Entry { principal, role, .. }| ListedEntry { principal, role, is_deleted: false };
-        let mut entries: Vec<_> = entries.into_values().map(convert_entry).collect();
-        entries.sort_unstable_by(|left, right| left.principal.cmp(&right.principal));
-        let listing = self.listing.insert(Listing { status, version, shard, size, entries });
-        // The accounts are read after the entries. A deletion is final, so every account that is
-        // still active was also active at the instant at which the entries held.
-        let accounts = listing.entries.iter().filter(|entry| entry.principal.is_account());
-        accounts
-            .map(|entry| Read::Header { object: ObjectKey::for_account(&entry.principal) })
-            .collect()
+    }
+
+    /// Returns whether no write has replaced `entry`, which came from a page.
+    pub fn is_final(&self, entry: &ListedEntry) -> bool {
+        assert_eq!(self.step, None, "the scan must have ended");
+        !self.is_deleted() && !self.changes.contains_key(&entry.principal)
+    }
+
+    /// Returns the listing with only the entries that were written during the scan.
+    ///
+    /// # Panics
+    /// If a step is left.
+    pub fn list_written_entries(&self) -> Listing {
+        let summary = self.summary.clone().filter(|_| self.step.is_none());
+        let entries = self.changes.values().flatten().cloned().collect();
+        Listing { entries, ..summary.expect("the scan must have ended") }
+    }
+
+    /// Returns the reads for [`Self::mark_deleted_accounts`].
+    ///
+    /// The accounts are read after the last page. A deletion is final, so every account that is
+    /// still active was also active at the instant at which the entries held.
+    pub fn list_account_reads(&self, entries: &[ListedEntry]) -> Vec<Read> {
+        assert_eq!(self.step, None, "the scan must have ended");
+        let accounts = entries.iter().filter(|entry| entry.principal.is_account());
+        accounts.map(|it| Read::Header { object: ObjectKey::for_account(&it.principal) }).collect()
+    }
+
+    /// Sets `is_deleted` in `entries`.
+    ///
+    /// # Panics
+    /// If `results` do not answer [`Self::list_account_reads`] in order.
+    pub fn mark_deleted_accounts(&self, entries: &mut [ListedEntry], results: &[ProvenRead]) {
+        let reads = self.list_account_reads(entries);
+        assert!(results.iter().map(ProvenRead::read).eq(&reads), "results must match reads");
+        let accounts = entries.iter_mut().filter(|entry| entry.principal.is_account());
+        for (entry, header) in accounts.zip(results) {
+            entry.is_deleted = header.status() == ObjectStatus::Deleted;
+        }
     }
 }

@@ -8,6 +8,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::State;
+use super::listings::list_entries;
 use crate::input::{Account, Document, Group};
 use crate::json_types::Optional;
 use crate::response::{ApiResult, build_success};
@@ -70,13 +71,12 @@ impl<T> TargetOutput<T> {
 }
 
 pub(crate) async fn handle_acl(state: &State, input: DocumentInput) -> ApiResult {
-    let listing = state.client.list_acl(&input.document.0).await?;
-    Ok(build_success(&TargetOutput::new(&listing, listing.version, TargetStatus::UnknownDocument)))
+    list_entries(state, ObjectKey::for_document(&input.document.0), TargetStatus::UnknownDocument)
+        .await
 }
 
 pub(crate) async fn handle_group_list(state: &State, input: GroupInput) -> ApiResult {
-    let listing = state.client.list_members(&input.group.0).await?;
-    Ok(build_success(&TargetOutput::new(&listing, listing.version, TargetStatus::UnknownGroup)))
+    list_entries(state, ObjectKey::for_group(&input.group.0), TargetStatus::UnknownGroup).await
 }
 
 pub(crate) async fn handle_group_check(state: &State, input: MemberInput) -> ApiResult {

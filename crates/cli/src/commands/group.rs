@@ -4,7 +4,7 @@ use clap::{Args, Subcommand};
 use freshledger_protocol::{GroupChange, Identifier, Principal, WriteBody};
 use serde_json::json;
 
-use super::read::build_listing_report;
+use super::listing::run_listing;
 use super::revoke_all::{RemoveAllArguments, run_remove_all};
 use super::write::{WriteCondition, submit_write};
 use crate::client_arguments::ClientArguments;
@@ -55,16 +55,14 @@ struct ChangeArguments {
 
 pub(crate) fn run_group_command(
     GroupArguments { command, client }: GroupArguments,
+    is_json: bool,
 ) -> anyhow::Result<Report> {
     match command {
         GroupCommand::Add(arguments) => change_group(&client, &arguments, GroupChange::Add),
         GroupCommand::Remove(arguments) => change_group(&client, &arguments, GroupChange::Remove),
         GroupCommand::RemoveAll(arguments) => run_remove_all(&client, &arguments),
         GroupCommand::List { group } => {
-            let group = Identifier::parse_group(&group)?;
-            let listing =
-                client.run_operation(async |client| Ok(client.list_members(&group).await?))?;
-            Ok(build_listing_report(&listing, ReadTarget::Group(&group)))
+            run_listing(&client, ReadTarget::Group(&Identifier::parse_group(&group)?), is_json)
         }
         GroupCommand::Check(arguments) => check_membership(&client, &arguments),
     }

@@ -11,6 +11,7 @@ mod demo;
 mod group;
 mod history;
 mod import;
+mod listing;
 mod node;
 mod read;
 mod reconcile;
@@ -97,9 +98,9 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Trash(arguments) => write::change_document(&arguments, DocumentChange::Trash),
         Command::Untrash(arguments) => write::change_document(&arguments, DocumentChange::Untrash),
         Command::DeleteAccount(arguments) => write::run_delete_account(&arguments),
-        Command::Group(arguments) => group::run_group_command(arguments),
+        Command::Group(arguments) => group::run_group_command(arguments, is_json),
         Command::Check(arguments) => check::run_check(&arguments),
-        Command::Acl(arguments) => read::run_acl(&arguments),
+        Command::Acl(arguments) => read::run_acl(&arguments, is_json),
         Command::DocumentStatus(arguments) => read::run_document_status(&arguments),
         Command::AccountStatus(arguments) => read::run_account_status(&arguments),
         Command::Heads(arguments) => read::run_heads(&arguments),

@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_client::{Listing, ObjectSummary, save_cursor};
-use freshledger_protocol::{Head, ObjectKey, Principal, Role};
+use freshledger_client::{ObjectSummary, save_cursor};
+use freshledger_protocol::{Head, ObjectKey, Principal};
 use serde_json::json;
 
+use super::listing::run_listing;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, format_value};
-use crate::quoting::quote_id;
 use crate::unknown_target::ReadTarget;
 use crate::values::parse_document;
 
@@ -40,29 +40,9 @@ pub(crate) struct HeadsArguments {
 
 pub(crate) fn run_acl(
     DocumentArguments { document, client }: &DocumentArguments,
+    is_json: bool,
 ) -> anyhow::Result<Report> {
-    let document = parse_document(document)?;
-    let listing = client.run_operation(async |client| Ok(client.list_acl(&document).await?))?;
-    Ok(build_listing_report(&listing, ReadTarget::Document(&document)))
-}
-
-pub(crate) fn build_listing_report(listing: &Listing, target: ReadTarget) -> Report {
-    let summary = format!(
-        "{} (shard {}, version {}), entries: {}",
-        format_value(listing.status),
-        listing.shard,
-        format_value(listing.version),
-        listing.entries.len()
-    );
-    let rows = listing.entries.iter().map(|entry| {
-        let note = if entry.is_deleted { "account deleted" } else { "" };
-        format!(
-            "{}\t{}\t{note}",
-            quote_id(&entry.principal),
-            entry.role.map_or("member", Role::as_str)
-        )
-    });
-    Report::new(format_table(&summary, rows), listing).with_read_target(target, listing.version)
+    run_listing(client, ReadTarget::Document(&parse_document(document)?), is_json)
 }
 
 pub(crate) fn run_document_status(arguments: &DocumentArguments) -> anyhow::Result<Report> {

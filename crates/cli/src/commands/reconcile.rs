@@ -13,11 +13,8 @@ use tempfile::SpooledTempFile;
 use super::cursor_output::save_cursor_after_output;
 use super::reconcile_input::{DocumentReader, read_principals};
 use crate::client_arguments::ClientArguments;
-use crate::output::{Report, print_diagnostic, print_line};
+use crate::output::{Report, SPOOL_MEMORY_BYTES_MAX, print_diagnostic, print_line};
 use crate::quoting::quote_ambiguous_id;
-
-/// A longer JSON list waits in a temporary file.
-const LIST_MEMORY_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Args)]
 pub(crate) struct ReconcileArguments {
@@ -129,7 +126,7 @@ impl Output {
             }
         };
         let json_lists = names.iter().map(|name| {
-            let elements = BufWriter::new(SpooledTempFile::new(LIST_MEMORY_BYTES_MAX));
+            let elements = BufWriter::new(SpooledTempFile::new(SPOOL_MEMORY_BYTES_MAX));
             JsonList { name, elements, is_empty: true }
         });
         Self {

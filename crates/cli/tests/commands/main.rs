@@ -15,6 +15,7 @@ mod import;
 mod import_formats;
 mod init;
 mod late_writes;
+mod listings;
 mod mock_s3;
 mod name_lookup;
 mod node_process;

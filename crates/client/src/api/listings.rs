@@ -1,32 +1,118 @@
 //! Complete listings of a document's ACL and of a group's members.
 
-use freshledger_protocol::{Identifier, ObjectKey};
-use freshledger_verifier::{Listing, ListingScan};
+use std::io;
+use std::sync::Arc;
+use std::time::Instant;
 
+use freshledger_protocol::{Identifier, ObjectKey};
+use freshledger_transport::FileError;
+use freshledger_verifier::{ListedEntry, Listing, ListingScan, ListingStep};
+
+use super::entry_sorter::{EntrySorter, SortedEntries};
 use crate::call::CallContext;
 use crate::{Client, Error};
 
-impl CallContext<'_> {
-    async fn list_entries(self, object: ObjectKey) -> Result<Listing, Error> {
-        let mut scan = ListingScan::new(object);
-        loop {
-            let results = self.read_many(scan.reads()).await;
-            if let Some(listing) = scan.handle_reads(results.into_iter().collect::<Result<_, _>>()?)
-            {
-                return Ok(listing);
+/// The entries whose accounts are read under one timeout.
+const BATCH_ENTRY_COUNT: usize = 32_768;
+/// A stream moves this many entries to each temporary file: about 25 MB of memory for UUIDs.
+const RUN_ENTRY_COUNT: usize = 262_144;
+
+/// A listing of any length in bounded memory. See [`Client::stream_listing`].
+pub struct ListingStream {
+    client: Client,
+    scan: Arc<ListingScan>,
+    summary: Listing,
+    sorted: SortedEntries,
+    /// Entries whose accounts are unread.
+    batch: Vec<ListedEntry>,
+    /// The deadline of the last page, which the first batch shares. So a short listing has one timeout.
+    first_deadline: Option<Instant>,
+    /// A temporary file has failed, so entries may be lost.
+    failure: Option<Error>,
+}
+
+impl ListingStream {
+    async fn open(
+        client: &Client,
+        object: ObjectKey,
+        run_entry_count: usize,
+    ) -> Result<Self, Error> {
+        let (mut scan, mut sorter) = (ListingScan::new(object), EntrySorter::new(run_entry_count));
+        let mut first_deadline = None;
+        while let Some(step) = scan.step() {
+            let context = client.begin_call();
+            first_deadline = Some(context.deadline);
+            match step {
+                ListingStep::Page(read) => {
+                    let entries = scan.handle_page(context.read_one(read).await?);
+                    sorter.add_entries(entries).map_err(describe_file_error)?;
+                }
+                ListingStep::History(shard, read) => {
+                    let page = context.read_leaves(shard, read).await?;
+                    scan.handle_history(&page.leaves).map_err(Error::InvalidProof)?;
+                }
             }
         }
+        let (mut summary, scan) = (scan.list_written_entries(), Arc::new(scan));
+        let (written, filter) = (std::mem::take(&mut summary.entries), Arc::clone(&scan));
+        let sorted = sorter.merge_entries(move |entry| filter.is_final(entry), written);
+        let (client, batch) = (client.clone(), Vec::new());
+        Ok(Self { client, scan, summary, sorted, batch, first_deadline, failure: None })
     }
+
+    /// Returns the listing without its entries.
+    pub fn summary(&self) -> &Listing {
+        &self.summary
+    }
+
+    /// Returns the next entries in ascending order of principal, or `None` after the last.
+    ///
+    /// After a timeout or a cancellation, the next call continues without a gap.
+    pub async fn read_entries(&mut self) -> Result<Option<Vec<ListedEntry>>, Error> {
+        if self.batch.is_empty() && self.failure.is_none() {
+            match self.sorted.by_ref().take(BATCH_ENTRY_COUNT).collect() {
+                Ok(batch) => self.batch = batch,
+                Err(error) => self.failure = Some(describe_file_error(error)),
+            }
+        }
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let context = self.client.begin_call();
+        let deadline = self.first_deadline.take().unwrap_or(context.deadline);
+        let reads = self.scan.list_account_reads(&self.batch);
+        let results = CallContext { deadline, ..context }.read_many(&reads).await;
+        let results: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;
+        self.scan.mark_deleted_accounts(&mut self.batch, &results);
+        Ok(Some(std::mem::take(&mut self.batch)).filter(|batch| !batch.is_empty()))
+    }
+}
+
+fn describe_file_error(error: io::Error) -> Error {
+    FileError::new(&std::env::temp_dir(), error).into()
 }
 
 impl Client {
     /// Returns every grant of `document`.
     pub async fn list_acl(&self, document: &Identifier) -> Result<Listing, Error> {
-        self.begin_call().list_entries(ObjectKey::for_document(document)).await
+        self.list_entries(ObjectKey::for_document(document)).await
     }
 
     /// Returns every member of `group`, whose id has no `group:` prefix.
     pub async fn list_members(&self, group: &Identifier) -> Result<Listing, Error> {
-        self.begin_call().list_entries(ObjectKey::for_group(group)).await
+        self.list_entries(ObjectKey::for_group(group)).await
+    }
+
+    async fn list_entries(&self, object: ObjectKey) -> Result<Listing, Error> {
+        let mut stream = ListingStream::open(self, object, usize::MAX).await?;
+        let mut entries = Vec::new();
+        while let Some(batch) = stream.read_entries().await? {
+            entries.extend(batch);
+        }
+        Ok(Listing { entries, ..stream.summary })
+    }
+
+    /// Reads one version of the entries of a document or group, each page under its own timeout.
+    /// The entries of a long listing wait in temporary files under `TMPDIR`.
+    pub async fn stream_listing(&self, object: ObjectKey) -> Result<ListingStream, Error> {
+        ListingStream::open(self, object, RUN_ENTRY_COUNT).await
     }
 }

@@ -2,6 +2,7 @@
 
 mod account_filter;
 mod checks;
+mod entry_sorter;
 mod follow_ups;
 mod heads;
 mod listings;
@@ -19,6 +20,7 @@ mod writes;
 
 pub use account_filter::FilterActivation;
 pub use heads::{load_cursor, save_cursor};
+pub use listings::ListingStream;
 pub use reads::{LeafPage, ObjectSummary};
 pub use restore::Restored;
 pub use revoke_all::RevocationSummary;

@@ -1,0 +1,39 @@
+//! `/v1/acl` and `/v1/group/list`, in bounded memory.
+
+use bytes::Bytes;
+use freshledger_client::{ListedEntry, Listing, TargetStatus};
+use freshledger_protocol::ObjectKey;
+use futures_util::{StreamExt, stream};
+use hyper::body::Frame;
+
+use super::State;
+use super::reads::TargetOutput;
+use crate::error::ApiError;
+use crate::response::{ApiResult, build_json_stream_response, build_success};
+
+/// Answers with one JSON object, which is sent in chunks if it has several batches of entries.
+pub(super) async fn list_entries(
+    state: &State,
+    object: ObjectKey,
+    unknown_status: TargetStatus,
+) -> ApiResult {
+    let mut listing = state.client.stream_listing(object).await?;
+    let entries = listing.read_entries().await?.unwrap_or_default();
+    let (summary, second_batch) = (listing.summary().clone(), listing.read_entries().await?);
+    let version = summary.version;
+    let Some(second_batch) = second_batch else {
+        let listing = Listing { entries, ..summary };
+        return Ok(build_success(&TargetOutput::new(&listing, version, unknown_status)));
+    };
+    let prefix = summary.format_json_prefix(TargetStatus::Known);
+    let start = prefix
+        + &ListedEntry::format_json(&entries, true)
+        + &ListedEntry::format_json(&second_batch, false);
+    let rest = stream::try_unfold(listing, async |mut listing| {
+        let entries = listing.read_entries().await.map_err(ApiError::from)?;
+        Ok(entries.map(|entries| (ListedEntry::format_json(&entries, false), listing)))
+    });
+    let texts = stream::iter([Ok(start)]).chain(rest).chain(stream::iter([Ok("]}".to_owned())]));
+    let frames = texts.map(|text| text.map(|text| Frame::data(Bytes::from(text))));
+    Ok(build_json_stream_response(frames.boxed()))
+}
