@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
-use crate::resumption::{read_headers, read_leaves_with_resumption};
+use crate::resumption::{fetch_heads_with_resumption, read_headers, read_leaves_with_resumption};
 use crate::{Change, get_cursor_size};
 
 const CONCURRENT_HISTORIES_MAX: usize = 256;
@@ -38,8 +38,8 @@ pub struct DocumentChanges {
 /// Compares a backup with the ledger, with bulk priority. Its results reflect every write that was
 /// acknowledged before [`Self::begin`] was called.
 ///
-/// After that call, it outlasts an outage or an overload of 60 times the client's timeout. If a
-/// method fails or is canceled all the same, call it again: finished calls need no repetition.
+/// It outlasts an overload of 60 times the client's timeout, and once it has begun, an outage too. If
+/// a method fails or is canceled all the same, call it again: finished calls need no repetition.
 pub struct Reconciliation {
     client: Client,
     /// The backup's cursor, or else one that covers no leaf.
@@ -63,7 +63,7 @@ impl Reconciliation {
     pub async fn begin(client: &Client, since: Option<&SavedHeads>) -> Result<Self, Error> {
         let start = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
         // Not with bulk priority: other reconciliations must not make the ledger seem unavailable.
-        let target = client.fetch_heads_since(&start).await?;
+        let target = fetch_heads_with_resumption(client, &start).await?;
         let client = client.with_bulk_priority();
         Ok(Self {
             principals: PrincipalReader::for_all(&client, &start, &target),

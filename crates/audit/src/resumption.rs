@@ -1,6 +1,7 @@
 //! Reads that outlast an outage or an overload, and keep the results that they already have.
 
-use freshledger_client::{Client, Error, LeafPage, ProvenRead};
+use freshledger_client::{Client, Error, LeafPage, ProvenRead, SavedHeads, Unavailable};
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{LeafRead, ObjectKey, Read, ShardId};
 
 /// A herd of reconciliations shares the capacity that checks leave, so one can wait for minutes.
@@ -8,6 +9,23 @@ const TIMEOUT_FACTOR: u32 = 60;
 
 fn extend_timeout(client: &Client) -> Client {
     client.with_timeout(client.timeout().saturating_mul(TIMEOUT_FACTOR))
+}
+
+/// Like [`Client::fetch_heads_since`], with up to [`TIMEOUT_FACTOR`] attempts while the nodes are
+/// reachable and slow. So an outage is reported after one timeout, and an overload is not.
+pub(crate) async fn fetch_heads_with_resumption(
+    client: &Client,
+    cursor: &SavedHeads,
+) -> Result<SavedHeads, Error> {
+    for _ in 1..TIMEOUT_FACTOR {
+        match client.fetch_heads_since(cursor).await {
+            Err(Error::Unavailable(
+                Unavailable::Timeout(_) | Unavailable::Refused(_, Refusal::Overloaded { .. }),
+            )) => {}
+            result => return result,
+        }
+    }
+    client.fetch_heads_since(cursor).await
 }
 
 /// Like [`Client::read_leaves`], with a second attempt of [`TIMEOUT_FACTOR`] timeouts.

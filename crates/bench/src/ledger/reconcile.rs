@@ -30,6 +30,8 @@ use crate::parsers::{parse_duration, parse_positive_duration, parse_unix_time};
 use crate::plan::Part;
 use crate::worker::Target;
 
+const PRINTED_FAILURES_MAX: u64 = 10;
+
 #[derive(Debug, Args)]
 pub(crate) struct ReconcileOptions {
     /// Restored servers, each with its own client
@@ -208,11 +210,12 @@ impl Scenario {
             match result {
                 Ok(Some(result_count)) => report.result_count += result_count,
                 Ok(None) | Err(Error::InvalidProof(_) | Error::Fork(_)) => report.wrong_count += 1,
-                Err(error) if report.failed_count == 0 => {
-                    eprintln!("  the first failure: {error}");
-                    report.failed_count = 1;
+                Err(error) => {
+                    report.failed_count += 1;
+                    if report.failed_count <= PRINTED_FAILURES_MAX {
+                        eprintln!("  a server failed after {latency:.1?}: {error}");
+                    }
                 }
-                Err(_) => report.failed_count += 1,
             }
         }
         report.seconds = start.elapsed().as_secs_f64();
