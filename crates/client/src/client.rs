@@ -216,10 +216,17 @@ impl Client {
     /// Durably stores the trusted heads and the manifest; a client without files does nothing.
     ///
     /// The client also does this about once a second. Call it before the process exits. It contacts
-    /// the cluster only to link heads that another process stored in the same file.
+    /// the cluster only to link heads that another process stored in the same file. The timeout
+    /// begins anew if other processes have written the file while this one waited.
     pub async fn flush(&self) -> Result<(), Error> {
         let Some((head_store, _)) = &self.head_store else { return Ok(()) };
-        head_store.flush(self.begin_call()).await
+        loop {
+            let progress = head_store.get_progress();
+            match head_store.flush(self.begin_call()).await {
+                Err(Error::Unavailable(_)) if head_store.get_progress() != progress => {}
+                result => return result,
+            }
+        }
     }
 
     /// Like [`Self::flush`], but also writes without a new head, which proves the head file writable.

@@ -7,6 +7,7 @@
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use freshledger_protocol::{PublicKey, SignedManifest};
@@ -37,6 +38,8 @@ pub(crate) struct HeadStore {
     flushed: tokio::sync::Mutex<Flushed>,
     /// `None` if the last flush succeeded.
     pending_flush: Mutex<Option<PendingFlush>>,
+    /// The sum of the sizes in the head file when a flush last read it.
+    stored_size_sum: AtomicU64,
 }
 
 struct Flushed {
@@ -50,6 +53,14 @@ struct Flushed {
 struct PendingFlush {
     started_at: Instant,
     last_error: Option<Error>,
+    /// Whether success has to prove that the files are writable.
+    must_write: bool,
+}
+
+impl Default for PendingFlush {
+    fn default() -> Self {
+        Self { started_at: Instant::now(), last_error: None, must_write: false }
+    }
 }
 
 impl HeadStore {
@@ -63,22 +74,27 @@ impl HeadStore {
             None => SavedHeads::new(manifest, []),
         };
         let flushed = Flushed { heads: heads.clone(), manifest_file_version }.into();
+        let (pending_flush, stored_size_sum) = (None.into(), sum_sizes(&heads).into());
         Ok((
-            Self { root_key, head_file, manifest_file, flushed, pending_flush: None.into() },
+            Self { root_key, head_file, manifest_file, flushed, pending_flush, stored_size_sum },
             heads,
         ))
     }
 
     /// Makes every flush write the files, even without a new head, until one succeeds.
     pub(crate) fn require_write(&self) {
-        let pending = PendingFlush { started_at: Instant::now(), last_error: None };
-        self.pending_flush.lock().get_or_insert(pending);
+        self.pending_flush.lock().get_or_insert_default().must_write = true;
+    }
+
+    /// Returns a number that changes when a flush sees that any process has written the head file.
+    pub(crate) fn get_progress(&self) -> u64 {
+        self.stored_size_sum.load(Ordering::Relaxed)
     }
 
     /// Returns why the files are not being written, unless a flush is only briefly delayed.
     pub(crate) fn get_failure(&self) -> Option<Error> {
         let pending = self.pending_flush.lock();
-        let PendingFlush { started_at, last_error } = pending.as_ref()?;
+        let PendingFlush { started_at, last_error, .. } = pending.as_ref()?;
         match last_error {
             None | Some(Error::Unavailable(_)) if started_at.elapsed() < FLUSH_DELAY_MAX => None,
             None => Some(Unavailable::SlowHeadFile(self.head_file.clone(), FLUSH_DELAY_MAX).into()),
@@ -113,12 +129,15 @@ impl HeadStore {
         let flushed = timeout_at(context.deadline.into(), self.flushed.lock()).await;
         let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
         let current = context.state.trust.lock().tracker.to_saved();
-        let must_write = current.manifest().version != flushed.manifest_file_version
-            || self.pending_flush.lock().is_some();
-        if !must_write && list_sizes(&current).eq(list_sizes(&flushed.heads)) {
+        let is_new_manifest = current.manifest().version != flushed.manifest_file_version;
+        if !is_new_manifest
+            && list_sizes(&current).eq(list_sizes(&flushed.heads))
+            && self.pending_flush.lock().is_none()
+        {
             return Ok(());
         }
-        self.require_write();
+        let must_write =
+            self.pending_flush.lock().get_or_insert_default().must_write || is_new_manifest;
         let result = self.merge_into_files(context, &current, &flushed, must_write).await;
         let mut pending = self.pending_flush.lock();
         if result.is_ok() {
@@ -126,6 +145,7 @@ impl HeadStore {
                 Flushed { manifest_file_version: current.manifest().version, heads: current };
             *pending = None;
         } else if let Some(pending) = &mut *pending {
+            pending.must_write |= !matches!(result, Err(Error::Unavailable(_)));
             pending.last_error = result.clone().err();
         }
         result
@@ -144,6 +164,7 @@ impl HeadStore {
                 self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
             let mut merged = current.clone();
             if let Some(stored) = &stored {
+                self.stored_size_sum.store(sum_sizes(stored), Ordering::Relaxed);
                 if stored.manifest().version > current.manifest().version {
                     // Another process has learned of a retired node, which must get no credential.
                     drop(context.state.update_manifest(stored.manifest().signed().clone()));
@@ -236,6 +257,10 @@ impl HeadStore {
 
 fn list_sizes(heads: &SavedHeads) -> impl Iterator<Item = u64> {
     heads.heads().iter().map(|head| head.size)
+}
+
+fn sum_sizes(heads: &SavedHeads) -> u64 {
+    list_sizes(heads).fold(0, u64::wrapping_add)
 }
 
 fn read_manifest(path: &Path, root_key: &PublicKey) -> Result<TrustedManifest, FileError> {

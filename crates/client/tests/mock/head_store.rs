@@ -189,3 +189,20 @@ async fn process_whose_heads_are_already_stored_needs_no_lock() {
     client.fetch_heads().await.unwrap();
     client.flush().await.unwrap();
 }
+
+#[tokio::test]
+async fn flush_outlasts_its_timeout_only_while_other_processes_write() {
+    let (cluster, directory) = (Cluster::start(2).await, tempfile::tempdir().unwrap());
+    let config = cluster.write_config(directory.path());
+    let client = Client::open(&config, OPTIONS).await.unwrap();
+    let lock = fs::File::create(directory.path().join("heads.json.lock")).unwrap();
+    lock.lock().unwrap();
+    (0..20).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
+    client.fetch_head(ShardId(0)).await.unwrap();
+    let other_head = cluster.create_client().fetch_head(ShardId(1)).await.unwrap();
+    let (timeout, started_at) = (Duration::from_millis(500), Instant::now());
+    save_cursor(&config.head_file, &SavedHeads::new(client.manifest(), [other_head])).unwrap();
+    let result = client.with_timeout(timeout).flush().await;
+    assert!(matches!(result, Err(Error::Unavailable(_))));
+    assert!(started_at.elapsed() >= 2 * timeout);
+}
