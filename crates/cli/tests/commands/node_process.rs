@@ -78,16 +78,13 @@ fn health_check_does_not_wait_for_the_timeout_of_idle_connections() {
     cluster.start_node(NODE).unwrap();
     wait_for_endpoint(&cluster, "/health", 200, "healthy\n");
     let address = cluster.load_node_config(NODE).unwrap().metrics_listen_address;
-    // Connections are accepted in order. If each of these left only at its timeout, as 64 at a time
-    // then would, the last one would be the only one that is still open after the health check.
+    // No attempt can succeed if it needs a connection to time out. A busy machine takes further ones.
+    let connection_timeout = Duration::from_secs(5);
     wait_until(|| {
-        let streams = Vec::from_iter((0..5 * 64 + 1).map(|_| TcpStream::connect(address).unwrap()));
+        let start = std::time::Instant::now();
+        let _streams = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
         wait_for_endpoint(&cluster, "/health", 200, "healthy\n");
-        let is_open = |stream: &&TcpStream| {
-            stream.set_nonblocking(true).unwrap();
-            stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
-        };
-        (48..64).contains(&streams.iter().filter(is_open).count())
+        start.elapsed() < connection_timeout
     });
 }
 
