@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     AvoidedShares, Cell, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedManifest,
@@ -248,6 +249,12 @@ impl RaftAccess for Consensus {
 
     fn find_sole_pair(&self) -> Option<[NodeId; 2]> {
         Vec::from_iter(self.list_answering_peers()).try_into().ok()
+    }
+
+    fn find_dispensable_slow_peer(&self) -> Option<NodeId> {
+        let last_peer = self.list_answering_peers().max_by_key(|peer| self.rank_peer(*peer))?;
+        let (_, is_slow, _) = self.rank_peer(last_peer);
+        (is_slow && self.list_answering_peers().count() >= QUORUM).then_some(last_peer)
     }
 
     fn can_exchange_floors(&self) -> bool {

@@ -94,24 +94,21 @@ impl Attempt {
         pending_shards: ShardMask,
         recipients: Recipients,
     ) {
-        let first_peers = match recipients {
-            Recipients::All => None,
-            Recipients::Pair(pair) => Some(pair),
-            Recipients::ExchangingPair([first, second]) => {
-                for (peer, partner) in [(first, second), (second, first)] {
-                    let proposal = self.proposal.clone();
-                    raft.send(peer, CertificationMessage::PairedProposal(proposal, partner));
-                }
-                return;
+        if let Recipients::ExchangingPair([first, second]) = recipients {
+            for (peer, partner) in [(first, second), (second, first)] {
+                raft.send(
+                    peer,
+                    CertificationMessage::PairedProposal(self.proposal.clone(), partner),
+                );
             }
-        };
+            return;
+        }
         for member_index in 0..raft.cell().members.len() {
             let peer = raft.cell().members[member_index].id;
             let has_signed = self.signatures.iter().any(|signature| {
                 signature.node == peer && (pending_shards - signature.shard_mask).is_empty()
             });
-            let is_asked = first_peers.is_none_or(|peers| peers.contains(&peer));
-            if peer != context.identity.node && is_asked && !has_signed {
+            if peer != context.identity.node && recipients.contains(peer) && !has_signed {
                 raft.send(peer, CertificationMessage::Proposal(self.proposal.clone()));
             }
         }

@@ -9,7 +9,8 @@ use freshledger_protocol::{
     Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, Signature, SigningKey,
 };
 
-use super::fast_peers::{FastPeers, PeerPair};
+use super::fast_peers::FastPeers;
+use super::floors::PEER_QUORUM;
 use super::heads_tree_cache::HeadsTreeCache;
 use super::history::History;
 use super::message::{CommittedHead, Proposal};
@@ -27,7 +28,9 @@ pub(crate) trait RaftAccess {
     fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
     fn send(&mut self, to: NodeId, message: CertificationMessage);
     /// Returns the peers that answer this node, if only two do.
-    fn find_sole_pair(&self) -> Option<PeerPair>;
+    fn find_sole_pair(&self) -> Option<[NodeId; PEER_QUORUM]>;
+    /// Returns a peer that is far slower than the others, if two others answer.
+    fn find_dispensable_slow_peer(&self) -> Option<NodeId>;
     /// Returns whether all peers can decode a paired proposal.
     fn can_exchange_floors(&self) -> bool;
 

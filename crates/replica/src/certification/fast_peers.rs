@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use freshledger_protocol::NodeId;
 
+use super::context::RaftAccess;
 use super::floors::PEER_QUORUM;
 
 /// Rounds that must succeed in sequence first. One round in this many still asks every peer, so
@@ -20,9 +21,21 @@ pub(super) type PeerPair = [NodeId; PEER_QUORUM];
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(super) enum Recipients {
     All,
+    /// A slow peer often replies early that it cannot sign, which would cost a second trip.
+    AllExcept(NodeId),
     /// This saves two of five signatures.
     Pair(PeerPair),
     ExchangingPair(PeerPair),
+}
+
+impl Recipients {
+    pub(super) fn contains(self, peer: NodeId) -> bool {
+        match self {
+            Self::All => true,
+            Self::AllExcept(slow_peer) => peer != slow_peer,
+            Self::Pair(pair) | Self::ExchangingPair(pair) => pair.contains(&peer),
+        }
+    }
 }
 
 /// A round succeeds if the first two peers that reply can sign all of its shards.
@@ -47,26 +60,28 @@ impl FastPeers {
         self.raised_rounds = self.raised_rounds << 1 | u8::from(is_raised);
     }
 
-    /// Chooses the recipients of a new round. `sole_pair` holds the peers that answer, if only two do.
+    /// Chooses the recipients of a new round.
     /// `raised_count_min` is `None` if the peers cannot exchange floors.
     pub(super) fn choose_recipients(
         &self,
         now: Duration,
-        sole_pair: Option<PeerPair>,
+        raft: &impl RaftAccess,
         raised_count_min: Option<u32>,
     ) -> Recipients {
-        let fast_pair = self.peers.filter(|_| {
-            self.success_count > SUCCESS_COUNT_MIN
+        let all = raft.find_dispensable_slow_peer().map_or(Recipients::All, Recipients::AllExcept);
+        let fast_pair = self.peers.filter(|pair| {
+            pair.iter().all(|peer| all.contains(*peer))
+                && self.success_count > SUCCESS_COUNT_MIN
                 && !self.success_count.is_multiple_of(SUCCESS_COUNT_MIN)
                 && now <= self.recorded_at + ROUND_GAP_MAX
         });
-        match sole_pair.or(fast_pair) {
+        match raft.find_sole_pair().or(fast_pair) {
             Some(pair)
                 if raised_count_min.is_some_and(|min| self.raised_rounds.count_ones() >= min) =>
             {
                 Recipients::ExchangingPair(pair)
             }
-            _ => fast_pair.map_or(Recipients::All, Recipients::Pair),
+            _ => fast_pair.map_or(all, Recipients::Pair),
         }
     }
 }

@@ -85,11 +85,7 @@ impl Round {
         let floors = floors.collect();
         let raised_count_min =
             raft.can_exchange_floors().then_some(context.tuning.raised_round_count_min);
-        let recipients = context.fast_peers.choose_recipients(
-            context.now,
-            raft.find_sole_pair(),
-            raised_count_min,
-        );
+        let recipients = context.fast_peers.choose_recipients(context.now, raft, raised_count_min);
         context.metrics.exchange_count +=
             u64::from(matches!(recipients, Recipients::ExchangingPair(_)));
         let hedge_delay = context.reply_delay() * 2 + context.tuning.hedge_delay_min;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::ShardId;
+use freshledger_protocol::{NodeId, ShardId};
 
 use super::harness::{ROUND_TRIP, TICK, TestCell};
 use super::{SHARD_0, SHARDS_0_AND_1};
@@ -44,6 +44,20 @@ fn paused_peer_delays_one_round_until_its_hedge() {
     cell.run_for(ROUND_TRIP * 5);
     assert_eq!(cell.list_sizes(read), [(4, vec![0])]);
     assert_eq!(count_round_signatures(&mut cell), 4);
+}
+
+#[test]
+fn slow_peer_is_asked_only_when_the_others_do_not_suffice() {
+    let mut cell = create_busy_cell();
+    cell.nodes[0].raft.slow_peer = Some(NodeId(1));
+    assert_eq!(count_round_signatures(&mut cell), 4);
+    assert_eq!(count_round_signatures(&mut cell), 3);
+    cell.nodes[2..4].iter_mut().for_each(|node| node.is_paused = true);
+    let signature_count = cell.nodes[1].certification.metrics().signature_count;
+    assert_eq!(signature_count, 18);
+    let read = cell.send_read(SHARD_0);
+    cell.run_for(ROUND_TRIP * 5);
+    assert_eq!(cell.list_sizes(read), [(4, vec![0])]);
 }
 
 #[test]
