@@ -92,8 +92,12 @@ impl Replica {
         epoch: Option<Epoch>,
     ) {
         let timestamp_ms = context.clock.get_timestamp().unwrap_or(context.now.unix_ms);
-        if context.get_clock_status().is_some_and(|status| !status.accepts_expiries) {
+        // `None` below format version 3, which stamps with this node's own clock.
+        let accepts_expiries = context.get_clock_status().map(|status| status.accepts_expiries);
+        if accepts_expiries != Some(true) {
             self.timers.unchecked_clock_tick = context.tick;
+        }
+        if accepts_expiries == Some(false) {
             // Its coordinator proposes such a write again: to the next leader, or once it has expired.
             let dropped =
                 commands.extract_if(.., |command| relies_on_expiry(command, timestamp_ms));
