@@ -74,6 +74,24 @@ def test_reissue_after_a_slow_attempt_expires_within_400_ms(pausable_cluster: Cl
         wait_until(check_reissue, timeout_seconds=300)
 
 
+def test_grant_is_not_reissued_for_a_revocation_before_its_call(
+    cluster: Cluster, agent: Agent, document: str
+) -> None:
+    names = (f"{document}-{index}" for index in itertools.count())
+
+    def is_applied_at_once() -> bool:
+        name = next(names)
+        agent.post("/v1/grant", document=name, principal="user:ann", role="owner")
+        revocation = cluster.run_client("revoke", name, "user:bob")
+        time.sleep(0.3)
+        grant = agent.post("/v1/grant", document=name, principal="user:eve", role="viewer")
+        # An attempt that takes over 400 ms is rejected, and adds a leaf between the two.
+        return bool(grant["leaf_index"] == revocation["leaf_index"] + 1)
+
+    # A single grant can also get a base after the revocation, from the agent's periodic heads.
+    wait_until(lambda: all(is_applied_at_once() for _ in range(8)), timeout_seconds=120)
+
+
 def delay_public_grant(
     cluster: Cluster, agent: Agent, document: str, run_during_pause: Callable[[], object]
 ) -> None:
