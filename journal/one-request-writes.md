@@ -48,7 +48,7 @@ on the deadline alone, as R7 does. The benchmark's clients do. The agent, whose 
 An older base would weaken the same guarantee, because a narrowing from 8 s ago would count as contention. So the rejection of a base
 that was over 1 s old only replaces the fetch. It permits no expiry, and does not count toward the backoff.
 
-Not built: nodes could honor an expiry only if the object had been narrowed before the write was sent. That would help callers that cancel too,
+[Built later](send-time.md): nodes could honor an expiry only if the object had been narrowed before the write was sent. That would help callers that cancel too,
 but needs a timestamp for each narrowing in the window, and a new rule for outcomes.
 
 ## Counts
