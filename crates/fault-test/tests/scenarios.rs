@@ -115,6 +115,7 @@ macro_rules! define_slow_node_tests {
             // Each member leads one shard.
             let report = check_scenario(Scenario::$scenario, CELL_SIZE as u8, true);
             assert!(report.unversioned_allow_count > 0);
+            assert!(report.send_time_count > 0);
         }
     )*};
 }

@@ -131,6 +131,7 @@ pub fn check_history(
         signed_head_count: history.signed_heads.len(),
         leaf_count: shards.iter().map(|shard| shard.replay.get_size()).sum(),
         stale_base_count: shards.iter().map(|shard| shard.replay.stale_base_count).sum(),
+        send_time_count: shards.iter().map(|shard| shard.replay.send_time_count).sum(),
         state_root_count: shards.iter().filter(|it| it.replay.is_state_root_checked).count(),
         faults: availability::measure_gaps(history, &shards),
         violations: violations.into_summaries(),

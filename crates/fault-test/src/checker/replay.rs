@@ -206,6 +206,7 @@ pub(super) struct Replay {
     /// The epoch and activation leaves, with their indexes.
     pub(super) membership_leaves: Vec<(u64, LeafContent)>,
     pub(super) stale_base_count: usize,
+    pub(super) send_time_count: usize,
     pub(super) is_state_root_checked: bool,
 }
 
@@ -332,7 +333,11 @@ impl Replay {
     fn apply_leaf(&mut self, call: &ObjectChanges, leaf: &WriteLeaf, violations: &Violations) {
         let object = self.objects.entry(call.object).or_default();
         let previous_leaf_index = object.last_leaf_index;
+        let follows_narrowing = object.narrowed_size > leaf.write.base_size;
         let outcome = object.apply_write(leaf, call);
+        self.send_time_count += usize::from(
+            follows_narrowing && leaf.send_sizes.is_some() && outcome == Outcome::Changed,
+        );
         self.stale_base_count += usize::from(outcome == STALE_BASE);
         if call.object.kind == Kind::Account
             && !matches!(outcome, Outcome::Rejected(_))

@@ -108,6 +108,8 @@ pub struct Report {
     pub leaf_count: u64,
     /// Those of them that hold a write which was rejected as late.
     pub stale_base_count: usize,
+    /// Those that apply a write with a send time, although its object was narrowed since its base.
+    pub send_time_count: usize,
     /// Shards whose final state root was recomputed: those that only this recording wrote to.
     pub state_root_count: usize,
     /// The faults, by name.
@@ -131,6 +133,7 @@ impl fmt::Display for Report {
             ("heads with known signers", self.signed_head_count),
             ("replayed leaves", self.leaf_count as usize),
             ("  rejected as late", self.stale_base_count),
+            ("  applied by a send time", self.send_time_count),
             ("recomputed log roots", self.head_count),
             ("recomputed state roots", self.state_root_count),
             ("faults", self.faults.values().map(|summary| summary.fault_count).sum()),
