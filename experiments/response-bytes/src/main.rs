@@ -13,8 +13,10 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Instant;
 
+use clap::Parser;
 use freshledger_merkle::log::{self, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
+use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{Response, ResponseFrame, ShardAnswer, ShardRequest};
 use freshledger_protocol::*;
@@ -42,6 +44,19 @@ const WARMUP_SECONDS: f64 = 30.0;
 const RUN_SECONDS: f64 = 90.0;
 const CLIENT_COUNT: u64 = 100;
 
+#[derive(Clone, Copy, Parser)]
+struct Options {
+    /// The deleted accounts of the cluster
+    #[arg(long, default_value_t = 10_000)]
+    deleted_count: usize,
+    /// Read every account from its own shard
+    #[arg(long)]
+    without_filter: bool,
+    /// The shards whose filters a restore reads, or 0 for that of each document
+    #[arg(long, default_value_t = 8)]
+    restore_shard_count: u8,
+}
+
 #[derive(Default)]
 struct Totals {
     operation_count: usize,
@@ -63,6 +78,7 @@ impl Totals {
 
 struct Client<'a> {
     shard: &'a Shard,
+    options: Options,
     rng: SmallRng,
     seconds: f64,
     known_sizes: Vec<u64>,
@@ -73,11 +89,12 @@ struct Client<'a> {
 }
 
 impl<'a> Client<'a> {
-    fn new(shard: &'a Shard, seed: u64) -> Self {
+    fn new(shard: &'a Shard, options: Options, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let size = shard.build_version(ShardId(0), 0.0).head.size;
         Self {
             shard,
+            options,
             seconds: 0.0,
             known_sizes: (0..SHARD_COUNT).map(|_| rng.random_range(1..size)).collect(),
             known_subtrees: vec![HashSet::new(); SHARD_COUNT.into()],
@@ -111,11 +128,22 @@ impl<'a> Client<'a> {
             let position = EntryPosition::for_principal(&principal);
             let object = ObjectKey::for_document(&dataset.format_document(index));
             steps[0].entry(shard).or_default().push(Read::Access { object, position });
+            let account = ObjectKey::for_account(&principal);
+            let fingerprint = Fingerprint::for_account(&account);
+            let Options { without_filter, restore_shard_count, .. } = self.options;
+            if !without_filter {
+                let part =
+                    (usize::from(account.digest[0]) * usize::from(restore_shard_count) / 256) as u8;
+                let shard = if is_restore && restore_shard_count > 0 { part } else { shard };
+                steps[0].entry(shard).or_default().push(Read::Mark { object, fingerprint });
+            }
             let mut add_read = |step: usize, read: Read| {
                 let shard = read.object().compute_shard(SHARD_COUNT).0 ^ shard;
                 steps[step].entry(shard).or_default().push(read);
             };
-            add_read(0, Read::Header { object: ObjectKey::for_account(&principal) });
+            if without_filter || self.shard.marks.contains(&fingerprint) {
+                add_read(usize::from(!without_filter), Read::Header { object: account });
+            }
             if let Some(group) = document.group
                 && document.removal.is_none()
                 && document.find_direct_role(user) < Some(Role::Commenter)
@@ -206,14 +234,21 @@ impl<'a> Client<'a> {
         let known_subtrees = &mut self.known_subtrees[shard.index()];
         Traversal { keys: &self.shard.keys, queries: &queries, known_subtrees, totals }
             .count_tree();
-        // The shards share one tree here, but must not share entries of the hash cache.
+        // The shards share one tree here, but may share only the cache entries of the filter, which
+        // follow its stage, a value of one byte.
         let salt = log::hash_leaf(&[shard.0]);
         for part in &answer.hints.state_proof_parts {
-            if let state::ProofPart::Hash { offset } = *part {
-                answer.state_proof[offset..]
+            match *part {
+                state::ProofPart::Hash { offset } => answer.state_proof[offset..]
                     .iter_mut()
                     .zip(salt)
-                    .for_each(|(byte, salt)| *byte ^= salt);
+                    .for_each(|(byte, salt)| *byte ^= salt),
+                state::ProofPart::Value { offset }
+                    if answer.state_proof[offset..].starts_with(&[1, 0]) =>
+                {
+                    break;
+                }
+                state::ProofPart::Value { .. } => {}
             }
         }
         answer
@@ -297,9 +332,11 @@ impl<'a> Client<'a> {
 }
 
 fn main() {
-    let shard = Shard::new();
-    let clients =
-        Vec::from_iter((0..CLIENT_COUNT).map(|seed| Client::new(&shard, seed).run_calls()));
+    let options = Options::parse();
+    let shard = Shard::new(options.deleted_count);
+    let clients = Vec::from_iter(
+        (0..CLIENT_COUNT).map(|seed| Client::new(&shard, options, seed).run_calls()),
+    );
     println!(
         "{:52}{:>12}{:>12}{:>12}",
         "median of the clients' means", "restore", "check", "write"
