@@ -29,6 +29,8 @@ pub(crate) enum Work {
     ProveConsistency(HeadPair, Reply<Vec<Hash>>),
     /// The root that the log of this head had at this size.
     FetchLogRoot(CertifiedHead, u64, Reply<Hash>),
+    /// A connection for the shard, with its greeting. It sends nothing, and has the restore class.
+    Connect(Reply<()>),
 }
 
 impl Work {
@@ -75,6 +77,7 @@ impl Job {
             Work::Certify(request, _) | Work::FollowUp(_, request, _) => request.estimate_cost(),
             Work::Record(pending, _) => pending.request().shards[0].estimate_cost(),
             Work::ProveConsistency(..) | Work::FetchLogRoot(..) => HEAD_COST,
+            Work::Connect(_) => 0,
         };
         Self {
             shard,
@@ -95,6 +98,7 @@ impl Job {
             Work::Record(_, reply) => reply,
             Work::ProveConsistency(_, reply) => reply,
             Work::FetchLogRoot(.., reply) => reply,
+            Work::Connect(reply) => reply,
         }
     }
 

@@ -1,7 +1,7 @@
 //! The state that a client's calls, its engine and its background tasks share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
 use freshledger_protocol::{
     CredentialRole, NodeId, PublicKey, ShardId, ShardMask, SignedCredential, SignedManifest,
@@ -38,8 +38,8 @@ pub(crate) struct ClientState {
     pub(crate) trust: Mutex<Trust>,
     /// The version of the tracker's manifest, readable without the lock.
     pub(crate) manifest_version: AtomicU64,
-    /// Whether the last account filter that a check read was complete.
-    pub(crate) has_complete_filter: AtomicBool,
+    /// 0 while [`Self::is_filter_complete`] is `None`, 1 for `false` and 2 for `true`.
+    filter_state: AtomicU8,
     pub(crate) statistics: Mutex<Statistics>,
 }
 
@@ -88,8 +88,21 @@ impl ClientState {
             cell_indexes: manifest.shards().iter().map(find_cell).collect(),
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
-            has_complete_filter: AtomicBool::new(false),
+            filter_state: AtomicU8::new(0),
             statistics: Mutex::default(),
+        }
+    }
+
+    /// Returns whether the last account filter that a check read was complete, or else what the first
+    /// greeting has claimed. It is unproven, and only selects reads.
+    pub(crate) fn is_filter_complete(&self) -> Option<bool> {
+        self.filter_state.load(Ordering::Relaxed).checked_sub(1).map(|state| state == 1)
+    }
+
+    pub(crate) fn record_filter_state(&self, is_complete: bool) {
+        // All threads read the state, so it is written only when it changes.
+        if self.is_filter_complete() != Some(is_complete) {
+            self.filter_state.store(1 + u8::from(is_complete), Ordering::Relaxed);
         }
     }
 

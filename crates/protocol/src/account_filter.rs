@@ -67,6 +67,11 @@ impl Fingerprint {
         Self(*account.digest.first_chunk().expect("a digest is longer than a fingerprint"))
     }
 
+    /// Returns which of `range_count` equal ranges of fingerprints holds this one.
+    pub fn compute_range_index(self, range_count: u8) -> u8 {
+        ((self.to_number() * u32::from(range_count)) >> FINGERPRINT_BITS) as u8
+    }
+
     fn from_number(number: u32) -> Self {
         Self(*number.to_be_bytes().last_chunk().expect("a fingerprint is shorter than a u32"))
     }

@@ -47,4 +47,8 @@ pub struct Greeting {
     /// The members that are slow or down. Only the ALPN protocol `freshledger/3` carries it.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub shares: Option<AvoidedShares>,
+    /// Whether the node has seen a complete account filter. It only selects a restore's reads, and is
+    /// present only after `shares`.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub has_complete_filter: Option<bool>,
 }

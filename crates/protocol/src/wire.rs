@@ -245,6 +245,8 @@ pub enum Response {
     },
     /// Precedes the answers to an admitted [`Request::Certified`] of the restore class. It lists the
     /// membership reads that its checks would need in the node's applied state, and proves nothing.
+    /// It also repeats each [`Read::Mark`] that is marked, and has the header read of the account
+    /// filter if that is incomplete.
     GroupHints(Vec<Read>),
     /// Answers some shards of a [`Request::FollowUp`], each with the state proof of its reads.
     StateProofs(Vec<(ShardId, Vec<u8>)>),

@@ -332,7 +332,7 @@ fn messages_of_a_restore_match_their_vectors() {
     let statement = Some(SignedSizes { signer: NodeId(3), sizes, signature: Signature([5; 64]) });
     let expected = "0100000008000000000000000103000000010000000700000000000000";
     assert_hex(
-        encode(&Greeting { sizes: vec![8], statement, shares: None }),
+        encode(&Greeting { sizes: vec![8], statement, ..Greeting::default() }),
         &format!("{expected}{}", "05".repeat(64)),
     );
     let request = FollowUpRequest { nonce: Nonce([2; 32]), reads: vec![(ShardId(9), Vec::new())] };

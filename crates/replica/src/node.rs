@@ -28,6 +28,8 @@ use crate::{
 pub struct Node {
     consensus: Consensus,
     certification: Certification,
+    /// Whether any applied state has had a complete account filter.
+    has_complete_filter: bool,
 }
 
 /// A node's counters and gauges.
@@ -54,7 +56,9 @@ impl Node {
         let now = startup.now.monotonic;
         let certification =
             Certification::new(identity, tuning, startup.seed, now, &startup.checkpoints);
-        Ok(Self { consensus: Consensus::new(startup)?, certification })
+        let has_complete_filter =
+            startup.checkpoints.iter().any(|version| is_filter_complete(version));
+        Ok(Self { consensus: Consensus::new(startup)?, certification, has_complete_filter })
     }
 
     /// Advances the clock. `now.monotonic` must not decrease.
@@ -113,6 +117,7 @@ impl Node {
 
     /// Takes the result of one entry of an [`Output::Apply`].
     pub fn handle_applied(&mut self, entry: AppliedEntry) {
+        self.has_complete_filter = self.has_complete_filter || is_filter_complete(&entry.version);
         self.consensus.handle_applied(&entry.version);
         self.certification.handle_applied(entry);
     }
@@ -185,7 +190,10 @@ impl Node {
 
     /// Builds the frame that the runtime sends with a client's TLS handshake.
     pub fn build_greeting(&self) -> Greeting {
-        self.consensus.build_greeting()
+        Greeting {
+            has_complete_filter: Some(self.has_complete_filter),
+            ..self.consensus.build_greeting()
+        }
     }
 
     /// Returns the node's report to operators.
@@ -260,4 +268,8 @@ impl RaftAccess for Consensus {
     fn can_exchange_floors(&self) -> bool {
         self.format_version() >= FormatVersion::V3
     }
+}
+
+fn is_filter_complete(version: &ShardVersion) -> bool {
+    crate::prover::has_complete_filter(&version.state).unwrap_or(false)
 }

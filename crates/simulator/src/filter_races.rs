@@ -6,7 +6,7 @@ use rand::RngExt;
 
 use crate::random::Random;
 use crate::scenarios::{STEP_TIMEOUT, Scenario, run_call, run_write};
-use crate::workload::{build_check, build_document_write, build_user};
+use crate::workload::{build_check, build_document_write, build_restore, build_user};
 use crate::{Call, CallResult, Counter, Fault, Violation, World};
 
 pub(crate) const FILTER_RACES: [Scenario; 1] = [race_deletion_with_activation];
@@ -38,6 +38,9 @@ fn race_deletion_with_activation(world: &mut World, random: &mut Random) -> Resu
     }
     world.inject_fault(Fault::HoldRequests(0, ShardMask::EMPTY))?;
     world.wait_for_result(deletion)?;
+    // A restore of this size reads the filter.
+    let restore = build_restore([(number, number); 32]);
+    run_call(world, 0, &nodes, restore)?;
     // The first check finds the filter complete, and the second relies on it.
     (0..2).try_for_each(|_| run_call(world, 1, &nodes, build_check(number, number)).map(drop))
 }

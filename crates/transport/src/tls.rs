@@ -202,7 +202,9 @@ impl NodeTls {
         });
         let handshake = if accepts_shares || accepts_greeting {
             let (mut frame, mut greeting) = (Vec::new(), get_greeting());
-            greeting.shares.take_if(|_| !accepts_shares);
+            if !accepts_shares {
+                (greeting.shares, greeting.has_complete_filter) = (None, None);
+            }
             append_frame(&mut frame, &greeting);
             start.into_stream_with(self.greeting_acceptor.clone(), |connection| {
                 connection.writer().write_all(&frame).expect("a greeting fits in the TLS buffer");

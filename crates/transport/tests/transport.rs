@@ -50,8 +50,10 @@ async fn client_accepts_only_the_expected_node_of_its_cluster() {
 #[tokio::test]
 async fn greeting_arrives_before_the_node_has_finished_its_handshake() {
     let (root_key, (near, far)) = (PrivateKey::generate(), create_socket_pair().await);
-    let (server, expected) =
-        (create_node(&root_key, 1), Greeting { sizes: vec![7; 64], statement: None, shares: None });
+    let (server, expected) = (
+        create_node(&root_key, 1),
+        Greeting { sizes: vec![7; 64], statement: None, ..Greeting::default() },
+    );
     let client = ClientTls::new(&root_key.to_public_key()).with_greeting();
     let greeting = tokio::spawn(async move {
         read_greeting(&mut client.connect(near, None).await.unwrap()).await.unwrap()

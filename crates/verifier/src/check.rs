@@ -17,7 +17,7 @@
 //! - Any other client, such as a restoring one, learns the groups' heads during the first step at
 //!   the earliest. It repeats the reads of the document and the account in advance.
 //!
-//! The account is read from its own shard, or as a mark in the filter of the document's shard. If the
+//! The account is read from its own shard, or as a mark in the filter of another one. If the
 //! filter is incomplete or marks it, an allow needs the first kind of read, which may add a step.
 //!
 //! A restore instead adds the group reads to the first step, under that step's certificates. The same
@@ -154,30 +154,62 @@ impl Check {
         true
     }
 
+    /// Makes the first step read the account's mark on the shard that `select_shard` returns, instead
+    /// of its header. Returns the account, unless [`Self::use_account_filter`] would return `false`.
+    pub fn use_filter_of_shard(
+        &mut self,
+        select_shard: impl FnOnce(Fingerprint) -> ShardId,
+    ) -> Option<ObjectKey> {
+        let ([_, read @ Read::Header { .. }], None) = (&mut self.reads[..], self.first_nonce)
+        else {
+            return None;
+        };
+        let account = *read.object();
+        let fingerprint = Fingerprint::for_account(&account);
+        *read = Read::Mark {
+            object: ObjectKey::for_first_account(select_shard(fingerprint)),
+            fingerprint,
+        };
+        Some(account)
+    }
+
     /// Returns the reads of the next step. They may run in parallel under different nonces, all
     /// created after the previous step's results were delivered by the same tracker.
     pub fn reads(&self) -> &[Read] {
         &self.reads
     }
 
-    /// Lists the membership reads that are missing from `results`, which answer [`Self::reads`].
-    pub fn list_group_reads(&self, results: &[ProvenRead]) -> Vec<Read> {
+    /// Lists the reads of memberships and of the account that are missing from `results`, which answer [`Self::reads`].
+    pub fn list_dependent_reads(&self, results: &[ProvenRead]) -> Vec<Read> {
         let records = AccessRecords::new(&self.principal, &self.earlier_records, results);
         if records.decide_by_status().is_some() {
             return Vec::new();
         }
         let position = self.position;
-        records.list_unread_groups().map(|object| Read::Entry { object, position }).collect()
+        let mut reads = Vec::from_iter(
+            records.list_unread_groups().map(|object| Read::Entry { object, position }),
+        );
+        if records.account.is_some_and(ProvenRead::is_inconclusive_mark)
+            && (!reads.is_empty() || records.list_grants(records.document).next().is_some())
+        {
+            reads.push(self.build_account_read());
+        }
+        reads
     }
 
-    /// Appends one of [`Self::list_group_reads`] to the current step. Its nonce, too, must have been
+    fn build_account_read(&self) -> Read {
+        Read::Header { object: ObjectKey::for_account(&self.principal) }
+    }
+
+    /// Appends one of [`Self::list_dependent_reads`] to the current step. Its nonce, too, must have been
     /// created after the previous step, or after the check began.
     ///
     /// # Panics
-    /// If `read` is not for a membership of the check's principal.
-    pub fn add_group_read(&mut self, read: Read) {
-        let is_valid = matches!(read, Read::Entry { position, .. } if position == self.position);
-        assert!(is_valid, "{read:?} is not a membership read of the check's principal");
+    /// If `read` is not for a membership or the account of the check's principal.
+    pub fn add_dependent_read(&mut self, read: Read) {
+        let is_valid = matches!(read, Read::Entry { position, .. } if position == self.position)
+            || read == self.build_account_read();
+        assert!(is_valid, "{read:?} is not a read of the check's principal");
         self.reads.push(read);
     }
 
@@ -221,7 +253,7 @@ impl Check {
             self.reads.extend([records.document.read()].into_iter().chain(account));
         }
         if is_account_unknown {
-            self.reads.push(Read::Header { object: ObjectKey::for_account(&self.principal) });
+            self.reads.push(self.build_account_read());
         }
         let position = self.position;
         self.reads.extend(unread_groups.into_iter().map(|object| Read::Entry { object, position }));

@@ -3,7 +3,6 @@
 //! on every shard.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::Ordering;
 
 use freshledger_protocol::account_filter::{
     CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
@@ -84,11 +83,9 @@ impl<'a> WritePipeline<'a> {
             permits.entry(shard).or_default().push(FilterChange::Permit(account.digest));
         }
         // One such shard proves that all of them store marks.
-        if !state.has_complete_filter.load(Ordering::Relaxed) {
-            let stages = self.read_stages(permits.keys().copied()).await?;
-            if stages.iter().all(|stage| *stage < FilterStage::Required) {
-                return Ok(false);
-            }
+        let stages = self.read_stages(permits.keys().copied()).await?;
+        if stages.iter().all(|stage| *stage < FilterStage::Required) {
+            return Ok(false);
         }
         if !BrokenVariant::PermitWithoutMarks.is_enabled() {
             self.mark_accounts(accounts).await?;

@@ -5,7 +5,6 @@
 //! leaves few checks half done at a timeout. `journal/check-rounds.md` has the measurements.
 
 use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::{Identifier, Principal};
@@ -105,7 +104,7 @@ impl<'a> CheckCall<'a> {
         context: CallContext<'a>,
         checks: impl IntoIterator<Item = Check>,
     ) -> Self {
-        let is_complete = context.state.has_complete_filter.load(Ordering::Relaxed);
+        let is_complete = context.state.is_filter_complete() == Some(true);
         let mut has_probe = false;
         Self::new(
             context,
@@ -189,12 +188,8 @@ impl<'a> CheckCall<'a> {
 
     /// Passes a step's `reads` to its check, which then finishes or waits for a round.
     pub(super) fn finish_step(&mut self, check_index: usize, reads: &[ProvenRead]) {
-        // All threads read the flag, so it is written only when it changes.
-        let has_complete_filter = &self.reads.call.context.state.has_complete_filter;
-        if let Some(is_complete) = reads.iter().find_map(ProvenRead::is_filter_complete)
-            && is_complete != has_complete_filter.load(Ordering::Relaxed)
-        {
-            has_complete_filter.store(is_complete, Ordering::Relaxed);
+        if let Some(is_complete) = reads.iter().find_map(ProvenRead::is_filter_complete) {
+            self.reads.call.context.state.record_filter_state(is_complete);
         }
         let running = self.checks[check_index].unwrap_running();
         let is_first_step = std::mem::take(&mut running.is_first_step);

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
+use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::limits::{GROUP_HINTS_MAX, SHARD_READS_MAX};
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Nonce, ObjectKind, Read, ShardId};
+use freshledger_protocol::{Nonce, ObjectKey, ObjectKind, Read, ShardId};
 use freshledger_verifier::{CertifiedState, ProvenRead};
 use tokio::sync::mpsc;
 
@@ -42,8 +43,8 @@ impl<'a> FollowUps<'a> {
     }
 
     /// Submits `step`, and requests the reads that its hints name. It waits for all hints, so that
-    /// each cell gets one follow-up.
-    pub(super) async fn submit_with_hints(&mut self, mut step: Step) {
+    /// each cell gets one follow-up. `accounts` are those whose marks the step reads.
+    pub(super) async fn submit_with_hints(&mut self, mut step: Step, accounts: &[ObjectKey]) {
         let ((sender, mut receiver), runtime) =
             (mpsc::unbounded_channel(), self.call.context.runtime);
         step.jobs.iter_mut().for_each(move |job| job.hint_sender = Some(sender.clone()));
@@ -58,11 +59,20 @@ impl<'a> FollowUps<'a> {
             }
             hinted_reads.insert(hints.nonce.0, hints);
         }
-        let reads =
-            hinted_reads.values().flat_map(|hints| hints.reads.iter().take(GROUP_HINTS_MAX));
-        self.request_reads(reads.filter(
-            |read| matches!(read, Read::Entry { object, .. } if object.kind == ObjectKind::Group),
-        ));
+        let (mut reads, mut marks, mut is_filter_incomplete) = (Vec::new(), HashSet::new(), false);
+        for read in hinted_reads.values().flat_map(|hints| hints.reads.iter().take(GROUP_HINTS_MAX))
+        {
+            match *read {
+                Read::Entry { object, .. } if object.kind == ObjectKind::Group => reads.push(*read),
+                Read::Mark { fingerprint, .. } => _ = marks.insert(fingerprint),
+                _ => is_filter_incomplete |= read.object().kind == ObjectKind::AccountFilter,
+            }
+        }
+        let accounts = accounts.iter().filter(|account| {
+            is_filter_incomplete || marks.contains(&Fingerprint::for_account(account))
+        });
+        reads.extend(accounts.map(|&object| Read::Header { object }));
+        self.request_reads(reads.iter());
     }
 
     /// Takes the `state` at the head that this call has received for `shard`.

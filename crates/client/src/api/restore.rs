@@ -1,21 +1,28 @@
 //! A restore: a head of every shard and a working set of checks, under one certificate for each cell.
 //!
-//! Its group reads are [follow-ups](super::follow_ups) of its requests for the heads, and count as a
+//! Its reads of groups and marked accounts are [follow-ups](super::follow_ups) of its requests for the heads, and count as a
 //! part of each check's first step. All those nonces are created after the call began, so that step
 //! equals one that asked for the groups at once. A check that it does not decide continues like any
 //! other, under a new nonce.
 
+use std::ops::RangeInclusive;
 use std::time::Instant;
 
+use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{Identifier, Principal, Read};
+use freshledger_protocol::{Identifier, ObjectKey, Principal, Read, ShardId};
 use freshledger_verifier::{CertifiedHead, Check, CheckResult, ProvenRead, SavedHeads};
 
 use super::checks::CheckCall;
 use super::follow_ups::FollowUps;
 use crate::call::{Call, CallContext};
-use crate::job::ShardResults;
+use crate::job::{ShardResults, Work};
 use crate::{Client, Error};
+
+/// Fewer checks share too few buckets. More do not fit into the first step, which has the follow-ups.
+const FILTERED_CHECK_COUNTS: RangeInclusive<usize> = 32..=512;
+/// More would repeat the filter's upper hashes. `journal/account-filter.md` has the measurements.
+const FILTER_SHARD_COUNT: u8 = 8;
 
 /// The result of [`Client::restore`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -28,11 +35,11 @@ pub struct Restored {
     pub checks: Vec<Result<CheckResult, Error>>,
 }
 
-/// A check whose first step lacks only its group reads.
-struct GroupCheck {
+/// A check whose first step lacks only the reads that depend on its results.
+struct IncompleteCheck {
     check_index: usize,
     results: Vec<ProvenRead>,
-    group_reads: Vec<Read>,
+    dependent_reads: Vec<Read>,
 }
 
 struct Restore<'a> {
@@ -43,33 +50,42 @@ struct Restore<'a> {
 
 impl<'a> Restore<'a> {
     /// Returns the restore after its first step.
-    async fn start(context: CallContext<'a>, checks: CheckCall<'a>) -> Self {
+    async fn start(
+        context: CallContext<'a>,
+        mut checks: Vec<Check>,
+        hold_deadline: Instant,
+    ) -> Self {
+        let mut accounts = Vec::new();
+        if FILTERED_CHECK_COUNTS.contains(&checks.len()) && expects_complete_filter(context).await {
+            accounts = read_marks_together(&mut checks, context.state.shard_count);
+        }
+        let checks = CheckCall::new(context, checks);
         let mut restore = Self { checks, head_call: context.build_head_call(), heads: Vec::new() };
-        restore.run_first_step(context.compute_hold_deadline()).await;
+        restore.run_first_step(hold_deadline, &accounts).await;
         restore
     }
 
     /// Runs the first step of the checks with its follow-ups, at most until `hold_deadline`.
-    async fn run_first_step(&mut self, hold_deadline: Instant) {
+    async fn run_first_step(&mut self, hold_deadline: Instant, accounts: &[ObjectKey]) {
         // One step, so that the heads and the checks share a request.
         let mut step = self.checks.reads.call.take_step();
         step.jobs.append(&mut self.head_call.take_step().jobs);
         let mut follow_ups = FollowUps::new(self.head_call.context, hold_deadline);
-        follow_ups.submit_with_hints(step).await;
+        follow_ups.submit_with_hints(step, accounts).await;
 
-        let group_checks = self.receive_first_reads(hold_deadline).await;
+        let incomplete_checks = self.receive_first_reads(hold_deadline).await;
         while let Some(((), result)) = self.head_call.receive_result_until(hold_deadline).await {
             self.heads.push(result.map(|ShardResults { head, state, .. }| {
                 follow_ups.record_state(head.shard, state);
                 head
             }));
         }
-        let group_reads =
-            group_checks.iter().flat_map(|check| &check.group_reads).copied().collect();
-        follow_ups.fetch_reads(group_reads).await;
-        for GroupCheck { check_index, mut results, group_reads } in group_checks {
-            for result in group_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
-                self.checks.get_check(check_index).add_group_read(*result.read());
+        let dependent_reads =
+            incomplete_checks.iter().flat_map(|check| &check.dependent_reads).copied().collect();
+        follow_ups.fetch_reads(dependent_reads).await;
+        for IncompleteCheck { check_index, mut results, dependent_reads } in incomplete_checks {
+            for result in dependent_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
+                self.checks.get_check(check_index).add_dependent_read(*result.read());
                 results.push(result.clone());
             }
             self.checks.finish_step(check_index, &results);
@@ -77,21 +93,25 @@ impl<'a> Restore<'a> {
         self.checks.start_round();
     }
 
-    /// Finishes the first step of the checks without groups, and returns the others.
-    async fn receive_first_reads(&mut self, hold_deadline: Instant) -> Vec<GroupCheck> {
-        let (checks, mut group_checks) = (&mut self.checks, Vec::new());
+    /// Finishes the first step of the checks that need no further read, and returns the others.
+    async fn receive_first_reads(&mut self, hold_deadline: Instant) -> Vec<IncompleteCheck> {
+        let (checks, mut incomplete_checks) = (&mut self.checks, Vec::new());
         while let Some((tags, result)) = checks.reads.call.receive_result_until(hold_deadline).await
         {
             let reads = result.map(|results| results.reads);
             checks.record_reads(tags, reads, |call, check_index, results| {
-                let group_reads = call.get_check(check_index).list_group_reads(&results);
-                match group_reads.is_empty() {
+                let dependent_reads = call.get_check(check_index).list_dependent_reads(&results);
+                match dependent_reads.is_empty() {
                     true => call.finish_step(check_index, &results),
-                    false => group_checks.push(GroupCheck { check_index, results, group_reads }),
+                    false => incomplete_checks.push(IncompleteCheck {
+                        check_index,
+                        results,
+                        dependent_reads,
+                    }),
                 }
             });
         }
-        group_checks
+        incomplete_checks
     }
 
     async fn collect_results(self, context: CallContext<'_>) -> Restored {
@@ -110,6 +130,30 @@ impl<'a> Restore<'a> {
     }
 }
 
+/// Returns whether the account filter seems complete. A new client starts to connect to all cells, and
+/// waits for the first greeting, before which it could send nothing anyway.
+async fn expects_complete_filter(context: CallContext<'_>) -> bool {
+    if context.state.is_filter_complete().is_none() && context.class == Class::Restore {
+        let mut call = Call::new(context);
+        for shard in context.state.cells.iter().filter_map(|cell| cell.shards.iter().next()) {
+            call.add_job(shard, (), Work::Connect);
+        }
+        call.wait_for_result(context.compute_hold_deadline()).await;
+    }
+    context.state.is_filter_complete() == Some(true)
+}
+
+/// Makes `checks` read their accounts in the filters of a few shards, each for one range of
+/// fingerprints, so that no bucket is sent twice. Returns those accounts.
+fn read_marks_together(checks: &mut [Check], shard_count: u8) -> Vec<ObjectKey> {
+    // Restores differ in their first document, which spreads them over the shards.
+    let first_shard = checks[0].reads()[0].object().compute_shard(shard_count);
+    let select_shard = |fingerprint: Fingerprint| {
+        ShardId((first_shard.0 + fingerprint.compute_range_index(FILTER_SHARD_COUNT)) % shard_count)
+    };
+    checks.iter_mut().filter_map(|check| check.use_filter_of_shard(select_shard)).collect()
+}
+
 impl Client {
     /// Certifies a fresh head for every shard and checks `working_set`, in the same requests.
     pub async fn restore(&self, working_set: &[(Identifier, Principal)]) -> Restored {
@@ -117,7 +161,9 @@ impl Client {
         let checks = working_set
             .iter()
             .map(|(document, principal)| Check::for_restore(document, principal.clone()));
-        Restore::start(context, CheckCall::new(context, checks))
+        // The call ends with its slowest shard, so follow-ups need not give way early to new nonces.
+        let hold_deadline = context.deadline - (context.deadline - context.runtime.get_time()) / 4;
+        Restore::start(context, checks.collect(), hold_deadline)
             .await
             .collect_results(context)
             .await
@@ -133,6 +179,10 @@ impl Client {
         let context = self.begin_call().with_class(Class::Restore);
         let checks =
             working_set.iter().map(|(document, principal)| Check::new(document, principal.clone()));
-        Restore::start(context, CheckCall::new(context, checks)).await.checks.run_steps().await
+        Restore::start(context, checks.collect(), context.compute_hold_deadline())
+            .await
+            .checks
+            .run_steps()
+            .await
     }
 }

@@ -114,6 +114,9 @@ impl CellClient {
                 None => routes.push((node, shard.into())),
             }
         }
+        if class == Class::Restore && !routes.is_empty() {
+            context.wakers.extend(self.queues[class].finish_connects());
+        }
         let usage = self.requests.usage[class];
         let batch_delay =
             if usage.count_since_credit >= 2 && self.queues[class].cost() < BATCH_COST_MAX {

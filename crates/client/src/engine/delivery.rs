@@ -190,7 +190,10 @@ fn deliver_answer(context: &mut Context, recipient: Recipient, answer: Certified
             Work::Record(_, reply) => {
                 recorded.take().and_then(|response| reply.send_result(*response))
             }
-            Work::FollowUp(..) | Work::ProveConsistency(..) | Work::FetchLogRoot(..) => None,
+            Work::FollowUp(..)
+            | Work::ProveConsistency(..)
+            | Work::FetchLogRoot(..)
+            | Work::Connect(_) => None,
         });
     }
 }
@@ -214,7 +217,7 @@ pub(super) fn deliver_proof(
         Work::FetchLogRoot(head, size, reply) => {
             reply.send_result(head.verify_prefix(*size, &proof)?.0)
         }
-        Work::Certify(..) | Work::FollowUp(..) | Work::Record(..) => {
+        Work::Certify(..) | Work::FollowUp(..) | Work::Record(..) | Work::Connect(_) => {
             return Err(InvalidProof::UnrequestedData(job.shard).into());
         }
     };

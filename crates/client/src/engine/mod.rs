@@ -114,6 +114,12 @@ impl Engine {
         if let Some(index) = self.find_cell_index(node) {
             self.cells[index].pool.greeting_shares = greeting.shares.take();
         }
+        if let Some(is_complete) = greeting
+            .has_complete_filter
+            .filter(|_| self.context.state.is_filter_complete().is_none())
+        {
+            self.context.state.record_filter_state(is_complete);
+        }
         self.context.state.trust.lock().tracker.record_greeting(node, greeting);
     }
 

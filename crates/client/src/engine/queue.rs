@@ -1,6 +1,7 @@
 //! Jobs of one class that wait to be sent, and their packing into requests within the protocol's limits.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::task::Waker;
 use std::time::Instant;
 
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX};
@@ -58,6 +59,20 @@ impl JobQueue {
     pub(super) fn remove_finished(&mut self, now: Instant) {
         let jobs = std::mem::take(self).jobs.into_iter();
         jobs.filter(|job| job.is_awaited(now)).for_each(|job| self.push(job));
+    }
+
+    /// Finishes and removes each [`Work::Connect`], and returns the wakers to call.
+    pub(super) fn finish_connects(&mut self) -> Vec<Waker> {
+        let mut wakers = Vec::new();
+        self.jobs.retain(|job| {
+            let Work::Connect(reply) = &job.work else { return true };
+            wakers.extend(reply.send_result(()));
+            false
+        });
+        if self.jobs.is_empty() {
+            self.shards = ShardMask::EMPTY;
+        }
+        wakers
     }
 
     /// Removes as many jobs on `shards` as fit in one request, and marks them as sent.

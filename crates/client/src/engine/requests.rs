@@ -109,6 +109,7 @@ impl SentRequests {
                 let reads = shards.into_values().map(|shard| (shard.shard, shard.reads)).collect();
                 (encode_frame(Request::FollowUp(FollowUpRequest { nonce, reads })), None)
             }
+            Work::Connect(_) => unreachable!("a cell with a route finishes these jobs first"),
             Work::Record(pending, _) => encode_certified(Arc::clone(pending)),
             Work::Certify(..) => {
                 // The batch is closed, so the nonce is created after all of its calls began.

@@ -34,9 +34,10 @@ fn start_restore(harness: &mut Harness) -> CallResult<Restored> {
             SizeStatement { cluster_id, epoch: cell.epoch, shards: cell.shards, sizes: &sizes };
         let signature = derive_node_key(signer).sign(&signed);
         let statement = Some(SignedSizes { signer, sizes: sizes.clone(), signature });
-        harness
-            .engine
-            .handle_greeting(cell.members[0].id, Greeting { sizes, statement, shares: None });
+        harness.engine.handle_greeting(
+            cell.members[0].id,
+            Greeting { sizes, statement, ..Greeting::default() },
+        );
     }
     harness.start_call(async |client| client.restore(&[(document, find_user())]).await)
 }

@@ -117,7 +117,7 @@ impl RestoreTampering {
             }
             _ => return None,
         }
-        Some(Greeting { sizes, statement: Some(statement), shares: None })
+        Some(Greeting { sizes, statement: Some(statement), ..Greeting::default() })
     }
 
     /// Returns the encoded replacement of `frame`, if this tampering changes it.

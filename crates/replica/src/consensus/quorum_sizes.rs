@@ -45,7 +45,12 @@ impl Consensus {
         });
         let mut shares = self.context.slow_members.list_shares();
         shares.0.extend(self.list_silent_peers().map(|peer| (peer, AvoidedShares::DOWN)));
-        Greeting { statement: statement.cloned(), sizes, shares: Some(shares) }
+        Greeting {
+            statement: statement.cloned(),
+            sizes,
+            shares: Some(shares),
+            has_complete_filter: None,
+        }
     }
 
     pub(super) fn handle_size_report(&mut self, from: NodeId, report: SizeReport) {

@@ -11,7 +11,8 @@ use freshledger_merkle::state::{PageAccess, PageError};
 use freshledger_protocol::compact::EncodingHints;
 use freshledger_protocol::wire::{CertifiedResponse, Refusal, ShardAnswer, ShardRequest};
 
-pub use self::hints::append_group_hints;
+pub use self::hints::append_hints;
+pub(crate) use self::hints::has_complete_filter;
 use crate::state_machine::lacks_permit;
 use crate::{CertifiedRound, ShardVersion};
 

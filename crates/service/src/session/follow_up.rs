@@ -11,7 +11,7 @@ use freshledger_merkle::state::prefetch_paths;
 use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
 use freshledger_protocol::{Nonce, Read, ShardId, ShardMask};
-use freshledger_replica::prover::append_group_hints;
+use freshledger_replica::prover::append_hints;
 use freshledger_replica::{RequestHandle, ShardVersion};
 
 use super::{Backend, Session, Stage};
@@ -54,7 +54,7 @@ impl<Address: Clone> Session<Address> {
         }));
         let mut hints = Vec::new();
         for (reads, version) in &shards {
-            append_group_hints(reads, &version.state, &mut hints);
+            append_hints(reads, &version.state, &mut hints);
         }
         let (id, response) = (request.id, Response::GroupHints(hints));
         // Not recorded as sent, so a follow-up that must wait still gets its early notice.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::Role::{Editor, Owner, Viewer};
-use freshledger_protocol::{EntryPosition, ObjectKey, Read};
+use freshledger_protocol::{EntryPosition, ObjectKey, Read, ShardId};
 use freshledger_verifier::{Check, CheckResult, MembershipCheck, ProvenRead};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -234,7 +234,7 @@ fn explore_restore(history: &mut History) {
         let mut check = check.clone();
         for index in indexes {
             let object = ObjectKey::for_group(&build_id(&history.ids.groups[index]));
-            check.add_group_read(Read::Entry { object, position });
+            check.add_dependent_read(Read::Entry { object, position });
         }
         explore_check(history, &check, &schedule);
     }
@@ -283,6 +283,14 @@ fn every_interleaving_of_three_writes_and_marks_agrees_with_the_history() {
                     explore_check(&mut history, &check, &schedule);
                 }
             }
+            // A restore reads the mark on a further shard, and perhaps the account in a follow-up.
+            history.record_greetings();
+            let mut check = Check::for_restore(&build_id(&ids.document), ids.user.clone());
+            let object = check.use_filter_of_shard(|_| ShardId(3)).unwrap();
+            let schedule = Schedule { is_restore: true, ..Schedule::new(HeadSource::AfterStep) };
+            explore_check(&mut history, &check, &schedule);
+            check.add_dependent_read(Read::Header { object });
+            explore_check(&mut history, &check, &schedule);
         }
     }
 }

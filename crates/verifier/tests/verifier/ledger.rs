@@ -82,7 +82,7 @@ pub(crate) fn build_greeting(cell: &Cell, signer: NodeId, sizes: Vec<u64>) -> Gr
     Greeting {
         statement: Some(SignedSizes { signer, sizes: sizes.clone(), signature }),
         sizes,
-        shares: None,
+        ..Greeting::default()
     }
 }
 
