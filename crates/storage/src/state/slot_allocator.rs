@@ -9,7 +9,7 @@ use freshledger_merkle::state::{PAGE_BYTES, PageLocation};
 pub(super) const FIRST_SLOT: u32 = 1;
 
 /// Once this much of a slot is obsolete, its other pages move at their next change, which frees it.
-const OBSOLETE_BYTES_MAX: u16 = PAGE_BYTES as u16 / 4;
+const OBSOLETE_BYTES_MAX: u16 = PAGE_BYTES as u16 / 16;
 
 #[derive(Clone, Copy, Default)]
 struct SlotUse {

@@ -19,7 +19,8 @@ use super::prefix::count_common_bits;
 use super::{KEY_MIN, Key, Prefix};
 use crate::Hash;
 
-/// A block is one record, or a largest subtree of its page with at most this weight.
+/// A block is one record, or a largest subtree of its page with at most this weight. It is part of
+/// the stored format, because a repair must rebuild the same blocks.
 pub(super) const BLOCK_WEIGHT_MAX: usize = 12;
 /// A record weighs 1, and 1 more for this many bytes of its value. So any block fits in a page.
 const VALUE_BYTES_PER_WEIGHT: usize = 128;
