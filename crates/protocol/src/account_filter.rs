@@ -12,8 +12,8 @@ use freshledger_proof::state::{Key, Query};
 
 use crate::compact::primitives::{Reader, Writer};
 use crate::{
-    DecodeError, EntryPosition, GroupChange, Identifier, ObjectKey, Principal, ShardId, WriteBody,
-    decode,
+    DecodeError, EntryPosition, GroupChange, Identifier, InputError, ObjectKey, Principal, ShardId,
+    WriteBody, decode,
 };
 
 /// The start of the id of each group whose writes change the filter of its shard.
@@ -212,6 +212,15 @@ impl FilterChange {
             _ => &[],
         };
         changes.iter().filter_map(Self::parse_change)
+    }
+
+    /// Refuses an application's `body` that holds a change to a filter, which would skip the steps
+    /// that must precede that change.
+    pub fn validate_absence(body: &WriteBody) -> Result<(), InputError> {
+        Self::list_changes(body).next().map_or(Ok(()), |_| {
+            let reason = format!("ids that start with {GROUP_PREFIX:?} are reserved");
+            Err(InputError::new("group", reason))
+        })
     }
 
     fn parse_change(change: &GroupChange) -> Option<Self> {

@@ -86,7 +86,7 @@ impl Work {
         self.list_writes().any(|write| !write.body.is_only_narrowing())
     }
 
-    fn list_writes(&self) -> impl Iterator<Item = &Write> {
+    pub(crate) fn list_writes(&self) -> impl Iterator<Item = &Write> {
         self.list_shard_requests().flat_map(|request| &request.writes)
     }
 

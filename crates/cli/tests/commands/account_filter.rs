@@ -2,9 +2,10 @@
 
 use freshledger_client::{Client, Decision};
 use freshledger_cluster::InitOptions;
+use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    Identifier, NodeId, Principal, RequestId, Role, ShardId, Write, WriteBody,
+    GroupChange, Identifier, NodeId, Principal, RequestId, Role, ShardId, Write, WriteBody,
 };
 
 use crate::raw_connection::{RawConnection, build_request, find_document};
@@ -91,4 +92,37 @@ async fn deletion_of_an_older_client_is_refused_with_the_advice_to_upgrade() {
         "{response:?}"
     );
     assert_eq!(cluster.check_access(&format!("{document} {user}")), "viewer");
+}
+
+#[tokio::test]
+async fn removal_from_a_group_cannot_complete_a_filter_that_lacks_a_deleted_account() {
+    let options = InitOptions { shard_count: SHARD_COUNT, ..Default::default() };
+    let (cluster, document) =
+        (TestCluster::start_with_options(options), find_document(DOCUMENT_SHARD));
+    let user = list_users().next().unwrap();
+    cluster.run_script(&format!("grant {document} anyone viewer; delete-account {user}"));
+    let changes = [FilterChange::Raise(FilterStage::Complete)];
+    let body = FilterChange::build_write(DOCUMENT_SHARD, SHARD_COUNT, &changes);
+    let WriteBody::Group { group, changes } = &body else { panic!("{body:?}") };
+    let [GroupChange::Remove(member)] = &changes[..] else { panic!("{changes:?}") };
+
+    let output = cluster.run_command(&format!(
+        "group remove group:{group} {member} --config clients/admin/client.toml --timeout 2m"
+    ));
+    let client = cluster.open_client().await;
+    for _ in 0..2 {
+        assert_eq!(client.check(&document, &user).await.unwrap().decision, Decision::Denied);
+    }
+    output.expect_error(2, "reserved");
+
+    // An older client does not know that the group is reserved.
+    let writes =
+        vec![Write { request_id: RequestId([1; 16]), base_size: 0, if_version: None, body }];
+    let shards = vec![ShardRequest { writes, ..ShardRequest::new(DOCUMENT_SHARD, 0) }];
+    let mut connection = RawConnection::open(&cluster, NodeId(1), "admin").await;
+    let response = connection.run_request(build_request(shards)).await;
+    assert!(
+        matches!(&response, Response::Refused(_, Refusal::Invalid(reason)) if reason.contains("reserved")),
+        "{response:?}"
+    );
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::limits::SHARD_WRITES_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
@@ -121,6 +122,7 @@ impl<'a> WritePipeline<'a> {
     fn validate_write(self, request: &WriteRequest) -> Result<ShardId, Error> {
         let body = request.body();
         body.validate()?;
+        FilterChange::validate_absence(body)?;
         self.context.state.check_role(body.required_role())?;
         Ok(self.context.validate_shard(body.compute_shard(self.context.state.shard_count))?)
     }

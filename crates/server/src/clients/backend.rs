@@ -5,9 +5,12 @@ use std::time::{Duration, Instant};
 
 use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess};
+use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{ACCOUNT_FILTER_WIRE_VERSION, Refusal, Response};
-use freshledger_protocol::{Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask};
+use freshledger_protocol::{
+    Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
+};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::{ProveError, find_permit_refusal, prove_shard};
@@ -45,6 +48,14 @@ impl Backend for NodeBackend {
 
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal> {
         self.credentials.authorize(self.credential, role)
+    }
+
+    fn check_write(&self, write: &Write) -> Result<(), Refusal> {
+        if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
+            return Ok(());
+        }
+        let result = FilterChange::validate_absence(&write.body);
+        result.map_err(|error| Refusal::Invalid(error.to_string()))
     }
 
     fn check_growth(&self) -> Result<(), Refusal> {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ResponseFrame};
-use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask};
+use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask, Write};
 use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
 
 pub use self::completion::Completion;
@@ -45,6 +45,10 @@ pub trait Backend {
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal>;
     /// Refuses the connection's credential if it is below `role`, or known to be revoked.
     fn authorize(&self, role: CredentialRole) -> Result<(), Refusal>;
+    /// Refuses a write that the connection's wire version does not permit.
+    fn check_write(&self, _write: &Write) -> Result<(), Refusal> {
+        Ok(())
+    }
     /// Refuses writes that can add records while disk space is short.
     fn check_growth(&self) -> Result<(), Refusal> {
         Ok(())
@@ -221,6 +225,7 @@ impl<Address: Clone> Session<Address> {
         let result = work.and_then(|work| {
             backend.authorize(work.find_required_role())?;
             work.validate(&self.service)?;
+            work.list_writes().try_for_each(|write| backend.check_write(write))?;
             if work.may_widen() {
                 backend.check_growth()?;
             }
