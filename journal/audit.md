@@ -11,8 +11,8 @@ All times are from a shared 32-core VM at a load average of 100 to 190, so CPU t
 
 Groups and accounts do use the scan, because the caller supplies no list of them and state keys are hashes. That is the
 weak point: a day at 30,000 writes/s is 2.6 billion leaves, about an hour at the measured rate. A proven range read of
-the account subtree, and an index of groups by version, would remove the scan. Both change the protocol, and neither
-was built.
+the account subtree, and an index of groups by version, would remove the scan. The index was built later: see
+[reconcile-cost](reconcile-cost.md).
 
 Reporting each group once seemed to need a set of all changed groups. `previous_leaf_index` says whether a leaf is the
 group's first after the cursor, so the set holds only groups whose writes have had no effect so far.
