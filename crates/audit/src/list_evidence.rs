@@ -83,7 +83,7 @@ impl ListEvidence {
         }
         let leaf_count = list_leaf_ranges(cursor, target).map(|(_, it)| it.end - it.start).sum();
         let mut result = self.check_search_length(leaf_count);
-        let mut reader = RangeReader::with_resumption(client);
+        let mut reader = RangeReader::new(client);
         list_leaf_ranges(cursor, target).for_each(|(shard, range)| reader.add_range(shard, range));
         while result.is_ok()
             && let Some((shard, changes)) = reader.read_changes().await?

@@ -73,7 +73,7 @@ impl PrincipalReader {
             listed: Vec::new(),
             unread_versions: Vec::new(),
             page_entries: FIRST_PAGE_ENTRIES,
-            leaves: RangeReader::with_resumption(client),
+            leaves: RangeReader::new(client),
             reported: HashSet::new(),
         }
     }

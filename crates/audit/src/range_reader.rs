@@ -10,7 +10,6 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesOrdered;
 
 use crate::Change;
-use crate::resumption::read_leaves_with_resumption;
 
 /// Typical leaves then stay below a node's byte limit, so that one response completes a request.
 const PAGE_LEAF_COUNT: u64 = 8_192;
@@ -27,7 +26,6 @@ pub struct RangeReader {
     unrequested: VecDeque<ShardRange>,
     pending: FuturesOrdered<PageRequest>,
     pending_leaf_count: u64,
-    has_resumption: bool,
 }
 
 impl RangeReader {
@@ -38,13 +36,7 @@ impl RangeReader {
             unrequested: VecDeque::new(),
             pending: FuturesOrdered::new(),
             pending_leaf_count: 0,
-            has_resumption: false,
         }
-    }
-
-    /// Creates a reader whose requests [outlast an outage](crate::resumption).
-    pub(crate) fn with_resumption(client: &Client) -> Self {
-        Self { has_resumption: true, ..Self::new(client) }
     }
 
     /// Queues `range`, which must end at or below a head that the client has delivered.
@@ -97,15 +89,8 @@ impl RangeReader {
     }
 
     fn request_page(&self, shard: ShardId, range: Range<u64>) -> PageRequest {
-        let (client, has_resumption) = (self.client.clone(), self.has_resumption);
+        let client = self.client.clone();
         let read = LeafRead::Range { start: range.start, count: (range.end - range.start) as u32 };
-        Box::pin(async move {
-            let page = if has_resumption {
-                read_leaves_with_resumption(&client, shard, read).await
-            } else {
-                client.read_leaves(shard, read).await
-            };
-            ((shard, range), page)
-        })
+        Box::pin(async move { ((shard, range), client.read_leaves(shard, read).await) })
     }
 }

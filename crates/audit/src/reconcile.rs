@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
-use crate::resumption::{fetch_heads_with_resumption, read_headers, read_leaves_with_resumption};
+use crate::resumption::{build_bulk_client, fetch_heads_with_resumption, read_headers};
 use crate::{Change, get_cursor_size};
 
 const CONCURRENT_HISTORIES_MAX: usize = 256;
@@ -64,7 +64,7 @@ impl Reconciliation {
         let start = since.cloned().unwrap_or_else(|| SavedHeads::new(client.manifest(), []));
         // Not with bulk priority: other reconciliations must not make the ledger seem unavailable.
         let target = fetch_heads_with_resumption(client, &start).await?;
-        let client = client.with_bulk_priority();
+        let client = build_bulk_client(client);
         Ok(Self {
             principals: PrincipalReader::for_all(&client, &start, &target),
             client,
@@ -200,7 +200,7 @@ async fn select_changed(
     let (mut next_index, mut count) = (read.version(), 1);
     while let Some(start) = next_index.filter(|index| *index >= cursor_size) {
         let (shard, leaf_read) = (read.shard(), LeafRead::History { start, count });
-        let page = read_leaves_with_resumption(client, shard, leaf_read).await?;
+        let page = client.read_leaves(shard, leaf_read).await?;
         let page = Change::decode_all(shard, &page.leaves)?;
         if page.iter().any(|change| change.index >= cursor_size && is_acl_change(change)) {
             return Ok(Some(document.clone()));
