@@ -1,0 +1,87 @@
+# A reconciliation whose cost follows its answer
+
+## Problem
+
+`reconcile --since` read every leaf after the cursor to find groups and accounts. The target is 12,000 servers with 20,000 documents
+each, after 100 million writes, within 180 s (goal 45 s), beside the fleet.
+
+Measurements are from five local nodes with 64 shards on a shared, busy VM, one run each. Bytes and requests are exact; CPU times vary by a factor of two.
+
+## The byte budget
+
+Fifteen nodes send about 1,200 MB/s, of which the fleet takes 440. So 180 s allow 137 GB, which is 11.4 MB for a server or 570 bytes
+for a document. With a zone down, ten nodes allow 270 bytes. The goal of 45 s allows 140.
+
+## Documents
+
+One multi-proof for each shard costs about `log2(ledger / list)` hashes a document. On 1.9 million documents:
+
+| List's share of the ledger | As for 20,000 documents in | Bytes a document | The herd | At 760 MB/s | At 360 MB/s |
+| --- | --- | --- | --- | --- | --- |
+| 1 in 96 | 8 million records | 240 | 58 GB | 76 s | 160 s |
+| 1 in 600 | 50 million | 325 | 78 GB | 103 s | 217 s |
+| 1 in 12,000 | 1 billion | 485 | 116 GB | 153 s | 323 s |
+
+The last three columns are computed. A node spent 6 to 11 µs on a document, which is under a fifth of the nodes' cores for 180 s.
+So the required time fits only while all zones are up, and the goal does not fit. Two ways to save bytes were reasoned and not built:
+
+- **Prove an unchanged subtree at once.** If 100 million writes touch one document in seven, an unchanged subtree holds about seven, and a
+  server lists one in 600 or more. A node also no longer has the tree of a month-old cursor.
+- **An index of documents by version.** Its range after the cursor has millions of entries, against the caller's 20,000.
+
+## Groups and accounts
+
+8 million records with 16,000 groups; 1 million writes after the cursor, among them 1,600 changed groups and 160 deleted accounts.
+Bytes and CPU exclude the 40 KB and 3 requests that any reconciliation takes.
+
+| Option | Bytes | Further requests | Node CPU | Grows with | At the target, for one server |
+| --- | --- | --- | --- | --- | --- |
+| the log, as before | 149 MB | over 120 | 1.4 s | writes | 15 GB |
+| the headers of all groups, as dense multi-proofs | 813 KB | 37 | 48 ms | groups | over 5 MB at 50 million records, 100 MB at a billion |
+| the headers of the caller's 500 groups and 500 accounts | 141 KB | 0 | within the noise | the caller's list | about 0.4 MB |
+| **an index by version** | 70 KB | 0 | within the noise | the answer, 40 bytes each | 0.4 MB for 11,000 changes |
+
+The second row was measured with `--principals 16000`, which also proves 16,000 accounts. It stands in for a range scan of the headers, which was not built:
+that would add 30 bytes of key for each group, and a leaf for the name of each changed one. It needs no change of the rules, but doubles the herd's
+bytes at 50 million records, and misses the budget ninefold at a billion.
+
+Both of the last rows are in the product. An app without a list needs the index. The list is needed when the answer itself is too long: a million changed groups are
+40 MB for each server.
+
+The index is stored as a group, so `Read::List` proves it and the wire format is unchanged. It holds one record for each group and deleted
+account, about one for 450 grants. A group's write removes one record and inserts one; that cost was not measured. As an object of a new kind it would have added a hash to every proof of a document.
+
+### Migration
+
+The old state holds no names, so a migrated entry holds only the version, and the client reads that leaf. Migrating a shard in one leaf would
+stall it for as long as reading all its groups takes. So each write migrates eight objects, which depends only on the log, as the audit needs.
+
+A ledger of 1 million records was written by dddd2cd after a cursor, and then upgraded. All rows gave the same 2,000 groups and 200 accounts:
+
+| Writes since the upgrade | Response bytes |
+| --- | --- |
+| none, or 100 | 66 and 65 MB: the log |
+| 2,100 | 2.4 MB |
+
+So a ledger that takes no writes after its upgrade keeps reading the log.
+
+### Unknown ids
+
+The guard against a damaged id ([cursor-safety](cursor-safety.md)) used the same scan. It now scans only if an id is unknown and a cursor is to be saved, and stops at the
+first unlisted document. Beyond 4.2 million leaves it keeps the old cursor. Searching only a sample would have let a damaged list skip a change.
+
+## Overload
+
+A batch had one timeout of 5 s, in which no server of such a herd could finish. Reads now retry for 60 timeouts, and only unanswered ones are repeated.
+In a network namespace, each node's link to clients was limited to 5 MB/s, and 1,000 servers reconciled 7,000 documents each:
+
+| Version | Failed | Time | Response bytes |
+| --- | --- | --- | --- |
+| the first heads have one timeout; a first attempt of one timeout, to report an invalid proof sooner | 8 | 115 s | 2.27 GB |
+| the first heads are also retried while nodes are reachable (on a later build of the nodes) | 0 | 138 s | 2.84 GB |
+| **no short first attempt** | 0 | 94 s | 2.14 GB |
+
+The short attempt discarded the responses in flight at its end, which was a quarter of all bytes. Without it the links were 98% busy. In
+exchange, a client that gets only invalid proofs says so after 60 timeouts.
+
+The fleet's latency beside a reconciliation was not measured here.
