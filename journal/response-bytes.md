@@ -95,7 +95,7 @@ These gains are computed.
 | no state root beside a state proof | -2.4 | -44 | | The decoder hashes every state proof a second time, or the verifier does so before it knows the head, so that an invalid state proof hides a fork. |
 | no principal or write that the client sent | -3.2 | -13 | -115 | The decoder needs the requests, even abandoned ones, and a read holds only digests. |
 | no nonce root and heads root | -0.2 | -18 | -64 | The same, and 11 more hashes. |
-| a filter of deleted accounts in the state | up to -50 | up to -250 | | A new state layout. It is the only option here that lowers the roofline. |
+| a filter of deleted accounts in the state | up to -50 | up to -250 | | A new state layout. It is the only option here that lowers the roofline, and [was built later](account-filter.md). |
 
 ## Wrong guesses
 

@@ -69,6 +69,17 @@ host's load average at 42 to 88, so only the counts mean anything. No answer was
 The kernel had no netem, so the patch delays reads in each process. With 2 ms each way, the last variant took a second nonce in 0.8% of the restores of one run, and in 19% of a run with a p99 of 303 ms.
 There, either greetings trailed the probed writes, or handshakes took more than the 50 ms that the other cells wait. The runs did not tell the two apart.
 
+## The remaining second nonces
+
+| Cause | Change |
+| --- | --- |
+| The version rule | A restore no longer repeats a read for it, as in the rows without that rule above. Such an allow reports no version, which `if_version` rejects. A new result type would have broken callers. |
+| A handshake more than 50 ms late | The other cells wait for an eighth of the timeout. The call ends with its slowest cell anyway. |
+| A follow-up more than 250 ms after its certificate | The node keeps the versions until it has answered one, within the request's timeout and 32,768 later leaves. |
+| The client gave up its follow-ups after a quarter of its timeout | It waits for three quarters. In the fleet simulator's instant herd with small packets, the median restore of four seeds fell from 5.5, 5.2, 5.0 and 5.0 s to 5.2, 4.4, 4.5 and 4.6 s. With each limit, one more seed failed the recovery check. |
+
+The second and third changes have tests, but were not measured by themselves.
+
 ## Costs elsewhere
 A peer frame grows by 430 bytes for 21 shards whenever a size has changed, and no frame is added. A node signs at most 4,000 statements a second, which is 3.6% of its core thread.
 A handshake grows by 440 bytes. These are derived. `writes` on five local nodes gave a median of 71,000/s (59,000 to 83,000) with the statements and the choice of signers,
