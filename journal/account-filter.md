@@ -25,7 +25,7 @@ of a connection's checks 211 to 630. A restore reads each account on its documen
 Bloom blocks are no better, although the model sizes them for each count. A real one cannot grow without its keys, while buckets split by themselves.
 With 24 bits, 1.2% of the active accounts are marked at 200,000 deletions, and 26% at 5 million. A cluster of that size needs longer fingerprints.
 
-The old cache chose a slot by a hash's first bytes, and held no values. The node now chooses the slot, eight ways to a set. Clients of wire version 2
+The old cache chose a slot by a hash's first bytes, and held no values. Both ends now run CLOCK replacement. In a first version the node named each new item's slot, and a test found that a flipped bit there still gave a valid response. Clients of wire version 2
 get no cache, which [costs them](response-bytes.md#the-encoding) 92 bytes a check.
 
 ## Measurements

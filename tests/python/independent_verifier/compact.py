@@ -122,6 +122,8 @@ class CompactDecoder:
         self._shard_mask = 0
         self._heads: dict[int, tuple[Head, Subtrees]] = {}
         self._cache: dict[int, bytes] = {}
+        self._referenced_slots: set[int] = set()
+        self._hand = 0
 
     def decode_frame(self, data: bytes) -> tuple[ResponseFrame, int]:
         """Decode `data`, whose tag is `COMPACT_TAG`, into a frame and its credit."""
@@ -178,6 +180,15 @@ class CompactDecoder:
         frontier = {subtree: _hash_range(subtrees, *subtree) for subtree in _list_subtrees(0, size)}
         return head, frontier, old.size, _prove_consistency(subtrees, old.size, 0, size)
 
+    def _insert_into_cache(self, value: bytes) -> None:
+        slot = len(self._cache)
+        if slot == 1024:
+            while self._hand in self._referenced_slots:
+                self._referenced_slots.remove(self._hand)
+                self._hand = (self._hand + 1) % 1024
+            slot, self._hand = self._hand, (self._hand + 1) % 1024
+        self._cache[slot] = value
+
     def _read_state_proof(self, reader: _CompactReader) -> bytes:
         proof = b""
         while True:
@@ -189,14 +200,15 @@ class CompactDecoder:
                 case 2:
                     slot = reader.read_varint(1024)
                     require(slot in self._cache, f"slot {slot} is empty")
+                    self._referenced_slots.add(slot)
                     proof += self._cache[slot]
                 case 3:
                     proof += reader.read_header()
                 case 4:
                     proof += reader.read_entry()
                 case 5:
-                    slot = reader.read_varint(1024)
-                    self._cache[slot] = reader.read_bytes(reader.read_varint(2051))
-                    proof += self._cache[slot]
+                    value = reader.read_bytes(reader.read_varint(2051))
+                    self._insert_into_cache(value)
+                    proof += value
                 case _:
                     raise VerificationError(f"unknown segment kind {kind}")

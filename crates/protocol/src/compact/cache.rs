@@ -1,52 +1,113 @@
 //! The parts of state proofs that a connection has carried: hashes outside the documents, and the
 //! buckets of the account filter. They change far less often than documents do.
 
+use std::collections::HashMap;
+
 use freshledger_proof::Hash;
 
 use crate::DecodeError;
 
-const SET_COUNT: usize = 128;
-const WAY_COUNT: usize = 8;
-const SLOT_COUNT: usize = SET_COUNT * WAY_COUNT;
+const SLOT_COUNT: usize = 1_024;
 /// The longest value of the state tree, with its length.
 const SLOT_BYTES_MAX: usize = 2_048 + 2;
 
-/// The node's end: a set-associative cache of the digest of each slot's bytes. Its first use
-/// allocates it.
+/// Slots with CLOCK replacement. Both ends run it, so no frame names the slot of a new item.
+#[derive(Debug, Clone, Default)]
+struct Slots<T> {
+    /// Each item, and whether it was referenced since the hand passed it.
+    items: Vec<(T, bool)>,
+    hand: usize,
+}
+
+impl<T> Slots<T> {
+    /// Stores `item`, and returns its slot and the item that it replaces.
+    fn insert_item(&mut self, item: T) -> (usize, Option<T>) {
+        if self.items.len() < SLOT_COUNT {
+            self.items.push((item, false));
+            return (self.items.len() - 1, None);
+        }
+        loop {
+            let slot = self.hand;
+            self.hand = (slot + 1) % SLOT_COUNT;
+            let (stored, is_referenced) = &mut self.items[slot];
+            if !std::mem::take(is_referenced) {
+                return (slot, Some(std::mem::replace(stored, item)));
+            }
+        }
+    }
+
+    fn reference_item(&mut self, slot: usize) -> Option<&T> {
+        let (item, is_referenced) = self.items.get_mut(slot)?;
+        *is_referenced = true;
+        Some(item)
+    }
+}
+
+/// The node's end: the digest of each slot's bytes.
 #[derive(Debug, Clone, Default)]
 pub(super) struct SentCache {
-    /// Each digest with its way, most recently used first.
-    sets: Vec<[(Option<Hash>, u8); WAY_COUNT]>,
+    digests: Slots<Hash>,
+    /// The slot for the first bytes of a digest. A collision only causes a miss.
+    index: HashMap<u32, u16>,
 }
 
 impl SentCache {
-    /// Returns the slot of the bytes with this `digest`, and whether it held them already.
-    pub(super) fn assign_slot(&mut self, digest: &Hash) -> (u16, bool) {
-        self.sets.resize(SET_COUNT, std::array::from_fn(|way| (None, (WAY_COUNT - 1 - way) as u8)));
-        let set_index = usize::from(digest[0]) % SET_COUNT;
-        let set = &mut self.sets[set_index];
-        let rank = set.iter().position(|(other, _)| other.as_ref() == Some(digest));
-        set[..=rank.unwrap_or(WAY_COUNT - 1)].rotate_right(1);
-        set[0].0 = Some(*digest);
-        ((usize::from(set[0].1) * SET_COUNT + set_index) as u16, rank.is_some())
+    /// Returns the slot that holds the bytes with this `digest`. Otherwise stores it, and returns `None`.
+    pub(super) fn find_or_insert(&mut self, digest: &Hash) -> Option<u16> {
+        let get_prefix = |&[a, b, c, d, ..]: &Hash| u32::from_le_bytes([a, b, c, d]);
+        if let Some(&slot) = self.index.get(&get_prefix(digest))
+            && self.digests.items[usize::from(slot)].0 == *digest
+        {
+            self.digests.reference_item(slot.into());
+            return Some(slot);
+        }
+        let (slot, replaced) = self.digests.insert_item(*digest);
+        if let Some(replaced) = replaced {
+            self.index.remove(&get_prefix(&replaced));
+        }
+        self.index.insert(get_prefix(digest), slot as u16);
+        None
     }
 }
 
-/// The client's end: the bytes in each slot. Its first use allocates it.
+/// The client's end: the bytes in each slot.
 #[derive(Debug, Clone, Default)]
-pub(super) struct ReceivedCache(Vec<Vec<u8>>);
+pub(super) struct ReceivedCache(Slots<Vec<u8>>);
 
 impl ReceivedCache {
-    pub(super) fn set_bytes(&mut self, slot: usize, bytes: &[u8]) -> Result<(), DecodeError> {
-        self.0.resize(SLOT_COUNT, Vec::new());
-        let stored = self.0.get_mut(slot).filter(|_| bytes.len() <= SLOT_BYTES_MAX);
-        let stored = stored.ok_or_else(|| DecodeError::new("slot or length exceeds the cache"))?;
-        bytes.clone_into(stored);
+    pub(super) fn insert_bytes(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        if bytes.len() > SLOT_BYTES_MAX {
+            return Err(DecodeError::new(format!("{} bytes exceed a slot", bytes.len())));
+        }
+        self.0.insert_item(bytes.to_vec());
         Ok(())
     }
 
-    pub(super) fn get_bytes(&self, slot: usize) -> Result<&[u8], DecodeError> {
-        let bytes = self.0.get(slot).filter(|bytes| !bytes.is_empty());
-        bytes.map(Vec::as_slice).ok_or_else(|| DecodeError::new(format!("slot {slot} is empty")))
+    pub(super) fn get_bytes(&mut self, slot: usize) -> Result<&[u8], DecodeError> {
+        let bytes = self.0.reference_item(slot).map(Vec::as_slice);
+        bytes.ok_or_else(|| DecodeError::new(format!("slot {slot} is empty")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_proof::log::hash_leaf;
+
+    use super::*;
+
+    #[test]
+    fn both_ends_agree_and_frequent_items_outlast_a_stream_of_others() {
+        let (mut sent, mut received) = (SentCache::default(), ReceivedCache::default());
+        for index in 0..10_000_u32 {
+            for (number, is_expected) in [(index % 200, index >= 200), (200 + index, false)] {
+                let bytes = number.to_le_bytes();
+                let slot = sent.find_or_insert(&hash_leaf(&bytes));
+                assert_eq!(slot.is_some(), is_expected, "item {number} at index {index}");
+                match slot {
+                    Some(slot) => assert_eq!(received.get_bytes(slot.into()).unwrap(), bytes),
+                    None => received.insert_bytes(&bytes).unwrap(),
+                }
+            }
+        }
     }
 }

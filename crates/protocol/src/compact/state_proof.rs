@@ -60,10 +60,11 @@ fn write_cached(
     digest: &Hash,
     cache: &mut SentCache,
 ) -> usize {
-    let (slot, is_cached) = cache.assign_slot(digest);
-    write_literal(writer, literal, if is_cached { KIND_CACHED } else { KIND_NEW });
-    writer.write_varint(slot);
-    if !is_cached {
+    if let Some(slot) = cache.find_or_insert(digest) {
+        write_literal(writer, literal, KIND_CACHED);
+        writer.write_varint(slot);
+    } else {
+        write_literal(writer, literal, KIND_NEW);
         writer.write_varint(bytes.len() as u64);
         writer.0.extend_from_slice(bytes);
     }
@@ -122,9 +123,9 @@ pub(super) fn read_state_proof(
         match descriptor % (1 << KIND_BITS) {
             KIND_END => return Ok(proof),
             KIND_NEW => {
-                let (slot, length) = (reader.read_varint()?, reader.read_varint()?);
+                let length = reader.read_varint()?;
                 let bytes = reader.read_bytes(length)?;
-                cache.set_bytes(slot, bytes)?;
+                cache.insert_bytes(bytes)?;
                 proof.extend_from_slice(bytes);
             }
             KIND_CACHED => proof.extend_from_slice(cache.get_bytes(reader.read_varint()?)?),

@@ -134,7 +134,7 @@ fn frame_that_expands_beyond_the_response_limit_is_rejected() {
     let payload = connection.encode_response(&response);
     let (start, end) = payload.split_at(payload.len() - 2);
     for (reference_count, is_valid) in [(1, true), (RESPONSE_BYTES_MAX / 32, false)] {
-        let payload = [start, &[5, 0, 32], &[0; 32], &[2, 0].repeat(reference_count), end].concat();
+        let payload = [start, &[5, 32], &[0; 32], &[2, 0].repeat(reference_count), end].concat();
         assert_eq!(connection.decode_response(&payload).is_some(), is_valid);
     }
 }
@@ -148,7 +148,7 @@ fn answers_of_a_frame_share_the_response_limit() {
         response.answers[0].state_proof = vec![0; proof_bytes];
         let payload = connection.encode_response(&response);
         let (start, end) = payload.split_at(payload.len() - 2);
-        let payload = [start, &[5, 0, 32], &[0; 32], end].concat();
+        let payload = [start, &[5, 32], &[0; 32], end].concat();
         assert_eq!(connection.decode_response(&payload).is_some(), is_valid);
     }
 }
