@@ -33,8 +33,8 @@ get no cache, which [costs them](response-bytes.md#the-encoding) 92 bytes a chec
 
 | Response bytes | Check: 10,000 deleted | 200,000 | Restore, KB: 10,000 | 200,000 |
 | --- | --- | --- | --- | --- |
-| every account from its own shard | 1,489 | 1,666 | 230.9 | 264.5 |
-| the filter of the document's shard | **1,147** | **1,389** | 261.3 | 286.1 |
+| every account from its own shard | 1,471 | 1,634 | 230.9 | 264.5 |
+| the filter of the document's shard | **1,137** | **1,367** | 261.3 | 286.1 |
 | in a restore, one range of the filter on each of 64 shards | | | 218.5 | 249.5 |
 | in a restore, one range on each of 8 shards | | | **208.5** | **239.4** |
 
