@@ -1,14 +1,21 @@
 """Upgrades a loopback cluster one node at a time, under the load of the old release's clients.
 
-Usage: PYTHONPATH=tests/python FRESHLEDGER_PROGRAM=OLD_PROGRAM rolling_upgrade.py NEW_PROGRAM
+Usage: PYTHONPATH=tests/python FRESHLEDGER_PROGRAM=OLD_PROGRAM \\
+    rolling_upgrade.py NEW_PROGRAM [LOAD_DURATION [WRITE_RATE]]
 
-Each program needs its `freshledger-fault-test` beside it. The old one records a history across the
-upgrade, and the new one checks it. The old CLI and one old agent are checked at every stage.
+Each program needs its `freshledger-fault-test` beside it. Each records and checks a history across
+the upgrade. The old CLI and one old agent are checked at every stage.
+A node of each release rebuilds from peers of the other. Finally the old clients meet the account
+filter, in the upgraded cluster and in a new one.
+
+The checker of release 0.1.0 lacks rule 4. For its history, set OLD_CHECKER to a program of format
+version 2.
 """
 
 import contextlib
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -16,11 +23,16 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from local_agent import JSON_HEADERS, build_evaluation, start_agent
+import local_cluster
+from local_agent import JSON_HEADERS, Agent, build_evaluation, build_grant, build_write, start_agent
 from local_cluster import PROGRAM, start_cluster, start_process, wait_until
 
 NEW_PROGRAM = sys.argv[1]
-LOAD_OPTIONS = ("--duration", "90s", "--write-rate", 2_000, "--read-rate", 4_000)
+OLD_CHECKER = os.environ.get("OLD_CHECKER", PROGRAM)
+LOAD_DURATION = sys.argv[2] if len(sys.argv) > 2 else "120s"
+WRITE_RATE = int(sys.argv[3]) if len(sys.argv) > 3 else 2_000
+LOAD_OPTIONS = ("--duration", LOAD_DURATION, "--write-rate", WRITE_RATE)
+LOAD_OPTIONS += ("--read-rate", 2 * WRITE_RATE)
 
 
 def run_command(program, arguments, expected_code=0):
@@ -30,13 +42,55 @@ def run_command(program, arguments, expected_code=0):
     return result.stdout
 
 
-def post_request(agent, path, **fields):
+def post_request(agent, path, expected_status=200, **fields):
     """Unlike `Agent.post`, does not apply the new release's OpenAPI description."""
     with contextlib.closing(agent.open_connection()) as connection:
         connection.request("POST", path, json.dumps(fields), JSON_HEADERS)
         response = connection.getresponse()
-        assert response.status == 200, response.read()
+        assert response.status == expected_status, response.read()
+        if response.headers.get_content_type() == "application/x-ndjson":
+            return [json.loads(line) for line in response]
         return json.load(response)
+
+
+def check_old_endpoints(agent, name, has_filter=False):
+    def post(path, **fields):
+        return post_request(agent, f"/v1/{path}", **fields)
+
+    user, group = f"user:{name}", f"group:{name}"
+    check, membership = {"document": name, "principal": user}, {"group": group, "principal": user}
+    cursor = post("heads")["cursor"]
+    post("write", **build_write(name, build_grant(group)))
+    post("writes", writes=[build_write(name, build_grant(group, "editor"))])
+    for path, fields, expected in [
+        ("group/add", membership, "allowed"),
+        ("trash", {"document": name}, "trashed"),
+        ("untrash", {"document": name}, "allowed"),
+        ("group/remove", membership, "denied"),
+        ("group/add", membership, "allowed"),
+    ]:
+        assert post(path, **fields)["changed"]
+        assert post("checks", checks=[check])["results"][0]["decision"] == expected
+    assert post("group/check", **membership)["member"]
+    if has_filter:
+        assert "upgrade" in str(post("delete-account", expected_status=503, principal=user))
+        assert post("account-status", principal=user)["status"] == "active"
+        run_command(NEW_PROGRAM, f"delete-account {user}")
+    else:
+        assert post("delete-account", principal=user)["changed"]
+    assert post("account-status", principal=user)["status"] == "deleted"
+    assert not post("group/check", **membership)["member"]
+    batch = {"evaluations": [build_evaluation(name, name)]}
+    assert not post_request(agent, "/access/v1/evaluations", **batch)["evaluations"][0]["decision"]
+    assert [entry["principal"] for entry in post("acl", document=name)["entries"]] == [group]
+    assert [entry["principal"] for entry in post("group/list", group=group)["entries"]] == [user]
+    assert post("delete", document=name)["changed"]
+    assert post("document-status", document=name)["status"] == "deleted"
+    output = post("reconcile", documents=[name], since=cursor)
+    assert output["deleted"] == [name], output
+    assert group in output["changed_groups"], output
+    assert user in output["deleted_accounts"], output
+    assert sum(name in str(change) for change in post("changes", since=cursor)) == 9
 
 
 def run_agent_load(agent, recorder):
@@ -65,7 +119,7 @@ def check_decision(arguments, expected):
         assert json.loads(verified).get("decision") == expected, (program, verified)
 
 
-def check_old_commands(name, node):
+def check_old_commands(name, node, has_filter=False):
     run_command(PROGRAM, "heads --save cursor.json")
     Path("table.csv").write_text(f"document,principal,role\n{name},service:{name},viewer\n")
     for write, expected in [
@@ -79,9 +133,18 @@ def check_old_commands(name, node):
         (f"delete-account user:{name}", "denied"),
         ("import table.csv", "denied"),
     ]:
-        run_command(PROGRAM, f"{write} --node {node}")
+        if has_filter and write.startswith("delete-account"):
+            assert "upgrade" in run_command(PROGRAM, write, 3)
+            check_decision(f"{name} user:{name}", "allowed")
+            run_command(NEW_PROGRAM, write)
+        else:
+            run_command(PROGRAM, f"{write} --node {node}")
         check_decision(f"{name} user:{name} --node {node}", expected)
     check_decision(f"{name} anyone", "denied")
+    run_command(PROGRAM, f"group check group:{name} user:{name}", 1)
+    assert f"user:{name}" in run_command(PROGRAM, f"group list group:{name}")
+    assert "deleted" in run_command(PROGRAM, f"account-status user:{name}", None)
+    assert "active" in run_command(PROGRAM, f"document-status {name}")
     entries = json.loads(run_command(PROGRAM, f"acl {name}"))["entries"]
     assert sorted(entry["principal"] for entry in entries) == [f"group:{name}", f"service:{name}"]
     history = json.loads(run_command(PROGRAM, f"history {name} --save-proof history.json"))
@@ -106,33 +169,73 @@ def check_old_credential_commands(directory):
     wait_until(lambda: "revoked" in run_command(PROGRAM, arguments, None))
 
 
-def upgrade_node(cluster, node):
+def restart_node(cluster, node, program, is_disk_emptied=False):
     pid = cluster.list_nodes()[node - 1]["pid"]
     os.kill(pid, signal.SIGTERM)
     wait_until(lambda: not Path(f"/proc/{pid}/exe").exists())
-    run_command(NEW_PROGRAM, f"cluster up --dir {cluster.directory}")
-    programs = [Path(f"/proc/{other['pid']}/exe") for other in cluster.list_nodes()]
-    assert sum(program.samefile(NEW_PROGRAM) for program in programs) == node
+    if is_disk_emptied:
+        shutil.rmtree(cluster.directory / f"nodes/{node}/data")
+    run_command(program, f"cluster up --dir {cluster.directory}")
+    assert Path(f"/proc/{cluster.list_nodes()[node - 1]['pid']}/exe").samefile(program)
+
+
+def check_new_commands(deleted_names):
+    """Checks the accounts that were deleted after `first-cursor.json`, at any format version."""
+    output = json.loads(run_command(NEW_PROGRAM, "reconcile plan.txt --since first-cursor.json"))
+    for name in deleted_names:
+        assert f"user:{name}" in output["deleted_accounts"], name
+        assert f"group:{name}" in output["changed_groups"], name
+    # After its first check, an agent relies on the filter alone.
+    command = (NEW_PROGRAM, "agent", "--json", "--socket", Path("new.sock").absolute())
+    with start_process(*command) as process:
+        agent = Agent(process)
+        assert agent.get_decision("plan", "user:ann") == "allowed"
+        assert all(agent.get_decision("plan", f"user:{name}") == "denied" for name in deleted_names)
+        agent.stop()
+
+
+def check_old_clients_with_filter(cluster):
+    check_old_commands("filter", 1, has_filter=True)
+    with start_agent(cluster.config_path) as agent:
+        check_old_endpoints(agent, "agent-filter", has_filter=True)
+    check_old_credential_commands(cluster.directory)
+    run_command(PROGRAM, f"cluster status --dir {cluster.directory}")
+
+
+def start_recorder(cluster, program, history):
+    options = ("--config", cluster.config_path, "--output", history, *LOAD_OPTIONS)
+    return start_process(f"{program}-fault-test", "record", *options)
 
 
 def run_upgrade(cluster, agent):
-    command = (f"{PROGRAM}-fault-test", "record", "--config", cluster.config_path, *LOAD_OPTIONS)
-    with ThreadPoolExecutor() as pool, start_process(*command, "--output", "history") as recorder:
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as stack:
+        recorder = stack.enter_context(start_recorder(cluster, PROGRAM, "old-history"))
         agent_load = pool.submit(run_agent_load, agent, recorder)
         for node in range(1, 6):
             time.sleep(5)
             print("new check:", run_command(NEW_PROGRAM, "check plan anyone", None), end="")
-            upgrade_node(cluster, node)
+            restart_node(cluster, node, NEW_PROGRAM)
+            if node == 1:
+                restart_node(cluster, 1, NEW_PROGRAM, is_disk_emptied=True)
+            if node == 3:
+                new_recorder = stack.enter_context(
+                    start_recorder(cluster, NEW_PROGRAM, "new-history")
+                )
+            if node == 4:
+                restart_node(cluster, 5, PROGRAM, is_disk_emptied=True)
+            check_old_endpoints(agent, f"agent-{node}")
             for coordinator in [1, 5]:
                 check_old_commands(f"stage-{node}-{coordinator}", coordinator)
             print(f"{node} upgraded", flush=True)
         assert recorder.poll() is None, "the load ended before the upgrade"
-        print(f"old agent: {agent_load.result()} writes;", recorder.communicate()[0])
-        assert recorder.returncode == 0
+        print(f"old agent: {agent_load.result()} writes")
+        assert [recorder.wait(), new_recorder.wait()] == [0, 0]
 
 
 with start_cluster() as cluster, contextlib.chdir(cluster.directory.parent):
     os.environ["FRESHLEDGER_CONFIG"] = str(cluster.config_path)
+    run_command(PROGRAM, "heads --save first-cursor.json")
+    Path("plan.txt").write_text("plan")
     check_old_commands("stage-0", 1)
     run_command(PROGRAM, "grant plan anyone viewer")
     run_command(PROGRAM, "audit --state audit")
@@ -140,11 +243,25 @@ with start_cluster() as cluster, contextlib.chdir(cluster.directory.parent):
     with start_agent(cluster.config_path, timeout="5s") as agent:
         run_upgrade(cluster, agent)
     check_old_commands("stage-6", 1)
-    check_old_credential_commands(cluster.directory)
+    names = ["stage-0", "stage-6", *(f"stage-{node}-5" for node in range(1, 6))]
+    check_new_commands(names)
     run_command(NEW_PROGRAM, f"verify old.json --nonce {old_check['nonce']}")
     run_command(NEW_PROGRAM, "audit --state audit")
     new_check = json.loads(run_command(NEW_PROGRAM, "check plan anyone --save-proof new.json"))
     for arguments in [f"verify new.json --nonce {new_check['nonce']}", "audit"]:
         print(f"old {arguments.split()[0]}:", run_command(PROGRAM, arguments, None)[:600])
-    options = ("--config", str(cluster.config_path), "--history", "history")
-    subprocess.run([f"{NEW_PROGRAM}-fault-test", "check", *options], check=True)
+    for program, history in [(OLD_CHECKER, "old-history"), (NEW_PROGRAM, "new-history")]:
+        options = ("--config", str(cluster.config_path), "--history", history)
+        subprocess.run([f"{program}-fault-test", "check", *options], check=True)
+    run_command(NEW_PROGRAM, f"cluster activate-filter --dir {cluster.directory}")
+    check_old_clients_with_filter(cluster)
+    check_new_commands([*names, "filter", "agent-filter"])
+    run_command(NEW_PROGRAM, "audit --state audit")
+    print("upgraded cluster: passed", flush=True)
+
+local_cluster.PROGRAM = NEW_PROGRAM
+with start_cluster() as cluster, contextlib.chdir(cluster.directory.parent):
+    os.environ["FRESHLEDGER_CONFIG"] = str(cluster.config_path)
+    run_command(PROGRAM, "grant plan anyone viewer")
+    check_old_clients_with_filter(cluster)
+    print("new cluster: passed")
