@@ -65,3 +65,8 @@ The step table above comes from a helper that sends a step's reads together.
 
 Once, 2,000 saved checks under random writes were recorded with each version's rules. The Rust and
 Python verifiers agreed on all 4,000, and both refused the same 142 files of version 1 as contradicted.
+
+## Review of a restore's allow without a version
+
+A model that did not write it found no fault by reading. Only the comparison of the membership with the document's version is skipped. The grant, the account and
+the membership still pass the interval rule, which is all that R4 asks. The fault test checks such an allow against the same states as any other.

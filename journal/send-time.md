@@ -87,4 +87,15 @@ A document that is narrowed during every round trip still fails such a grant, as
 ## Checks
 
 The simulator ran 10,000 seeds without a violation. In them 21,747 widening writes took effect with a send time, and 171 followed a narrowing of a contended object after their cancellation.
-Each of the three new broken variants fails a script, by a property in true time. The simulator does not make a client's clock jump. Nobody else has reviewed the argument yet.
+Each of the three new broken variants fails a script, by a property in true time. The simulator does not make a client's clock jump.
+
+## Review
+
+A model that did not write this change read the rules, the client and the argument.
+
+- **One fault, fixed.** Step 2 of the argument needs 650 ms of checked timestamps, but entries of version 2 did not restart that interval. Just after an activation, a revocation
+  that a slow leader had stamped could seem to precede a canceled grant. `send_times_count_only_650_ms_after_an_entry_of_version_2` failed before the fix. R7 was not affected.
+- A sample comes only from a proven leaf of the shard's cell, so no node can supply a time. A duplicate's receipt only understates it.
+- The timeline keeps an item according to later leaves alone, so a rebuilt window decides like a running one. A snapshot without a timeline fails to decode, and is rebuilt.
+- Ignoring a send time only adds rejections, so `audit` reproduces both outcomes.
+- `revoke_all` waits 650 ms, which covers a send time as it covers an expiry. A client's clock that gains time extends that, as documented, but never beyond the deadline. No test makes it jump.

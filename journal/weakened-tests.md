@@ -89,3 +89,18 @@ floors fails 58 of those seeds. The unchanged system passed 3,000 seeds, and 1,0
 
 Listing an ACL and revoking each entry still let a timed-out grant survive in 1 of 10 trials with a paused coordinator. The node had probably
 read the request before the signal stopped it. Only `revoke-all` promises a private document.
+
+## A third model's review
+
+A model that wrote none of these changes read the removed lines of tests and checkers between `a6785a3` and `5f9309d`.
+
+| Change | Verdict |
+| --- | --- |
+| The fault test requires the detection of a delayed node only with `--check-timing` | **Weaker.** The default run still checks every promise under the delay, but no longer that the status names the node and that it loses its leaderships. |
+| The step limit of `interleavings.rs` grows by one for a mark during the check | Looser only in histories with a filter, which are new. `records.md` now states that step. |
+| The checkers' rule 4, and the simulator's exemption for a median that loses time, cover send times | They follow the documented rule. R7 is checked as before, and a new property covers objects without contention. The fault test accepts `stale_base` with any send time, but the simulator checks it exactly. |
+| The fault test skips a state root while the principal index may be migrating | As strict for a new cluster, whose tests require every root. |
+| `gap_between_pages_of_one_step_is_read` | Replaced with its mechanism. The new test fixes the members, the version and the number of steps. |
+| `rejection_of_an_old_base_does_not_count_toward_the_backoff` revokes the granted key | As strict: the same assertions, with a rejection that still occurs. |
+| Two tests of `reconcile`; version 3 in four tests; four preconditions on page sizes; the spare's watch; the counts and bytes that follow the filter | As strict. Each stays exact. |
+| The test of idle monitoring connections | Stricter: it now fails without the eviction. |
