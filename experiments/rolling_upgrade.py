@@ -31,8 +31,8 @@ NEW_PROGRAM = sys.argv[1]
 OLD_CHECKER = os.environ.get("OLD_CHECKER", PROGRAM)
 LOAD_DURATION = sys.argv[2] if len(sys.argv) > 2 else "120s"
 WRITE_RATE = int(sys.argv[3]) if len(sys.argv) > 3 else 2_000
-LOAD_OPTIONS = ("--duration", LOAD_DURATION, "--write-rate", WRITE_RATE)
-LOAD_OPTIONS += ("--read-rate", 2 * WRITE_RATE)
+RATE_OPTIONS = ("--write-rate", WRITE_RATE, "--read-rate", 2 * WRITE_RATE)
+LOAD_OPTIONS = ("--duration", LOAD_DURATION, *RATE_OPTIONS)
 
 
 def run_command(program, arguments, expected_code=0):

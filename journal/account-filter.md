@@ -75,3 +75,15 @@ An older client can no longer delete accounts. Until a client finds the filter c
 
 Only the model that wrote the safety argument has checked it. The simulator finds a wrong allow without each of five rules, and the verifier's test runs every
 interleaving of three writes with a check's reads. The activation has no exhaustive model.
+
+## Review
+
+A model that did not write this change read the client, the verifier, the state machine and the argument.
+
+- **One wrong allow, fixed.** The filter's groups were not reserved. With an admin credential, `group remove group:freshledger:account-filter:N service:stage:03` completed one shard's
+  filter without the copy, and a check then allowed a deleted account. An application that passes on its users' ids could send that. The library now refuses such a write,
+  and a node refuses it from an older client. A client that speaks wire version 3 itself is still trusted to keep the order of the steps.
+- Every deletion passes one rule of the state machine, whichever client, retry or reissue sends it. A half-finished one leaves only marks or a permit, and neither allows anything.
+- A mark enters the interval rule like a header, also when a restore reads it on another shard. An inconclusive mark never allows.
+- The greeting, the hints and the compact encoding only select reads or rebuild a proof. A deletion reads a proven stage before it marks.
+- On real processes, accounts that old clients had deleted at each stage of a [rolling upgrade](rolling-upgrade.md#to-format-version-3) stayed denied after the activation.

@@ -85,3 +85,9 @@ The short attempt discarded the responses in flight at its end, which was a quar
 exchange, a client that gets only invalid proofs says so after 60 timeouts.
 
 The fleet's latency beside a reconciliation was not measured here.
+
+## Review
+
+A model that did not write the principal index found no fault in it. An entry only moves toward the index's end, and the reader stops only at a short page. The header's first
+version only falls, so a later page never needs the log. The reader changes its position only after a read has returned, so a canceled call leaves no gap.
+On real processes, cursors from releases of format versions 1 and 2 listed the group and the account that each stage of a [rolling upgrade](rolling-upgrade.md#to-format-version-3) had changed.

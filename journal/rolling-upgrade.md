@@ -46,3 +46,16 @@ checked in a loop. Three nodes were upgraded, one was reverted, and `cluster res
 The failures first looked like an effect of the restarts. In run 2 all were writes to the workload's contended objects, and most began after the last
 restart, when the shared machine's median write latency exceeded 50 ms. After runs 1 and 3 the audit passed, also after a member was replaced, and the old
 program exited on upgraded data with `WAL record 21195 has format version 2; expected 1`.
+
+## To format version 3
+
+`experiments/rolling_upgrade.py` upgraded five nodes with 64 shards to `5f9309d`, with debug builds on a shared machine. An old and a new recorder each ran 130 s at 300 writes/s and 600 reads/s.
+
+| From | The old recorder's operations | Failed or unknown | Violations in either history | The old agent's writes, all read back |
+| --- | --- | --- | --- | --- |
+| `dddd2cd` | 172,900 | 0 | 0 | 8,322 |
+| `3582383` | 172,857 | 0 | 0 | 8,068 |
+
+About 5% of the new recorder's calls failed or had an unknown outcome, against 2.6% in a run without an upgrade, where it cancels calls on purpose. Some of its clients are
+pinned to nodes that were still old, which probably explains the rest. The checker of `3582383` lacks rule 4 and reported thousands of violations in an earlier run,
+so that of `dddd2cd` checked its history. Both old releases' `audit` still report `invalid_leaf`.

@@ -92,7 +92,7 @@ read the request before the signal stopped it. Only `revoke-all` promises a priv
 
 ## A third model's review
 
-A model that wrote none of these changes read the removed lines of tests and checkers between `a6785a3` and `5f9309d`.
+A model that wrote none of these changes read the removed lines of tests and checkers between `a6785a3` and `7fdac5f`.
 
 | Change | Verdict |
 | --- | --- |
