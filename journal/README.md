@@ -9,11 +9,17 @@ An entry whose decision was replaced says so below its title.
 - [cells](cells.md): which shards share a machine.
 - [certification](certification.md): how a majority signs a nonce, with floors and batching.
 - [commit-position-floors](commit-position-floors.md): why signed floors and closed rounds were wrong, and what commit positions cost.
+- [floor-exchange](floor-exchange.md): two signers exchange their floors, so a round under writes takes one and a half trips.
+- [uncertified-responses](uncertified-responses.md): a lease for hints and consistency proofs.
 - [group-checks](group-checks.md): an allow that rests on two shards.
 - [common-instant](common-instant.md): each proven record has an interval, and an allow needs the intervals to intersect.
 - [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
+- [account-filter](account-filter.md): an account's status beside the document: layouts, bytes and the activation.
 - [duplicate-window](duplicate-window.md): remembering request ids and written keys in bounded memory.
 - [write-expiry](write-expiry.md): rejecting a late grant after a narrowing of another key.
+- [write-conditions](write-conditions.md): every path that repeats a write, the lifetime of an attempt, and `revoke-all`.
+- [send-time](send-time.md): a grant to a busy document in one request, by default.
+- [cell-time](cell-time.md): stamping leaves with the median of the members' clocks, and handing over after a skew.
 - [rolling-upgrade](rolling-upgrade.md): activating a format version without a new kind of leaf.
 - [raft-driver](raft-driver.md): the Raft library, and 64 groups on one thread.
 - [single-election](single-election.md): why a failover under load took two elections.
@@ -28,15 +34,19 @@ An entry whose decision was replaced says so below its title.
 - [state-tree](state-tree.md): a binary trie whose branches commit to their prefixes.
 - [state-tree-tuning](state-tree-tuning.md): the CPU cost of its proofs and updates.
 - [state-page-store](state-page-store.md): a file of fixed slots against embedded databases.
+- [compact-state](compact-state.md): packed blocks, a cache of hot blocks, shared slots and patches.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [wal](wal.md): one frame for each fsync.
 - [torn-blocks](torn-blocks.md): every in-place write against torn 4 KiB blocks.
 - [log-segments](log-segments.md): which hashes to store, and the disk budget.
-- [archive-identity](archive-identity.md): detecting an unmounted archive, and never overwriting another history.
+- [cold-proofs](cold-proofs.md): one read for a proof from an old head.
+- [retention-clock](retention-clock.md): the clock by which hashes expire.
+- [archive-identity](archive-identity.md): detecting an unmounted or outdated archive, and never overwriting another history.
 - [archive-reads](archive-reads.md): reading archived leaves by block, without the disk.
 - [startup-file-scrub](startup-file-scrub.md): scrubbing every file that a start needs.
 - [restart-time](restart-time.md): bounding the replay after a restart.
 - [node-memory](node-memory.md): the memory beyond the cache, and the default cache size.
+- [full-disk](full-disk.md): who refuses growth, snapshots that fit, and a restart on a full disk.
 - [rebuild](rebuild.md): copying a verified replica from peers.
 - [backfill](backfill.md): when a rebuilt replica's disk stops counting as bad.
 
@@ -44,7 +54,9 @@ An entry whose decision was replaced says so below its title.
 
 - [load-control](load-control.md): one queue, one window and credits, against the alternatives.
 - [failover](failover.md): spare connections and reports by nodes, in place of hedges and probes.
+- [slow-nodes](slow-nodes.md): moving clients and leaderships off a slow node, against a second request.
 - [fleet-simulation](fleet-simulation.md): the collapse of hedging, credits against a deadline queue, and each mechanism by itself.
+- [restored-load-tests](restored-load-tests.md): the limits of the load tests that came back, and the defects that they had hidden.
 
 The earlier designs:
 
@@ -74,29 +86,40 @@ The earlier designs:
 - [round-cost](round-cost.md): fewer and cheaper rounds under load, and the distance to the goals beside etcd.
 - [check-rounds](check-rounds.md): bounding the memory of a batch of checks.
 - [check-cost](check-cost.md): prefetching, and overlapping the stages of a batch of checks.
+- [long-listings](long-listings.md): correcting a listing's pages by history, and the head file's lock.
 
 ## Commands
 
 - [agent](agent.md): the HTTP interface, and its cost against the library.
+- [agent-restore](agent-restore.md): which of the agent's calls are its restore, and what its start costs.
+- [agent-bounds](agent-bounds.md): the agent's memory, descriptors and credential.
 - [agent-late-writes](agent-late-writes.md): detecting a caller that has left, also behind a full TCP window.
 - [agent-request-validation](agent-request-validation.md): request parts that were ignored, and Serde's lenient forms.
 - [import](import.md): never restoring a revoked grant, in bounded memory.
 - [import-refusals](import-refusals.md): unknown columns and damaged ids.
+- [import-formats](import-formats.md): telling CSV from PostgreSQL's `COPY` text, truncated files, and integer ids.
 - [audit](audit.md): complete results, and locating a tampered leaf.
+- [reconcile-cost](reconcile-cost.md): an index of groups and accounts by version, against scans of the log and of the headers.
 - [cursor-safety](cursor-safety.md): when a cursor may advance.
 - [unknown-targets](unknown-targets.md): how a write knows that its target was unknown, and how ids are printed.
+- [stray-characters](stray-characters.md): refusing a narrowing that a padded id would make miss.
 - [copied-directories-and-hosts](copied-directories-and-hosts.md): the owner of a runtime directory, and hosts with a majority.
 - [process-identity](process-identity.md): finding a node's process, and vouching for it.
 
 ## Verification and measurement
 
 - [simulator](simulator.md): deterministic simulation, and the defects that it found.
+- [simulated-write-races](simulated-write-races.md): role changes, cancellations and `revoke_all`, with their hit rates on the faulty client.
 - [commit-position-checks](commit-position-checks.md): how the simulator and the model check R1 to R4.
 - [fault-test](fault-test.md): an independent check on real processes.
 - [fault-test-requirements](fault-test-requirements.md): how the fault test checks R1 to R7, and what it reports on the first release.
+- [fault-test-slow-nodes](fault-test-slow-nodes.md): how the fault test slows a node, and which detections it can require on a busy machine.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
+- [weakened-tests](weakened-tests.md): tests that were weakened or deleted, what they hid, and what stands now.
 - [checkpoint-wait](checkpoint-wait.md): a test that restarted a node before its checkpoint had committed.
 - [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
+- [roofline](roofline.md): the least work of a restore, a check and a write.
+- [restore-waits](restore-waits.md): where a restore's time goes beside the fleet.
 - [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.

@@ -1,5 +1,7 @@
 # Complete results, and an audit that names the leaf
 
+Reconcile's scan of the log for groups and accounts is replaced: see [reconcile-cost](reconcile-cost.md).
+
 All times are from a shared 32-core VM at a load average of 100 to 190, so CPU time is the better guide.
 
 ## Reconcile: how to stop a node from omitting a result

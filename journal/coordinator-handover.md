@@ -1,6 +1,6 @@
 # Moving to a faster coordinator
 
-Replaced: a client no longer moves to a faster node. See [failover](failover.md).
+Replaced: nodes now tell a client when to move. See [failover](failover.md) and [slow-nodes](slow-nodes.md).
 
 ## Problem
 

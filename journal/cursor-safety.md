@@ -1,5 +1,8 @@
 # When a cursor may advance
 
+`--save` now also waits for the reader of a Unix socket, and refuses other sockets: see [the manual](../docs/audit.md#changes).
+The log is now read only if an id is unknown: see [reconcile-cost](reconcile-cost.md).
+
 ## Problem
 
 On 3582383, `reconcile --save` saved a cursor for an empty list, for unknown ids only, and for a list with `7` in place of

@@ -1,5 +1,7 @@
 # Nodes report failures, and clients do not hedge
 
+Reports now also cover a node that is alive but slow: see [slow-nodes](slow-nodes.md).
+
 ## Problem
 
 A client must leave a failed node within about 100 ms. [Hedges](hedging.md) did that for a busy client. A light client has one request in progress, so each late answer looks

@@ -13,4 +13,4 @@ No recorded history covered a member that is alive but slow. Six scenarios now d
 Detection was first required for the 300 ms delay on any machine. On two saturated cores the node was not named in 120 s, and on a host with a load
 average near 180 it took 27 s. No round trip counts while any peer reports congestion, which is the probable cause. The two CPU faults were not
 named in 120 s either, at a load average above 200. So those three are required only with `--check-timing`, which has not yet run on an idle machine.
-Both disk faults were named in every run.
+At a load average of about 100, both CPU faults passed with it. Both disk faults were named in every run.

@@ -1,5 +1,7 @@
 # A node's memory beyond its cache
 
+The default cache size and the bytes of a record are replaced: see [compact-state](compact-state.md).
+
 ## Problem
 After a write burst, nodes with 17 million records, 21 shards and a cache of 4 GiB had an RSS of 6.1 to
 6.4 GB. The cache and 16 bytes a record explain 4.6 GB, and the documented constant was 350 MiB.

@@ -1,5 +1,7 @@
 # A write in one request
 
+By default a first attempt now states its send time, and a base can be older: see [send-time](send-time.md).
+
 ## Problem
 
 A fleet client writes 2.5 times a second, and gets each shard's head about every 1.5 s. It fetched a new base if its own was over 1 s old.

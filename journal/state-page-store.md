@@ -1,5 +1,7 @@
 # State pages live in a file of fixed slots
 
+The slots remain, but pages are now packed, store hashes and share slots: see [compact-state](compact-state.md).
+
 ## Problem
 
 A node must hold 333 million records in 32 GiB, with at most twice their raw size on disk, one disk read

@@ -1,5 +1,7 @@
 # Late grants after a narrowing of another key
 
+A leader no longer stamps with its own clock, and an attempt's lifetime is bounded: see [cell-time](cell-time.md) and [write-conditions](write-conditions.md).
+
 ## Problem
 
 A coordinator is paused, so `grant anyone` ends with an unknown outcome. The owner lists the ACL and revokes every entry. The coordinator
