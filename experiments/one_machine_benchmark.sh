@@ -3,7 +3,7 @@
 #
 # Usage: one_machine_benchmark.sh FRESHLEDGER_BENCH [baseline]
 #
-# `baseline` omits etcd and the options that release 0.1.0 lacks. Otherwise, etcd must be on PATH.
+# `baseline` omits etcd and the options that the first release lacks. Otherwise, etcd must be on PATH.
 # An output line has the scenario, operations/s, p50 and p99 in ms, failed calls, wrong answers,
 # requests, and the CPU seconds of clients and servers. The p99 and failures of background writes follow.
 set -uo pipefail
