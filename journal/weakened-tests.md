@@ -29,7 +29,8 @@ exemption for clocks were reviewed separately.
 ## Deleted with a behavior that users need
 
 `c89ae8d` deleted these with the hedges and probes. Each was rewritten for the engine's harness, and **failed** on the client of
-`dddd2cd`. They need a client that leaves a slow node, so they are not in the repository as of this entry.
+`dddd2cd`. They need a client that leaves a slow node, and are back in `crates/client/tests/engine/slow_nodes.rs` with [that design](slow-nodes.md).
+All three pass. The overtaken read has a limit of 105 ms, not 15. The third test's node sends a greeting with shares, because only such a node promises a first frame.
 
 | Test | Old limit | Result |
 | --- | --- | --- |

@@ -34,6 +34,8 @@ impl CallKind {
 pub enum Counter {
     /// Frames that clients sent.
     Requests,
+    /// Those of them that went to [`SLOW_NODE`](crate::SLOW_NODE).
+    SlowNodeRequests,
     /// Times that a client queued a request again.
     Retries,
     /// Those of the retries whose node was silent.

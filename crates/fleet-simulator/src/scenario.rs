@@ -150,6 +150,8 @@ pub enum Scenario {
     SlowCell,
     /// A node has `--slowdown` in every other second, beside a gradual herd
     FlappingNode,
+    /// The fleet connects while a zone is down, and runs for 40 s after the zone's return
+    UnevenLoad,
     /// A node applies nothing for 5 s
     Lag,
     /// A node is cut from its peers for 3 s
@@ -251,6 +253,10 @@ impl Scenario {
                 let lost_zone = (self == Self::SlowNodeZoneDown).then_some(lost_zone);
                 self.list_slowdowns(config).chain(lost_zone).chain([build_herd(SECOND)]).collect()
             }
+            Self::UnevenLoad => vec![
+                FAILED_ZONE.schedule_at(LOAD_START, start - LOAD_START),
+                DisturbanceKind::Herd { client_count: 0 }.schedule_at(start, 40 * SECOND),
+            ],
             Self::Lag => build_fault(Fault::Lag(FAULTY_NODE), 5),
             Self::PeerPartition => build_fault(Fault::PeerPartition(FAULTY_NODE), 3),
             Self::Restart => build_fault(Fault::Restart, 1),

@@ -30,6 +30,7 @@ fn list_columns(recording: &Recording, period: &Range<Duration>) -> Vec<(&'stati
         ("herd_p99", restores.p99_ms),
         ("failed", (checks.failed_count + writes.failed_count + restores.failed_count) as f64),
         ("requests", sum_counter(Counter::Requests)),
+        ("to_slow", sum_counter(Counter::SlowNodeRequests)),
         ("retries", sum_counter(Counter::Retries)),
         ("hedges", sum_counter(Counter::Hedges)),
         ("refusals", sum_counter(Counter::Refusals)),

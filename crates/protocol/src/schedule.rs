@@ -13,6 +13,9 @@ pub const SILENCE_MAX: Duration = Duration::from_millis(600);
 /// A node that has a quorum sends a notice at once for the first request after this long without a
 /// frame, and for the first after a `WatchMember`. A NAT may have dropped the connection meanwhile.
 pub const IDLE_DURATION: Duration = Duration::from_secs(4);
+/// A node that has a quorum and whose greeting has shares sends a frame this soon after the first
+/// request of a connection.
+pub const FIRST_FRAME_DELAY: Duration = Duration::from_millis(50);
 /// A longer round trip is not explained by the distance between zones.
 pub const ZONE_ROUND_TRIP_MAX: Duration = Duration::from_millis(20);
 /// The cost of a request apart from its shards.

@@ -10,6 +10,8 @@ use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ShardMask};
 use freshledger_replica::{Node, Output, RequestHandle, Time};
 use freshledger_service::Completion;
+use procfs::FromRead;
+use procfs::process::Schedstat;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -40,6 +42,12 @@ impl Clock {
     }
 }
 
+/// Returns how long the calling thread has waited for a CPU, if the kernel has scheduler statistics.
+fn read_run_queue_time() -> Option<Duration> {
+    let statistics = Schedstat::from_file("/proc/thread-self/schedstat").ok()?;
+    Some(Duration::from_nanos(statistics.run_delay))
+}
+
 pub(crate) struct CoreLoop {
     node: Node,
     clock: Clock,
@@ -50,6 +58,8 @@ pub(crate) struct CoreLoop {
     requests: HashMap<RequestHandle, (ShardMask, CompletionSender)>,
     /// As last reported to the service.
     silent_peers: Vec<NodeId>,
+    /// As of the last heartbeat.
+    run_queue_time: Option<Duration>,
     stop_deadline: Option<Instant>,
 }
 
@@ -69,6 +79,7 @@ impl CoreLoop {
             wal,
             requests: HashMap::new(),
             silent_peers: Vec::new(),
+            run_queue_time: None,
             stop_deadline: None,
         }
     }
@@ -123,7 +134,12 @@ impl CoreLoop {
 
     fn exchange_delays(&mut self) {
         if let Some(shares) = self.node.poll_avoided_shares() {
-            let delays = self.context.service.exchange_delays(Instant::now().into(), shares);
+            let mut delays = self.context.service.exchange_delays(Instant::now().into(), shares);
+            // Unlike the clients' wait, this one remains when they have left a starved node.
+            let previous = std::mem::replace(&mut self.run_queue_time, read_run_queue_time());
+            if let Some((total, previous)) = self.run_queue_time.zip(previous) {
+                delays.thread_wait = delays.thread_wait.max(total.saturating_sub(previous));
+            }
             self.node.handle_service_delays(delays);
             self.context.deliver_notifications();
         }

@@ -35,6 +35,7 @@ impl DelayProbe {
 
     pub(crate) fn take_delays(&mut self, now: Instant) -> ServiceDelays {
         ServiceDelays {
+            request_count: self.thread_wait_count,
             thread_wait: std::mem::take(&mut self.thread_wait_sum)
                 / std::mem::take(&mut self.thread_wait_count).max(1),
             disk_read_age: self.disk_reads.values().next().map_or(Duration::ZERO, |at| now - *at),

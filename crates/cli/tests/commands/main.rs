@@ -25,6 +25,7 @@ mod reconcile;
 mod reconcile_principals;
 mod replace;
 mod rollback;
+mod slow_node;
 mod storage;
 mod stored_formats;
 mod support;

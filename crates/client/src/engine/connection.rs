@@ -64,7 +64,13 @@ const IDLE_DELAY: Duration = IDLE_DURATION.saturating_add(SILENCE_MAX);
 
 impl Connection {
     /// Creates the connection to `node`, whose connect and handshake took `connect_time`.
-    pub(super) fn new(context: &mut Context, node: NodeId, connect_time: Duration) -> Self {
+    /// A node whose greeting `has_shares` reports slow members, and acknowledges the first request.
+    pub(super) fn new(
+        context: &mut Context,
+        node: NodeId,
+        connect_time: Duration,
+        has_shares: bool,
+    ) -> Self {
         let extra_delay = CONNECT_TIME_FACTOR * connect_time.min(CONNECT_BACKOFF.maximum);
         let lifetime = CONNECTION_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5));
         Self {
@@ -73,12 +79,12 @@ impl Connection {
             suspicion_delay: SUSPICION_DELAY + extra_delay,
             silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
             silence: None,
-            idle_at: context.now + IDLE_DELAY,
+            idle_at: if has_shares { context.now } else { context.now + IDLE_DELAY },
             has_sent_request: false,
             health: Health::Up,
             late_answer_count: 0,
             answered_id: 0,
-            reports_speed: false,
+            reports_speed: has_shares,
             refused_shards: ShardMask::EMPTY,
             refused_at: None,
             is_unreliable: false,
@@ -169,11 +175,16 @@ impl Connection {
     }
 
     /// Returns when the node's silence closes the connection, after `doubling_count` others were closed.
-    pub(super) fn find_closing_time(&self, doubling_count: u32) -> Option<Instant> {
+    /// `other_delay` is the other connection's suspicion delay, which is long if it met congestion.
+    pub(super) fn find_closing_time(
+        &self,
+        doubling_count: u32,
+        other_delay: Duration,
+    ) -> Option<Instant> {
         let (since, due_frame) = self.silence?;
         // A NAT drops all existing connections at once. If new ones are silent too, the cell has failed.
         if due_frame == DueFrame::Acknowledgement && doubling_count < CONNECTION_COUNT_MAX as u32 {
-            return self.find_suspicion_time();
+            return Some(since + self.suspicion_delay.max(other_delay));
         }
         let timeout = self.silence_timeout.saturating_mul(2u32.saturating_pow(doubling_count));
         Some(since + timeout.min(SILENCE_BACKOFF.maximum))

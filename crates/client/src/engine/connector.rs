@@ -7,6 +7,7 @@
 
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::schedule::ZONE_ROUND_TRIP_MAX;
 use freshledger_protocol::{AvoidedShares, Member, NodeId};
 use rand::RngExt;
@@ -115,7 +116,12 @@ impl Connector {
             return false;
         }
         let percentile = context.rng.random_range(0..AvoidedShares::PERCENT_MAX);
-        let is_avoided = |member: NodeId| percentile < shares.get_percent(member);
+        // A node behind a lossy link may find too many of its peers silent.
+        let trusts_down = shares.count_down() <= CELL_SIZE - QUORUM;
+        let is_avoided = |member: NodeId| match shares.get_percent(member) {
+            AvoidedShares::DOWN => trusts_down,
+            percent => percentile < percent,
+        };
         if !is_avoided(node) || self.candidates.iter().all(|(member, _)| is_avoided(member.id)) {
             return false;
         }

@@ -14,8 +14,8 @@ use freshledger_protocol::wire::{
     Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
 };
 use freshledger_protocol::{
-    Cell, Credential, CredentialId, CredentialRole, Epoch, Manifest, Member, NodeId, ShardId,
-    ShardMask, Signed, decode, encode,
+    AvoidedShares, Cell, Credential, CredentialId, CredentialRole, Epoch, Greeting, Manifest,
+    Member, NodeId, ShardId, ShardMask, Signed, decode, encode,
 };
 
 use crate::ledger::{Ledger, derive_node_key};
@@ -127,6 +127,8 @@ pub(crate) struct Harness {
     /// In order of node id.
     pub(crate) states: [NodeState; 10],
     pub(crate) zone_round_trip: Duration,
+    /// What each greeting says. `None` gives the nodes of the previous release.
+    pub(crate) shares: Option<AvoidedShares>,
     pub(crate) connections: BTreeMap<NodeId, Connection>,
     pub(crate) requests: VecDeque<Received>,
     pub(crate) connect_count: usize,
@@ -165,6 +167,7 @@ impl Harness {
             client,
             states: [NodeState::Live; _],
             zone_round_trip: Duration::ZERO,
+            shares: None,
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
             connect_count: 0,
@@ -337,6 +340,10 @@ impl Harness {
             SocketEvent::Connected => self.engine.handle_connected(node),
             SocketEvent::Handshake => {
                 self.connections.insert(node, Connection { sent_sizes: [0; _], watch: None });
+                if self.shares.is_some() {
+                    let greeting = Greeting { shares: self.shares.clone(), ..Greeting::default() };
+                    self.engine.handle_greeting(node, greeting);
+                }
                 self.engine.handle_handshake(node);
             }
             SocketEvent::Failed(reason) => {
@@ -379,7 +386,7 @@ impl Harness {
                 let connection =
                     self.connections.get_mut(&node).expect("a send needs a connection");
                 let RequestFrame { id, request, schedule } = decode(&payload).unwrap();
-                if let Request::WatchMember(member) = request {
+                if let Request::WatchMember(member) | Request::WatchMemberSpeed(member) = request {
                     return connection.watch = Some((id, member));
                 }
                 self.requests.push_back(Received {

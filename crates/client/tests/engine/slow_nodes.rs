@@ -1,8 +1,10 @@
-//! A node that its peers do not report, but that serves this client slowly or not at all.
+//! A node that serves this client slowly or not at all, whether or not its peers report it.
 
 use freshledger_protocol::wire::Response;
 
-use crate::harness::Harness;
+use freshledger_protocol::{AvoidedShares, NodeId};
+
+use crate::harness::{Harness, NodeState, get_zone};
 
 #[test]
 fn running_client_finds_the_fastest_coordinator() {
@@ -21,11 +23,114 @@ fn running_client_finds_the_fastest_coordinator() {
 fn late_read_leaves_a_responsive_node_when_later_requests_overtake_it() {
     let (mut harness, node, _) = Harness::with_spare(0);
     let (result, stalled) = (harness.start_head_call(0), harness.take_request());
-    for _ in 0..1_000 {
+    for _ in 0..35 {
         harness.send_response(&stalled, Response::Pending, Some(u32::MAX));
         harness.start_head_call(1);
         harness.advance_ms(3);
         harness.answer_requests();
     }
-    assert_eq!(result.take(), Some(Ok(0)), "the read stayed for 3 s on node {node}");
+    assert_eq!(result.take(), Some(Ok(0)), "the read stayed for 105 ms on node {node}");
+}
+
+const CLIENT_COUNT: usize = 300;
+
+fn create_client(seed: usize, shares: &[(u32, u8)]) -> Harness {
+    let mut harness = Harness::new(seed as u64);
+    let shares = shares.iter().map(|(node, percent)| (NodeId(*node), *percent));
+    harness.shares = Some(AvoidedShares(shares.collect()));
+    harness
+}
+
+#[test]
+fn first_request_leaves_a_node_that_only_this_client_cannot_reach() {
+    let mut harness = create_client(0, &[]);
+    let (_result, request) = (harness.start_head_call(0), harness.take_request());
+    harness.states[request.node.0 as usize - 1] = NodeState::DropsPackets;
+    harness.requests.clear();
+    let elapsed_ms = harness.wait_for_request();
+    assert!(elapsed_ms <= 110, "the request was repeated after {elapsed_ms} ms");
+    assert_ne!(harness.take_request().node, request.node);
+}
+
+#[test]
+fn client_leaves_a_slow_node_and_returns_without_a_handshake_or_a_retry() {
+    let (mut harness, node, spare) = Harness::with_spare(0);
+    let (result, request) = (harness.start_head_call(0), harness.take_request());
+    harness.send_watch_response(spare, Response::MemberSlow);
+    harness.advance_ms(90);
+    harness.send_answer(&request);
+    assert_eq!(result.take(), Some(Ok(0)));
+    for _ in 0..10 {
+        assert_eq!(harness.run_head_call(), spare);
+        harness.advance_ms(1_000);
+    }
+    harness.send_watch_response(spare, Response::MemberState { is_down: false });
+    assert_eq!((harness.run_head_call(), harness.handshake_count), (node, 2));
+    assert_eq!(harness.client.statistics().retry_count, 0);
+}
+
+#[test]
+fn late_request_leaves_a_slow_node_only_if_the_spare_is_not_slow() {
+    for is_spare_slow in [false, true] {
+        let (mut harness, node, spare) = Harness::with_spare(0);
+        let (_result, _request) = (harness.start_head_call(0), harness.take_request());
+        harness.send_watch_response(spare, Response::MemberSlow);
+        if is_spare_slow {
+            harness.send_watch_response(node, Response::MemberSlow);
+        }
+        harness.advance_ms(900);
+        let nodes = Vec::from_iter(harness.requests.iter().map(|request| request.node));
+        assert_eq!(nodes, if is_spare_slow { vec![] } else { vec![spare] });
+    }
+}
+
+#[test]
+fn new_client_avoids_a_slow_node_with_one_further_trip_also_while_a_zone_drops_packets() {
+    for (first_zone_state, slow_state) in [NodeState::Live, NodeState::DropsPackets]
+        .into_iter()
+        .flat_map(|state| [(state, NodeState::Live), (state, NodeState::Overloaded)])
+    {
+        for seed in 0..CLIENT_COUNT {
+            let mut harness = create_client(seed, &[(3, 100)]);
+            harness.states[..3].copy_from_slice(&[first_zone_state, first_zone_state, slow_state]);
+            harness.zone_round_trip = std::time::Duration::from_millis(2);
+            harness.start_head_call(0);
+            // A connect and two handshakes. A late greeting is awaited for 9 ms instead of 2.
+            let elapsed_ms_max = if slow_state == NodeState::Live { 7 } else { 14 };
+            assert!(harness.wait_for_request() <= elapsed_ms_max, "seed {seed}");
+            assert_ne!(harness.take_request().node, NodeId(3));
+            assert_eq!(harness.connections.len(), 1);
+        }
+    }
+}
+
+#[test]
+fn client_that_reaches_only_the_slow_node_uses_it() {
+    for seed in 0..CLIENT_COUNT {
+        let mut harness = create_client(seed, &[(3, 100)]);
+        harness.states[..5].fill(NodeState::DropsPackets);
+        harness.states[2] = NodeState::Live;
+        let result = harness.start_head_call(0);
+        assert!(harness.wait_for_request() < 1_000);
+        assert_eq!((harness.answer_requests()[0].node, result.take()), (NodeId(3), Some(Ok(0))));
+    }
+}
+
+#[test]
+fn spare_shares_the_zone_of_the_first_node_only_while_two_members_are_down() {
+    let count_shared_zones = |shares: &[(u32, u8)]| {
+        let shares_zone = |seed: &usize| {
+            let mut harness = create_client(*seed, shares);
+            harness.states[..shares.len()].fill(NodeState::RefusesConnections);
+            harness.run_head_call();
+            harness.advance_ms(1_000);
+            harness.run_head_call();
+            let zones = Vec::from_iter(harness.connections.keys().map(|node| get_zone(*node)));
+            zones[0] == zones[1]
+        };
+        (0..CLIENT_COUNT).filter(shares_zone).count()
+    };
+    let down = [1, 2].map(|node| (node, AvoidedShares::DOWN));
+    let [all_up, one_down, two_down] = [0, 1, 2].map(|count| count_shared_zones(&down[..count]));
+    assert!(all_up + one_down == 0 && two_down.abs_diff(CLIENT_COUNT / 3) < 25, "{two_down}");
 }

@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::workload::CallOutcome;
 use crate::deployment::{Deployment, get_machine_index};
 use crate::machine::{ConnectionId, Machine, Message, SocketEvent, Wakeup, to_instant};
-use crate::{Counter, costs};
+use crate::{Counter, SLOW_NODE, costs};
 
 pub(super) struct ClientDriver {
     index: u32,
@@ -120,6 +120,7 @@ impl ClientDriver {
             }
             Action::Send(node, payload) => {
                 machine.add_count(Counter::Requests, 1);
+                machine.add_count(Counter::SlowNodeRequests, (node == SLOW_NODE).into());
                 self.queue_message(machine, node, Message::from_payload(payload));
             }
             Action::Close(node) => {

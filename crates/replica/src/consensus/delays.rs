@@ -23,8 +23,11 @@ const LOCAL_CAUSE_COUNT: usize = SlowCause::RoundTrip as usize;
 /// What the runtime has measured outside the core since the previous heartbeat.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct ServiceDelays {
-    /// The mean wait of a certified request for a client thread.
+    /// The mean wait of a certified request for a client thread, or the total wait of the core's
+    /// thread for a CPU if that is longer.
     pub thread_wait: Duration,
+    /// The requests in that mean: those that were the only one of their connection.
+    pub request_count: u32,
     /// The age of the oldest unfinished read of state pages.
     pub disk_read_age: Duration,
     /// The mean delay that retransmissions add to a TCP segment of a client.
@@ -41,6 +44,8 @@ pub(super) struct DelayReport {
     /// Whether even its fastest peer was late at one of the last two heartbeats. This shows an
     /// overload sooner than any quantile.
     pub(super) is_congested: bool,
+    /// The sum of [`ServiceDelays::request_count`] over the samples.
+    pub(super) request_count: u32,
 }
 
 #[derive(Debug, Default)]
@@ -48,8 +53,12 @@ struct Samples(VecDeque<u32>);
 
 impl Samples {
     fn push(&mut self, sample: Duration) {
+        self.push_value(sample.as_micros().try_into().unwrap_or(u32::MAX));
+    }
+
+    fn push_value(&mut self, value: u32) {
         self.0.truncate(SAMPLE_COUNT - 1);
-        self.0.push_front(sample.as_micros().try_into().unwrap_or(u32::MAX));
+        self.0.push_front(value);
     }
 
     /// Returns the value that `count` samples reach. Missing samples count as zero.
@@ -84,6 +93,7 @@ pub(super) struct DelayMeter {
     local: [Samples; LOCAL_CAUSE_COUNT],
     peers: BTreeMap<NodeId, PeerSamples>,
     fastest_round_trips: Samples,
+    request_counts: Samples,
     /// The tick and the time of each recent ping, newest first.
     pings: VecDeque<(u64, Duration)>,
     /// Of the core's thread, since the previous heartbeat.
@@ -113,8 +123,9 @@ impl DelayMeter {
     pub(super) fn record_heartbeat(&mut self, tick: u64, now: Duration, sync_age: Duration) {
         self.pings.truncate(TIMED_PING_COUNT - 1);
         self.pings.push_front((tick, now));
-        let ServiceDelays { thread_wait, disk_read_age, retransmission_delay } =
+        let ServiceDelays { thread_wait, request_count, disk_read_age, retransmission_delay } =
             std::mem::take(&mut self.service_delays);
+        self.request_counts.push_value(request_count);
         let cpu_wait = thread_wait.max(std::mem::take(&mut self.longest_stall));
         let delays = [cpu_wait, sync_age, disk_read_age, retransmission_delay];
         self.local.iter_mut().zip(delays).for_each(|(samples, delay)| samples.push(delay));
@@ -129,6 +140,7 @@ impl DelayMeter {
         self.report = DelayReport {
             local_micros: self.local.each_ref().map(Samples::find_median),
             round_trip_micros: round_trips.collect(),
+            request_count: self.request_counts.0.iter().copied().fold(0, u32::saturating_add),
             is_congested: self
                 .fastest_round_trips
                 .0

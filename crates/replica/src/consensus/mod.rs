@@ -3,6 +3,7 @@
 //! Inputs only change memory. [`Consensus::flush`] turns everything since the previous flush into
 //! one WAL record and one frame for each peer. `docs/recovery.md` states the rules.
 
+mod assessment;
 mod clock;
 mod configuration;
 mod context;

@@ -43,7 +43,7 @@ impl Consensus {
             let pairs = statement.sizes.iter().zip(&sizes);
             pairs.map(|(signed, own)| u128::from(*signed.min(own))).sum::<u128>()
         });
-        let mut shares = self.context.slow_members.list_shares();
+        let mut shares = self.context.slow_members.list_new_client_shares();
         shares.0.extend(self.list_silent_peers().map(|peer| (peer, AvoidedShares::DOWN)));
         Greeting {
             statement: statement.cloned(),

@@ -10,53 +10,15 @@ use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{AvoidedShares, NodeId, SlowCause, SlowMember};
 
 use super::Consensus;
-use super::delays::{CONGESTED_MICROS, DelayReport, ServiceDelays};
+use super::assessment::{Assessment, BALANCE_MARGIN_MICROS, Delays, sum_load_waits};
+use super::delays::{DelayReport, ServiceDelays};
 use super::tuning::ELECTION_TICKS;
 
 /// A member takes part in the comparison for this long after its last report has arrived.
 const REPORT_TIMEOUT_TICKS: u64 = 2 * ELECTION_TICKS;
-/// In one heartbeat, the level of a member at twice its threshold or more rises by this.
-const LEVEL_STEP: f32 = 0.25;
-/// A level above 1 delays the return of the first client.
-const LEVEL_MAX: f32 = 1.25;
-/// A member at this level counts as slow and leads no shard, once it has been an outlier for
-/// [`SLOW_HEARTBEATS`]. It stays so until the level is 0.
-const SLOW_LEVEL: f32 = 0.5;
-const SLOW_HEARTBEATS: i32 = 8;
-/// A member's own clients can queue this much on its link. Such a round trip must last for
-/// [`LOADED_HEARTBEATS`] instead, in which they have left.
-const QUEUE_MICROS_MAX: u32 = 100_000;
-const LOADED_HEARTBEATS: i32 = 40;
-/// Those begin this much later after the cell was congested, or a member failed or returned. The queues of
-/// the members then drain at different times, and load must not move leaderships.
-const SETTLING_HEARTBEATS: i32 = 30;
-/// A level falls by 1 in this many heartbeats, plus [`RETURN_FACTOR`] for each one as an outlier.
-const RETURN_HEARTBEATS_MIN: f32 = 20.0;
-const RETURN_FACTOR: f32 = 4.0;
-const RETURN_HEARTBEATS_MAX: f32 = 600.0;
 
-/// A member's delays in microseconds, by the index of the [`SlowCause`].
-type Delays = [u32; SlowCause::ALL.len()];
-
-/// Returns the delay above which a member is an outlier, given the `median` of the others. Under
-/// load, the delays of healthy hosts differ by a factor of 2.
-fn compute_threshold(cause: SlowCause, median: u32) -> f32 {
-    let (factor, margin_micros) = match cause {
-        SlowCause::Cpu => (3.0, 6_000.0),
-        SlowCause::RoundTrip => (3.0, 20_000.0),
-        SlowCause::DiskSync | SlowCause::DiskRead => (3.0, 25_000.0),
-        // The others retransmit too, for their peer's losses.
-        SlowCause::PacketLoss => (1.5, 2_500.0),
-    };
-    factor * median as f32 + margin_micros
-}
-
-/// Returns the time that `cause` adds to the slower requests of a member with these `delays`.
-fn estimate_wait(cause: SlowCause, delays: &Delays) -> u32 {
-    // The delay of losses is a mean, and a few requests bear all of it.
-    let factor = if cause == SlowCause::PacketLoss { 10 } else { 1 };
-    delays[cause as usize].saturating_mul(factor)
-}
+/// Fewer requests in a report do not show that the load is uneven.
+const BALANCE_REQUEST_COUNT_MIN: u64 = 20;
 
 /// Returns the lower and the upper median of `values`.
 fn find_medians(values: impl Iterator<Item = u32>) -> [u32; 2] {
@@ -64,81 +26,6 @@ fn find_medians(values: impl Iterator<Item = u32>) -> [u32; 2] {
     values.sort_unstable();
     [values.len().saturating_sub(1) / 2, values.len() / 2]
         .map(|index| values.get(index).copied().unwrap_or(0))
-}
-
-/// The history of one member's comparisons.
-#[derive(Debug, Clone, Copy)]
-struct Assessment {
-    /// Up to 1, the share of its clients that should avoid it.
-    level: f32,
-    return_heartbeats: f32,
-    /// Its heartbeats as an outlier, less those since. It is negative after a disturbance of the cell.
-    outlier_count: i32,
-    is_slow: bool,
-    /// The cause by which it was last an outlier, and the present delay of that cause.
-    cause: SlowCause,
-    delay_micros: u32,
-}
-
-impl Default for Assessment {
-    fn default() -> Self {
-        Self {
-            level: 0.0,
-            return_heartbeats: RETURN_HEARTBEATS_MIN,
-            outlier_count: -SETTLING_HEARTBEATS,
-            is_slow: false,
-            cause: SlowCause::Cpu,
-            delay_micros: 0,
-        }
-    }
-}
-
-impl Assessment {
-    fn get_percent(&self) -> u8 {
-        (self.level.min(1.0) * f32::from(AvoidedShares::PERCENT_MAX)) as u8
-    }
-
-    /// Takes the member's `delays`, and the `medians` of the other members' delays. While
-    /// `is_network_busy`, its network does not count.
-    fn record_comparison(&mut self, delays: &Delays, medians: &Delays, is_network_busy: bool) {
-        let excesses = SlowCause::ALL.map(|cause| {
-            let threshold = compute_threshold(cause, medians[cause as usize]);
-            (cause, delays[cause as usize] as f32 / threshold - 1.0)
-        });
-        let outliers = excesses.iter().filter(|(cause, excess)| {
-            let is_network = matches!(cause, SlowCause::PacketLoss | SlowCause::RoundTrip);
-            *excess > 0.0 && !(is_network && is_network_busy)
-        });
-        self.cause = outliers.clone().next().map_or(self.cause, |(cause, _)| *cause);
-        self.delay_micros = delays[self.cause as usize];
-
-        // Clients that leave must not wait longer at the other members than they did here.
-        let waits = outliers.clone().map(|(cause, _)| estimate_wait(*cause, delays));
-        let congestion =
-            medians[SlowCause::Cpu as usize].max(medians[SlowCause::RoundTrip as usize]);
-        let headroom = 1.0 - congestion as f32 / waits.fold(CONGESTED_MICROS, u32::max) as f32;
-        let excess = outliers.map(|(_, excess)| *excess).fold(0.0, f32::max);
-        if headroom <= 0.0 {
-            self.level -= 1.0 / self.return_heartbeats - headroom.max(-1.0) / RETURN_HEARTBEATS_MIN;
-            self.outlier_count = -SETTLING_HEARTBEATS;
-        } else if excess > 0.0 {
-            self.level += LEVEL_STEP * excess.min(headroom);
-            self.return_heartbeats =
-                RETURN_HEARTBEATS_MAX.min(self.return_heartbeats + RETURN_FACTOR);
-            let may_be_load =
-                self.cause == SlowCause::RoundTrip && self.delay_micros < QUEUE_MICROS_MAX;
-            let count_min = if may_be_load { LOADED_HEARTBEATS } else { SLOW_HEARTBEATS };
-            self.outlier_count = count_min.min(self.outlier_count + 1);
-            self.is_slow |= self.outlier_count == count_min && self.level >= SLOW_LEVEL;
-        } else {
-            self.level -= 1.0 / self.return_heartbeats;
-            self.outlier_count -= self.outlier_count.signum();
-        }
-        self.level = self.level.clamp(0.0, LEVEL_MAX);
-        if self.level == 0.0 {
-            (self.is_slow, self.return_heartbeats) = (false, RETURN_HEARTBEATS_MIN);
-        }
-    }
 }
 
 #[derive(Debug, Default)]
@@ -172,7 +59,7 @@ impl SlowMembers {
             .filter(|_| self.reports.len() >= QUORUM)
             .collect();
         if !members.keys().eq(self.assessments.keys()) {
-            self.assessments.values_mut().for_each(|it| it.outlier_count = -SETTLING_HEARTBEATS);
+            self.assessments.values_mut().for_each(Assessment::delay_slowness);
         }
         // A member without a report is down, and that needs no share.
         self.assessments.retain(|member, _| members.contains_key(member));
@@ -187,9 +74,27 @@ impl SlowMembers {
                 .reports
                 .iter()
                 .any(|(other, (_, report))| *other != member && report.is_congested);
+            let is_overloaded = self.is_overloaded(member, &members);
             let assessment = self.assessments.entry(member).or_default();
+            assessment.record_balance(is_overloaded);
             assessment.record_comparison(delays, &medians, is_network_busy);
         }
+    }
+
+    /// Returns whether `member` has a quarter more requests than the mean, and they wait a quarter
+    /// longer than at a member that has a quarter fewer and that no client avoids.
+    fn is_overloaded(&self, member: NodeId, members: &BTreeMap<NodeId, Delays>) -> bool {
+        let get_count = |node: NodeId| u64::from(self.reports[&node].1.request_count);
+        let get_wait = |node: NodeId| sum_load_waits(&members[&node]);
+        let mean = members.keys().map(|node| get_count(*node)).sum::<u64>() / members.len() as u64;
+        let is_better = |other: NodeId| {
+            get_count(other) < mean - mean / 4
+                && get_wait(other) * 5 / 4 + BALANCE_MARGIN_MICROS < get_wait(member)
+                && self.assessments.get(&other).is_some_and(|it| it.get_percent() == 0)
+        };
+        mean >= BALANCE_REQUEST_COUNT_MIN
+            && get_count(member) > mean + mean / 4
+            && members.keys().copied().any(is_better)
     }
 
     pub(super) fn is_slow(&self, member: NodeId) -> bool {
@@ -208,6 +113,16 @@ impl SlowMembers {
     pub(super) fn list_shares(&self) -> AvoidedShares {
         let shares = self.assessments.iter().map(|(&node, it)| (node, it.get_percent()));
         AvoidedShares(shares.filter(|(_, percent)| *percent > 0).collect())
+    }
+
+    /// Returns the shares for new clients. Restores are few and matter most, so all of them avoid
+    /// a slow member from a share of a quarter.
+    pub(super) fn list_new_client_shares(&self) -> AvoidedShares {
+        let mut shares = self.list_shares();
+        for (_, percent) in shares.0.iter_mut().filter(|(node, _)| self.is_slow(*node)) {
+            *percent = AvoidedShares::PERCENT_MAX.min(percent.saturating_mul(4));
+        }
+        shares
     }
 
     pub(super) fn list_slow_members(&self) -> Vec<SlowMember> {

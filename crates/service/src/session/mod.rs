@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
+use freshledger_protocol::schedule::{Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ResponseFrame};
 use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask, Write};
 use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
@@ -148,6 +148,7 @@ pub struct Session<Address: Clone> {
     unflushed_since: Option<Instant>,
     /// Since when the client has waited without receiving anything.
     silent_since: Instant,
+    has_sent_frame: bool,
     /// When the last request arrived that was not bulk work.
     interactive_at: Option<Instant>,
     tick_at: Instant,
@@ -179,6 +180,7 @@ impl<Address: Clone> Session<Address> {
             unflushed: Vec::new(),
             unflushed_since: None,
             silent_since: now,
+            has_sent_frame: false,
             interactive_at: None,
             tick_at: now,
             service,
@@ -266,7 +268,8 @@ impl<Address: Clone> Session<Address> {
         let needs_acknowledgement = self.needs_acknowledgement(now);
         self.has_new_watch = false;
         if self.requests.is_empty() {
-            (self.silent_since, self.tick_at) = (now, now + SESSION_TICK_INTERVAL);
+            let delay = if self.has_sent_frame { SESSION_TICK_INTERVAL } else { FIRST_FRAME_DELAY };
+            (self.silent_since, self.tick_at) = (now, now + delay);
         }
         let (handle, cost) = (RequestHandle(self.service.generate_id()), work.estimate_cost());
         let state = &mut self.classes[class];
@@ -361,6 +364,7 @@ impl<Address: Clone> Session<Address> {
         let frame = (self.poll_hints(now, backend).or_else(|| self.responses.pop_front()))
             .or_else(|| self.build_response(now, backend))?;
         self.silent_since = now;
+        self.has_sent_frame |= !matches!(frame.response, Response::GroupHints(_));
         self.unflushed_since.get_or_insert(now);
         Some(frame)
     }
@@ -395,7 +399,7 @@ impl<Address: Clone> Session<Address> {
         }
         self.tick_at = now + SESSION_TICK_INTERVAL;
         let mut noticed_handles = PerClass::<Option<RequestHandle>>::default();
-        let is_silent = now >= self.silent_since + STALL_TIMEOUT;
+        let is_silent = !self.has_sent_frame || now >= self.silent_since + STALL_TIMEOUT;
         for (&handle, request) in &mut self.requests {
             match request.stage {
                 Stage::Admitted { .. } if now >= request.admitted_at + STALL_TIMEOUT => {

@@ -127,7 +127,7 @@ pub(crate) struct Harness {
     pub(crate) service: Arc<Service<usize>>,
     pub(crate) connections: Vec<Connection>,
     started_at: Instant,
-    now: Instant,
+    pub(crate) now: Instant,
 }
 
 impl Harness {

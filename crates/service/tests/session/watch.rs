@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::wire::{Refusal, Request, Response};
-use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_protocol::wire::{Refusal, Request, Response, ResponseFrame};
+use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
 
 use crate::harness::*;
 
@@ -39,6 +39,46 @@ fn new_watch_replaces_the_previous_one_and_learns_of_an_earlier_failure() {
     watch_member(&mut harness, 0, 3);
     harness.set_silent_peers(&[2, 3]);
     assert_eq!(harness.take_responses(0), [(2, DOWN)]);
+}
+
+fn set_share(harness: &mut Harness, percent: u8) {
+    harness.service.exchange_delays(harness.now, AvoidedShares(vec![(NodeId(2), percent)]));
+    harness.advance_ms(1);
+}
+
+#[test]
+fn change_of_a_share_is_reported_only_to_the_watchers_that_it_moves() {
+    for (request, slow) in [
+        (Request::WatchMemberSpeed(NodeId(2)), Response::MemberSlow),
+        (Request::WatchMember(NodeId(2)), DOWN),
+    ] {
+        let mut harness = Harness::new(100);
+        for index in 0..100 {
+            // A connection in use is no spare, so `spare_count_max` does not limit its watch.
+            harness.send_request(index, Request::GetStatus, None);
+            harness.send_request(index, request.clone(), None);
+        }
+        let up = Response::MemberState { is_down: false };
+        for (percent, response, count) in
+            [(30, &slow, 30), (100, &slow, 70), (90, &up, 10), (0, &up, 90)]
+        {
+            set_share(&mut harness, percent);
+            let frames = (0..100).flat_map(|index| harness.take_responses(index));
+            assert_eq!(Vec::from_iter(frames), vec![(2, response.clone()); count]);
+        }
+    }
+}
+
+#[test]
+fn first_request_of_a_connection_gets_a_notice_after_50_ms() {
+    let mut harness = Harness::new(1);
+    harness.send_reads(0, 1);
+    assert_eq!(harness.connections[0].frames, []);
+    harness.advance_ms(50);
+    assert!(matches!(
+        harness.connections[0].frames[..],
+        [ResponseFrame { response: Response::Pending, .. }]
+    ));
 }
 
 #[test]

@@ -14,4 +14,5 @@ mod quorum_sizes;
 mod recovery;
 mod replication;
 mod rollback;
+mod slow_members;
 mod upgrade;

@@ -1,7 +1,6 @@
 //! A cell's connections: one in use, and a spare in another zone. Each one's node watches the other.
-//!
-//! All of a shard's requests go to one node at a time. Heads on one connection arrive in order and
-//! linked, whereas answers that cross between connections cost a further round trip.
+
+mod node_choice;
 
 use std::ops::Range;
 use std::time::{Duration, Instant};
@@ -16,8 +15,7 @@ use super::connector::Connector;
 use super::context::{Action, Context};
 use super::tuning::{
     AVOIDANCE_DURATION, BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX,
-    CONNECTION_LIFETIME, MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF,
-    SUSPICION_DELAY,
+    CONNECTION_LIFETIME, MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SUSPICION_DELAY,
 };
 
 pub(super) struct Pool {
@@ -103,8 +101,7 @@ impl Pool {
         if self.connections.is_empty() {
             self.outage_duration = now - connector.started_at;
         }
-        let mut connection = Connection::new(context, node, connect_time);
-        connection.reports_speed = shares.is_some();
+        let mut connection = Connection::new(context, node, connect_time, shares.is_some());
         self.is_degraded = shares.as_ref().is_some_and(|it| it.count_down() >= CELL_SIZE - QUORUM);
         let is_redirected =
             shares.is_some_and(|shares| connector.follow_redirect(context, node, &shares));
@@ -159,17 +156,6 @@ impl Pool {
         }
     }
 
-    /// Returns the node whose connection stays when another one opens: the newest of the best.
-    /// Of two expired connections, the one with an unanswered request stays.
-    fn find_best_node(&self, now: Instant) -> Option<NodeId> {
-        let connections = self.connections.iter().rev().filter(|connection| !connection.is_down());
-        connections
-            .min_by_key(|it| {
-                (it.rank_defects(now), it.is_slow(), it.has_expired(now) && !it.is_awaiting_frame())
-            })
-            .map(|connection| connection.node)
-    }
-
     /// Returns whether `node` had a connection.
     pub(super) fn close_connection(&mut self, context: &mut Context, node: NodeId) -> bool {
         let was_connected =
@@ -210,14 +196,6 @@ impl Pool {
         self.postpone_maintenance(context);
     }
 
-    /// Lists the connections whose late requests can move, because the other one has no defect.
-    pub(super) fn list_with_alternative(&self) -> impl Iterator<Item = &Connection> {
-        self.connections.iter().filter(|connection| {
-            let mut others = self.connections.iter().filter(|other| other.node != connection.node);
-            others.any(|other| other.health == Health::Up && other.refused_at.is_none())
-        })
-    }
-
     /// Makes the other connection the preferred one for `shards`.
     pub(super) fn record_refusal(
         &mut self,
@@ -235,14 +213,6 @@ impl Pool {
         self.refusal_period.get_or_insert(context.now..context.now).end = context.now;
     }
 
-    /// Returns when to try a cell again that only refuses. The delay doubles up to `delay_max`, or the
-    /// fleet's attempts would fill the links that the cell needs to regain its quorum. It does not begin
-    /// anew when an unreachable cell returns, because its nodes then have to elect their leaders.
-    fn find_retry_time(&self, delay_max: Duration) -> Option<Instant> {
-        let Range { start, end } = self.refusal_period.clone()?;
-        Some(end + delay_max.min(end - start + self.outage_duration))
-    }
-
     pub(super) fn record_answer(&mut self, node: NodeId, shard: ShardId) {
         (self.silent_connection_count, self.silent_node, self.refusal_period) = (0, None, None);
         self.outage_duration = Duration::ZERO;
@@ -250,94 +220,6 @@ impl Pool {
             connection.refused_shards.remove(shard);
             connection.refused_at.take_if(|_| connection.refused_shards.is_empty());
         }
-    }
-
-    /// Returns the node for the requests of `shard`, or `None` to wait for a new connection.
-    pub(super) fn route_shard(&mut self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
-        let rank_connection = |connection: &Connection| {
-            (
-                connection.is_down(),
-                connection.refused_at.filter(|_| connection.refused_shards.contains(shard)),
-                connection.is_slow(),
-            )
-        };
-        let ranked = self
-            .connections
-            .iter()
-            .map(|connection| (rank_connection(connection), connection.node));
-        let best = ranked.min_by_key(|(rank, _)| *rank);
-        if let Some(((false, None, _), node)) = best {
-            return Some(node);
-        }
-        if self
-            .find_retry_time(SILENCE_BACKOFF.initial)
-            .is_some_and(|time| !context.has_reached(time))
-        {
-            return None;
-        }
-        self.request_connection(context);
-        let may_connect_soon = self
-            .find_connector()
-            .is_some_and(|connector| !context.has_reached(connector.started_at + SUSPICION_DELAY));
-        best.filter(|_| !may_connect_soon).map(|(_, node)| node)
-    }
-
-    /// Opens a missing spare or replaces a defective connection, once that is due. Only a client in use calls it.
-    pub(super) fn maintain_connections(&mut self, context: &mut Context) {
-        if context.now < self.maintain_at || self.connector.is_some() {
-            return;
-        }
-        // During elections every node but the most advanced one refuses some shards. If that moved
-        // clients for good, the whole fleet would end up on that node.
-        for connection in self.connections.iter_mut().filter(|it| !it.is_unreliable) {
-            if self.refusal_period.is_none() && connection.refused_at.take().is_some() {
-                (connection.refused_shards, connection.is_unreliable) = (ShardMask::EMPTY, true);
-            }
-        }
-        let has_defect =
-            |connection: &Connection| connection.rank_defects(context.now) != Default::default();
-        // An expired or late connection becomes the spare, so that its requests end before it closes.
-        if let [first, spare] = &self.connections[..]
-            && (first.has_expired(context.now) || (first.is_late() && !spare.is_late()))
-            && !has_defect(spare)
-        {
-            self.connections.swap(0, 1);
-            return self.postpone_maintenance(context);
-        }
-        if self.connections.len() < CONNECTION_COUNT_MAX
-            || self.connections.iter().any(has_defect)
-            || self.connections.iter().all(Connection::is_slow)
-        {
-            self.request_connection(context);
-        }
-    }
-
-    fn request_connection(&mut self, context: &mut Context) {
-        if let Some((_, needed_at)) = &mut self.connector {
-            return *needed_at = context.now;
-        }
-        if self.connections.len() == self.members.len() || !context.has_reached(self.connect_at) {
-            return;
-        }
-        let is_connected = |member: &Member| {
-            self.connections.iter().any(|connection| connection.node == member.id)
-        };
-        let mut candidates: Vec<_> =
-            self.members.iter().filter(|member| !is_connected(member)).cloned().collect();
-        let kept_zone = self
-            .find_best_node(context.now)
-            // Otherwise the only node that answers could be in the kept zone, and never be tried.
-            .filter(|_| {
-                self.connections.iter().filter(|it| it.refused_at.is_some()).count()
-                    < CONNECTION_COUNT_MAX
-                    && !self.is_degraded
-            })
-            .and_then(|node| self.find_member(node))
-            .map(|member| &member.zone);
-        candidates.sort_by_key(|member| Some(&member.zone) == kept_zone);
-        let postponed_node = self.silent_node.filter(|_| candidates.len() > 1);
-        self.connector =
-            Some((Connector::new(candidates, postponed_node, context.now), context.now));
     }
 
     fn stop_connector(&mut self, context: &mut Context) {
@@ -357,11 +239,13 @@ impl Pool {
         for index in 0..self.connections.len() {
             let connection = &self.connections[index];
             let (node, suspicion_time) = (connection.node, connection.find_suspicion_time());
-            let has_alternative =
-                self.connections.iter().any(|other| other.node != node && !other.is_down());
+            let alternative =
+                self.connections.iter().find(|other| other.node != node && !other.is_down());
+            let has_alternative = alternative.is_some();
+            let other_delay = alternative.map_or(Duration::ZERO, |other| other.suspicion_delay);
             let doubling_count =
                 if has_alternative { self.silent_connection_count } else { u32::MAX };
-            let closing_time = connection.find_closing_time(doubling_count);
+            let closing_time = connection.find_closing_time(doubling_count, other_delay);
             if !has_alternative && suspicion_time.is_some_and(|time| context.has_reached(time)) {
                 self.request_connection(context);
             }
