@@ -51,7 +51,7 @@ fn compute_threshold(cause: SlowCause, median: u32, is_slow: bool) -> f32 {
         SlowCause::RoundTrip => (3.0, 20_000.0),
         SlowCause::DiskSync | SlowCause::DiskRead => (3.0, 25_000.0),
         // The others retransmit too, for their peer's losses.
-        SlowCause::PacketLoss => (1.5, 2_500.0),
+        SlowCause::PacketLoss => (1.0, 3_000.0),
     };
     factor * median as f32 + margin_micros
 }

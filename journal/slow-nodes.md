@@ -1,0 +1,51 @@
+# Work leaves a slow node
+
+## Problem
+
+In two of three headline runs of `dddd2cd`, one node lost half of its CPU. Its clients waited 3 to 9 s and never left, while its peers answered in 0.1 to 0.2 s.
+A client stayed with any node that sent notices. Hedges, which `3582383` had, [overload the cell](fleet-simulation.md#the-collapse-of-3582383). Neither compared the nodes.
+
+## Options
+
+**Shares.** The members exchange their delays, and tell a growing share of an outlier's clients to use their spares. [The manual](../docs/load-control.md#slow-nodes) has the rules.
+
+**A second request** ([patch](../experiments/second-request.patch)). A client abandons a request that takes twice its usual latency, at least 40 ms, repeats it on its spare,
+and sends those shards there for 1 to 5 s. It does so for at most one request in 20. The node is not told, so it still does the abandoned work. Leaderships move as with shares.
+
+Single runs of the fleet simulator with `--scale 32`, before the last changes to the thresholds. Each cell has the p99 of checks from 1 s after the fault and of the herd in ms, and the retries.
+
+| Slowdown | Shares | Second request | Shares, a zone down | Second request, a zone down |
+| --- | --- | --- | --- | --- |
+| none | 49, 51, 0% | 48, 51, 0.2% | 75, 96, 0% | 84, 122, 0.5% |
+| one core | 52, 63, 0% | 54, 88, 0.2% | 100, 113, 0% | 155, 112, 1.3% |
+| stops | 53, 83, 0% | 67, 70, 0.8% | 198, 157, 0% | 240, 174, 4.9% |
+| slow disk | 48, 57, 0% | 121, 143, 1.6% | 98, 105, 0.5% | 216, 156, 6.6% |
+| hung disk | 56, 55, 0.4% | 1,840, 92, 5.5% | 1,540, 269, 7.4% | 3,844, 2,329, 15.9% |
+| delay | 62, 68, 0.4% | 125, 68, 1.7% | timeouts, 2,043, 6.0% | timeouts, 3,085, 23.3% |
+| loss | 80, 64, 0.2% | 239, 216, 1.1% | 224, 348, 0.1% | 280, 228, 2.8% |
+| all nodes: slow disks | 219, 221, 0% | 235, 223, 7.8% | | |
+
+Shares were kept. A light client's budget is gone after one request, a restoring client has no spare, and when all nodes are slow the whole budget is spent for nothing.
+
+## Failures and wrong guesses
+
+- **Load moved leaderships.** The first build failed 7 of the 17 recovery tests, with up to 29 elections. An overload reaches the members' quantiles one after another, and their queues drain
+  at different times. A member now counts as slow only after 400 ms, later if load could explain its delay, and not within 1.5 s of congestion.
+- **Shares slowed the instant herd.** Its median restore over eight seeds rose from 3,650 to 4,200 ms, and to 3,820 without shares. A flag in the report now shows congestion at once.
+  It then took 3,800 ms. At first that flag hid a delay of 300 ms for 120 s on saturated cores, so it now applies for only 1 s.
+- **A third connect after 50 ms without any** raised that median to 4,800 ms, through second handshakes. It now starts only beside a handshake that followed a fast connect.
+- **A full link drops packets too**, which made overloaded nodes outliers by their loss. A congested node reports none.
+- **The round trip hardly shows 5% loss**, because peers recover by fast retransmit. Only clients wait 200 ms, so the host's retransmission rate is a cause of its own.
+- **Subtracting the shortest recent round trip hid standing queues.** The distance now rises by at most 1.2 ms a minute.
+- **A leader with a hung WAL handed over although most WALs hung**, and the election needed their syncs.
+- **A peer whose pongs were 300 ms late counted as silent.** With a zone down, no node then had a quorum or sent notices, and 34% of the requests were retries. Now 6 to 7% are.
+- **A window multiplied by the slow peer's round trip** was meant to end the timeouts of that case. Its bursts congested the two other nodes, and more calls failed. It was removed.
+- **On one cell of machines**, the share of a pinned node settled just below its threshold: it kept 2,100 requests/s, and its restores had a p99 of 243 ms against 60. The core's wait in the run queue,
+  the lower threshold for a slow node, and the larger share for new clients followed from that run.
+
+## Open
+
+- With a zone down and 300 ms of delay, calls time out in simulation, and the retries exceed 5%. So do the retries with a hung disk there.
+- Evening out the load is slow where the empty nodes hold no spares. In `uneven-load --scale 64 --check-rate 120000`, one node's part of the requests fell from 35% to about 25% in 40 s.
+- A same-zone spare that was opened while a zone was down stays until its rotation, 5 to 15 minutes later.
+- Client threads still run at a niceness of 5, so eight of them outweigh the core thread on one core until their clients have left.
