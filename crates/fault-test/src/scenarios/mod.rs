@@ -80,7 +80,7 @@ pub struct RunOptions {
     pub account_filter: bool,
     // Off by default, because a busy machine misses these limits with no defect in the system.
     // See journal/fault-test.md.
-    /// Also fail if a herd takes over 30 s, load causes an election, or status misses a slow CPU or link; needs an idle machine
+    /// Also fail if a herd takes over 30 s, load causes an election, or a node that lacks CPU time is not named; needs an idle machine
     #[arg(long)]
     pub check_timing: bool,
 }

@@ -37,10 +37,9 @@ impl Slowdown {
     /// Returns whether the node must be named as slow and hand over its shards.
     fn must_be_detected(self, is_machine_idle: bool) -> bool {
         match self {
-            Self::SlowDisk | Self::HungDisk => true,
-            // On a busy machine the other nodes wait as long for a CPU. Their pings are then
-            // late too, and no round trip counts while a peer reports congestion.
-            Self::OneCore | Self::PeriodicStop | Self::NetworkDelay => is_machine_idle,
+            Self::SlowDisk | Self::HungDisk | Self::NetworkDelay => true,
+            // On a busy machine the other nodes wait as long for a CPU.
+            Self::OneCore | Self::PeriodicStop => is_machine_idle,
             // A node detects loss by its host's TCP counters, which the emulation does not raise.
             Self::PacketLoss => false,
         }
