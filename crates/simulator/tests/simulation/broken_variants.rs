@@ -132,10 +132,11 @@ fn a_write_that_never_expires_follows_a_later_narrowing() {
     let (variant, expected) = (BrokenVariant::WritesNeverExpire, Property::WriteDeadline);
     let script = an_expired_grant_does_not_follow_the_revocation_of_another_principal;
     assert_violation(variant, expected, script);
-    // An expired write whose call is still in progress violates only `LateWrite`, and ends its seed.
+    // A seed ends at its first violation. An expired write before its deadline violates only these.
+    let earlier_properties = [Property::LateWrite, Property::QuietObject];
     let mut violated =
         (0..1_000).filter_map(|seed| run_with_variant(variant, || run_seed(seed, false)));
-    assert_eq!(violated.find(|property| *property != Property::LateWrite), Some(expected));
+    assert_eq!(violated.find(|property| !earlier_properties.contains(property)), Some(expected));
 }
 
 #[test]
