@@ -35,7 +35,7 @@ pub(crate) fn claim_runtime_directory(config: &NodeConfig) -> Result<File, Clust
     match read_owner(path) {
         Some(owner) if owner == directory => return Ok(lock),
         Some(owner) => require_original(&directory, &owner)?,
-        // A node of version 0.1.0 neither locks nor records, but its ports show that it runs.
+        // A node of the first release neither locks nor records, but its ports show that it runs.
         None if fs::read_dir(path).with_path(path)?.next().is_some() => require_free_ports(config)?,
         None => {}
     }

@@ -155,7 +155,7 @@ pub struct Entry {
 
 impl Entry {
     /// Returns the value at [`EntryPosition::UNTRASH`] of a document that no leaf after
-    /// `leaf_index` untrashed. Clients of release 0.1.0 ignore it, as a grant without a role.
+    /// `leaf_index` untrashed. Clients of version 1 ignore it, as a grant without a role.
     pub fn for_untrash(leaf_index: u64) -> Self {
         Self { principal: Principal::Anyone, role: None, added_index: Some(leaf_index) }
     }

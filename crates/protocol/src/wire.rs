@@ -87,7 +87,7 @@ pub enum Request {
     /// Further reads under the certificate of an earlier request. Each shard is answered exactly
     /// once, by a [`Response::StateProofs`] or a [`Response::Refused`].
     FollowUp(FollowUpRequest),
-    /// The node's status with its details. A node of release 0.1.0 refuses the connection.
+    /// The node's status with its details. An older node refuses the connection.
     GetDetailedStatus,
     /// Like [`Self::WatchMember`], but a member that is only slow gets a [`Response::MemberSlow`].
     /// A node knows it if its greeting has shares.

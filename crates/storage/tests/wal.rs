@@ -102,7 +102,7 @@ fn tear_changed_blocks(path: &Path, write: impl FnOnce()) {
     fs::write(path, bytes).unwrap();
 }
 
-/// Moves the frames in `path` to multiples of 512 bytes, as release 0.1.0 wrote them.
+/// Moves the frames in `path` to multiples of 512 bytes, as version 1 wrote them.
 fn pack_frames(path: &Path) {
     let bytes = fs::read(path).unwrap();
     let mut packed =

@@ -57,7 +57,7 @@ fn copy_of_a_running_cluster_is_refused() {
     run_command(path, "cluster down --dir .").expect_error(2, "is a copy of");
     run_command(path, "node --config nodes/1/node.toml").expect_error(2, "another directory");
 
-    // Nodes of version 0.1.0 record no owner.
+    // Nodes of the first release record no owner.
     for node in cluster.list_node_ids().unwrap() {
         fs::remove_file(cluster.load_node_config(node).unwrap().runtime_directory.join("owner"))
             .unwrap();

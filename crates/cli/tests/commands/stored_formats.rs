@@ -186,6 +186,8 @@ fn write_fixture(path: &Path) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(assert_expired_grant_is_rejected(&cluster));
     runtime.block_on(fill_first_segment(&cluster));
+    cluster.run_script("delete-account user:oscar; cluster activate-filter --dir .");
+    cluster.run_script("group add group:later user:bob");
     cluster.run_script("revoke imported user:bob; cluster replace --dir . --node 5");
     let nodes = cluster.list_node_ids().unwrap();
     for node in &nodes {
@@ -262,6 +264,7 @@ fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
         ("check plan user:alice", 1),
         ("check plan user:carol", 1),
         ("check public user:dave", 1),
+        ("check public user:oscar", 1),
         ("history plan", 0),
         ("history late", 0),
         ("reconcile documents.txt --since cursor.json", 0),

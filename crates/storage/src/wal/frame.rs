@@ -12,7 +12,7 @@ use crate::file::{BLOCK_BYTES, FileFormat, HEADER_BYTES};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDG_WAL", version: 1 };
 
-/// A reader looks for frames at multiples of this, because release 0.1.0 aligned them no further.
+/// A reader looks for frames at multiples of this, because version 1 aligned them no further.
 pub(super) const SECTOR_BYTES: usize = 512;
 
 /// A random identifier in every frame of one WAL. It keeps a record's payload, or a segment of
