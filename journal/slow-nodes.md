@@ -38,14 +38,55 @@ Shares were kept. A light client's budget is gone after one request, a restoring
 - **The round trip hardly shows 5% loss**, because peers recover by fast retransmit. Only clients wait 200 ms, so the host's retransmission rate is a cause of its own.
 - **Subtracting the shortest recent round trip hid standing queues.** The distance now rises by at most 1.2 ms a minute.
 - **A leader with a hung WAL handed over although most WALs hung**, and the election needed their syncs.
-- **A peer whose pongs were 300 ms late counted as silent.** With a zone down, no node then had a quorum or sent notices, and 34% of the requests were retries. Now 6 to 7% are.
+- **A peer whose pongs were 300 ms late counted as silent.** With a zone down, no node then had a quorum or sent notices, and 34% of the requests were retries. That left 6 to 7%.
 - **A window multiplied by the slow peer's round trip** was meant to end the timeouts of that case. Its bursts congested the two other nodes, and more calls failed. It was removed.
 - **On one cell of machines**, the share of a pinned node settled just below its threshold: it kept 2,100 requests/s, and its restores had a p99 of 243 ms against 60. The core's wait in the run queue,
   the lower threshold for a slow node, and the larger share for new clients followed from that run.
 
+## A zone down and 300 ms of delay
+
+In `slow-node-zone-down --slowdown delay --scale 32 --warmup 6s`, 679 calls timed out. A trace of the stages showed that a read waited 2.3 s for the window,
+and that a round took only 0.4 s. There were three causes:
+
+1. The window is a rate times the duration of a round, and that duration had grown fortyfold.
+2. All clients left the delayed node. With an open window, the links of the two others then queued for over 100 ms. The share fell and rose again,
+   and each rise repeated the requests in flight.
+3. The delayed node took its delay for a queue, and shrank its window. So it could not serve the clients that returned.
+
+Single runs with seed 1. A failure is a timeout after 5 s.
+
+| Change | Failed checks | Failed grants | Median check, ms | Retries |
+| --- | --- | --- | --- | --- |
+| none | 574 | 105 | 4,602 | 6.7% |
+| further rounds every 12 ms once the pipeline is full | 421 | 68 | 4,349 | 4.6% |
+| that, and 8 times the window | 116 | 4 | 2,938 | 5.8% |
+| that, and longer timeouts of proposals, rounds, lag and write retries | 120 | 3 | 2,374 | 6.1% |
+| that, with 64 times the window | 0 | 8 | 807 | 11.0% |
+| only a window that grows with the delay, on the two other nodes | 160 | 41 | 3,248 | 11.5% |
+| such a window on all three, and clients stay | 0 | 10 | 808 | 0.1% |
+| **that, and twelve rounds in each delay (kept)** | 0 | 6 | 690 | 0% |
+| that, and longer timeouts of proposals, rounds and write retries | 0 | 5 | 690 | 0% |
+| that, and notices after 600 instead of 400 ms | 0 | 8 | 689 | 0% |
+
+With seeds 1 to 6, no check, revocation or restore fails, and the retries stay below 0.1%. The p99 of checks from clients that began at the delayed node is
+1.4 to 2.1 times that of the others. The retries count only until the fault ends. When the share applies again, up to 73 requests moved in these experiments.
+
+**Grants still time out:** 4 to 7 of about 930, and 59 of 3,213 if the delay lasts 20 s. With seeds 1 to 5, each of the 26 had been rejected two to four times.
+An attempt takes about 0.8 s, so it outlasts the expiry and the send time of 400 ms, and any revocation on its document in that time rejects it. That bound is a guarantee, and stays.
+
+The detection took four tries:
+
+- It first ignored silent peers. The delayed peer is often silent for 100 ms, so the window and the shares flapped.
+- It then required a steady round trip, to exclude queues. Samples vary at the onset, so the nodes began at different times or never, and up to 350 checks failed.
+- It then required exactly one congested member. That also held in nine of ten herds (`instant-herd` and `short-queues`, five seeds each).
+- It now also requires a short round trip between the two others, and holds in none of those ten.
+
+None of this has run on real machines. `UNCOMMITTED_ENTRIES_MAX`, `PONG_TIMEOUT_TICKS` and the clients' timers were not varied.
+
 ## Open
 
-- With a zone down and 300 ms of delay, calls time out in simulation, and the retries exceed 5%. So do the retries with a hung disk there.
+- With a zone down and 300 ms of delay, grants to busy documents time out. A delay below 200 ms gets no larger window, and was not measured.
+- With a zone down and a hung disk, the retries exceed 5%.
 - Evening out the load is slow where the empty nodes hold no spares. In `uneven-load --scale 64 --check-rate 120000`, one node's part of the requests fell from 35% to about 25% in 40 s.
 - A same-zone spare that was opened while a zone was down stays until its rotation, 5 to 15 minutes later.
 - Client threads still run at a niceness of 5, so eight of them outweigh the core thread on one core until their clients have left.

@@ -105,3 +105,15 @@ A model that wrote none of these changes read the removed lines of tests and che
 | `rejection_of_an_old_base_does_not_count_toward_the_backoff` revokes the granted key | As strict: the same assertions, with a rejection that still occurs. |
 | Two tests of `reconcile`; version 3 in four tests; four preconditions on page sizes; the spare's watch; the counts and bytes that follow the filter | As strict. Each stays exact. |
 | The test of idle monitoring connections | Stricter: it now fails without the eviction. |
+
+## A fourth model's review
+
+A model that did not write the handling of slow nodes read these changes, and compared the restored tests with their originals before `c89ae8d`. It ran no mutation.
+
+| Change | Verdict |
+| --- | --- |
+| `9513861`: both watches in `spare_is_in_another_zone_and_watches_the_node_in_use` | As strict. It required no second watch, and now requires exactly the one of the spare. The count of handshakes is unchanged. |
+| `running_client_finds_the_fastest_coordinator` | **Weaker.** The original's node answered checks at once and only probes late. Now every answer takes 300 ms, and the client has 100 calls although it should leave after 8. A node that is slower by less than about 0.2 s is left only on its peers' report. |
+| `late_read_leaves_a_responsive_node_when_later_requests_overtake_it` | **Weaker**, as the design is: 105 ms and 16 overtaking requests instead of 15 ms and one. The original stalled a read of leaves, which no longer moves. Its other half, that a read stays unless it is overtaken, is in `notices_keep_a_request_on_its_node_without_a_copy_or_a_handshake`. |
+| `first_request_leaves_a_node_that_only_this_client_cannot_reach` | The same 110 ms, and dropped packets are a harder fault than a closed listener. It is narrower: it covers only nodes that greet with shares, and requires the repeated request but not its answer. |
+| `890693b`: idle monitoring connections | Stricter. With 100 idle connections and 64 permits, no attempt can finish in 5 s without the eviction. The repetition tolerates a busy machine, but cannot hide that. It no longer bounds the number of open connections from either side. |

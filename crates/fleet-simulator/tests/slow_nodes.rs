@@ -67,6 +67,17 @@ fn clients_of_a_slow_node_wait_at_most_twice_as_long_as_others_while_a_zone_is_d
     }
 }
 
+/// A few grants still time out: `docs/load-control.md` says why.
+#[test]
+fn checks_revocations_and_restores_complete_with_a_delayed_node_while_a_zone_is_down() {
+    let (summary, _) = record_scenario(Scenario::SlowNodeZoneDown, Some(Slowdown::Delay));
+    let Summary { checks, grants, revocations, restores, retry_percent, .. } = summary;
+    let failed_counts = [checks, revocations, restores].map(|calls| calls.failed_count);
+    assert_eq!(failed_counts, [0; 3], "{summary:#?}");
+    assert!(retry_percent < 5.0 && grants.failed_count * 50 < grants.call_count, "{summary:#?}");
+    assert_within_2x(Slowdown::Delay, summary.settled.checks_by_first_node);
+}
+
 #[test]
 fn nothing_moves_while_all_nodes_are_slow() {
     for slowdown in [Slowdown::Stops, Slowdown::SlowDisk] {

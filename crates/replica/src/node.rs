@@ -167,6 +167,11 @@ impl Node {
         self.consensus.get_peer_round_trip()
     }
 
+    /// See [`Consensus::get_quorum_delay`].
+    pub fn get_quorum_delay(&self) -> Duration {
+        self.consensus.get_quorum_delay()
+    }
+
     /// Returns the shares of clients that should avoid slow members, once after each heartbeat.
     pub fn poll_avoided_shares(&mut self) -> Option<AvoidedShares> {
         self.consensus.poll_avoided_shares()
@@ -263,6 +268,10 @@ impl RaftAccess for Consensus {
         let last_peer = self.list_answering_peers().max_by_key(|peer| self.rank_peer(*peer))?;
         let (_, is_slow, _) = self.rank_peer(last_peer);
         (is_slow && self.list_answering_peers().count() >= QUORUM).then_some(last_peer)
+    }
+
+    fn get_quorum_delay(&self) -> Duration {
+        Consensus::get_quorum_delay(self)
     }
 
     fn can_exchange_floors(&self) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! A [`FairQueue`] orders the requests of each class.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass};
@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 
 use crate::budget::{Budget, Reservation};
 use crate::fair_queue::{FairQueue, WaitingRequest};
-use crate::tuning::{CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX};
+use crate::tuning::{
+    CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX, NOMINAL_ROUND_DURATION,
+};
 use crate::window::{SegmentCounts, Window};
 
 /// The end of a request's wait. Dropping it returns the request's part of the window.
@@ -53,6 +55,8 @@ pub(crate) struct Admission<Address> {
     /// Copies that a request reads without a lock.
     window_size: AtomicUsize,
     waiting_count: AtomicUsize,
+    /// See [`Self::set_quorum_delay`].
+    quorum_delay_micros: AtomicU64,
     pub(crate) window_divisor: usize,
 }
 
@@ -68,12 +72,24 @@ impl<Address> Admission<Address> {
             window: Mutex::new(window),
             state: Mutex::new(State { queues: PerClass::default(), was_full: false }),
             waiting_count: AtomicUsize::new(0),
+            quorum_delay_micros: AtomicU64::new(0),
             window_divisor: 1,
         }
     }
 
     pub(crate) fn get_window_size(&self) -> usize {
-        self.window_size.load(Ordering::Relaxed) / self.window_divisor
+        let factor = 1 + self.get_quorum_delay().as_micros() / NOMINAL_ROUND_DURATION.as_micros();
+        self.window_size.load(Ordering::Relaxed) * factor as usize / self.window_divisor
+    }
+
+    /// Sets the time for which each request waits for a delayed member. It uses no capacity
+    /// meanwhile, so the same rate needs a proportionally larger window.
+    pub(crate) fn set_quorum_delay(&self, delay: Duration) {
+        self.quorum_delay_micros.store(delay.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    fn get_quorum_delay(&self) -> Duration {
+        Duration::from_micros(self.quorum_delay_micros.load(Ordering::Relaxed))
     }
 
     pub(crate) fn is_memory_exhausted(&self) -> bool {
@@ -153,6 +169,8 @@ impl<Address> Admission<Address> {
         let was_full = std::mem::replace(&mut self.state.lock().was_full, is_full);
         let mut window = self.window.lock();
         let has_loss = window.detect_loss(segments);
+        // On the delayed member itself, even the fastest round trip includes the delay.
+        let round_trip = round_trip.min(round_trip.abs_diff(self.get_quorum_delay()));
         window.adapt_size(was_full, has_loss, round_trip);
         self.window_size.store(window.size(), Ordering::Relaxed);
     }
@@ -244,6 +262,20 @@ mod tests {
         assert_eq!([poll_decision(), poll_decision()], [Some((322, false)), None]);
         running.pop();
         assert_eq!([poll_decision(), poll_decision()], [Some((323, true)), Some((321, true))]);
+    }
+
+    #[test]
+    fn quorum_delay_multiplies_the_window_and_only_a_longer_round_trip_shrinks_it() {
+        for (round_trip_ms, is_queue) in [(2, false), (299, false), (100, true), (400, true)] {
+            let mut harness = Harness::new();
+            harness.admission.set_quorum_delay(Duration::from_millis(300));
+            assert_eq!(harness.add_requests(Class::Read, 10_000, 1_000).len(), 31 * 320);
+            harness.admission.record_latency(Duration::ZERO);
+            let round_trip = Duration::from_millis(round_trip_ms);
+            harness.admission.handle_tick(SegmentCounts::default(), round_trip);
+            let has_shrunk = harness.admission.get_window_size() < 31 * WINDOW;
+            assert_eq!(has_shrunk, is_queue, "a round trip of {round_trip_ms} ms");
+        }
     }
 
     #[test]

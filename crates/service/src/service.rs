@@ -101,6 +101,12 @@ impl<Address: Clone> Service<Address> {
         self.peer_round_trip_micros.store(round_trip.as_micros() as u64, Ordering::Relaxed);
     }
 
+    /// Takes the result of [`Node::get_quorum_delay`](freshledger_replica::Node::get_quorum_delay),
+    /// which changes only with a result of `poll_avoided_shares`.
+    pub fn handle_quorum_delay(&self, delay: Duration) {
+        self.admission.set_quorum_delay(delay);
+    }
+
     /// Takes a result of [`Node::poll_avoided_shares`](freshledger_replica::Node::poll_avoided_shares),
     /// and returns the delays for that node.
     pub fn exchange_delays(&self, now: Instant, shares: AvoidedShares) -> ServiceDelays {

@@ -11,7 +11,9 @@ pub(crate) const CLASS_WEIGHTS: PerClass<usize> = PerClass([6, 6, 12, 7, 1]);
 
 /// The cost in progress that a congested node still admits.
 pub(crate) const WINDOW_MIN: usize = 256 << 10;
-/// The window with which an overload begins: 400 MB/s while a round takes 10 ms.
+/// The duration of a round for which the window's sizes are chosen.
+pub(crate) const NOMINAL_ROUND_DURATION: Duration = Duration::from_millis(10);
+/// The window with which an overload begins: 400 MB/s at [`NOMINAL_ROUND_DURATION`].
 pub(crate) const WINDOW_INITIAL: usize = 4 << 20;
 /// The largest window, unless the node's configuration sets another.
 pub const WINDOW_MAX_DEFAULT: usize = 32 << 20;

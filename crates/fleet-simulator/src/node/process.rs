@@ -121,6 +121,7 @@ impl Process {
         self.leased_shards = storage.shards.keys().copied().filter(has_lease).collect();
         self.service.handle_peer_round_trip(self.core.node.get_peer_round_trip());
         if let Some(shares) = self.core.node.poll_avoided_shares() {
+            self.service.handle_quorum_delay(self.core.node.get_quorum_delay());
             let percent = shares.0.iter().map(|(_, percent)| *percent).max().unwrap_or(0);
             machine.raise_gauge(Gauge::AvoidedPercent, percent.into());
             let delays = self.service.exchange_delays(to_instant(machine.now), shares);

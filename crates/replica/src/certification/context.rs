@@ -34,6 +34,11 @@ pub(crate) trait RaftAccess {
     /// Returns whether all peers can decode a paired proposal.
     fn can_exchange_floors(&self) -> bool;
 
+    /// Returns the round trip to a delayed member that every quorum needs, or else zero.
+    fn get_quorum_delay(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Returns those of `shards` whose replica is not active.
     fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {
         shards.iter().filter(|shard| !self.is_active(*shard)).collect()

@@ -14,6 +14,8 @@ use super::round::Round;
 
 /// The resolution of the runtime's timers. A shorter spacing is omitted, not rounded up.
 const ROUND_SPACING_MIN: Duration = Duration::from_millis(1);
+/// The rounds that start, evenly spaced, within one round trip to a delayed member.
+const DELAYED_PIPELINE_DEPTH: u32 = 12;
 
 pub(super) struct Coordinator {
     /// The secret from which the salts derive.
@@ -26,6 +28,8 @@ pub(super) struct Coordinator {
     spacing: Duration,
     /// The round trips that the last finished round took.
     trip_count: u32,
+    /// The last result of [`RaftAccess::get_quorum_delay`].
+    quorum_delay: Duration,
     /// Floors that were not reached within `lag_timeout`. Their shards are refused until they are.
     overdue_floors: BTreeMap<ShardId, CommittedHead>,
 }
@@ -38,6 +42,7 @@ impl Coordinator {
             started_at: Duration::ZERO,
             spacing: Duration::ZERO,
             trip_count: 1,
+            quorum_delay: Duration::ZERO,
             overdue_floors: BTreeMap::new(),
         }
     }
@@ -78,6 +83,7 @@ impl Coordinator {
         raft: &mut impl RaftAccess,
         requests: &mut Requests,
     ) {
+        self.quorum_delay = raft.get_quorum_delay();
         self.overdue_floors.retain(|_, floor| !context.has_reached(floor));
         for index in 0..self.rounds.len() {
             let (earlier_rounds, later_rounds) = self.rounds.split_at_mut(index);
@@ -98,9 +104,10 @@ impl Coordinator {
     }
 
     pub(super) fn next_deadline(&self, context: &Context, requests: &Requests) -> Option<Duration> {
-        // An outstanding reply causes a flush anyway, so the next round needs no timer then.
+        // An outstanding reply causes a flush anyway, but that of a delayed member comes too late.
         let is_idle = !self.rounds.iter().any(Round::is_awaiting_replies);
-        let start_time = self.find_start_time(context, requests).filter(|_| is_idle);
+        let needs_timer = is_idle || !self.quorum_delay.is_zero();
+        let start_time = self.find_start_time(context, requests).filter(|_| needs_timer);
         self.rounds.iter().map(Round::next_deadline).chain(start_time).min()
     }
 
@@ -113,6 +120,8 @@ impl Coordinator {
         }
         let spacing = match self.rounds.iter().filter(|r| r.is_awaiting_replies()).count() {
             0 => self.spacing,
+            // `pipeline_depth` rounds would start together, and later nonces wait a whole trip.
+            _ if !self.quorum_delay.is_zero() => self.quorum_delay / DELAYED_PIPELINE_DEPTH,
             count if count >= context.tuning.pipeline_depth => return None,
             _ if requests.has_queued_read() => self.spacing.max(context.tuning.pipeline_spacing),
             _ => self.spacing.max(context.tuning.write_pipeline_spacing),

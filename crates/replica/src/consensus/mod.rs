@@ -20,6 +20,7 @@ mod membership;
 mod outbox;
 mod pacing;
 mod placement;
+mod quorum_delay;
 mod quorum_sizes;
 mod raft_message;
 mod recovery;

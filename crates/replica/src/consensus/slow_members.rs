@@ -5,13 +5,15 @@
 //! `journal/slow-nodes.md` has the measurements.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{AvoidedShares, NodeId, SlowCause, SlowMember};
 
 use super::Consensus;
 use super::assessment::{Assessment, BALANCE_MARGIN_MICROS, Delays, sum_load_waits};
-use super::delays::{DelayReport, ServiceDelays};
+use super::delays::{DelayMeter, DelayReport, ServiceDelays};
+use super::quorum_delay::compute_quorum_delay;
 use super::tuning::ELECTION_TICKS;
 
 /// A member takes part in the comparison for this long after its last report has arrived.
@@ -35,6 +37,7 @@ pub(super) struct SlowMembers {
     assessments: BTreeMap<NodeId, Assessment>,
     /// Whether the runtime has yet to take the result of the last comparison.
     has_new_result: bool,
+    quorum_delay: Duration,
 }
 
 impl SlowMembers {
@@ -79,6 +82,14 @@ impl SlowMembers {
             assessment.record_balance(is_overloaded);
             assessment.record_comparison(delays, &medians, is_network_busy);
         }
+    }
+
+    fn update_quorum_delay(&mut self, delays: &DelayMeter) {
+        let reports =
+            Vec::from_iter(self.reports.iter().map(|(&node, (_, report))| (node, report)));
+        let round_trips = self.reports.keys().filter_map(|member| delays.find_round_trip(*member));
+        let longest_micros = round_trips.max().unwrap_or(0);
+        self.quorum_delay = compute_quorum_delay(self.quorum_delay, &reports, longest_micros);
     }
 
     /// Returns whether `member` has a quarter more requests than the mean, and they wait a quarter
@@ -150,6 +161,7 @@ impl Consensus {
         let was_slow = context.slow_members.is_slow(node);
         context.slow_members.record_report(node, context.delays.report.clone(), tick);
         context.slow_members.compare_members(tick);
+        context.slow_members.update_quorum_delay(&context.delays);
         match (was_slow, context.slow_members.assessments.get(&node).filter(|it| it.is_slow)) {
             (false, Some(Assessment { cause, delay_micros, .. })) => {
                 tracing::warn!(cause = cause.get_name(), delay_micros, "slower than its peers");
@@ -162,7 +174,17 @@ impl Consensus {
     /// Returns the shares once after each heartbeat. Answer with [`Self::handle_service_delays`].
     pub fn poll_avoided_shares(&mut self) -> Option<AvoidedShares> {
         let members = &mut self.context.slow_members;
-        std::mem::take(&mut members.has_new_result).then(|| members.list_shares())
+        std::mem::take(&mut members.has_new_result).then(|| match members.quorum_delay {
+            Duration::ZERO => members.list_shares(),
+            // Clients would wait for that member at the two others too, and overload them.
+            _ => AvoidedShares::default(),
+        })
+    }
+
+    /// Returns the round trip that every round and commit needs because one of only three live
+    /// members has a long network delay, or else zero.
+    pub fn get_quorum_delay(&self) -> Duration {
+        self.context.slow_members.quorum_delay
     }
 
     /// Takes the runtime's measurements for the next heartbeat.

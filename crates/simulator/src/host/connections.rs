@@ -152,6 +152,7 @@ impl Connections {
 
     pub(super) fn report_peers(&mut self, backend: &mut NodeBackend) {
         if let Some(shares) = backend.node.poll_avoided_shares() {
+            self.service.handle_quorum_delay(backend.node.get_quorum_delay());
             backend.node.handle_service_delays(self.service.exchange_delays(backend.now, shares));
         }
         self.service.handle_peer_round_trip(backend.node.get_peer_round_trip());
