@@ -186,8 +186,7 @@ fn write_fixture(path: &Path) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(assert_expired_grant_is_rejected(&cluster));
     runtime.block_on(fill_first_segment(&cluster));
-    cluster.run_script("delete-account user:oscar; cluster activate-filter --dir .");
-    cluster.run_script("group add group:later user:bob");
+    cluster.run_script("cluster activate-filter --dir .");
     cluster.run_script("revoke imported user:bob; cluster replace --dir . --node 5");
     let nodes = cluster.list_node_ids().unwrap();
     for node in &nodes {
@@ -225,6 +224,7 @@ fn write_records(cluster: &TestCluster) {
          group remove group:staff user:carol; trash plan; untrash plan; untrash plan; trash draft; \
          grant obsolete user:bob owner; import table.csv; credential revoke leaked --dir .",
     );
+    cluster.run_script("delete-account user:oscar");
     cluster.run_json("trash plan --if-version none").expect_code(1);
     cluster.run_successfully("heads --save cursor.json --config reader.toml");
     cluster.run_successfully("audit --state audit");
