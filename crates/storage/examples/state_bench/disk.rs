@@ -9,7 +9,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use freshledger_merkle::state::{PageAccess, StateTree, verify_proof};
+use freshledger_merkle::state::{KEY_MIN, PageAccess, StateTree, verify_proof};
 use freshledger_storage::state::{PageCache, StateStore};
 use parking_lot::Mutex;
 
@@ -89,23 +89,38 @@ fn start_kernel_cache_eviction(directory: PathBuf) {
     });
 }
 
+fn count_writes_per_checkpoint(options: &Options) -> u64 {
+    options.checkpoint_writes * (options.records / options.shards as u64) / 1_000_000
+}
+
 pub(crate) fn load_stores(options: &Options, dataset: Dataset, directory: &Path) -> Result<()> {
     let (cache, start) = (PageCache::new(options.cache_mib << 20), Instant::now());
-    let sizes = map_in_parallel(dataset.shard_count, options.threads, |shard| {
+    let trees = map_in_parallel(dataset.shard_count, options.threads, |shard| {
         let directory = directory.join(shard.to_string());
         let (mut store, empty_tree) = StateStore::create(&directory, &cache, &[])?;
         let mut tree = dataset.insert_accounts(&empty_tree, shard)?;
-        for documents in dataset.list_documents(shard).chunks(DOCUMENTS_PER_CHUNK) {
+        let (mut documents, mut chunk_length) = (dataset.list_documents(shard), DOCUMENTS_PER_CHUNK);
+        if options.shuffled {
+            documents.sort_unstable();
+            chunk_length = count_writes_per_checkpoint(options).max(1) as usize;
+        }
+        for documents in documents.chunks(chunk_length) {
             tree = dataset.insert_documents(&tree, documents)?;
-            store.write_dirty_pages(&tree)?;
+            match options.shuffled {
+                true => store.save_checkpoint(&tree, &[])?,
+                false => store.write_dirty_pages(&tree)?,
+            }
         }
         store.save_checkpoint(&tree, &[])?;
-        Ok(tree.record_count())
+        Ok(tree)
     })?;
-    let record_count: u64 = sizes.iter().sum();
+    let record_count: u64 = trees.iter().map(StateTree::record_count).sum();
+    let pages = trees.iter().flat_map(|tree| tree.list_pages(&KEY_MIN, usize::MAX));
+    let encoded_bytes: u64 = pages.map(|page| u64::from(page.summary().encoded_bytes)).sum();
     println!(
-        "load: record_count={record_count} records_per_second={:.0} {}",
+        "load: record_count={record_count} records_per_second={:.0} encoded_bytes_per_grant={:.1} {}",
         record_count as f64 / start.elapsed().as_secs_f64(),
+        encoded_bytes as f64 / dataset.count_grants() as f64,
         describe_sizes(directory, dataset.count_grants())?
     );
     Ok(())
@@ -222,11 +237,7 @@ impl Benchmark<'_> {
         let changed_bytes: usize = writes.iter().map(Write::count_bytes).sum();
         self.changed_bytes.fetch_add(changed_bytes as u64, Relaxed);
         self.shards[shard].unsaved_write_count.fetch_add(WRITES_PER_BATCH as u64, Relaxed);
-        let shard_grant_count = self.grant_count / self.shards.len() as u64;
-        self.checkpoint_shard(
-            shard,
-            self.options.checkpoint_writes * shard_grant_count / 1_000_000,
-        )?;
+        self.checkpoint_shard(shard, count_writes_per_checkpoint(self.options))?;
         Ok(WRITES_PER_BATCH)
     }
 

@@ -13,7 +13,7 @@ use clap::{Parser, Subcommand};
 use crate::workload::{Dataset, IdForm};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: freshledger_allocator::Allocator = freshledger_allocator::Allocator;
 
 #[derive(Parser)]
 struct Options {
@@ -27,6 +27,9 @@ struct Options {
     /// Gives each grant a leaf index of its own, as if it had been added by itself.
     #[arg(long)]
     aged: bool,
+    /// Makes `load` insert the documents in random order with checkpoints, as an import does.
+    #[arg(long)]
+    shuffled: bool,
     #[arg(long, default_value_t = 8)]
     threads: usize,
     #[arg(long, default_value_t = 32)]
