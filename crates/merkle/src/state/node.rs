@@ -1,5 +1,6 @@
 //! The nodes above the pages, and range reads through them.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use super::page::Page;
@@ -95,7 +96,7 @@ impl<V: FnMut(&Key, &[u8])> RangeScan<'_, V> {
         Ok(())
     }
 
-    fn scan_page(&mut self, page: &Page) {
+    fn scan_page(&mut self, page: &Page<impl Deref<Target = [u8]>>) {
         self.remaining_count -=
             page.visit_range(self.first, self.last, self.remaining_count, &mut self.visitor);
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::RwLock;
 
 use super::cache_line::{prefetch_line, prefetch_slice};
-use super::page::Page;
+use super::page::{Page, ResidentPage};
 use super::{Key, PAGE_BYTES, PageFormat, Prefix};
 use crate::Hash;
 
@@ -114,7 +114,6 @@ pub struct PageSummary {
 
 fn finish_page(page: &mut Page) -> PageSummary {
     let hash = page.finish();
-    page.free_spare_capacity();
     PageSummary {
         hash,
         prefix: page.compute_prefix(),
@@ -134,7 +133,7 @@ struct StoredCopy {
 // The fields that every access reads come first, to share a cache line.
 #[repr(C)]
 pub struct PageHandle {
-    pub(super) resident: RwLock<Option<Page>>,
+    pub(super) resident: RwLock<Option<ResidentPage>>,
     is_referenced: AtomicBool,
     /// This page's current contribution to `dirty_bytes`.
     counted_dirty_bytes: AtomicU32,
@@ -146,6 +145,7 @@ pub struct PageHandle {
 impl PageHandle {
     pub(super) fn new_dirty(mut page: Page, dirty_bytes: &Arc<DirtyBytes>) -> Self {
         let summary = finish_page(&mut page);
+        let page = ResidentPage::new(&page);
         dirty_bytes.0.fetch_add(page.resident_bytes() as u64, Relaxed);
         Self {
             counted_dirty_bytes: AtomicU32::new(page.resident_bytes() as u32),
@@ -225,7 +225,7 @@ impl PageHandle {
     pub(super) fn read_page<T>(
         self: &Arc<Self>,
         access: PageAccess,
-        reader: impl FnOnce(&Page) -> T,
+        reader: impl FnOnce(&ResidentPage) -> T,
     ) -> Result<T, PageError> {
         if let Some(page) = &*self.resident.read() {
             self.is_referenced.store(true, Relaxed);
@@ -236,10 +236,10 @@ impl PageHandle {
         }
         // No lock is held during the read, so a cached-only reader never waits for the disk.
         let stored = self.stored.get().expect("a dirty page is always resident");
-        let page = match access {
+        let page = ResidentPage::new(&match access {
             PageAccess::CachedOnly => self.try_load_page(stored).ok_or(PageError::NotCached)?,
             PageAccess::Load => self.load_page(stored)?,
-        };
+        });
         let result = reader(&page);
         let resident_bytes = page.resident_bytes();
         let mut resident = self.resident.write();

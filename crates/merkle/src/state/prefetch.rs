@@ -6,7 +6,7 @@
 use super::block::prefetch_hot_block;
 use super::cache_line::{prefetch_line, prefetch_slice};
 use super::node::Node;
-use super::page::Page;
+use super::page::ResidentPage;
 use super::prefix::get_bit;
 use super::{Key, StateTree};
 use crate::Hash;
@@ -113,7 +113,7 @@ fn descend_to_pages(lanes: &mut [Lane<'_>], visit_sibling: impl Fn(&Node)) {
 }
 
 /// Returns the hash of the block, which is also only prefetched.
-fn prefetch_block<'a>(page: &'a Page, key: &Key) -> &'a Hash {
+fn prefetch_block<'a>(page: &'a ResidentPage, key: &Key) -> &'a Hash {
     let mut subtree = page.get_root();
     while !subtree.is_item() {
         let side = get_bit(key, page.get_bit_count(subtree));

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::block::{Block, BlockHashes, read_hot_block};
 use super::node::Node;
-use super::page::{Page, Subtree};
+use super::page::{ResidentPage, Subtree};
 use super::prefix::get_bit;
 use super::proof_codec::ProofWriter;
 use super::query::{ActiveSet, QueryTracker};
@@ -136,7 +136,7 @@ impl TrieNode for &Node {
 
 #[derive(Clone, Copy)]
 struct PageNode<'a> {
-    page: &'a Page,
+    page: &'a ResidentPage,
     subtree: Subtree,
 }
 

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::node::{Node, RangeScan};
-use super::page::Page;
 use super::prefix::get_bit;
 use super::{DirtyBytes, EMPTY_ROOT, Editor, Key, PageAccess, PageError};
 use crate::Hash;
@@ -63,7 +62,6 @@ impl StateTree {
         access: PageAccess,
         reader: impl FnOnce(&[u8]) -> T,
     ) -> Result<Option<T>, PageError> {
-        let read_page = |page: &Page| page.read_value(key, reader);
         let Some(mut node) = self.root_node.as_ref() else { return Ok(None) };
         loop {
             match node {
@@ -73,8 +71,10 @@ impl StateTree {
                 Node::Page(handle) if handle.summary().prefix.locate_key(key).is_ne() => {
                     return Ok(None);
                 }
-                Node::Page(handle) => return handle.read_page(access, read_page),
-                Node::Draft(page) => return Ok(read_page(page)),
+                Node::Page(handle) => {
+                    return handle.read_page(access, |page| page.read_value(key, reader));
+                }
+                Node::Draft(page) => return Ok(page.read_value(key, reader)),
             }
         }
     }

@@ -99,7 +99,8 @@ pub(crate) fn load_stores(options: &Options, dataset: Dataset, directory: &Path)
         let directory = directory.join(shard.to_string());
         let (mut store, empty_tree) = StateStore::create(&directory, &cache, &[])?;
         let mut tree = dataset.insert_accounts(&empty_tree, shard)?;
-        let (mut documents, mut chunk_length) = (dataset.list_documents(shard), DOCUMENTS_PER_CHUNK);
+        let (mut documents, mut chunk_length) =
+            (dataset.list_documents(shard), DOCUMENTS_PER_CHUNK);
         if options.shuffled {
             documents.sort_unstable();
             chunk_length = count_writes_per_checkpoint(options).max(1) as usize;

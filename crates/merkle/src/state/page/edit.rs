@@ -1,6 +1,6 @@
 //! Changes a page's records, and then recomputes its hashes and packs it.
 
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 use super::{Entry, HASH_BYTES, Page, Subtree};
 use crate::Hash;
@@ -17,22 +17,24 @@ const UNFINISHED_BYTES_MAX: usize = 48 << 10;
 /// Spare capacity of a copy, so that unpacking one block does not reallocate.
 const SPARE_BYTES: usize = BLOCK_WEIGHT_MAX * (KEY_BYTES + 2 * HASH_BYTES + 64);
 
-impl Page {
-    pub(in crate::state) fn copy_for_edit(&self) -> Self {
+impl<D: Deref<Target = [u8]>> Page<D> {
+    pub(in crate::state) fn copy_for_edit(&self) -> Page {
         let mut copy = self.allocate_copy();
         copy.entries.extend_from_slice(&self.entries);
         copy.data.extend_from_slice(&self.data);
-        Self { root_middle: self.root_middle, ..copy }
+        Page { root_middle: self.root_middle, ..copy }
     }
 
-    fn allocate_copy(&self) -> Self {
-        Self {
+    fn allocate_copy(&self) -> Page {
+        Page {
             entries: Vec::with_capacity(self.entries.len() + BLOCK_WEIGHT_MAX),
             data: Vec::with_capacity(self.data.len() + SPARE_BYTES),
             root_middle: None,
         }
     }
+}
 
+impl Page {
     pub(in crate::state) fn needs_finish(&self) -> bool {
         self.item_count() > UNFINISHED_ITEMS_MAX || self.data.len() > UNFINISHED_BYTES_MAX
     }
@@ -150,13 +152,6 @@ impl Page {
             *self = self.pack_subtree(root);
         }
         *self.get_hash(self.get_root())
-    }
-
-    pub(in crate::state) fn free_spare_capacity(&mut self) {
-        // Unlike `shrink_to_fit`, a copy always moves to the smallest size class.
-        if self.data.capacity() > self.data.len() {
-            *self = self.clone();
-        }
     }
 
     /// Recomputes the stale hashes and child distances of the subtree at `indexes`.

@@ -1,5 +1,7 @@
 //! The stored forms of a page. `docs/storage-formats.md` defines the bytes.
 
+use std::ops::Deref;
+
 use super::{Entry, HASH_BYTES, Page};
 use crate::state::block::replace_suffix;
 use crate::state::prefix::{KEY_BITS, count_common_bits};
@@ -26,7 +28,7 @@ pub enum PageFormat {
     Packed,
 }
 
-impl Page {
+impl<D: Deref<Target = [u8]>> Page<D> {
     /// Returns the number of prefix bytes that the item at `index` shares with the previous item,
     /// and the remaining bytes without trailing zeros.
     fn compress_prefix(&self, index: usize) -> (usize, &[u8]) {
@@ -89,7 +91,9 @@ impl Page {
             output.extend_from_slice(value);
         });
     }
+}
 
+impl Page {
     /// Returns an unfinished page, or `None` if `encoded` is malformed or fails its checksum.
     pub(in crate::state) fn decode(format: PageFormat, encoded: &[u8; PAGE_BYTES]) -> Option<Self> {
         match format {

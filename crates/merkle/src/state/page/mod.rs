@@ -10,9 +10,10 @@ mod edit;
 mod encoding;
 
 use std::cmp::Ordering;
-use std::ops::Range;
+use std::ops::{Deref, Range};
 
 pub use encoding::{PAGE_BYTES, PageFormat};
+use freshledger_allocator::HeapBytes;
 
 use super::block::PackedBlock;
 use super::cache_line::prefetch_slice;
@@ -49,12 +50,15 @@ impl Entry {
 }
 
 #[derive(Clone, Default)]
-pub(super) struct Page {
+pub(super) struct Page<D = Vec<u8>> {
     entries: Vec<Entry>,
-    data: Vec<u8>,
+    data: D,
     /// [`Subtree::middle`] of the whole page, or `None` if it has changed since `finish`.
     root_middle: Option<u8>,
 }
+
+/// A finished page, as a handle holds it.
+pub(super) type ResidentPage = Page<HeapBytes>;
 
 /// The items `start..end` of a finished page, which are all the items below one node.
 #[derive(Clone, Copy)]
@@ -71,19 +75,24 @@ impl Subtree {
     }
 }
 
-impl Page {
+impl ResidentPage {
+    pub(super) fn new(page: &Page) -> Self {
+        let Page { entries, data, root_middle } = page;
+        Self { entries: entries.clone(), data: HeapBytes::new(data), root_middle: *root_middle }
+    }
+
+    pub(super) fn resident_bytes(&self) -> usize {
+        self.data.count_allocated_bytes() + size_of_val(&self.entries[..]).next_multiple_of(16)
+    }
+}
+
+impl<D: Deref<Target = [u8]>> Page<D> {
     pub(super) fn item_count(&self) -> usize {
         self.entries.len()
     }
 
     pub(super) fn count_records(&self) -> usize {
         self.entries.iter().map(|entry| usize::from(entry.record_count)).sum()
-    }
-
-    /// Includes the allocator's rounding to one of four size classes for each power of two.
-    pub(super) fn resident_bytes(&self) -> usize {
-        let sizes = [self.data.capacity(), self.entries.capacity() * size_of::<Entry>()];
-        sizes.iter().map(|size| size.next_multiple_of((size.next_power_of_two() / 8).max(8))).sum()
     }
 
     /// Returns the common prefix of all keys. The page must not be empty.

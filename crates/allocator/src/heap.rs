@@ -1,0 +1,128 @@
+//! A heap for many long-lived buffers of a few KiB, such as cached state pages.
+//!
+//! Size classes round such a buffer up by a tenth, and a free block serves only its own class. This
+//! heap rounds to 32 bytes and coalesces free blocks (TLSF). No memory belongs to a thread, and none
+//! returns to the system. See `journal/page-heap.md`.
+
+use std::alloc::Layout;
+use std::cell::Cell;
+use std::mem::MaybeUninit;
+use std::ops::Deref;
+use std::ptr::NonNull;
+
+use parking_lot::Mutex;
+use rlsf::{GRANULARITY, Tlsf};
+
+/// Each thread uses the arenas in turn, so that threads rarely wait for each other.
+const ARENA_COUNT: usize = 8;
+/// An arena grows by this size. The remainder of 1 MiB is for the global allocator's header.
+const CHUNK_BYTES: usize = (1 << 20) - (4 << 10);
+
+/// Its 16 by 64 free lists cover the sizes from 32 bytes to 2 MiB.
+type Arena = Tlsf<'static, u16, u64, 16, 64>;
+
+static ARENAS: [Mutex<Arena>; ARENA_COUNT] = [const { Mutex::new(Arena::new()) }; _];
+
+/// Immutable bytes in the heap.
+pub struct HeapBytes {
+    start: NonNull<u8>,
+    length: u16,
+    arena_index: u8,
+}
+
+// SAFETY: it owns its block, which never changes, and frees it under the arena's lock.
+unsafe impl Send for HeapBytes {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for HeapBytes {}
+
+impl HeapBytes {
+    /// Copies `bytes` to the heap.
+    ///
+    /// # Panics
+    /// If `bytes` has 64 KiB or more.
+    pub fn new(bytes: &[u8]) -> Self {
+        thread_local!(static ALLOCATION_COUNT: Cell<usize> = const { Cell::new(0) });
+        let length = u16::try_from(bytes.len()).expect("a heap buffer is below 64 KiB");
+        let arena_index = ALLOCATION_COUNT.replace(ALLOCATION_COUNT.get() + 1) % ARENA_COUNT;
+        let start = allocate_block(&ARENAS[arena_index], Layout::for_value(bytes));
+        // SAFETY: the new block holds `bytes.len()` bytes, and has no other user.
+        unsafe { start.as_ptr().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
+        Self { start, length, arena_index: arena_index as u8 }
+    }
+
+    /// Returns the memory that it takes, with its header and padding.
+    pub fn count_allocated_bytes(&self) -> usize {
+        (self.len() + GRANULARITY / 2).next_multiple_of(GRANULARITY)
+    }
+}
+
+fn allocate_block(arena: &Mutex<Arena>, layout: Layout) -> NonNull<u8> {
+    if let Some(block) = arena.lock().allocate(layout) {
+        return block;
+    }
+    // Filling the chunk takes its page faults before the lock.
+    let chunk = vec![MaybeUninit::new(1); CHUNK_BYTES].leak();
+    let mut arena = arena.lock();
+    arena.insert_free_block(chunk);
+    arena.allocate(layout).expect("a chunk holds any buffer")
+}
+
+impl Deref for HeapBytes {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        // SAFETY: `new` initialized these bytes, and they stay allocated until `drop`.
+        unsafe { NonNull::slice_from_raw_parts(self.start, self.length.into()).as_ref() }
+    }
+}
+
+impl Drop for HeapBytes {
+    fn drop(&mut self) {
+        // SAFETY: `new` allocated the block in this arena, with an alignment of 1.
+        unsafe { ARENAS[usize::from(self.arena_index)].lock().deallocate(self.start, 1) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::thread;
+
+    use super::*;
+
+    const LIVE_BYTES: usize = 16 << 20;
+    const THREAD_COUNT: usize = 4;
+
+    /// Replaces `buffers` one at a time by as many bytes in buffers of about `length`.
+    fn replace_buffers(buffers: &mut Vec<HeapBytes>, length: usize) {
+        let mut old = Vec::from_iter(std::mem::take(buffers).into_iter().enumerate());
+        old.sort_by_key(|(index, _)| index * 7_919 % 104_729);
+        let (mut live_bytes, mut new_bytes) = (old.iter().map(|it| it.1.len()).sum::<usize>(), 0);
+        while new_bytes < LIVE_BYTES / THREAD_COUNT {
+            let index = buffers.len();
+            buffers.push(HeapBytes::new(&vec![index as u8; length + index % 500]));
+            new_bytes += buffers[index].len();
+            while let Some((index, buffer)) =
+                old.pop_if(|_| live_bytes + new_bytes > LIVE_BYTES / THREAD_COUNT)
+            {
+                assert!(*buffer == vec![index as u8; buffer.len()], "buffer {index} changed");
+                live_bytes -= buffer.len();
+            }
+        }
+    }
+
+    #[test]
+    fn memory_is_reused_by_other_threads_and_for_other_sizes() {
+        let (mut lists, mut used_pages) = ([const { Vec::new() }; THREAD_COUNT], HashSet::new());
+        for length in (0..8_000).step_by(1_000) {
+            thread::scope(|scope| {
+                for buffers in &mut lists {
+                    scope.spawn(move || replace_buffers(buffers, length));
+                }
+            });
+            used_pages.extend(lists.iter().flatten().map(|buffer| buffer.as_ptr().addr() >> 14));
+        }
+        assert!(used_pages.len() << 14 < 2 * LIVE_BYTES, "{} pages of 16 KiB", used_pages.len());
+    }
+}
