@@ -45,11 +45,11 @@ pub enum PageError {
 /// Where a [`PageSource`] holds a page.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PageLocation {
-    /// The slot, of [`PAGE_BYTES`], which several pages may share.
+    /// The slot, of [`PAGE_BYTES`], in which the page starts. Several pages may share it.
     pub slot: u32,
     /// The start in the slot of the page, or of the earlier version that `patch` changes.
     pub offset: u16,
-    /// The length of those bytes.
+    /// The length of those bytes. They may continue in the next slot.
     pub length: u16,
     /// The page's difference from those bytes, or nothing. Only the source interprets it.
     pub patch: Box<[u8]>,
@@ -69,8 +69,8 @@ pub trait PageSource: Send + Sync {
         false
     }
 
-    /// Starts the device read of `slot` without waiting for it, so that several reads overlap.
-    fn read_ahead(&self, slot: u32);
+    /// Starts the device read of `location` without waiting for it, so that several reads overlap.
+    fn read_ahead(&self, location: &PageLocation);
 
     /// Reports that `page` holds `resident_bytes` of memory until [`PageHandle::evict`].
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize);
@@ -125,7 +125,8 @@ fn finish_page(page: &mut Page) -> PageSummary {
 
 struct StoredCopy {
     source: Arc<dyn PageSource>,
-    location: PageLocation,
+    /// Locked during each read, so that a relocation cannot free the slot meanwhile.
+    location: RwLock<PageLocation>,
 }
 
 /// An immutable page, shared by all versions that contain it. It is *dirty*, and always resident,
@@ -167,7 +168,7 @@ impl PageHandle {
             counted_dirty_bytes: AtomicU32::new(0),
             resident: RwLock::new(None),
             is_referenced: AtomicBool::new(false),
-            stored: OnceLock::from(StoredCopy { source, location }),
+            stored: OnceLock::from(StoredCopy { source, location: location.into() }),
             dirty_bytes: None,
             summary,
         }
@@ -180,12 +181,19 @@ impl PageHandle {
 
     /// The page's slot, or `None` while it is dirty.
     pub fn slot(&self) -> Option<u32> {
-        self.stored.get().map(|stored| stored.location.slot)
+        self.stored.get().map(|stored| stored.location.read().slot)
     }
 
     /// The page's location, or `None` while it is dirty.
-    pub fn location(&self) -> Option<&PageLocation> {
-        self.stored.get().map(|stored| &stored.location)
+    pub fn location(&self) -> Option<PageLocation> {
+        self.stored.get().map(|stored| stored.location.read().clone())
+    }
+
+    /// Records that the source now holds this stored page at `location`. Returns the previous
+    /// location, once no read uses it.
+    pub fn replace_location(&self, location: PageLocation) -> PageLocation {
+        let stored = self.stored.get().expect("a relocated page is stored");
+        std::mem::replace(&mut stored.location.write(), location)
     }
 
     /// Returns whether the page is stored in `source`.
@@ -216,7 +224,7 @@ impl PageHandle {
     /// Calls [`PageSource::read_ahead`] unless the page is resident.
     pub fn read_ahead(&self) {
         if let Some(stored) = self.stored.get().filter(|_| self.resident.read().is_none()) {
-            stored.source.read_ahead(stored.location.slot);
+            stored.source.read_ahead(&stored.location.read());
         }
     }
 
@@ -234,7 +242,7 @@ impl PageHandle {
             }
             return Ok(reader(page));
         }
-        // No lock is held during the read, so a cached-only reader never waits for the disk.
+        // `resident` is not locked during the read, so a cached-only reader never waits for the disk.
         let stored = self.stored.get().expect("a dirty page is always resident");
         let page = ResidentPage::new(&match access {
             PageAccess::CachedOnly => self.try_load_page(stored).ok_or(PageError::NotCached)?,
@@ -254,7 +262,7 @@ impl PageHandle {
     /// A damaged page also yields `None`; the blocking retry reports it.
     fn try_load_page(&self, stored: &StoredCopy) -> Option<Page> {
         let mut buffer = [0; PAGE_BYTES];
-        let is_read = stored.source.try_read_page(&stored.location, &mut buffer);
+        let is_read = stored.source.try_read_page(&*stored.location.try_read()?, &mut buffer);
         self.verify_page(is_read.then(|| Page::decode(self.summary.format, &buffer))??)
     }
 
@@ -264,14 +272,14 @@ impl PageHandle {
     }
 
     fn read_stored_copy(&self, stored: &StoredCopy) -> Result<Page, PageError> {
-        let slot = stored.location.slot;
+        let slot = stored.location.read().slot;
         let mut buffer = [0; PAGE_BYTES];
-        stored.source.read_page(&stored.location, &mut buffer).map_err(|error| {
-            match error.kind() {
+        stored.source.read_page(&stored.location.read(), &mut buffer).map_err(
+            |error| match error.kind() {
                 std::io::ErrorKind::UnexpectedEof => PageError::Corrupt { slot },
                 _ => PageError::Io { slot, message: error.to_string() },
-            }
-        })?;
+            },
+        )?;
         let page =
             Page::decode(self.summary.format, &buffer).and_then(|page| self.verify_page(page));
         page.ok_or(PageError::Corrupt { slot })
@@ -303,13 +311,22 @@ impl PageHandle {
             return Ok(());
         }
         stored.source.report_damage(self);
-        Err(PageError::Corrupt { slot: stored.location.slot })
+        Err(PageError::Corrupt { slot: stored.location.read().slot })
     }
 
     /// Appends the page's [`PAGE_BYTES`] to `output`. Returns false if it is not resident.
     #[must_use]
     pub fn encode_resident(&self, output: &mut Vec<u8>) -> bool {
         self.resident.read().as_ref().map(|page| page.encode(self.summary.format, output)).is_some()
+    }
+
+    /// Like [`Self::encode_resident`], and reads a page that is not resident, without caching it.
+    pub fn encode_or_read(self: &Arc<Self>, output: &mut Vec<u8>) -> Result<(), PageError> {
+        if !self.encode_resident(output) {
+            let stored = self.stored.get().expect("a dirty page is always resident");
+            self.load_page(stored)?.encode(self.summary.format, output);
+        }
+        Ok(())
     }
 
     /// Appends the page's [`PAGE_BYTES`], rebuilt from untrusted `records`, to `output`. Returns
@@ -331,7 +348,7 @@ impl PageHandle {
     /// Records that `source` now holds this dirty page at `location`, which makes it evictable.
     pub fn mark_stored(self: &Arc<Self>, source: Arc<dyn PageSource>, location: PageLocation) {
         let resident_bytes = self.resident.read().as_ref().map_or(0, Page::resident_bytes);
-        let stored = StoredCopy { source: Arc::clone(&source), location };
+        let stored = StoredCopy { source: Arc::clone(&source), location: location.into() };
         assert!(self.stored.set(stored).is_ok(), "the page is already stored");
         self.subtract_dirty_bytes();
         source.admit_page(self, resident_bytes);
@@ -364,7 +381,7 @@ impl Drop for PageHandle {
         self.subtract_dirty_bytes();
         if let Some(stored) = self.stored.get() {
             let resident_bytes = self.resident.get_mut().as_ref().map_or(0, Page::resident_bytes);
-            stored.source.release_slot(stored.location.slot, resident_bytes);
+            stored.source.release_slot(stored.location.read().slot, resident_bytes);
         }
     }
 }

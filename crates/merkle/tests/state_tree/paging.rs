@@ -68,9 +68,9 @@ impl PageSource for MemorySource {
         Ok(())
     }
 
-    fn read_ahead(&self, slot: u32) {
+    fn read_ahead(&self, location: &PageLocation) {
         if self.read_count.load(Relaxed) == 0 {
-            self.read_ahead_slots.lock().unwrap().insert(slot);
+            self.read_ahead_slots.lock().unwrap().insert(location.slot);
         }
     }
 

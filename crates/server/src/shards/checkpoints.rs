@@ -23,6 +23,9 @@ const BACKGROUND_DIRTY_PERCENT: u64 = 50;
 const BLOCKING_DIRTY_PERCENT: u64 = 70;
 /// The two shares are of at most this much cache, because a restart reads each dirty page again.
 const DIRTY_BUDGET_BYTES_MAX: u64 = 4 << 30;
+/// They are also of at most half of the free disk space, because a checkpoint needs space for both
+/// versions of each page. This minimum keeps a nearly full disk from causing one for each write.
+const DIRTY_BUDGET_BYTES_MIN: u64 = 256 << 20;
 
 pub(super) fn run_checkpoints(context: &StorageContext) -> Result<(), Cancelled> {
     let interval_seconds = f64::from(context.settings.checkpoint_interval_seconds.get());
@@ -80,7 +83,9 @@ fn exceeds_dirty_limit(context: &StorageContext, percent: u64) -> bool {
 }
 
 fn compute_dirty_limit(context: &StorageContext, percent: u64) -> u64 {
-    context.cache.budget_bytes().min(DIRTY_BUDGET_BYTES_MAX) * percent / 100
+    let disk_bytes = context.disk_space.sampled_free_bytes.load(Relaxed) / 2;
+    let budget_bytes_max = disk_bytes.clamp(DIRTY_BUDGET_BYTES_MIN, DIRTY_BUDGET_BYTES_MAX);
+    context.cache.budget_bytes().min(budget_bytes_max) * percent / 100
 }
 
 /// Returns whether a new checkpoint was saved.

@@ -34,6 +34,8 @@ pub(super) struct DiskSpace {
     directory: PathBuf,
     reserve_bytes: u64,
     is_nearly_full: AtomicBool,
+    /// The free space at the last check.
+    pub(super) sampled_free_bytes: AtomicU64,
     /// The snapshots that are writing.
     pub(super) snapshot_count: AtomicU64,
     shortage_end: Mutex<Instant>,
@@ -45,6 +47,7 @@ impl DiskSpace {
             directory: directory.to_owned(),
             reserve_bytes,
             is_nearly_full: (read_free_bytes(directory) < reserve_bytes).into(),
+            sampled_free_bytes: read_free_bytes(directory).into(),
             snapshot_count: AtomicU64::new(0),
             shortage_end: Mutex::new(Instant::now()),
         }
@@ -94,6 +97,7 @@ pub(super) fn run_space_check(context: &StorageContext) -> Result<(), Cancelled>
     loop {
         release_ballast_if_full(directory);
         let free_bytes = read_free_bytes(directory);
+        context.disk_space.sampled_free_bytes.store(free_bytes, Relaxed);
         let is_full = free_bytes < reserve_bytes + context.cache.get_statistics().dirty_bytes;
         if is_nearly_full.swap(is_full, Relaxed) != is_full {
             tracing::warn!(free_bytes, is_nearly_full = is_full, "the state of the disk changed");

@@ -119,9 +119,11 @@ pub(crate) fn load_stores(options: &Options, dataset: Dataset, directory: &Path)
     let pages = trees.iter().flat_map(|tree| tree.list_pages(&KEY_MIN, usize::MAX));
     let encoded_bytes: u64 = pages.map(|page| u64::from(page.summary().encoded_bytes)).sum();
     println!(
-        "load: record_count={record_count} records_per_second={:.0} encoded_bytes_per_grant={:.1} {}",
+        "load: record_count={record_count} records_per_second={:.0} encoded_bytes_per_grant={:.1} \
+         written_bytes_per_grant={} {}",
         record_count as f64 / start.elapsed().as_secs_f64(),
         encoded_bytes as f64 / dataset.count_grants() as f64,
+        cache.get_statistics().written_bytes / dataset.count_grants(),
         describe_sizes(directory, dataset.count_grants())?
     );
     Ok(())
@@ -196,8 +198,8 @@ impl Benchmark<'_> {
         operation: fn(&Self, &mut Traffic, usize) -> Result<usize>,
     ) -> Result<()> {
         let read_counters = || {
-            let written = read_process_field("io", "write_bytes:")?;
-            anyhow::Ok([self.cache.get_statistics().miss_count, read_cpu_microseconds()?, written])
+            let statistics = self.cache.get_statistics();
+            anyhow::Ok([statistics.miss_count, read_cpu_microseconds()?, statistics.written_bytes])
         };
         let (before, start, thread_count) =
             (read_counters()?, Instant::now(), self.options.threads);

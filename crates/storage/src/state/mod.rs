@@ -7,6 +7,7 @@ mod page_file;
 mod page_index;
 mod page_writer;
 mod patch;
+mod relocation;
 mod slot_allocator;
 mod store;
 #[cfg(test)]

@@ -12,8 +12,8 @@ use std::sync::{Arc, Weak};
 use freshledger_merkle::state::{PAGE_BYTES, PageHandle, PageLocation, PageSource};
 use parking_lot::{Mutex, RwLock};
 
-use super::patch::{extract_page, restore_slot};
-use super::slot_allocator::{FIRST_SLOT, SlotAllocator};
+use super::patch::{SlotPair, extract_page, restore_slot};
+use super::slot_allocator::{EXTENT_BYTES, EXTENT_SLOT_COUNT, SlotAllocator};
 use super::{PageCache, sync_file};
 use crate::StorageError;
 use crate::error::WithPath;
@@ -23,8 +23,11 @@ use crate::file::{
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLSTPAGE", version: 1 };
 
-/// Shorter runs of free slots stay allocated, because each hole splits an extent of the file.
-const HOLE_SLOTS_MIN: usize = 16;
+/// Slot 0 holds the file header.
+const FIRST_SLOT: u32 = 1;
+
+/// Bounds the time for which one release of free space delays the next checkpoint.
+const NEW_HOLES_MAX: usize = 1024;
 
 /// A page that does not fit in the queue is reported again by its next read or scrub.
 const DAMAGED_PAGES_MAX: usize = 1024;
@@ -41,6 +44,12 @@ pub(super) struct PageFile {
 
 fn get_slot_offset(slot: u32) -> u64 {
     u64::from(slot) * PAGE_BYTES as u64
+}
+
+/// Returns the one or two slots that hold bytes of `location`.
+pub(super) fn list_slots(location: &PageLocation) -> Range<u32> {
+    let is_continued = usize::from(location.offset) + usize::from(location.length) > PAGE_BYTES;
+    location.slot..location.slot + 1 + u32::from(is_continued)
 }
 
 fn configure_reads(file: &File) -> io::Result<()> {
@@ -63,11 +72,12 @@ impl PageFile {
         sync_file(&file, path)
     }
 
-    /// Opens the file, whose used slots `allocator` knows.
+    /// Opens the file, which has at least `slot_count` slots, and whose used ones `allocator` knows.
     pub(super) fn open(
         path: PathBuf,
         cache: &Arc<PageCache>,
         allocator: SlotAllocator,
+        slot_count: u32,
     ) -> Result<Arc<Self>, StorageError> {
         let file = File::options().read(true).write(true).open(&path).with_required_path(&path)?;
         configure_reads(&file).with_path(&path)?;
@@ -75,7 +85,7 @@ impl PageFile {
         file.read_exact_at(&mut header, 0).with_required_path(&path)?;
         FORMAT.strip_header(&header, &path)?;
 
-        let slot_count = allocator.slot_count();
+        let slot_count = slot_count.max(FIRST_SLOT);
         if file.metadata().with_path(&path)?.len() < get_slot_offset(slot_count) {
             return Err(StorageError::corrupt(&path, format!("it has under {slot_count} slots")));
         }
@@ -124,11 +134,14 @@ impl PageFile {
         page: &PageHandle,
         encoded: &[u8],
     ) -> Result<(), StorageError> {
-        let (location, mut bytes) = (page.location().expect("the page is stored"), [0; PAGE_BYTES]);
-        // If the slot is unreadable, its other pages fail their checksums and are repaired in turn.
-        let _ = self.file.read().read_exact_at(&mut bytes, get_slot_offset(location.slot));
-        restore_slot(location, encoded, &mut bytes);
-        self.write_slots(&[location.slot], &bytes)?;
+        let (location, mut bytes) = (page.location().expect("the page is stored"), [0; _]);
+        let slots = Vec::from_iter(list_slots(&location));
+        // If a slot is unreadable, its other pages fail their checksums and are repaired in turn.
+        for (&slot, bytes) in slots.iter().zip(bytes.chunks_mut(PAGE_BYTES)) {
+            let _ = self.file.read().read_exact_at(bytes, get_slot_offset(slot));
+        }
+        restore_slot(&location, encoded, &mut bytes);
+        self.write_slots(&slots, &bytes[..slots.len() * PAGE_BYTES])?;
         self.sync_pages()?;
         self.damaged_pages.lock().retain(|other| !std::ptr::eq(other.as_ptr(), page));
         Ok(())
@@ -146,23 +159,43 @@ impl PageFile {
     #[cfg(not(target_os = "linux"))]
     pub(super) fn read_slots_ahead(&self, _slots: Range<u32>) {}
 
-    /// Returns the space of free slots to the file system, except for the lowest `reserved_count`.
-    pub(super) fn release_free_space(&self, reserved_count: usize) {
+    /// Returns the space of free extents to the file system, except for as many as were
+    /// allocated since the previous call. Each hole fragments the file, so the longest runs go first
+    /// and a small excess stays.
+    pub(super) fn release_free_space(&self) {
         let mut allocator = self.allocator.lock();
-        if allocator.free_slots.len() <= reserved_count + allocator.slot_count() as usize / 8 {
+        let reserved_count = std::mem::take(&mut allocator.recent_allocation_count);
+        let excess_count_max = allocator.count_used_extents() / 16;
+        if allocator.free_extents.len() <= reserved_count + excess_count_max {
             return;
         }
-        let mut slots = Vec::from_iter(allocator.free_slots.drain().map(|Reverse(slot)| slot));
+        let mut extents = Vec::from_iter(allocator.free_extents.drain().map(|Reverse(slot)| slot));
         drop(allocator);
-        slots.sort_unstable();
-        let (excess, mut holes) = (slots.split_off(reserved_count), Vec::new());
-        for run in excess.chunk_by(|&slot, &next_slot| slot + 1 == next_slot) {
-            let is_hole = run.len() >= HOLE_SLOTS_MIN && punch_hole(&self.file.read(), run).is_ok();
-            if is_hole { &mut holes } else { &mut slots }.extend_from_slice(run);
+        extents.sort_unstable();
+        let (excess, mut holes) = (extents.split_off(reserved_count), Vec::new());
+        let mut runs = Vec::from_iter(excess.chunk_by(|&a, &b| a + EXTENT_SLOT_COUNT == b));
+        runs.sort_by_key(|run| Reverse(run.len()));
+        for (index, run) in runs.into_iter().enumerate() {
+            let is_hole = index < NEW_HOLES_MAX
+                && excess.len() - holes.len() > excess_count_max / 2
+                && punch_hole(&self.file.read(), run).is_ok();
+            if is_hole { &mut holes } else { &mut extents }.extend_from_slice(run);
         }
         let mut allocator = self.allocator.lock();
-        allocator.free_slots.extend(slots.into_iter().map(Reverse));
-        allocator.hole_slots.extend(holes.into_iter().map(Reverse));
+        allocator.free_extents.extend(extents.into_iter().map(Reverse));
+        allocator.hole_extents.extend(holes.into_iter().map(Reverse));
+    }
+
+    /// Returns the page at `location`, whose slots `read_at` reads.
+    fn read_location(
+        &self,
+        location: &PageLocation,
+        read_at: impl FnOnce(&File, &mut [u8], u64) -> io::Result<()>,
+    ) -> io::Result<[u8; PAGE_BYTES]> {
+        let (mut slots, length): (SlotPair, _) = ([0; _], list_slots(location).len() * PAGE_BYTES);
+        read_at(&self.file.read(), &mut slots[..length], get_slot_offset(location.slot))?;
+        self.cache.record_miss();
+        Ok(extract_page(location, &slots))
     }
 
     /// Writes [`PAGE_BYTES`] of `encoded` to each of `slots`.
@@ -185,38 +218,29 @@ impl PageFile {
 }
 
 #[cfg(target_os = "linux")]
-fn punch_hole(file: &File, adjacent_slots: &[u32]) -> io::Result<()> {
+fn punch_hole(file: &File, adjacent_extents: &[u32]) -> io::Result<()> {
     use rustix::fs::{FallocateFlags, fallocate};
     let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    let length = (adjacent_slots.len() * PAGE_BYTES) as u64;
-    Ok(fallocate(file, flags, get_slot_offset(adjacent_slots[0]), length)?)
+    let length = (adjacent_extents.len() * EXTENT_BYTES) as u64;
+    Ok(fallocate(file, flags, get_slot_offset(adjacent_extents[0]), length)?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn punch_hole(_file: &File, _adjacent_slots: &[u32]) -> io::Result<()> {
+fn punch_hole(_file: &File, _adjacent_extents: &[u32]) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 
 impl PageSource for PageFile {
     fn read_page(&self, location: &PageLocation, buffer: &mut [u8; PAGE_BYTES]) -> io::Result<()> {
-        self.cache.record_miss();
-        self.file.read().read_exact_at(buffer, get_slot_offset(location.slot))?;
-        *buffer = extract_page(location, buffer);
-        Ok(())
+        self.read_location(location, File::read_exact_at).map(|page| *buffer = page)
     }
 
     fn try_read_page(&self, location: &PageLocation, buffer: &mut [u8; PAGE_BYTES]) -> bool {
-        let offset = get_slot_offset(location.slot);
-        let is_read = crate::nonblocking::read_at(&self.file.read(), buffer, offset).is_ok();
-        if is_read {
-            self.cache.record_miss();
-            *buffer = extract_page(location, buffer);
-        }
-        is_read
+        self.read_location(location, crate::nonblocking::read_at).map(|page| *buffer = page).is_ok()
     }
 
-    fn read_ahead(&self, slot: u32) {
-        self.read_slots_ahead(slot..slot + 1);
+    fn read_ahead(&self, location: &PageLocation) {
+        self.read_slots_ahead(list_slots(location));
     }
 
     fn admit_page(&self, page: &Arc<PageHandle>, resident_bytes: usize) {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::io::{Error, ErrorKind, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -61,15 +62,17 @@ impl PageIndex {
         directory.join(format_file_name(self.generation, EXTENSION))
     }
 
-    /// Durably appends `diff`, whose pages must be stored, and returns the index that includes it.
+    /// Durably appends `diff`, whose pages must be stored, and then the move of each page of
+    /// `relocated` to its new location. Returns the index that includes both.
     pub(super) fn append_delta(
         &self,
         directory: &Path,
         diff: &PageDiff,
+        relocated: &[(Arc<PageHandle>, PageLocation)],
         cache: &PageCache,
     ) -> Result<Self, StorageError> {
         let mut bytes = if self.length == 0 { FORMAT.encode_header() } else { Vec::new() };
-        encode_delta(diff, &mut bytes).expect("writing to a Vec cannot fail");
+        encode_deltas(diff, relocated, &mut bytes).expect("writing to a Vec cannot fail");
         let path = self.get_path(directory);
         save_tail(&path, self.length)?;
         let file = open_for_writing(&path)?;
@@ -85,8 +88,9 @@ impl PageIndex {
             generation: self.generation,
             length: self.length + bytes.len() as u64,
             checksum: hasher.finalize(),
-            added_page_count: self.added_page_count + diff.added.len() as u64,
-            removed_page_count: self.removed_page_count + diff.removed.len() as u64,
+            added_page_count: self.added_page_count + (diff.added.len() + relocated.len()) as u64,
+            removed_page_count: self.removed_page_count
+                + (diff.removed.len() + relocated.len()) as u64,
         })
     }
 
@@ -123,20 +127,38 @@ impl PageIndex {
     }
 }
 
-fn encode_delta(diff: &PageDiff, output: &mut impl Write) -> Result<(), Error> {
-    fn get_location(page: &PageHandle) -> &PageLocation {
-        page.location().expect("an indexed page is stored")
+fn encode_deltas(
+    diff: &PageDiff,
+    relocated: &[(Arc<PageHandle>, PageLocation)],
+    output: &mut impl Write,
+) -> Result<(), Error> {
+    let added = diff.added.iter().map(|page| (page, get_location(page)));
+    encode_delta(diff.removed.iter(), added, output)?;
+    if relocated.is_empty() {
+        return Ok(());
     }
-    let removed = diff.removed.iter().map(|page| get_location(page));
+    let added = relocated.iter().map(|(page, location)| (page, location.clone()));
+    encode_delta(relocated.iter().map(|(page, _)| page), added, output)
+}
+
+fn get_location(page: &PageHandle) -> PageLocation {
+    page.location().expect("an indexed page is stored")
+}
+
+fn encode_delta<'a>(
+    removed: impl Iterator<Item = &'a Arc<PageHandle>>,
+    added: impl ExactSizeIterator<Item = (&'a Arc<PageHandle>, PageLocation)>,
+    output: &mut impl Write,
+) -> Result<(), Error> {
+    let removed = removed.map(|page| get_location(page));
     Vec::from_iter(removed.map(|location| (location.slot, location.offset))).serialize(output)?;
-    (diff.added.len() as u32).serialize(output)?;
-    for page in &diff.added {
+    (added.len() as u32).serialize(output)?;
+    for (page, PageLocation { slot, offset, length, patch }) in added {
         let PageSummary { prefix, hash, record_count, encoded_bytes, format } = page.summary();
-        let PageLocation { slot, offset, length, patch } = get_location(page);
         (slot, offset, hash, record_count, encoded_bytes, prefix.bit_count()).serialize(output)?;
         output.write_all(prefix.as_bytes())?;
         (*format == PageFormat::Packed, length, patch.len() as u8).serialize(output)?;
-        output.write_all(patch)?;
+        output.write_all(&patch)?;
     }
     Ok(())
 }

@@ -1,4 +1,4 @@
-//! Decides where changed pages are stored: as a patch, or whole in a slot that they share.
+//! Decides where changed pages are stored: as a patch, or whole in an extent that they share.
 
 use std::sync::Arc;
 
@@ -6,10 +6,11 @@ use freshledger_merkle::state::{PAGE_BYTES, PageFormat, PageHandle, PageLocation
 
 use super::page_file::PageFile;
 use super::patch::compute_patch;
+use super::slot_allocator::EXTENT_BYTES;
 use crate::StorageError;
 
 /// Bounds the writes that a WAL fsync can find queued ahead of it on the same device.
-const PAGES_PER_SYNC: usize = 256;
+pub(super) const PAGES_PER_SYNC: usize = 256;
 
 impl PageFile {
     /// Makes dirty `pages` evictable, and their slots durable. They replace `old_pages` of this file;
@@ -28,7 +29,7 @@ impl PageFile {
             if !position
                 .is_ok_and(|index| self.try_patch_page(old_page, pages[index], &mut buffers))
             {
-                self.allocator.lock().mark_obsolete(old_location);
+                self.allocator.lock().mark_obsolete(&old_location);
             }
         }
         let whole_pages =
@@ -53,7 +54,7 @@ impl PageFile {
         {
             return false;
         }
-        let Some(location) = compute_patch(old_location, old_bytes, new_bytes) else {
+        let Some(location) = compute_patch(&old_location, old_bytes, new_bytes) else {
             return false;
         };
         self.allocator.lock().add_reference(location.slot);
@@ -66,36 +67,51 @@ impl PageFile {
         pages: &[&Arc<PageHandle>],
         is_sync_deferred: bool,
     ) -> Result<(), StorageError> {
-        let groups = group_pages(pages);
-        let mut allocator = self.allocator.lock();
-        let slots = Vec::from_iter(groups.iter().map(|group| allocator.allocate_slot(group.len())));
-        drop(allocator);
-        let (mut buffer, mut bytes) = (Vec::with_capacity(slots.len() * PAGE_BYTES), Vec::new());
-        let mut locations = Vec::with_capacity(pages.len());
-        for (group, &slot) in groups.iter().zip(&slots) {
-            let start = buffer.len();
-            for &page in group {
-                assert!(
-                    encode_without_padding(page, &mut bytes),
-                    "a dirty page is always resident"
-                );
-                let (offset, length) = ((buffer.len() - start) as u16, bytes.len() as u16);
-                locations
-                    .push((page, PageLocation { slot, offset, length, patch: Box::default() }));
-                buffer.extend_from_slice(&bytes);
+        let encode_dirty = |page: &&_| encode_page(page).expect("a dirty page is always resident");
+        let encodings = Vec::from_iter(pages.iter().map(encode_dirty));
+        let locations = self.write_encoded_pages(&encodings, is_sync_deferred)?;
+        for (page, location) in pages.iter().zip(locations) {
+            page.mark_stored(self.clone(), location);
+        }
+        Ok(())
+    }
+
+    /// Writes `pages` to free extents, and returns their locations, each of which holds a reference.
+    pub(super) fn write_encoded_pages(
+        &self,
+        pages: &[Vec<u8>],
+        is_sync_deferred: bool,
+    ) -> Result<Vec<PageLocation>, StorageError> {
+        let mut locations = vec![PageLocation::default(); pages.len()];
+        let (mut slots, mut buffer) = (Vec::new(), Vec::with_capacity(pages.len() * PAGE_BYTES));
+        for group in group_pages(pages) {
+            let (start, used_bytes) = (buffer.len(), group.iter().map(|&it| pages[it].len()).sum());
+            let first_slot = self.allocator.lock().allocate_extent(group.len(), used_bytes);
+            for index in group {
+                let (offset, location) = (buffer.len() - start, &mut locations[index]);
+                location.slot = first_slot + (offset / PAGE_BYTES) as u32;
+                location.offset = (offset % PAGE_BYTES) as u16;
+                location.length = pages[index].len() as u16;
+                buffer.extend_from_slice(&pages[index]);
             }
-            buffer.resize(start + PAGE_BYTES, 0);
+            slots.extend((first_slot..).take(used_bytes.div_ceil(PAGE_BYTES)));
+            buffer.resize(slots.len() * PAGE_BYTES, 0);
         }
         let sync_batch = |()| if is_sync_deferred { Ok(()) } else { self.sync_pages() };
-        let result = self.write_slots(&slots, &buffer).and_then(sync_batch);
-        for (page, location) in locations {
-            match result {
-                Ok(()) => page.mark_stored(self.clone(), location),
-                Err(_) => self.allocator.lock().release_reference(location.slot),
-            }
+        if let Err(error) = self.write_slots(&slots, &buffer).and_then(sync_batch) {
+            locations.iter().for_each(|it| self.allocator.lock().release_reference(it.slot));
+            return Err(error);
         }
-        result
+        Ok(locations)
     }
+}
+
+/// Returns the encoding of `page` without padding, or `None` if it is damaged.
+pub(super) fn encode_page(page: &Arc<PageHandle>) -> Option<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(PAGE_BYTES);
+    page.encode_or_read(&mut bytes).ok()?;
+    bytes.truncate(get_length(page));
+    Some(bytes)
 }
 
 /// Replaces `output` with the encoding of `page`. Returns false if it is not resident.
@@ -110,17 +126,18 @@ fn get_length(page: &PageHandle) -> usize {
     usize::from(page.summary().encoded_bytes)
 }
 
-/// Divides `pages` into groups that fit in a slot. Each takes the largest pages that still fit.
-fn group_pages<'a>(pages: &[&'a Arc<PageHandle>]) -> Vec<Vec<&'a Arc<PageHandle>>> {
-    let (mut remaining, mut groups) = (pages.to_vec(), Vec::new());
-    remaining.sort_by_key(|page| get_length(page));
-    while let Some(largest) = remaining.pop() {
-        let (mut group, mut free_bytes) = (vec![largest], PAGE_BYTES - get_length(largest));
-        while let Some(index) =
-            remaining.partition_point(|page| get_length(page) <= free_bytes).checked_sub(1)
+/// Divides the indexes of `pages` into groups that fit in an extent. Each takes the largest pages
+/// that still fit.
+fn group_pages(pages: &[Vec<u8>]) -> Vec<Vec<usize>> {
+    let (mut remaining, mut groups) = (Vec::from_iter(0..pages.len()), Vec::new());
+    remaining.sort_by_key(|&index| pages[index].len());
+    while !remaining.is_empty() {
+        let (mut group, mut free_bytes) = (Vec::new(), EXTENT_BYTES);
+        while let Some(position) =
+            remaining.partition_point(|&index| pages[index].len() <= free_bytes).checked_sub(1)
         {
-            free_bytes -= get_length(remaining[index]);
-            group.push(remaining.remove(index));
+            free_bytes -= pages[remaining[position]].len();
+            group.push(remaining.remove(position));
         }
         groups.push(group);
     }

@@ -15,6 +15,9 @@ const STEP_HEADER_BYTES: usize = 5;
 /// A shorter match costs about as much as its literal bytes.
 const MATCH_BYTES_MIN: usize = 8;
 
+/// The slot in which a page starts, and the next one.
+pub(super) type SlotPair = [u8; 2 * PAGE_BYTES];
+
 /// `length` bytes of a page that equal those of a source.
 #[derive(Clone, Copy)]
 struct Match {
@@ -38,12 +41,15 @@ fn list_steps(location: &PageLocation) -> impl Iterator<Item = (&[u8], Match)> {
         Some((literal, Match { page_offset: end - length, source_offset, length }))
     });
     location.patch.is_empty().then_some(whole_page).into_iter().chain(steps).take_while(
-        |(_, range)| range.page_offset.max(range.source_offset) + range.length <= PAGE_BYTES,
+        |(_, range)| {
+            range.page_offset + range.length <= PAGE_BYTES
+                && range.source_offset + range.length <= size_of::<SlotPair>()
+        },
     )
 }
 
 /// Returns the page at `location`, padded with zeros, given the contents of its slot.
-pub(super) fn extract_page(location: &PageLocation, slot: &[u8; PAGE_BYTES]) -> [u8; PAGE_BYTES] {
+pub(super) fn extract_page(location: &PageLocation, slot: &SlotPair) -> [u8; PAGE_BYTES] {
     let mut page = [0; PAGE_BYTES];
     for (literal, Match { page_offset, source_offset, length }) in list_steps(location) {
         page[page_offset - literal.len()..page_offset].copy_from_slice(literal);
@@ -53,7 +59,7 @@ pub(super) fn extract_page(location: &PageLocation, slot: &[u8; PAGE_BYTES]) -> 
 }
 
 /// Overwrites the bytes of `slot` that [`extract_page`] reads, so that it returns `page`.
-pub(super) fn restore_slot(location: &PageLocation, page: &[u8], slot: &mut [u8; PAGE_BYTES]) {
+pub(super) fn restore_slot(location: &PageLocation, page: &[u8], slot: &mut SlotPair) {
     for (_, Match { page_offset, source_offset, length }) in list_steps(location) {
         slot[source_offset..][..length].copy_from_slice(&page[page_offset..][..length]);
     }

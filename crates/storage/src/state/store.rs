@@ -10,10 +10,13 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_merkle::Hash;
-use freshledger_merkle::state::{EMPTY_ROOT, Key, PageDiff, PageHandle, StateTree};
+use freshledger_merkle::state::{
+    EMPTY_ROOT, KEY_MIN, Key, PageDiff, PageHandle, PageLocation, PageSummary, StateTree,
+};
 
-use super::page_file::PageFile;
+use super::page_file::{PageFile, list_slots};
 use super::page_index::PageIndex;
+use super::relocation::Relocation;
 use super::slot_allocator::SlotAllocator;
 use super::{CacheWarmup, PageCache};
 use crate::StorageError;
@@ -49,8 +52,8 @@ pub struct StateStore {
     written_tree: StateTree,
     /// Set if a commit failed. Either checkpoint may then be durable, so no slot is safe to write.
     is_commit_uncertain: bool,
-    /// The pages written since the last call of `release_free_space`.
-    recent_page_count: usize,
+    /// Where the next checkpoint continues the search for pages to relocate.
+    relocation_cursor: Key,
     is_sync_deferred: bool,
 }
 
@@ -69,7 +72,7 @@ impl StateStore {
         sync_parent_directory(&checkpoint_path)?;
 
         PageFile::create(&directory.join(PAGE_FILE_NAME))?;
-        let index = PageIndex::new(0).append_delta(directory, &PageDiff::default(), cache)?;
+        let index = PageIndex::new(0).append_delta(directory, &PageDiff::default(), &[], cache)?;
         let record = CheckpointRecord { root: EMPTY_ROOT, index, metadata: metadata.to_vec() };
         FORMAT.write_record(&checkpoint_path, &record)?;
         Self::open(directory, cache).map(|(store, tree, _)| (store, tree))
@@ -92,8 +95,9 @@ impl StateStore {
             record.ok_or_else(|| StorageError::corrupt(&checkpoint_path, "it does not exist"))?;
         let mut pages =
             load_with_tail_repair(&index.get_path(directory), || index.read_pages(directory))?;
-        let allocator = SlotAllocator::new(pages.iter().map(|(_, location)| location.slot));
-        let page_file = PageFile::open(directory.join(PAGE_FILE_NAME), cache, allocator)?;
+        let allocator = SlotAllocator::new(pages.iter().map(|(_, location)| location));
+        let page_file =
+            PageFile::open(directory.join(PAGE_FILE_NAME), cache, allocator, count_slots(&pages))?;
 
         pages.sort_unstable_by_key(|(summary, _)| summary.prefix);
         let pages = Vec::from_iter(pages.into_iter().map(|(summary, location)| {
@@ -113,7 +117,7 @@ impl StateStore {
             checkpoint_tree: tree.clone(),
             written_tree: tree.clone(),
             is_commit_uncertain: false,
-            recent_page_count: 0,
+            relocation_cursor: KEY_MIN,
             is_sync_deferred: false,
         };
         // A crashed process may have renamed this checkpoint without syncing the directory. The
@@ -157,7 +161,6 @@ impl StateStore {
         self.page_file.cache.register_dirty_gauge(tree.dirty_bytes());
         let pages = Vec::from_iter(diff.added.iter().filter(|page| !self.holds_page(page)));
         assert!(pages.iter().all(|page| page.slot().is_none()), "tree belongs to another store");
-        self.recent_page_count += pages.len();
         self.page_file.write_pages(&pages, &diff.removed, self.is_sync_deferred)?;
         self.written_tree = tree.clone();
         Ok(())
@@ -166,7 +169,9 @@ impl StateStore {
     /// Frees the disk space of unused slots, such as those of a tree that a snapshot replaced. It
     /// keeps as many as were written since the previous call, for the next checkpoint.
     pub fn release_free_space(&mut self) {
-        self.page_file.release_free_space(std::mem::take(&mut self.recent_page_count));
+        if !self.is_commit_uncertain {
+            self.page_file.release_free_space();
+        }
     }
 
     fn holds_page(&self, page: &PageHandle) -> bool {
@@ -185,6 +190,8 @@ impl StateStore {
     ) -> Result<(), StorageError> {
         let diff = tree.diff_pages(&self.checkpoint_tree);
         self.write_added_pages(tree, &diff)?;
+        let cursor = &mut self.relocation_cursor;
+        let relocation = Relocation::copy_pages(&self.page_file, tree, cursor, diff.removed.len())?;
         let compacted_index = match self.format.version == FORMAT.version {
             true => self.record.index.plan_compaction(&diff),
             false => Some(self.record.index.start_next_generation()),
@@ -193,8 +200,13 @@ impl StateStore {
             Some(empty_index) => (empty_index, tree.diff_pages(&StateTree::new())),
             None => (self.record.index, diff),
         };
-        let index = base_index.append_delta(&self.directory, &delta, &self.page_file.cache)?;
-        self.commit_checkpoint(tree.clone(), index, metadata.to_vec())
+        let index = base_index.append_delta(
+            &self.directory,
+            &delta,
+            &relocation.copies,
+            &self.page_file.cache,
+        )?;
+        self.commit_checkpoint(tree.clone(), index, metadata.to_vec(), Some(relocation))
     }
 
     fn commit_checkpoint(
@@ -202,6 +214,7 @@ impl StateStore {
         tree: StateTree,
         index: PageIndex,
         metadata: Vec<u8>,
+        relocation: Option<Relocation>,
     ) -> Result<(), StorageError> {
         let record = CheckpointRecord { root: tree.root(), index, metadata };
         self.is_commit_uncertain = true;
@@ -211,6 +224,9 @@ impl StateStore {
         FORMAT.write_record(&self.directory.join(CHECKPOINT_FILE_NAME), &record)?;
         self.is_commit_uncertain = false;
 
+        if let Some(relocation) = relocation {
+            relocation.commit();
+        }
         (self.record, self.format) = (record, FORMAT);
         self.checkpoint_tree = tree;
         index.remove_other_generations(&self.directory)
@@ -227,8 +243,7 @@ impl StateStore {
             self.rewrite_index()?;
             self.record.index.read_pages(&self.directory)
         })?;
-        let slot_count = pages.iter().map(|(_, location)| location.slot + 1).max();
-        repaired_count += u64::from(self.page_file.scrub_file(slot_count.unwrap_or(0))?);
+        repaired_count += u64::from(self.page_file.scrub_file(count_slots(&pages))?);
         let checkpoint_path = self.directory.join(CHECKPOINT_FILE_NAME);
         Ok(repaired_count + u64::from(self.format.scrub_record(&checkpoint_path, &self.record)?))
     }
@@ -236,8 +251,14 @@ impl StateStore {
     fn rewrite_index(&mut self) -> Result<(), StorageError> {
         let delta = self.checkpoint_tree.diff_pages(&StateTree::new());
         let empty_index = self.record.index.start_next_generation();
-        let index = empty_index.append_delta(&self.directory, &delta, &self.page_file.cache)?;
-        self.commit_checkpoint(self.checkpoint_tree.clone(), index, self.record.metadata.clone())
+        let index =
+            empty_index.append_delta(&self.directory, &delta, &[], &self.page_file.cache)?;
+        self.commit_checkpoint(
+            self.checkpoint_tree.clone(),
+            index,
+            self.record.metadata.clone(),
+            None,
+        )
     }
 
     /// Returns the pages that failed a read or a verification, and await [`Self::repair_page`].
@@ -261,4 +282,9 @@ impl StateStore {
         }
         Ok(is_known)
     }
+}
+
+/// Returns the number of slots that a file with `pages` has at least.
+fn count_slots(pages: &[(PageSummary, PageLocation)]) -> u32 {
+    pages.iter().map(|(_, location)| list_slots(location).end).max().unwrap_or(0)
 }

@@ -5,6 +5,7 @@ use std::sync::{Arc, Weak};
 use freshledger_merkle::state::{KEY_MIN, PAGE_BYTES, PageHandle, StateTree};
 
 use super::page_file::PageFile;
+use super::slot_allocator::EXTENT_SLOT_COUNT;
 
 /// The slots of one device read. Linux limits a read-ahead request to 128 KiB by default.
 const SLOTS_PER_READ: u32 = 32;
@@ -38,7 +39,9 @@ impl CacheWarmup {
         }
         let batch = self.pages.split_off(self.pages.len().saturating_sub(PAGES_PER_BATCH));
         for run in batch.chunk_by(|a, b| a.0 / SLOTS_PER_READ == b.0 / SLOTS_PER_READ).rev() {
-            self.page_file.read_slots_ahead(run[run.len() - 1].0..run[0].0 + 1);
+            self.page_file.read_slots_ahead(
+                run[run.len() - 1].0..(run[0].0 + 1).next_multiple_of(EXTENT_SLOT_COUNT),
+            );
         }
         for page in batch.iter().rev().filter_map(|(_, page)| page.upgrade()) {
             // A failed load queues the page for repair.

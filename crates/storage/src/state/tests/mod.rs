@@ -6,6 +6,7 @@ mod corruption;
 mod migration;
 mod patches;
 pub(super) mod power_loss;
+mod relocation;
 
 use std::ops::Range;
 use std::path::Path;
@@ -32,6 +33,11 @@ fn write_records(tree: &StateTree, indexes: Range<u32>, fill_byte: u8) -> StateT
 
 fn read_all_records(tree: &StateTree) -> Vec<(Key, Bytes)> {
     tree.scan(&KEY_MIN, &KEY_MAX, usize::MAX).unwrap()
+}
+
+fn count_encoded_bytes(tree: &StateTree) -> u64 {
+    let pages = tree.list_pages(&KEY_MIN, usize::MAX);
+    pages.iter().map(|page| u64::from(page.summary().encoded_bytes)).sum()
 }
 
 fn create_store(budget_bytes: u64) -> (TempDir, Arc<PageCache>, StateStore, StateTree) {
