@@ -14,3 +14,12 @@ Detection was first required for the 300 ms delay on any machine. On two saturat
 average near 180 it took 27 s. No round trip counts while any peer reports congestion, which is the probable cause. The two CPU faults were not
 named in 120 s either, at a load average above 200. So those three are required only with `--check-timing`, which has not yet run on an idle machine.
 At a load average of about 100, both CPU faults passed with it. Both disk faults were named in every run.
+
+## An open failure in an overload
+
+On `8b12a53`, `run --seed 21072 --account-filter` failed in `slow-disk`, at a load average of about 190 on 32 cores: 2 of 1,000 clients had not restored after 120 s.
+Its 2.2 million operations broke no promise. About half of the checks had timed out even before the fault, and both clients received some of their answers.
+
+In the last 90 s of that herd, the client pinned to the slow node got 52 to 89% of its checks answered in each 10 s. Those pinned to the other nodes mostly got less than 20%.
+At the end, the slow node's share was 100% all the same, for the cause `disk_sync`. So reads may avoid the only node with spare capacity because of a delay that
+mainly concerns writes. That explanation has not been tested.

@@ -117,3 +117,17 @@ A model that did not write the handling of slow nodes read these changes, and co
 | `late_read_leaves_a_responsive_node_when_later_requests_overtake_it` | **Weaker**, as the design is: 105 ms and 16 overtaking requests instead of 15 ms and one. The original stalled a read of leaves, which no longer moves. Its other half, that a read stays unless it is overtaken, is in `notices_keep_a_request_on_its_node_without_a_copy_or_a_handshake`. |
 | `first_request_leaves_a_node_that_only_this_client_cannot_reach` | The same 110 ms, and dropped packets are a harder fault than a closed listener. It is narrower: it covers only nodes that greet with shares, and requires the repeated request but not its answer. |
 | `890693b`: idle monitoring connections | Stricter. With 100 idle connections and 64 permits, no attempt can finish in 5 s without the eviction. The repetition tolerates a busy machine, but cannot hide that. It no longer bounds the number of open connections from either side. |
+
+## A review of `89985a9` and `d1b67a1`
+
+A model that wrote neither commit read their tests and the checks that those use. It ran no mutation.
+
+| Change | Verdict |
+| --- | --- |
+| `89985a9`: `a_write_that_never_expires_follows_a_later_narrowing` also skips seeds that end with `QuietObject` | As strict about R7, and stricter than in `dddd2cd`. It tolerates one more property, but the script and one of the same 1,000 seeds must still violate `WriteDeadline`. The observer checks that property first on each leaf, so `QuietObject` cannot hide it there. |
+| `d1b67a1`: three unit tests of the quorum delay and the window | New. The commit removes or changes no assertion, workload or seed. |
+| `d1b67a1`: `checks_revocations_and_restores_complete_with_a_delayed_node_while_a_zone_is_down` | New, for a case that no fleet test covered, but **looser than the test of the other slowdowns**. It lets 2% of the grants fail where that allows none; 0.6% do. Its limit of twice the p99 holds for its own seed, while [seeds 1 to 6](slow-nodes.md#a-zone-down-and-300-ms-of-delay) reach 2.1. |
+
+That model then made one change itself, which no other has reviewed. At a load average above 400 on 32 cores, `late-widening` and `revoke-all-race` waited 120 s for the leaf of their
+late write. Its request stated a timeout, so a node could send `Pending` first or refuse it after a pause, and the test took both for a refusal. The logs do not show which occurred.
+The request now has no schedule, so only the log's rules can reject the write. No assertion or limit changed.
