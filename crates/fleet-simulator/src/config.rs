@@ -7,6 +7,7 @@ use freshledger_protocol::limits::{CELL_SIZE, SHARD_COUNT_MAX};
 use humantime::parse_duration;
 
 use crate::Slowdown;
+use crate::costs::{CALIBRATED_COSTS, DEFAULT_COSTS, ModelCosts};
 
 const SHARDS_PER_CELL: u32 = 22;
 
@@ -33,6 +34,9 @@ pub struct Config {
     /// Records whose proof sizes the network carries
     #[arg(long = "records", default_value_t = 17_000_000, value_parser = value_parser!(u64).range(1_000..))]
     pub record_count: u64,
+    /// Starts with a complete account filter, so that most single checks read one shard
+    #[arg(long = "account-filter")]
+    pub has_account_filter: bool,
 
     /// Long-lived clients
     #[arg(long = "clients", default_value_t = 12_000, value_parser = value_parser!(u32).range(1..))]
@@ -49,6 +53,12 @@ pub struct Config {
     /// The time of the first disturbance
     #[arg(long, default_value = "7s", value_parser = parse_duration)]
     pub warmup: Duration,
+    /// How long the fleet runs after the disturbances. With 0s, its recovery is not checked
+    #[arg(long, default_value = "7s", value_parser = parse_duration)]
+    pub cooldown: Duration,
+    /// Also reports the bare round trip and the stage times of restores
+    #[arg(long = "trace")]
+    pub is_traced: bool,
 
     /// What slows the node of a scenario with a slow node. Without it, the run is their baseline
     #[arg(long)]
@@ -70,8 +80,10 @@ pub struct Config {
     /// Cores of a machine that serve or run clients
     #[arg(long = "cores", default_value_t = 5, value_parser = value_parser!(u32).range(1..))]
     pub core_count: u32,
-    /// Empty packets that a machine moves in one second, in both directions together
+    /// Empty packets that a machine moves in one second, in both directions together. `--calibrated`
+    /// doubles the default
     #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(default_value_if("is_calibrated", "true", "200000"))]
     pub packet_rate: u32,
     /// MB/s of a machine in both directions together, apart from the time for each packet
     #[arg(long = "bandwidth", default_value_t = 400, value_parser = value_parser!(u32).range(1..))]
@@ -85,6 +97,18 @@ pub struct Config {
     /// Times in each second that a machine stalls, for 0.5 to 60 ms
     #[arg(long, default_value_t = 60)]
     pub stall_rate: u32,
+
+    /// Uses the model that reproduces the measured latencies. Turn it on to predict the effect of a change.
+    /// It is off because its faster links and rarer stalls make an easier test of load control:
+    /// see journal/fleet-calibration.md
+    #[arg(long = "calibrated", conflicts_with = "stall_rate")]
+    pub is_calibrated: bool,
+    /// A packet's mean wait in the shared hosts, for each 100,000 packets/s of all machines together
+    #[arg(long, default_value = "400us", value_parser = parse_duration, requires = "is_calibrated")]
+    pub host_delay: Duration,
+    /// The mean number of packets between two stalls of a machine
+    #[arg(long, default_value_t = 750, value_parser = value_parser!(u32).range(128..), requires = "is_calibrated")]
+    pub packets_per_stall: u32,
 }
 
 impl Default for Config {
@@ -94,6 +118,10 @@ impl Default for Config {
 }
 
 impl Config {
+    pub(crate) fn get_costs(&self) -> ModelCosts {
+        if self.is_calibrated { CALIBRATED_COSTS } else { DEFAULT_COSTS }
+    }
+
     pub(crate) fn count_nodes(&self) -> u32 {
         self.cell_count * CELL_SIZE as u32
     }

@@ -1,10 +1,29 @@
 //! The measured unit costs of the reference machines. `docs/fleet-simulator.md` has their sources.
 
+use std::ops::Range;
 use std::time::Duration;
 
-/// The least time from one machine's link to another's. Machines run independently for this long.
-pub(crate) const PROPAGATION_DELAY_MIN: Duration = Duration::from_micros(1_000);
-pub(crate) const PROPAGATION_DELAY_MAX: Duration = Duration::from_micros(1_400);
+/// The costs in which the two models differ.
+pub(crate) struct ModelCosts {
+    /// The time from one machine's link to another's. Machines run independently for its minimum.
+    pub(crate) propagation_delay: Range<Duration>,
+    /// The CPU time of each run of a session, a client or the core thread, apart from its work.
+    pub(crate) wakeup_cpu_time: Duration,
+    /// A new client's setup and page faults, before its first connect.
+    pub(crate) client_setup: Duration,
+}
+
+pub(crate) const DEFAULT_COSTS: ModelCosts = ModelCosts {
+    propagation_delay: Duration::from_micros(1_000)..Duration::from_micros(1_400),
+    wakeup_cpu_time: Duration::ZERO,
+    client_setup: Duration::ZERO,
+};
+
+pub(crate) const CALIBRATED_COSTS: ModelCosts = ModelCosts {
+    propagation_delay: Duration::from_micros(400)..Duration::from_micros(800),
+    wakeup_cpu_time: THREAD_WAKEUP,
+    client_setup: Duration::from_millis(6),
+};
 
 /// The durations of a machine's stalls have a truncated Pareto distribution.
 pub(crate) const STALL_DURATION_MIN: Duration = Duration::from_micros(500);

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshledger_client::TrustedManifest;
 use freshledger_merkle::log::{MemoryLog, hash_leaf};
+use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, WINDOW_DEFAULT};
 use freshledger_protocol::{
     Cell, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head, Manifest, Member,
-    NodeId, RequestId, ShardId, Signed, SignedCredential, SigningKey, Write, encode,
+    NodeId, RequestId, ShardId, Signed, SignedCredential, SigningKey, Write, WriteBody, encode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
@@ -62,6 +63,14 @@ fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
     };
     TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, root_key))
         .expect("cell_count is between 1 and 64")
+}
+
+/// Lists the writes that complete the account filter of a cluster without deleted accounts.
+fn list_filter_writes(manifest: &Manifest) -> impl Iterator<Item = WriteBody> {
+    let changes = [FilterStage::Marking, FilterStage::Required, FilterStage::Complete]
+        .map(FilterChange::Raise);
+    let shards = manifest.shards().iter();
+    shards.map(move |shard| FilterChange::build_write(shard, manifest.shard_count, &changes))
 }
 
 /// A shard's state machine with its log.
@@ -121,7 +130,9 @@ impl Deployment {
         let (dataset, manifest) =
             (Dataset::new(&plan.config), build_manifest(&plan.config, &root_key));
         let mut commands = vec![Vec::new(); manifest.shard_count.into()];
-        for (body, index) in dataset.list_writes().zip(0u128..) {
+        let filter_writes =
+            list_filter_writes(&manifest).filter(|_| plan.config.has_account_filter);
+        for (body, index) in filter_writes.chain(dataset.list_writes()).zip(0u128..) {
             let shard = body.compute_shard(manifest.shard_count);
             let request_id = RequestId(index.to_le_bytes());
             let write = Write { request_id, base_size: 0, if_version: None, body };

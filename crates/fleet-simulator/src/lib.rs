@@ -13,6 +13,7 @@ mod scenario;
 mod simulation;
 mod summary;
 mod timeline;
+mod trace;
 
 pub use config::Config;
 pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording};
@@ -20,3 +21,4 @@ pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, SLOW_NODE, Scenari
 pub use simulation::run_simulation;
 pub use summary::{SettledSummary, Summary, Violation};
 pub use timeline::format_timeline;
+pub use trace::{StageSummary, TraceSummary};

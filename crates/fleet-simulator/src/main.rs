@@ -39,6 +39,9 @@ fn main() -> ExitCode {
     }
     let summary = Summary::new(&plan, &recording);
     println!("{}", serde_json::to_string_pretty(&summary).expect("a summary holds only numbers"));
+    if config.cooldown.is_zero() {
+        return ExitCode::SUCCESS;
+    }
     match summary.check_recovery() {
         Ok(()) => ExitCode::SUCCESS,
         Err(violation) => {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use freshledger_service::StageTimes;
 use serde::Serialize;
 
 /// The resolution of counters and gauges.
@@ -21,6 +22,8 @@ pub enum CallKind {
     Revocation,
     /// The restore of a herd's client.
     Restore,
+    /// A datagram that a node's kernel echoes. A lost one has no record.
+    Probe,
 }
 
 impl CallKind {
@@ -121,6 +124,8 @@ pub struct Recording {
     /// When the last fault, or the last call of a herd or an overload, ended.
     pub disturbance_end: Duration,
     pub(crate) calls: Vec<CallRecord>,
+    /// The restores' certified requests, each with the time of its last response.
+    pub(crate) restore_stages: Vec<(Duration, StageTimes)>,
     intervals: Vec<IntervalRecord>,
 }
 
@@ -151,6 +156,7 @@ impl Recording {
 
     pub(crate) fn merge(&mut self, other: Self) {
         self.calls.extend(other.calls);
+        self.restore_stages.extend(other.restore_stages);
         for (index, other) in other.intervals.into_iter().enumerate() {
             let IntervalRecord { counters, gauges } = self.get_interval(index);
             counters.iter_mut().zip(other.counters).for_each(|(sum, count)| *sum += count);

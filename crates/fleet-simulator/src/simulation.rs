@@ -9,17 +9,16 @@ use freshledger_protocol::NodeId;
 use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
 
-use crate::costs::PROPAGATION_DELAY_MIN;
 use crate::deployment::Deployment;
 use crate::load::LoadHost;
+use crate::machine::SharedHosts;
 use crate::node::NodeHost;
 use crate::{Plan, Recording};
 
-/// The fleet runs for this long after the last fault, and after the last call of a herd or an overload.
-pub(crate) const COOLDOWN: Duration = Duration::from_secs(7);
-
 struct Simulation<'a> {
     now: Duration,
+    step_duration: Duration,
+    shared_hosts: SharedHosts,
     nodes: Vec<NodeHost<'a>>,
     load_hosts: Vec<LoadHost<'a>>,
 }
@@ -32,8 +31,8 @@ impl Simulation<'_> {
     }
 
     fn run_step(&mut self) {
-        self.now += PROPAGATION_DELAY_MIN;
-        let Self { now, nodes, load_hosts } = self;
+        self.now += self.step_duration;
+        let Self { now, nodes, load_hosts, shared_hosts, .. } = self;
         rayon::join(
             || nodes.par_iter_mut().for_each(|node| node.run_until(*now)),
             || load_hosts.par_iter_mut().for_each(|host| host.run_until(*now)),
@@ -41,7 +40,9 @@ impl Simulation<'_> {
         let outboxes = (nodes.iter_mut().map(|node| &mut node.machine.outbox))
             .chain(load_hosts.iter_mut().map(|host| &mut host.machine.outbox));
         let packets: Vec<_> = outboxes.flat_map(|outbox| outbox.drain(..)).collect();
+        shared_hosts.advance_time(self.step_duration);
         for (arrival_time, packet) in packets {
+            let arrival_time = shared_hosts.forward_packet(arrival_time, &packet);
             let index = packet.destination as usize;
             match index.checked_sub(nodes.len()) {
                 None => nodes[index].machine.schedule_arrival(arrival_time, packet),
@@ -63,6 +64,8 @@ pub fn run_simulation(plan: &Plan) -> Recording {
     pool.expect("the operating system starts the threads").install(|| {
         let mut simulation = Simulation {
             now: Duration::ZERO,
+            step_duration: config.get_costs().propagation_delay.start,
+            shared_hosts: SharedHosts::new(config),
             nodes: nodes.collect(),
             load_hosts: load_hosts.collect(),
         };
@@ -71,7 +74,7 @@ pub fn run_simulation(plan: &Plan) -> Recording {
             *now > scheduled_end && !load_hosts.iter().any(LoadHost::has_disturbance_call)
         });
         let disturbance_end = simulation.now;
-        simulation.run_until(|simulation| simulation.now >= disturbance_end + COOLDOWN);
+        simulation.run_until(|simulation| simulation.now >= disturbance_end + config.cooldown);
         simulation.load_hosts.iter_mut().for_each(LoadHost::stop_arrivals);
         simulation.run_until(|simulation| !simulation.load_hosts.iter().any(LoadHost::has_call));
 

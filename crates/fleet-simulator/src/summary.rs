@@ -7,9 +7,8 @@ use serde::Serialize;
 
 use crate::costs::STALL_DURATION_MAX;
 use crate::recording::INTERVAL;
-use crate::simulation::COOLDOWN;
 use crate::timeline::split_period;
-use crate::{CallKind, CallSummary, Counter, Gauge, Plan, Recording};
+use crate::{CallKind, CallSummary, Counter, Gauge, Plan, Recording, TraceSummary};
 
 /// The length of the periods that are compared: the end of the warmup, and the end of the cooldown.
 const COMPARISON_DURATION: Duration = Duration::from_secs(2);
@@ -100,6 +99,9 @@ pub struct Summary {
     pub memory_bytes_max: u64,
     /// The elections of the whole run that no fault explains.
     pub unexplained_election_count: u64,
+    /// Present if [`Config::is_traced`](crate::Config::is_traced).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trace: Option<TraceSummary>,
 }
 
 fn count_unexplained_elections(plan: &Plan, recording: &Recording) -> u64 {
@@ -126,7 +128,7 @@ impl Summary {
             recording.compute_goodput(CallKind::CHECKS, &extend_period(plan.find_scheduled_end()));
         Self {
             before: summarize_until(start.saturating_sub(BASELINE_MARGIN)),
-            after: summarize_until(end + COOLDOWN),
+            after: summarize_until(end + plan.config.cooldown),
             checks: recording.summarize_calls(&[CallKind::Check], period),
             grants: recording.summarize_calls(&[CallKind::Grant], period),
             revocations: recording.summarize_calls(&[CallKind::Revocation], period),
@@ -141,6 +143,7 @@ impl Summary {
             drop_count: sum_counter(Counter::Drops),
             memory_bytes_max: recording.find_maximum(Gauge::MemoryBytes, period),
             unexplained_election_count: count_unexplained_elections(plan, recording),
+            trace: plan.config.is_traced.then(|| TraceSummary::new(recording, period)),
         }
     }
 

@@ -6,15 +6,20 @@ mod workload;
 use std::ops::Range;
 use std::time::Duration;
 
+use freshledger_protocol::NodeId;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use self::client_driver::ClientDriver;
 use self::workload::{CHECKS_PER_CALL, Call, Workload};
-use crate::deployment::Deployment;
+use crate::deployment::{Deployment, get_machine_index};
 use crate::machine::{Input, Machine, RunQueue, sample_next_time, to_virtual_time};
 use crate::scenario::LOAD_START;
 use crate::{CallKind, Disturbance, DisturbanceKind, SLOW_NODE};
+
+/// Only `random` and `slow-cell` slow this node or fail its zone.
+const PROBED_NODE: NodeId = NodeId(3);
+const PROBE_INTERVAL: Duration = Duration::from_millis(2);
 
 #[derive(Clone, Copy)]
 pub(crate) enum Timer {
@@ -22,6 +27,7 @@ pub(crate) enum Timer {
     StartCall(usize),
     /// The arrival of a herd's client, which was due at this time.
     StartRestore(Duration),
+    SendProbe,
     RunClient,
     WakeClient(u32),
 }
@@ -70,6 +76,9 @@ impl<'a> LoadHost<'a> {
         for _ in 0..host.fleet_size {
             host.add_client();
         }
+        if config.is_traced && host_index == 0 {
+            host.machine.schedule_timer(config.warmup, Timer::SendProbe);
+        }
         host.add_stream(Some(CallKind::Check), config.check_rate, LOAD_START..Duration::MAX);
         host.add_stream(None, config.write_rate, LOAD_START..Duration::MAX);
         for Disturbance { kind, period } in deployment.plan.disturbances.iter().cloned() {
@@ -108,7 +117,8 @@ impl<'a> LoadHost<'a> {
     fn add_herd(&mut self, client_count: u32, period: Range<Duration>) {
         for _ in 0..client_count {
             let time = self.arrival_rng.random_range(period.start..=period.end);
-            self.machine.schedule_timer(time, Timer::StartRestore(time));
+            let connect_time = time + self.machine.config.get_costs().client_setup;
+            self.machine.schedule_timer(connect_time, Timer::StartRestore(time));
             self.disturbance_call_count += 1;
         }
     }
@@ -136,6 +146,11 @@ impl<'a> LoadHost<'a> {
             match input {
                 Input::Timer(Timer::StartCall(stream_index)) => self.start_fleet_call(stream_index),
                 Input::Timer(Timer::StartRestore(time)) => self.start_restore(time),
+                Input::Timer(Timer::SendProbe) => {
+                    self.machine.send_probe(get_machine_index(PROBED_NODE));
+                    self.machine
+                        .schedule_timer(self.machine.now + PROBE_INTERVAL, Timer::SendProbe);
+                }
                 Input::Timer(Timer::RunClient) => self.run_client(),
                 Input::Timer(Timer::WakeClient(index)) => {
                     if self.clients[index as usize].wakeup.take_due(self.machine.now) {

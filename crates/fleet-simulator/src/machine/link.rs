@@ -23,8 +23,7 @@ impl Link {
         }
         let duration_ns = 1_000_000_000 / u64::from(config.packet_rate)
             + 1_000 * packet.count_bytes() as u64 / u64::from(config.bandwidth_mb);
-        // Timers, not the load, set the rate of rounds and heartbeats, so their cost is not scaled.
-        let scale = if packet.connection.client_index.is_some() { config.scale } else { 1 };
+        let scale = packet.get_weight(config.scale);
         self.busy_until = self.busy_until.max(now) + Duration::from_nanos(duration_ns) * scale;
         Some(self.busy_until)
     }

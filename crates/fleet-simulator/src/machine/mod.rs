@@ -2,7 +2,9 @@
 
 mod link;
 mod packet;
+mod probe;
 mod run_queue;
+mod shared_hosts;
 mod sockets;
 mod tcp;
 mod time;
@@ -20,12 +22,13 @@ use rand_distr::{Exp1, Pareto};
 use self::link::Link;
 pub(crate) use self::packet::{ConnectionId, Message, Packet};
 pub(crate) use self::run_queue::RunQueue;
+pub(crate) use self::shared_hosts::SharedHosts;
 use self::sockets::Socket;
 use self::time::EventQueue;
 pub(crate) use self::time::{Wakeup, to_instant, to_virtual_time};
 use crate::costs::{
-    LOSS_PROBABILITY, PROPAGATION_DELAY_MAX, PROPAGATION_DELAY_MIN, SLOW_LINK_DELAY,
-    STALL_DURATION_MAX, STALL_DURATION_MIN, STALL_SHAPE, STEAL_STALL_RATE,
+    LOSS_PROBABILITY, SLOW_LINK_DELAY, STALL_DURATION_MAX, STALL_DURATION_MIN, STALL_SHAPE,
+    STEAL_STALL_RATE,
 };
 use crate::{Config, Counter, Gauge, Recording, Slowdown};
 
@@ -49,7 +52,10 @@ enum Event<Timer> {
     Arrival(Packet),
     /// A packet leaves the link.
     Reception(Packet),
-    Stall,
+    /// A stall of the Poisson process, which does not depend on the load.
+    TimedStall,
+    /// A packet has woken a virtual CPU that must wait for its host.
+    PacketStall,
 }
 
 /// The packets that a machine drops, in both directions.
@@ -186,7 +192,8 @@ impl<Timer> Machine<Timer> {
                 Event::SocketTimeout(connection) => self.handle_socket_timeout(connection),
                 Event::Arrival(packet) => self.queue_arrival(packet),
                 Event::Reception(packet) => self.receive_packet(packet),
-                Event::Stall => self.run_stall(),
+                Event::TimedStall => self.run_timed_stall(),
+                Event::PacketStall => self.run_stall(),
             }
         }
         self.inputs.pop_front()
@@ -195,7 +202,14 @@ impl<Timer> Machine<Timer> {
     fn schedule_stall(&mut self) {
         let rate = if self.has_cpu_steal { STEAL_STALL_RATE } else { self.config.stall_rate };
         let time = sample_next_time(&mut self.stall_rng, self.now, rate.into());
-        self.events.push(time, Event::Stall);
+        self.events.push(time, Event::TimedStall);
+    }
+
+    fn run_timed_stall(&mut self) {
+        if self.has_cpu_steal || !self.config.is_calibrated {
+            self.run_stall();
+        }
+        self.schedule_stall();
     }
 
     /// The hypervisor withholds all CPUs. The events meanwhile are handled at the end, in order.
@@ -205,13 +219,12 @@ impl<Timer> Machine<Timer> {
         let duration = Duration::from_secs_f64(seconds).min(STALL_DURATION_MAX);
         self.link.add_stall(self.now, duration);
         self.now += duration;
-        self.schedule_stall();
     }
 
     fn send_packet(&mut self, packet: Packet) {
         self.add_count(Counter::Packets, 1);
         let Some(sent_at) = self.queue_on_link(&packet) else { return };
-        let mut delay = self.rng.random_range(PROPAGATION_DELAY_MIN..PROPAGATION_DELAY_MAX);
+        let mut delay = self.rng.random_range(self.config.get_costs().propagation_delay);
         if self.slowdown == Some(Slowdown::Delay) {
             delay += SLOW_LINK_DELAY;
         }
@@ -232,6 +245,11 @@ impl<Timer> Machine<Timer> {
             || (self.slowdown == Some(Slowdown::Loss) && self.rng.random_bool(LOSS_PROBABILITY))
         {
             return None;
+        }
+        let Config { is_calibrated, scale, packets_per_stall, .. } = self.config;
+        if is_calibrated && self.stall_rng.random_ratio(packet.get_weight(scale), packets_per_stall)
+        {
+            self.events.push(self.now, Event::PacketStall);
         }
         let passed_at = self.link.queue_packet(&self.config, self.now, packet);
         match passed_at {

@@ -87,21 +87,34 @@ pub(super) struct PacketBody {
     pub(super) acknowledgement: Acknowledgement,
 }
 
+pub(super) enum Payload {
+    Tcp(PacketBody),
+    Reset,
+    /// A datagram or its echo, with the time at which its initiator sent it.
+    Probe(Duration),
+}
+
 pub(crate) struct Packet {
     pub(super) source: u32,
     pub(crate) destination: u32,
     pub(super) connection: ConnectionId,
-    /// `None` for a reset.
-    pub(super) body: Option<PacketBody>,
+    pub(super) payload: Payload,
 }
 
 impl Packet {
     fn find_segment(&self) -> Option<&Segment> {
-        Some(&self.body.as_ref()?.data.as_ref()?.1)
+        let Payload::Tcp(body) = &self.payload else { return None };
+        Some(&body.data.as_ref()?.1)
     }
 
     pub(super) fn count_bytes(&self) -> usize {
         HEADER_BYTES + self.find_segment().map_or(0, |segment| segment.byte_count)
+    }
+
+    /// Returns how many packets of an unscaled run this one represents. Timers, not the load, set
+    /// the rate of rounds, heartbeats and probes, so those are not scaled.
+    pub(super) fn get_weight(&self, scale: u32) -> u32 {
+        if self.connection.client_index.is_some() { scale } else { 1 }
     }
 
     pub(super) fn is_syn(&self) -> bool {

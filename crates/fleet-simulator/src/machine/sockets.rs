@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::packet::HEADER_BYTES;
+use super::packet::{HEADER_BYTES, Payload};
 use super::tcp::Endpoint;
 use super::{ConnectionId, Event, Input, Machine, Message, Packet, SocketEvent, Wakeup};
 use crate::Counter;
@@ -70,7 +70,12 @@ impl<Timer> Machine<Timer> {
     }
 
     fn send_reset(&mut self, connection: ConnectionId, destination: u32) {
-        self.send_packet(Packet { source: self.index, destination, connection, body: None });
+        self.send_packet(Packet {
+            source: self.index,
+            destination,
+            connection,
+            payload: Payload::Reset,
+        });
     }
 
     /// The messages until the next [`Self::flush_socket`] share their segments.
@@ -102,7 +107,12 @@ impl<Timer> Machine<Timer> {
             } else {
                 self.segment_counts.sent_count += 1;
             }
-            self.send_packet(Packet { source, destination, connection, body: Some(body) });
+            self.send_packet(Packet {
+                source,
+                destination,
+                connection,
+                payload: Payload::Tcp(body),
+            });
         }
     }
 
@@ -123,14 +133,15 @@ impl<Timer> Machine<Timer> {
             self.create_socket(connection, packet.source, Message::SynAck);
         }
         let mut report_event = |event| self.inputs.push_back(Input::Socket(connection, event));
-        match (self.sockets.get_mut(&connection), packet.body) {
-            (None, None) => {}
-            (None, Some(_)) => self.send_reset(connection, packet.source),
-            (Some(_), None) => {
+        match (self.sockets.get_mut(&connection), packet.payload) {
+            (_, Payload::Probe(sent_at)) => self.receive_probe(connection, sent_at),
+            (None, Payload::Reset) => {}
+            (None, Payload::Tcp(_)) => self.send_reset(connection, packet.source),
+            (Some(_), Payload::Reset) => {
                 self.sockets.remove(&connection);
                 report_event(SocketEvent::Closed);
             }
-            (Some(socket), Some(body)) => {
+            (Some(socket), Payload::Tcp(body)) => {
                 let was_blocked = socket.endpoint.is_blocked();
                 let deliver_message = |message| report_event(SocketEvent::Received(message));
                 socket.endpoint.handle_packet(self.now, body, deliver_message);

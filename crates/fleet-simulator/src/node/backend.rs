@@ -1,16 +1,17 @@
 //! Builds a session's proofs with the production prover, and counts their cost.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshledger_merkle::log::{hash_leaf, prove_prefix};
 use freshledger_merkle::state::PageAccess;
+use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_protocol::{CredentialRole, ShardId, ShardMask, encode};
+use freshledger_protocol::{CredentialRole, Read, ShardId, ShardMask, encode};
 use freshledger_replica::ShardVersion;
 use freshledger_replica::prover::prove_shard;
-use freshledger_service::{Answer, AnswerJob, Backend, Query};
+use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 
 use super::storage::Storage;
 use crate::costs;
@@ -25,6 +26,7 @@ pub(super) struct MeteredBackend<'a> {
     pub(super) cpu_time: Cell<Duration>,
     /// The padding of the proofs that are not yet in a frame.
     pub(super) padding_bytes: Cell<usize>,
+    pub(super) restore_stages: RefCell<Vec<StageTimes>>,
 }
 
 impl<'a> MeteredBackend<'a> {
@@ -40,6 +42,7 @@ impl<'a> MeteredBackend<'a> {
             has_cold_pages: false,
             cpu_time: Cell::default(),
             padding_bytes: Cell::new(0),
+            restore_stages: RefCell::default(),
         }
     }
 
@@ -81,12 +84,20 @@ impl Backend for MeteredBackend<'_> {
             });
         (!is_cold).then(|| self.prove_job(job))
     }
+
+    fn record_latency(&self, class: Class, _latency: Duration, stages: Option<StageTimes>) {
+        self.restore_stages.borrow_mut().extend(stages.filter(|_| class == Class::Restore));
+    }
 }
 
 impl MeteredBackend<'_> {
     pub(super) fn prove_job(&self, job: &AnswerJob) -> Answer {
         let AnswerJob { request, version, write_leaf_indexes, linked_size } = job;
-        let (state_path_count, log_path_count) = (request.reads.len(), 1 + request.writes.len());
+        // All marks of a shard are below one object, so they share a path.
+        let mark_count =
+            request.reads.iter().filter(|read| matches!(read, Read::Mark { .. })).count();
+        let state_path_count = request.reads.len() - mark_count.saturating_sub(1);
+        let log_path_count = 1 + request.writes.len();
         self.add_cpu_time(costs::PROOF * (state_path_count + log_path_count) as u32);
         // A path at the end of a log has a hash on every second level.
         let padding_bytes = self.path_padding_bytes * (2 * state_path_count + log_path_count) / 2;

@@ -118,7 +118,7 @@ impl CoreThread {
         if !self.wakeup.take_due(machine.now) {
             return;
         }
-        self.busy_until = machine.now;
+        self.busy_until = machine.now + machine.config.get_costs().wakeup_cpu_time;
         let (before, mut outputs) = (self.node.metrics(), Vec::new());
         self.node.handle_time(read_clock(machine));
         for _ in 0..INPUT_BATCH_MAX {

@@ -151,6 +151,11 @@ impl Process {
                 self.run_queue.wake_task(machine, id);
             }
         }
+        if machine.config.is_traced {
+            let stages =
+                backend.restore_stages.take().into_iter().map(|times| (machine.now, times));
+            machine.recording.restore_stages.extend(stages);
+        }
         self.run_queue.finish_task(machine, backend.cpu_time.get());
     }
 
