@@ -116,7 +116,10 @@ pub(super) fn delay_grant(harness: &mut Harness) -> Result<()> {
     harness.expect_denial(&nodes, document)
 }
 
-/// Lets `write` time out in a proxy to `node`, and returns its request.
+/// Lets `write` time out in a proxy to `node`, and returns its request without the schedule.
+///
+/// With a schedule, a busy node sends `Pending` before the answer, or refuses the write for its
+/// short timeout. The write must reach the log instead, where only R7 can reject it.
 pub(super) fn hold_write(
     harness: &Harness,
     node: NodeId,
@@ -125,7 +128,8 @@ pub(super) fn hold_write(
     let proxied = ProxiedClient::start(harness, node)?;
     proxied.proxy.set_tampering(Some(Tampering::HoldWrites));
     proxied.execute_tampered_call(harness, Call::Write(write))?;
-    proxied.proxy.take_held_request().context("the proxy holds no request")
+    let frame = proxied.proxy.take_held_request().context("the proxy holds no request")?;
+    Ok(RequestFrame::new(frame.id, frame.request))
 }
 
 /// Sends `request` to `node`, and returns the leaf of its write unless the node refuses.
