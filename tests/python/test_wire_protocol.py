@@ -38,7 +38,9 @@ class DocumentClient:
         self.credential = read_hex_file(
             cluster.directory / cluster.config["credential_file"], "credential"
         )
-        self.connection = Connection(self.member, cluster.root_key, self.credential)
+        self.connection = Connection(
+            self.member, cluster.root_key, self.credential, shard_count=manifest.shard_count
+        )
         self.head = None
         self.fetch_answer()
 

@@ -68,6 +68,9 @@ pub(crate) struct HerdOptions {
     /// Checks that a client needs before it is ready
     #[arg(long, default_value_t = 256, value_parser = value_parser!(u64).range(1..=100_000))]
     working_set: u64,
+    /// Give the clients old heads without their frontiers, as in a backup of an older client
+    #[arg(long)]
+    no_frontiers: bool,
     /// What each restoring client is
     #[arg(long, value_enum, default_value_t)]
     pub(crate) interface: Interface,
@@ -88,6 +91,7 @@ impl HerdOptions {
             arrival_window: self.arrival_window,
             working_set_size: self.working_set,
             interface: self.interface,
+            has_frontiers: !self.no_frontiers,
         };
         self.run.build_plan(Benchmark::Herd(herd), self.arrival_window.max(Duration::from_secs(1)))
     }

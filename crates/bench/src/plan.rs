@@ -125,6 +125,8 @@ pub(crate) struct Herd {
     pub(crate) working_set_size: u64,
     #[serde(default)]
     pub(crate) interface: Interface,
+    #[serde(default)]
+    pub(crate) has_frontiers: bool,
 }
 
 /// The calls whose figures a benchmark reports first.

@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::call::CallContext;
 use crate::credential::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
+use crate::frontier_file::load_frontiers;
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, resolve_names};
@@ -51,6 +52,7 @@ impl Client {
         let head_store = Arc::new(head_store);
         let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
         let mut client = Self::on_tokio(parts, options);
+        client.add_frontiers(load_frontiers(&config.head_file));
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
             discover_manifest(&client.state, usize::MAX, || client.validate_coordinator().is_ok())

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use freshledger_protocol::compact::Frontiers;
 use freshledger_protocol::{PublicKey, SignedManifest};
 use freshledger_transport::{FileError, TextFile};
 use freshledger_verifier::{SavedHeads, TrustedManifest, UnlinkedHeads};
@@ -21,7 +22,7 @@ use crate::backoff::Backoff;
 use crate::call::CallContext;
 use crate::runtime::Runtime;
 use crate::state::ClientState;
-use crate::{ClientConfig, Error, Unavailable, save_cursor};
+use crate::{ClientConfig, Error, Unavailable, save_cursor, save_frontiers};
 use freshledger_protocol::schedule::Class;
 
 const FLUSH_INTERVAL: Backoff = Backoff::from_millis(1_000, 1_000);
@@ -138,7 +139,9 @@ impl HeadStore {
         }
         let must_write =
             self.pending_flush.lock().get_or_insert_default().must_write || is_new_manifest;
-        let result = self.merge_into_files(context, &current, &flushed, must_write).await;
+        let frontiers = context.state.dictionary.clone_frontiers();
+        let result =
+            self.merge_into_files(context, &current, frontiers, &flushed, must_write).await;
         let mut pending = self.pending_flush.lock();
         if result.is_ok() {
             *flushed =
@@ -155,6 +158,7 @@ impl HeadStore {
         self: &Arc<Self>,
         context: CallContext<'_>,
         current: &SavedHeads,
+        frontiers: Frontiers,
         flushed: &Flushed,
         must_write: bool,
     ) -> Result<(), Error> {
@@ -184,8 +188,9 @@ impl HeadStore {
             if let Some(lock) = lock {
                 let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
                 // The lock moves into the task, which outlives this future if the caller cancels it.
-                let write_files =
-                    move |store: &Self| store.write_files(&merged, is_new_manifest, lock);
+                let write_files = move |store: &Self| {
+                    store.write_files(&merged, &frontiers, is_new_manifest, lock)
+                };
                 return Ok(self.run_blocking(write_files).await?);
             }
             lock = self.run_blocking(Self::try_lock).await?;
@@ -226,10 +231,17 @@ impl HeadStore {
     fn write_files(
         &self,
         heads: &SavedHeads,
+        frontiers: &Frontiers,
         is_new_manifest: bool,
         _lock: File,
     ) -> Result<(), FileError> {
         save_cursor(&self.head_file, heads)?;
+        if !frontiers.is_empty()
+            && let Err(error) =
+                save_frontiers(&self.head_file, frontiers.iter().map(|(shard, it)| (*shard, &**it)))
+        {
+            tracing::debug!(%error, "cannot replace the frontier file");
+        }
         if is_new_manifest
             && read_manifest(&self.manifest_file, &self.root_key)
                 .is_ok_and(|stored| stored.version < heads.manifest().version)

@@ -12,6 +12,7 @@ mod config;
 mod credential;
 pub mod engine;
 mod error;
+mod frontier_file;
 mod head_store;
 mod job;
 mod runtime;
@@ -28,12 +29,14 @@ pub use api::{
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
 pub use error::{ConnectionFailure, Error, Unavailable};
+pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
     CertifiedHead, CheckResult, Decision, ForkEvidence, ForkKind, InvalidProof, ListedEntry,
     Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedHead,
     TrustedManifest, WriteRequest,
 };
+pub use frontier_file::save_frontiers;
 pub use state::ClientParts;
 pub use statistics::Statistics;
 pub use trace::{CallTrace, NodeTraffic, TraceRecord};

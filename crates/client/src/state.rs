@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
 
+use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     CredentialRole, NodeId, PublicKey, ShardId, ShardMask, SignedCredential, SignedManifest,
 };
@@ -40,6 +41,7 @@ pub(crate) struct ClientState {
     pub(crate) manifest_version: AtomicU64,
     /// 0 while [`Self::is_filter_complete`] is `None`, 1 for `false` and 2 for `true`.
     filter_state: AtomicU8,
+    pub(crate) dictionary: Dictionary,
     pub(crate) statistics: Mutex<Statistics>,
 }
 
@@ -89,6 +91,7 @@ impl ClientState {
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
             filter_state: AtomicU8::new(0),
+            dictionary: Dictionary::default(),
             statistics: Mutex::default(),
         }
     }

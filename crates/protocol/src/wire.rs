@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
-use crate::compact::EncodingHints;
+use crate::compact::{Declaration, EncodingHints};
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
@@ -21,7 +21,8 @@ use crate::{
 
 /// The version of these messages.
 pub const WIRE_VERSION: u16 = 3;
-/// The first version with the account filter, and with the cache of the compact encoding.
+/// The first version with the account filter, and with the compact encoding's cache, declarations
+/// and relative frames.
 pub const ACCOUNT_FILTER_WIRE_VERSION: u16 = 3;
 /// The oldest version that a node accepts. Later ones only add to it.
 pub const WIRE_VERSION_MIN: u16 = 1;
@@ -45,19 +46,33 @@ pub struct RequestFrame {
     /// How to queue it. Without this, the node sends no credit and no [`Response::Pending`].
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub schedule: Option<Schedule>,
+    /// What the node may omit from compact responses. It needs a `schedule`.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub declaration: Option<Box<Declaration>>,
 }
 
 impl RequestFrame {
     /// Creates a frame without a schedule.
     pub fn new(id: u64, request: Request) -> Self {
-        Self { id, request, schedule: None }
+        Self { id, request, schedule: None, declaration: None }
+    }
+
+    /// Returns the request, if it is a [`Request::Certified`].
+    pub fn as_certified(&self) -> Option<&CertifiedRequest> {
+        if let Request::Certified(request) = &self.request { Some(request) } else { None }
     }
 }
 
 /// Encodes the [`RequestFrame`] of a [`Request::Certified`] without copying `request`.
-pub fn encode_certified_frame(id: u64, request: &CertifiedRequest, schedule: Schedule) -> Vec<u8> {
+pub fn encode_certified_frame(
+    id: u64,
+    request: &CertifiedRequest,
+    schedule: Schedule,
+    declaration: Option<Declaration>,
+) -> Vec<u8> {
     const VARIANT_INDEX: u8 = 0;
-    encode(&(id, VARIANT_INDEX, request, schedule))
+    let frame = (id, VARIANT_INDEX, request, schedule);
+    declaration.map_or_else(|| encode(&frame), |declaration| encode(&(frame, declaration)))
 }
 
 /// What a client asks of a node.

@@ -237,7 +237,7 @@ fn certified_request_matches_its_vector() {
     let request =
         CertifiedRequest { nonce: Nonce([2; 32]), manifest_version: 3, is_bulk: true, shards };
     assert_hex(
-        encode(&RequestFrame { id: 1, request: Request::Certified(request), schedule: None }),
+        encode(&RequestFrame::new(1, Request::Certified(request))),
         "0100000000000000000202020202020202020202020202020202020202020202020202020202020202030000\
          00000000000101000000010400000000000000040000000000cc764c6dd6384adc88509a875665b57dd8dcf6\
          14a0b25588cd60e4e6f17f7dda0100cc764c6dd6384adc88509a875665b57dd8dcf614a0b25588cd60e4e6f1\
@@ -294,7 +294,7 @@ fn frames_of_wire_version_2_match_their_vectors() {
     let schedule = Some(Schedule { class: Class::Restore, timeout_ms: 5_000 });
     for (frame, expected) in [
         (
-            RequestFrame { id: 1, request: Request::GetManifest, schedule },
+            RequestFrame { id: 1, request: Request::GetManifest, schedule, declaration: None },
             "0100000000000000020288130000",
         ),
         (RequestFrame::new(1, Request::WatchMember(NodeId(8))), "01000000000000000508000000"),
@@ -356,7 +356,7 @@ fn trailer_is_absent_or_complete() {
     let prefix = encode(&RequestFrame::new(1, Request::Certified(request.clone())));
     let schedule = Schedule { class: Class::Read, timeout_ms: 7 };
     assert_eq!(
-        encode_certified_frame(1, &request, schedule),
+        encode_certified_frame(1, &request, schedule, None),
         [&prefix[..], &[3, 7, 0, 0, 0]].concat()
     );
     assert!(decode::<RequestFrame>(&[&prefix[..], &[5, 7, 0, 0, 0]].concat()).is_err());

@@ -58,7 +58,7 @@ impl Workload {
         let (nonce, shards) =
             (Nonce(rand::random()), (0..self.shard_count).map(build_shard).collect());
         let request = CertifiedRequest { nonce, manifest_version: 1, is_bulk: false, shards };
-        RequestFrame { id: self.get_id(), request: Request::Certified(request), schedule: None }
+        RequestFrame::new(self.get_id(), Request::Certified(request))
     }
 
     pub fn build_response(self) -> ResponseFrame {

@@ -14,11 +14,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clap::Parser;
-use freshledger_merkle::log::{self, MemoryTree};
+use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
 use freshledger_protocol::account_filter::Fingerprint;
-use freshledger_protocol::compact::{ResponseDecoder, ResponseEncoder};
-use freshledger_protocol::wire::{Response, ResponseFrame, ShardAnswer, ShardRequest};
+use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
+use freshledger_protocol::wire::{
+    CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
+    WIRE_VERSION,
+};
 use freshledger_protocol::*;
 use freshledger_replica::CertifiedRound;
 use freshledger_replica::prover::{build_response, prove_shard};
@@ -40,8 +43,8 @@ const CLIENT_WRITE_RATE: f64 = 30_000.0 / 12_000.0;
 const CLIENT_CHECK_CALL_RATE: f64 = 250_000.0 / 12_000.0 / 9.45;
 /// An assumption: 12,000 requests/s on a node, and a round every 2 ms.
 const ROUND_NONCE_COUNT: u32 = 24;
-const WARMUP_SECONDS: f64 = 30.0;
-const RUN_SECONDS: f64 = 90.0;
+const WARMUP_SECONDS: f64 = 10.0;
+const RUN_SECONDS: f64 = 40.0;
 const CLIENT_COUNT: u64 = 100;
 
 #[derive(Clone, Copy, Parser)]
@@ -55,6 +58,18 @@ struct Options {
     /// The shards whose filters a restore reads, or 0 for that of each document
     #[arg(long, default_value_t = 8)]
     restore_shard_count: u8,
+    /// Restore without the frontiers of the old heads
+    #[arg(long)]
+    without_frontiers: bool,
+    /// Read no mark, to show the filter's part of the state proofs
+    #[arg(long)]
+    without_marks: bool,
+    /// Declare nothing
+    #[arg(long)]
+    without_declarations: bool,
+    /// Send what follows from the request too
+    #[arg(long)]
+    without_relative_frames: bool,
 }
 
 #[derive(Default)]
@@ -85,21 +100,43 @@ struct Client<'a> {
     known_subtrees: Vec<HashSet<Range<usize>>>,
     /// The shards whose frontier an ideal client has.
     linked_shards: ShardMask,
-    connections: [(ResponseEncoder, ResponseDecoder, ResponseEncoder); CELL_COUNT as usize],
+    dictionary: Dictionary,
+    connections: [(ResponseEncoder, ResponseDecoder); CELL_COUNT as usize],
+    /// The parts of the next request.
+    requests: Vec<ShardRequest>,
+}
+
+fn open_connection(
+    options: Options,
+    dictionary: &Dictionary,
+) -> (ResponseEncoder, ResponseDecoder) {
+    let encoder = match options.without_relative_frames {
+        true => ResponseEncoder::default(),
+        false => ResponseEncoder::new(WIRE_VERSION),
+    };
+    (encoder, ResponseDecoder::new(SHARD_COUNT, dictionary.clone()))
 }
 
 impl<'a> Client<'a> {
     fn new(shard: &'a Shard, options: Options, seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let size = shard.build_version(ShardId(0), 0.0).head.size;
+        let known_sizes = Vec::from_iter((0..SHARD_COUNT).map(|_| rng.random_range(1..size)));
+        let dictionary = Dictionary::default();
+        for (size, index) in known_sizes.iter().zip(0..).filter(|_| !options.without_frontiers) {
+            let frontier = log::read_frontier(&shard.log, *size).unwrap();
+            dictionary.set_frontier(ShardId(index), frontier.into());
+        }
         Self {
             shard,
             options,
             seconds: 0.0,
-            known_sizes: (0..SHARD_COUNT).map(|_| rng.random_range(1..size)).collect(),
+            known_sizes,
             known_subtrees: vec![HashSet::new(); SHARD_COUNT.into()],
             linked_shards: ShardMask::EMPTY,
-            connections: Default::default(),
+            connections: std::array::from_fn(|_| open_connection(options, &dictionary)),
+            dictionary,
+            requests: Vec::new(),
             rng,
         }
     }
@@ -131,7 +168,7 @@ impl<'a> Client<'a> {
             let account = ObjectKey::for_account(&principal);
             let fingerprint = Fingerprint::for_account(&account);
             let Options { without_filter, restore_shard_count, .. } = self.options;
-            if !without_filter {
+            if !without_filter && !self.options.without_marks {
                 let part =
                     (usize::from(account.digest[0]) * usize::from(restore_shard_count) / 256) as u8;
                 let shard = if is_restore && restore_shard_count > 0 { part } else { shard };
@@ -171,7 +208,7 @@ impl<'a> Client<'a> {
             }
             for response in [Response::GroupHints(hints), Response::StateProofs(proofs)] {
                 let bytes = encode(&ResponseFrame { id: 1, response, credit: Some(1) }).len();
-                for row in ["total: borsh", "total: compact", "total: compact without hints"] {
+                for row in ["total: borsh", "total: compact", "part: hints and follow-ups"] {
                     totals.add_value(row, bytes);
                 }
             }
@@ -180,6 +217,7 @@ impl<'a> Client<'a> {
 
     fn run_step(&mut self, step: &BTreeMap<u8, Vec<Read>>, is_write: bool, totals: &mut Totals) {
         for cell in 0..CELL_COUNT {
+            self.requests.clear();
             let reads = step.iter().filter(|(shard, _)| *shard % CELL_COUNT == cell);
             let answers =
                 Vec::from_iter(reads.map(|(shard, reads)| {
@@ -201,9 +239,15 @@ impl<'a> Client<'a> {
         let version = self.shard.build_version(shard, self.seconds);
         let Head { size, log_root, state_root, .. } = version.head;
         let known_size = std::mem::replace(&mut self.known_sizes[shard.index()], size);
-        let request =
+        let mut request =
             ShardRequest { reads: reads.to_vec(), ..ShardRequest::new(shard, known_size) };
         let indexes = Vec::from_iter(is_write.then(|| Some(size - self.rng.random_range(1..=3))));
+        for &index in indexes.iter().flatten() {
+            let leaves = self.shard.log.read_leaves(index, 1, usize::MAX).unwrap();
+            if let LeafContent::Write { write, .. } = decode::<Leaf>(&leaves[0]).unwrap().content {
+                request.writes.push(write);
+            }
+        }
         let mut answer = totals.measure_time("ns: prove", || {
             prove_shard(&request, &version, &indexes, known_size, &self.shard.log, PageAccess::Load)
                 .unwrap()
@@ -251,6 +295,7 @@ impl<'a> Client<'a> {
                 state::ProofPart::Value { .. } => {}
             }
         }
+        self.requests.push(request);
         answer
     }
 
@@ -260,8 +305,9 @@ impl<'a> Client<'a> {
         let heads = Vec::from_iter(
             shard_mask.iter().map(|shard| self.shard.build_version(shard, self.seconds).head),
         );
-        let nonces = (0..ROUND_NONCE_COUNT).map(|_| self.rng.random()).collect();
-        let nonce_tree = Arc::new(MemoryTree::from_leaf_hashes(nonces));
+        let nonces = Vec::from_iter((0..ROUND_NONCE_COUNT).map(|_| Nonce(self.rng.random())));
+        let nonce_tree =
+            Arc::new(MemoryTree::from_leaf_hashes(nonces.iter().map(Nonce::hash_leaf).collect()));
         let heads_tree = Arc::new(build_heads_tree(SHARD_COUNT, &heads));
         let signatures = (1..=3).map(|node| NodeSignature {
             node: NodeId(node),
@@ -289,32 +335,49 @@ impl<'a> Client<'a> {
             "bound: nonce and heads proofs",
             32 * (response.nonce_proof.len() + present_hashes.count()),
         );
+        let request = CertifiedRequest {
+            nonce: nonces[response.nonce_index as usize],
+            manifest_version: 1,
+            is_bulk: false,
+            shards: std::mem::take(&mut self.requests),
+        };
         let frame =
             ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(100_000) };
-        let (encoder, decoder, encoder_without_hints) = &mut self.connections[usize::from(cell)];
+        let (encoder, decoder) = &mut self.connections[usize::from(cell)];
+        if !self.options.without_declarations
+            && let Some(declaration) = decoder.build_declaration(&request)
+        {
+            totals.add_value("request: declarations", encode(&declaration).len());
+            encoder.record_declaration(&declaration);
+        }
+        count_parts(encoder, frame.clone(), totals);
         let borsh = totals.measure_time("ns: encode borsh", || encode(&frame));
         let compact = totals.measure_time("ns: encode compact", || encoder.encode_frame(&frame));
-        let plain =
-            totals.measure_time("ns: decode borsh", || decode::<ResponseFrame>(&borsh).unwrap());
-        let decoded =
-            totals.measure_time("ns: decode compact", || decoder.decode_frame(&compact).unwrap());
+        totals.measure_time("ns: decode borsh", || decode::<ResponseFrame>(&borsh).unwrap());
+        let decoded = totals.measure_time("ns: decode compact", || {
+            decoder.decode_frame(&compact, |_| Some(&request)).unwrap()
+        });
         assert_eq!(decoded, frame);
         totals.add_value("total: borsh", borsh.len());
         totals.add_value("total: compact", compact.len());
-        totals.add_value(
-            "total: compact without hints",
-            encoder_without_hints.encode_frame(&plain).len(),
-        );
     }
 
     /// Restores, and then runs as a client of the fleet. Returns the restore, the checks and the writes.
     fn run_calls(mut self) -> [Totals; 3] {
         let [mut restore, mut checks, mut writes] = <[Totals; 3]>::default();
         self.run_checks(256, true, &mut restore);
+        // A client of the fleet starts with the heads alone.
+        self.dictionary = Dictionary::default();
+        self.connections = std::array::from_fn(|_| open_connection(self.options, &self.dictionary));
+        self.run_checks(0, true, &mut Totals::default());
         let call_rate = CLIENT_WRITE_RATE + CLIENT_CHECK_CALL_RATE;
+        let mut failed_cell = Some(0);
         while self.seconds < RUN_SECONDS - 1.0 {
             if self.seconds < WARMUP_SECONDS {
                 (checks, writes) = Default::default();
+            } else if let Some(cell) = failed_cell.take() {
+                // A zone fails, with a third of the connections.
+                self.connections[cell] = open_connection(self.options, &self.dictionary);
             }
             if self.rng.random_bool(CLIENT_WRITE_RATE / call_rate) {
                 let shard = self.rng.random_range(0..SHARD_COUNT);
@@ -329,6 +392,33 @@ impl<'a> Client<'a> {
         }
         [restore, checks, writes]
     }
+}
+
+/// Removes one part of `frame` after the other, and counts by how much its encoding shrinks.
+fn count_parts(encoder: &ResponseEncoder, mut frame: ResponseFrame, totals: &mut Totals) {
+    let removals: [(_, fn(&mut CertifiedResponse)); _] = [
+        ("part: state proofs", |it| it.answers.iter_mut().for_each(|it| it.state_proof.clear())),
+        ("part: leaves", |it| {
+            for answer in &mut it.answers {
+                (answer.write_leaf_indexes, answer.leaves, answer.leaves_proof) =
+                    Default::default();
+            }
+        }),
+        ("part: heads and links", |it| it.answers.clear()),
+        ("part: heads proofs", |it| it.heads_proof.clear()),
+        ("part: nonce proofs", |it| it.nonce_proof.clear()),
+        ("part: signatures", |it| it.certificate.signatures.clear()),
+    ];
+    let mut byte_count = encoder.clone().encode_frame(&frame).len();
+    for (row, remove_part) in removals {
+        if let Response::Certified(response) = &mut frame.response {
+            remove_part(response);
+        }
+        let remaining_count = encoder.clone().encode_frame(&frame).len();
+        totals
+            .add_value(row, std::mem::replace(&mut byte_count, remaining_count) - remaining_count);
+    }
+    totals.add_value("part: other fields", byte_count);
 }
 
 fn main() {

@@ -1,4 +1,7 @@
-"""The decoder of "Compact responses" in docs/formats.md. Its result is not yet verified."""
+"""The decoder of "Compact responses" in docs/formats.md. Its result is not yet verified.
+
+It is for a client that sends no declaration.
+"""
 
 import dataclasses
 import uuid
@@ -6,9 +9,10 @@ from itertools import accumulate
 
 from .borsh import U64, Reader, encode_value, read_value
 from .keys import hash_principal
-from .log_tree import get_split_index, hash_children
+from .log_tree import compute_inclusion_root, compute_leaves_root, get_split_index, hash_children
 from .messages import (
     Certificate,
+    CertifiedRequest,
     CertifiedResponse,
     Head,
     IndexedLeaf,
@@ -17,9 +21,10 @@ from .messages import (
     ShardAnswer,
 )
 from .primitives import VerificationError, require
-from .records import Entry, Group, Header, Principal, Role, Service, Status, User
+from .records import Entry, Group, Header, Principal, Role, Service, Status, User, Write
 
 COMPACT_TAG = 255
+RELATIVE_TAG = 254
 ABSENT_HASHES = list(accumulate([bytes(32)] * 6, lambda child, _: hash_children(child, child)))
 UUID_PRINCIPALS: dict[int, type[User | Service | Group]] = {0x81: User, 0x82: Service, 0x84: Group}
 # The hashes of complete subtrees, by their first leaf and the leaf after their last.
@@ -90,6 +95,17 @@ class _CompactReader(Reader):
     def read_subtrees(self, start: int, end: int) -> Subtrees:
         return {subtree: self.read_bytes(32) for subtree in _list_subtrees(start, end)}
 
+    def read_leaves(self, answer: ShardAnswer, writes: list[Write]) -> None:
+        size = answer.head.size
+        for _ in range(self.read_varint(1 << 16)):
+            distance = self.read_index()
+            answer.write_leaf_indexes.append(None if distance is None else size - distance)
+        for _ in range(self.read_varint(1 << 16)):
+            index, data = size - self.read_varint(size + 1), self.read_bytes(self.read_varint())
+            if write_number := self.read_varint(len(writes) + 1):
+                data += encode_value(writes[write_number - 1]) + self.read_bytes(self.read_varint())
+            answer.leaves.append(IndexedLeaf(index, data))
+
     def read_header(self) -> bytes:
         is_newest, status = divmod(self.read_integer(1), 0x80)
         require(status < len(Status), f"unknown status {status}")
@@ -118,19 +134,22 @@ def _encode_record(record: Header | Entry) -> bytes:
 class CompactDecoder:
     """The state of one connection."""
 
-    def __init__(self) -> None:
+    def __init__(self, shard_count: int) -> None:
+        self._shard_count = shard_count
         self._shard_mask = 0
         self._heads: dict[int, tuple[Head, Subtrees]] = {}
         self._cache: dict[int, bytes] = {}
         self._referenced_slots: set[int] = set()
         self._hand = 0
 
-    def decode_frame(self, data: bytes) -> tuple[ResponseFrame, int]:
-        """Decode `data`, whose tag is `COMPACT_TAG`, into a frame and its credit."""
+    def decode_frame(self, data: bytes, request: CertifiedRequest) -> tuple[ResponseFrame, int]:
+        """Decode the compact `data` that answers `request` into a frame and its credit."""
         reader = _CompactReader(data)
-        frame_id, _tag = reader.read_integer(8), reader.read_integer(1)
+        frame_id, is_relative = reader.read_integer(8), reader.read_integer(1) == RELATIVE_TAG
         credit = reader.read_varint(1 << 32)
-        certificate = Certificate(reader.read_bytes(32), reader.read_bytes(32), [])
+        root_bytes = 0 if is_relative else 32
+        certificate = Certificate(reader.read_bytes(root_bytes), reader.read_bytes(root_bytes), [])
+        writes = {item.shard: item.writes for item in request.shards} if is_relative else None
         for _ in range(reader.read_varint(256)):
             node = reader.read_varint(1 << 32)
             self._shard_mask ^= reader.read_varint()
@@ -143,18 +162,31 @@ class CompactDecoder:
             nonce_count=reader.read_varint(1 << 32),
             nonce_proof=reader.read_hashes([]),
             heads_proof=reader.read_hashes(ABSENT_HASHES),
-            answers=[self._read_answer(reader) for _ in range(reader.read_varint(256))],
+            answers=[self._read_answer(reader, writes) for _ in range(reader.read_varint(256))],
         )
         reader.require_end()
+        if is_relative:
+            certificate.nonce_root = compute_inclusion_root(
+                request.nonce, response.nonce_index, response.nonce_count, response.nonce_proof
+            )
+            heads = [(item.head.shard, encode_value(item.head)) for item in response.answers]
+            certificate.heads_root = compute_leaves_root(
+                heads, self._shard_count, response.heads_proof
+            )
         return ResponseFrame(frame_id, response), credit
 
-    def _read_answer(self, reader: _CompactReader) -> ShardAnswer:
+    def _read_answer(
+        self, reader: _CompactReader, writes: dict[int, list[Write]] | None
+    ) -> ShardAnswer:
         head, frontier, linked_size, proof = self._read_head(reader)
         self._heads[head.shard] = dataclasses.replace(head), frontier
         answer = ShardAnswer(head, linked_size, proof, self._read_state_proof(reader), [], [], [])
         if reader.read_tag(2):
-            answer.write_leaf_indexes = read_value(list[U64 | None], reader)
-            answer.leaves = read_value(list[IndexedLeaf], reader)
+            if writes is None:
+                answer.write_leaf_indexes = read_value(list[U64 | None], reader)
+                answer.leaves = read_value(list[IndexedLeaf], reader)
+            else:
+                reader.read_leaves(answer, writes.get(head.shard, []))
             answer.leaves_proof = reader.read_hashes(list(frontier.values()) or proof)
         return answer
 
@@ -193,12 +225,12 @@ class CompactDecoder:
         proof = b""
         while True:
             length, kind = divmod(reader.read_varint(), 8)
-            proof += reader.read_bytes(length)
+            proof += reader.read_bytes(0 if kind == 1 else length)
             match kind:
                 case 0:
                     return proof
-                case 2:
-                    slot = reader.read_varint(1024)
+                case 1 | 2:
+                    slot = length if kind == 1 else reader.read_varint(1024)
                     require(slot in self._cache, f"slot {slot} is empty")
                     self._referenced_slots.add(slot)
                     proof += self._cache[slot]
@@ -206,8 +238,8 @@ class CompactDecoder:
                     proof += reader.read_header()
                 case 4:
                     proof += reader.read_entry()
-                case 5:
-                    value = reader.read_bytes(reader.read_varint(2051))
+                case 5 | 6:
+                    value = reader.read_bytes(reader.read_varint(2051) if kind == 5 else 32)
                     self._insert_into_cache(value)
                     proof += value
                 case _:

@@ -8,9 +8,17 @@ from pathlib import Path
 from cryptography import x509
 
 from .borsh import U16, U32, decode_value, decode_with_trailer, encode_value
-from .compact import COMPACT_TAG, CompactDecoder
+from .compact import COMPACT_TAG, RELATIVE_TAG, CompactDecoder
 from .json_file import parse_hex
-from .messages import Greeting, Request, RequestFrame, Response, ResponseFrame, Schedule
+from .messages import (
+    CertifiedRequest,
+    Greeting,
+    Request,
+    RequestFrame,
+    Response,
+    ResponseFrame,
+    Schedule,
+)
 from .primitives import require, verify_signature
 from .records import Member
 
@@ -41,7 +49,12 @@ class Connection:
     """Sends one request at a time, and returns unverified responses."""
 
     def __init__(
-        self, member: Member, root_key: bytes, credential: bytes, wire_version: int = WIRE_VERSION
+        self,
+        member: Member,
+        root_key: bytes,
+        credential: bytes,
+        wire_version: int = WIRE_VERSION,
+        shard_count: int = 64,
     ) -> None:
         # The ssl module cannot take a bare public key as a trust anchor. The handshake still proves
         # possession of the certificate's key, and the certificate is verified before `credential`
@@ -58,7 +71,8 @@ class Connection:
         )
         self._stream = self._socket.makefile("rb")
         self._request_id = 0
-        self._decoder = CompactDecoder()
+        self._decoder = CompactDecoder(shard_count)
+        self._request: Request | None = None
         self.last_credit: int | None = None
         self.greeting: Greeting | None = None
         try:
@@ -76,13 +90,17 @@ class Connection:
 
     def send_request(self, request: Request, schedule: Schedule | None = None) -> None:
         self._request_id += 1
+        self._request = request
         trailer = encode_value(schedule) if schedule else b""
         self._send_frame(encode_value(RequestFrame(self._request_id, request)) + trailer)
 
     def receive_response(self) -> Response:
         data = self._receive_frame()
-        if data[8:9] == bytes([COMPACT_TAG]):
-            frame, self.last_credit = self._decoder.decode_frame(data)
+        if isinstance(self._request, CertifiedRequest) and set(data[8:9]) & {
+            COMPACT_TAG,
+            RELATIVE_TAG,
+        }:
+            frame, self.last_credit = self._decoder.decode_frame(data, self._request)
         else:
             frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, data)
         require(frame.id in (0, self._request_id), f"unexpected response id {frame.id}")

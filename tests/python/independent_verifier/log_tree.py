@@ -36,6 +36,13 @@ def get_split_index(start: int, end: int) -> int:
 
 def verify_inclusion(leaf: bytes, index: int, size: int, root: bytes, proof: list[bytes]) -> None:
     """Verify that `leaf` is at `index` in the tree `(size, root)`."""
+    require(
+        compute_inclusion_root(leaf, index, size, proof) == root, "inclusion proof: root mismatch"
+    )
+
+
+def compute_inclusion_root(leaf: bytes, index: int, size: int, proof: list[bytes]) -> bytes:
+    """Return the root that `proof` leads to from `leaf` at `index` in a tree of `size` leaves."""
     reader = _ProofReader(reversed(proof))
 
     def hash_range(start: int, end: int) -> bytes:
@@ -47,8 +54,9 @@ def verify_inclusion(leaf: bytes, index: int, size: int, root: bytes, proof: lis
         return hash_children(sibling, hash_range(split, end))
 
     require(index < size, f"inclusion proof: index {index} is not below size {size}")
-    require(hash_range(0, size) == root, "inclusion proof: root mismatch")
+    root = hash_range(0, size)
     reader.require_end()
+    return root
 
 
 def verify_consistency(
@@ -92,6 +100,12 @@ def verify_leaves(
     leaves: list[tuple[int, bytes]], size: int, root: bytes, proof: list[bytes]
 ) -> None:
     """Verify that each `(index, data)` of `leaves` is in the tree `(size, root)`."""
+    computed = compute_leaves_root(leaves, size, proof)
+    require(not leaves or computed == root, "multi-leaf proof: root mismatch")
+
+
+def compute_leaves_root(leaves: list[tuple[int, bytes]], size: int, proof: list[bytes]) -> bytes:
+    """Return the root that `proof` leads to from `leaves`, or no bytes if there are none."""
     reader = _ProofReader(proof)
     indexes = [index for index, _ in leaves]
 
@@ -108,6 +122,6 @@ def verify_leaves(
         all(left < right for left, right in pairwise([*indexes, size])),
         f"multi-leaf proof: indexes must ascend strictly and be below size {size}",
     )
-    if leaves:
-        require(hash_range(0, size) == root, "multi-leaf proof: root mismatch")
+    root = hash_range(0, size) if leaves else b""
     reader.require_end()
+    return root

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use freshledger_client::{CallTrace, ClientConfig, Decision, SavedHeads, Statistics};
+use freshledger_client::{
+    CallTrace, ClientConfig, Decision, SavedHeads, Statistics, save_frontiers,
+};
 use freshledger_cluster::Watchdog;
 use freshledger_protocol::ShardMask;
 use http_body_util::BodyExt;
@@ -22,6 +24,7 @@ use tokio::task::{JoinSet, spawn_blocking};
 use tokio::time::{sleep, timeout};
 
 use super::LedgerSystem;
+use super::old_heads::Backup;
 use super::session::{LedgerSession, format_checks};
 use crate::agent_process::{
     build_agent_command, connect_agent, format_batch, format_check, post_json,
@@ -60,12 +63,14 @@ impl AgentSystem {
         let watchdog = Watchdog::spawn(&directory, &directory)?;
         let config = ClientConfig { head_file: "heads".into(), ..ClientConfig::load(config_path)? };
         let config_text = toml::to_string(&config)?;
-        for (client_index, heads) in &ledger.old_heads {
+        for (client_index, Backup { heads, frontiers }) in &ledger.old_heads {
             let client_directory = directory.join(client_index.to_string());
             fs::create_dir(&client_directory)?;
             fs::write(client_directory.join("client.toml"), &config_text)?;
             let heads_text = SavedHeads::format_pinned_heads(ledger.parts.heads.manifest(), heads);
-            fs::write(client_directory.join(&config.head_file), heads_text)?;
+            let head_file = client_directory.join(&config.head_file);
+            save_frontiers(&head_file, frontiers.iter().map(|(shard, it)| (*shard, it)))?;
+            fs::write(head_file, heads_text)?;
         }
         let free_processes = Arc::new(Semaphore::new(LIVE_AGENTS_MAX));
         let (timeout, stops) = (plan.timeout, Mutex::default());

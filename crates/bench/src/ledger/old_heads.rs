@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use freshledger_client::SavedHeads;
-use freshledger_merkle::log::{ProofError, verify_prefix};
+use freshledger_merkle::log::{Frontier, ProofError, extract_old_frontier, verify_prefix};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
     Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
 };
-use freshledger_protocol::{Cell, Head, Member, SignedCredential};
+use freshledger_protocol::{Cell, Head, Member, ShardId, SignedCredential};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
 use futures_util::future::{select_ok, try_join_all};
 use rand::seq::SliceRandom;
@@ -34,7 +34,15 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 struct OldHead<'a> {
     client_index: u64,
     head: Head,
+    frontier: Option<Frontier>,
     current: &'a Head,
+}
+
+/// What a client's head store has left in its backup.
+#[derive(Default)]
+pub(super) struct Backup {
+    pub(super) heads: Vec<Head>,
+    pub(super) frontiers: Vec<(ShardId, Frontier)>,
 }
 
 /// Returns an old head of every shard for each of `client_indexes`.
@@ -45,7 +53,7 @@ pub(super) async fn fetch_old_heads(
     current_heads: &SavedHeads,
     client_indexes: &[u64],
     seed: u64,
-) -> Result<HashMap<u64, Vec<Head>>> {
+) -> Result<HashMap<u64, Backup>> {
     let tls = &ClientTls::new(current_heads.manifest().root_key());
     let fetch_cell = async |cell: &Cell| {
         let mut old_heads = Vec::new();
@@ -55,17 +63,19 @@ pub(super) async fn fetch_old_heads(
                 let random =
                     mix_bits(mix_bits(mix_bits(seed) ^ client_index) ^ u64::from(current.shard.0));
                 let head = Head { size: choose_old_size(current.size, random), ..**current };
-                OldHead { client_index, head, current }
+                OldHead { client_index, head, frontier: None, current }
             }));
         }
         fill_cell_roots(tls, credential, cell, &mut old_heads).await.map(|()| old_heads)
     };
     let cells = try_join_all(current_heads.manifest().cells.iter().map(fetch_cell)).await?;
-    let mut heads_by_client: HashMap<u64, Vec<Head>> = HashMap::new();
-    for OldHead { client_index, head, .. } in cells.into_iter().flatten() {
-        heads_by_client.entry(client_index).or_default().push(head);
+    let mut backups: HashMap<u64, Backup> = HashMap::new();
+    for OldHead { client_index, head, frontier, .. } in cells.into_iter().flatten() {
+        let backup = backups.entry(client_index).or_default();
+        backup.heads.push(head);
+        backup.frontiers.extend(frontier.map(|frontier| (head.shard, frontier)));
     }
-    Ok(heads_by_client)
+    Ok(backups)
 }
 
 fn choose_old_size(current_size: u64, random: u64) -> u64 {
@@ -127,7 +137,7 @@ async fn fill_roots(
                 from: head.size,
                 to: current.size,
             };
-            writer.queue_message(&RequestFrame { id, request, schedule: None });
+            writer.queue_message(&RequestFrame::new(id, request));
         }
         writer.flush().await?;
         let mut responses = Vec::new();
@@ -143,8 +153,10 @@ async fn fill_roots(
             }
         }
         responses.sort_by_key(|(id, _)| *id);
-        for (OldHead { head, current, .. }, (_, proof)) in batch.iter_mut().zip(responses) {
+        for (OldHead { head, frontier, current, .. }, (_, proof)) in batch.iter_mut().zip(responses)
+        {
             head.log_root = verify_prefix(head.size, current.size, &current.log_root, &proof)?.0;
+            *frontier = extract_old_frontier(head.size, current.size, &proof);
         }
         *filled_count += batch.len();
     }

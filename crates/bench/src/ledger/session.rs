@@ -7,10 +7,10 @@ use anyhow::Result;
 use freshledger_client::{
     CallTrace, CheckResult, Client, ClientOptions, ClientParts, Error, SavedHeads,
 };
-use freshledger_protocol::{Head, Identifier, Principal, ShardId, ShardMask};
+use freshledger_protocol::{Identifier, Principal, ShardId, ShardMask};
 
 use super::load_client_parts;
-use super::old_heads::fetch_old_heads;
+use super::old_heads::{Backup, fetch_old_heads};
 use crate::dataset::Dataset;
 use crate::plan::{Benchmark, Part, Plan};
 use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, Session, System, Traffic};
@@ -23,7 +23,7 @@ pub(crate) struct LedgerSystem {
     has_first_attempt_expiry: bool,
     pub(super) dataset: Dataset,
     /// The heads in each herd client's backup, by client index.
-    pub(super) old_heads: HashMap<u64, Vec<Head>>,
+    pub(super) old_heads: HashMap<u64, Backup>,
 }
 
 impl LedgerSystem {
@@ -40,6 +40,9 @@ impl LedgerSystem {
             old_heads =
                 fetch_old_heads(&parts.credential, &heads, &client_indexes, plan.dataset.seed)
                     .await?;
+            if !herd.has_frontiers {
+                old_heads.values_mut().for_each(|backup| backup.frontiers = Vec::new());
+            }
         }
         Ok(Self {
             parts,
@@ -83,8 +86,9 @@ impl System for LedgerSystem {
         trace: &CallTrace,
     ) -> (Result<Answers, CallError>, Option<LedgerSession>) {
         let session = self.create_session(client_index);
-        let (client, heads) = (session.client.with_trace(trace), &self.old_heads[&client_index]);
-        client.pin_heads(heads.iter().copied()).expect("a new client has no head");
+        let (client, backup) = (session.client.with_trace(trace), &self.old_heads[&client_index]);
+        client.pin_heads(backup.heads.iter().copied()).expect("a new client has no head");
+        client.add_frontiers(backup.frontiers.iter().cloned());
         let mut restored = client.restore(&format_checks(&self.dataset, checks)).await;
         restored.checks.extend(restored.heads.err().map(Err));
         let shards = client.manifest().shards();

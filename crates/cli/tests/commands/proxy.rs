@@ -1,5 +1,6 @@
 //! A misbehaving node: it takes over node 1's address and key, and edits its traffic with node 2.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 
@@ -32,6 +33,7 @@ pub(crate) struct Proxy {
 
 struct Shared {
     root_key: PublicKey,
+    shard_count: u8,
     tls: NodeTls,
     upstream_address: SocketAddr,
     edit: Mutex<Option<Edit>>,
@@ -44,6 +46,7 @@ impl Proxy {
         let identity = TlsIdentity::load(&config.tls_identity_file).unwrap();
         let shared = Arc::new(Shared {
             root_key: cluster.root_key(),
+            shard_count: cluster.load_manifest().unwrap().shard_count,
             tls: NodeTls::new(&cluster.root_key(), &identity).unwrap(),
             upstream_address: upstream.listen_address,
             edit: Mutex::default(),
@@ -87,12 +90,16 @@ async fn relay_connection(shared: Arc<Shared>, stream: TcpStream) -> anyhow::Res
     let (node_reader, mut node_writer) = split_stream(upstream);
     let Some(hello) = client_reader.read_message::<Hello>().await? else { return Ok(()) };
     node_writer.send_message(&hello).await?;
+    let requests = Mutex::new(HashMap::new());
     let edit_request = |frame: &mut RequestFrame| {
         if let Request::Certified(request) = &mut frame.request
             && let Some(Edit::Requests(edit)) = &mut *shared.edit.lock().unwrap()
         {
             request.shards.iter_mut().for_each(edit);
         }
+        // The proxy does not hold what the client declares.
+        frame.declaration = None;
+        requests.lock().unwrap().insert(frame.id, frame.clone());
     };
     let edit_response = |frame: &mut ResponseFrame| {
         if let Response::Certified(response) = &mut frame.response
@@ -101,8 +108,11 @@ async fn relay_connection(shared: Arc<Shared>, stream: TcpStream) -> anyhow::Res
             edit(response);
         }
     };
-    let mut decoder = ResponseDecoder::default();
-    let decode_response = |payload: &[u8]| decoder.decode_frame(payload);
+    let mut decoder = ResponseDecoder::new(shared.shard_count, Default::default());
+    let decode_response = |payload: &[u8]| {
+        let requests = requests.lock().unwrap();
+        decoder.decode_frame(payload, |id| requests.get(&id)?.as_certified())
+    };
     tokio::select! {
         result = relay_frames(client_reader, node_writer, decode, edit_request) => result,
         result = relay_frames(node_reader, client_writer, decode_response, edit_response) => result,

@@ -65,7 +65,10 @@ impl RawConnection {
     pub(crate) async fn send_frame(&mut self, request: Request, schedule: Option<Schedule>) -> u64 {
         self.last_id += 1;
         let mut bytes = Vec::new();
-        append_frame(&mut bytes, &RequestFrame { id: self.last_id, request, schedule });
+        append_frame(
+            &mut bytes,
+            &RequestFrame { id: self.last_id, request, schedule, declaration: None },
+        );
         self.send_bytes(&bytes).await;
         self.last_id
     }
@@ -73,7 +76,7 @@ impl RawConnection {
     /// Returns `None` if the node has closed the connection.
     pub(crate) async fn read_response(&mut self) -> Option<ResponseFrame> {
         let payload = tokio::time::timeout(TIMEOUT, self.reader.read_frame()).await.unwrap();
-        Some(self.decoder.decode_frame(payload.unwrap()?).unwrap())
+        Some(self.decoder.decode_frame(payload.unwrap()?, |_| None).unwrap())
     }
 
     /// Returns the next response that is not [`Response::Pending`].

@@ -50,7 +50,7 @@ async fn invalid_frames_close_the_connection_with_their_cause() {
     let credential = Credential { id: CredentialId(1), role: CredentialRole::Admin };
     let foreign = SignedCredential::new(credential, &PrivateKey::generate().to_signing_key());
     let request = build_request(vec![build_grants(SHARD, 1)]);
-    let write = encode(&RequestFrame { id: 1, request: request.clone(), schedule: None });
+    let write = encode(&RequestFrame::new(1, request.clone()));
     let mut control_character = write.clone();
     control_character[write.windows(9).position(|bytes| bytes == b"document-").unwrap()] = b'\n';
     for (bytes, expected_text) in [
@@ -65,10 +65,7 @@ async fn invalid_frames_close_the_connection_with_their_cause() {
         (append_to_hello(&write[..write.len() - 1]), "malformed encoding"),
         (append_to_hello(&[&write[..], &[0]].concat()), "malformed encoding"),
         (append_to_hello(&control_character), "control character"),
-        (
-            append_to_hello(&encode(&RequestFrame { id: 0, request, schedule: None })),
-            "id 0 is reserved",
-        ),
+        (append_to_hello(&encode(&RequestFrame::new(0, request))), "id 0 is reserved"),
     ] {
         let mut connection = RawConnection::connect(&cluster, NODE).await.unwrap();
         connection.send_bytes(&[bytes, encode(&write)].concat()).await;

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use freshledger_proof::Hash;
+use freshledger_proof::log::Frontier;
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Head, InputError, PublicKey, ShardId};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
@@ -68,6 +69,15 @@ impl Client {
     pub fn pin_heads(&self, heads: impl IntoIterator<Item = Head>) -> Result<(), Error> {
         let mut trust = self.begin_call().state.trust.lock();
         Ok(heads.into_iter().try_for_each(|head| trust.tracker.pin_head(head))?)
+    }
+
+    /// Gives a new client the `frontiers` of its heads, which halves their consistency proofs. They need
+    /// no trust. [`Self::open`] takes them from a file beside the head file.
+    pub fn add_frontiers(&self, frontiers: impl IntoIterator<Item = (ShardId, Frontier)>) {
+        let dictionary = &self.begin_call().state.dictionary;
+        for (shard, frontier) in frontiers {
+            dictionary.set_frontier(shard, frontier.into());
+        }
     }
 
     /// Returns a fresh head of `shard`.

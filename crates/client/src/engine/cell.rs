@@ -137,11 +137,10 @@ impl CellClient {
             while self.requests.usage[class].cost < self.credits[class]
                 && let Some(batch) = self.queues[class].take_batch(shards, context.now)
             {
-                self.requests.send_batch(context, node, class, batch);
-                self.pool
-                    .find_connection(node)
-                    .expect("the pool has routed to it")
-                    .record_request(context.now);
+                let connection =
+                    self.pool.find_connection(node).expect("the pool has routed to it");
+                self.requests.send_batch(context, connection, class, batch);
+                connection.record_request(context.now);
             }
         }
         self.pool.maintain_connections(context);

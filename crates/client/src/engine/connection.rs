@@ -89,7 +89,10 @@ impl Connection {
             refused_at: None,
             is_unreliable: false,
             watch: None,
-            decoder: ResponseDecoder::default(),
+            decoder: ResponseDecoder::new(
+                context.state.shard_count,
+                context.state.dictionary.clone(),
+            ),
         }
     }
 

@@ -173,7 +173,8 @@ impl Engine {
         let index = self.find_cell_index(node)?;
         let (context, cell) = (&mut self.context, &mut self.cells[index]);
         context.statistics.response_bytes += payload.len() as u64;
-        let frame = (cell.pool.find_connection(node)?.decoder.decode_frame(payload))
+        let find_request = |id| cell.requests.find_certified(node, id);
+        let frame = (cell.pool.find_connection(node)?.decoder.decode_frame(payload, find_request))
             .map_err(|error| {
                 cell.handle_verify_error(
                     context,

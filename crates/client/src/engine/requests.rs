@@ -6,11 +6,12 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
-    FollowUpRequest, Request, RequestFrame, Response, encode_certified_frame,
+    CertifiedRequest, FollowUpRequest, Request, RequestFrame, Response, encode_certified_frame,
 };
 use freshledger_protocol::{NodeId, Nonce, ShardMask, encode};
 use freshledger_verifier::PendingRequest;
 
+use super::connection::Connection;
 use super::context::{Action, Context};
 use super::queue::Batch;
 use crate::job::{Job, Work};
@@ -83,21 +84,27 @@ impl SentRequests {
         self.requests.get_mut(&(node, id))
     }
 
+    pub(super) fn find_certified(&self, node: NodeId, id: u64) -> Option<&CertifiedRequest> {
+        Some(self.requests.get(&(node, id))?.pending.as_ref()?.request())
+    }
+
     pub(super) fn send_batch(
         &mut self,
         context: &mut Context,
-        node: NodeId,
+        connection: &mut Connection,
         class: Class,
         batch: Batch,
     ) {
-        let Batch { jobs, shards, .. } = batch;
+        let (Batch { jobs, shards, .. }, node) = (batch, connection.node);
         let timeout = jobs.iter().map(|job| job.deadline - context.now).max().unwrap_or_default();
         let timeout_ms = timeout.as_micros().div_ceil(1_000).try_into().unwrap_or(u32::MAX);
         let (id, schedule) = (context.generate_request_id(), Schedule { class, timeout_ms });
-        let encode_frame =
-            |request| encode(&RequestFrame { id, request, schedule: Some(schedule) });
-        let encode_certified = |pending: Arc<PendingRequest>| {
-            (encode_certified_frame(id, pending.request(), schedule), Some(pending))
+        let encode_frame = |request| {
+            encode(&RequestFrame { id, request, schedule: Some(schedule), declaration: None })
+        };
+        let mut encode_certified = |pending: Arc<PendingRequest>| {
+            let declaration = connection.decoder.build_declaration(pending.request());
+            (encode_certified_frame(id, pending.request(), schedule, declaration), Some(pending))
         };
         let (payload, pending) = match &jobs[0].work {
             Work::ProveConsistency(heads, _) => (encode_frame(heads.to_request()), None),

@@ -385,7 +385,7 @@ impl Harness {
             Action::Send(node, payload) => {
                 let connection =
                     self.connections.get_mut(&node).expect("a send needs a connection");
-                let RequestFrame { id, request, schedule } = decode(&payload).unwrap();
+                let RequestFrame { id, request, schedule, .. } = decode(&payload).unwrap();
                 if let Request::WatchMember(member) | Request::WatchMemberSpeed(member) = request {
                     return connection.watch = Some((id, member));
                 }

@@ -61,9 +61,7 @@ impl RawConnection {
 
     /// Requests the node's status under the request id `id`. No other request may be in progress.
     pub(crate) async fn fetch_status(&mut self, id: u64) -> anyhow::Result<NodeStatus> {
-        self.writer
-            .send_message(&RequestFrame { id, request: Request::GetStatus, schedule: None })
-            .await?;
+        self.writer.send_message(&RequestFrame::new(id, Request::GetStatus)).await?;
         match self.reader.read_message().await? {
             Some(ResponseFrame { response: Response::Status(status), .. }) => Ok(status),
             frame => bail!("expected a status, received {frame:?}"),

@@ -177,9 +177,11 @@ impl Relay {
         let stream = self.tls.accept_client_with_greeting(stream, get_greeting).await?;
         let mut client = RawConnection::new(stream);
         client.reader.read_message::<Hello>().await?;
-        let mut request_keys = HashMap::new();
+        let (mut request_keys, mut requests) = (HashMap::new(), HashMap::new());
         let mut delayed_frames = Vec::new();
-        let (mut decoder, mut encoder) = (ResponseDecoder::default(), ResponseEncoder::default());
+        let mut decoder =
+            ResponseDecoder::new(self.parts.heads.manifest().shard_count, Default::default());
+        let mut encoder = ResponseEncoder::default();
         loop {
             tokio::select! {
                 () = tokio::time::sleep(DELAY_POLL_INTERVAL), if !delayed_frames.is_empty() => {
@@ -188,6 +190,9 @@ impl Relay {
                 frame = client.reader.read_message::<RequestFrame>() => {
                     let Some(mut frame) = frame? else { return Ok(()) };
                     self.release_frames(&mut delayed_frames, &mut node).await?;
+                    requests.insert(frame.id, frame.clone());
+                    // The proxy does not hold what the client declares.
+                    frame.declaration = None;
                     let key = build_key(&frame.request);
                     let frames = {
                         let mut state = self.state.lock();
@@ -201,7 +206,8 @@ impl Relay {
                 }
                 frame = node.reader.read_frame() => {
                     let Some(payload) = frame? else { return Ok(()) };
-                    let frame = decoder.decode_frame(payload)?;
+                    let frame =
+                        decoder.decode_frame(payload, |id| requests.get(&id)?.as_certified())?;
                     // The client does not know the id of a duplicate.
                     let Some(key) = request_keys.get(&frame.id) else { continue };
                     if let Some(payload) = self.build_payload(key, payload, frame, &mut encoder) {
@@ -286,7 +292,7 @@ impl State {
         self.tampered_count += 1;
         let shards = vec![request.shards.remove(index)];
         let request = Request::Certified(CertifiedRequest { shards, ..request.clone() });
-        Some(RequestFrame { id: frame.id, request, schedule: None })
+        Some(RequestFrame::new(frame.id, request))
     }
 
     fn alter_request(&mut self, key: &ResponseKey, frame: &RequestFrame) -> Vec<RequestFrame> {

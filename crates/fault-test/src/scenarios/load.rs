@@ -151,7 +151,7 @@ async fn pipeline_requests(parts: ClientParts, node: NodeId, request_count: u64)
                 is_bulk: false,
                 shards: vec![ShardRequest::new(shard, 0)],
             });
-            writer.queue_message(&RequestFrame { id, request, schedule: None });
+            writer.queue_message(&RequestFrame::new(id, request));
             if id % 256 == 0 || id == request_count {
                 writer.flush().await?;
             }

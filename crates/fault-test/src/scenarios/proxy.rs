@@ -141,8 +141,11 @@ pub(super) async fn deliver_write(
     let mut connection = RawConnection::connect(&harness.parts, node).await?;
     connection.writer.send_message(request).await?;
     let frame = tokio::time::timeout(PROGRESS_TIMEOUT, connection.reader.read_frame()).await??;
-    let frame =
-        frame.map(|payload| ResponseDecoder::default().decode_frame(payload)).transpose()?;
+    let mut decoder =
+        ResponseDecoder::new(harness.parts.heads.manifest().shard_count, Default::default());
+    let frame = frame
+        .map(|payload| decoder.decode_frame(payload, |_| request.as_certified()))
+        .transpose()?;
     let Some(ResponseFrame { response: Response::Certified(response), .. }) = frame else {
         return Ok(None);
     };

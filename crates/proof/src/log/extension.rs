@@ -31,6 +31,16 @@ pub fn compute_new_root(old_size: u64, new_size: u64, proof: &[Hash]) -> Option<
     }))
 }
 
+/// Returns the frontier at `old_size` that a valid prefix `proof` holds, or `None` unless
+/// `0 < old_size < new_size`.
+pub fn extract_old_frontier(old_size: u64, new_size: u64, proof: &[Hash]) -> Option<Frontier> {
+    let pairs = list_proof_ranges(old_size, new_size)?.zip(proof);
+    let mut hashes = Vec::with_capacity(old_size.count_ones() as usize);
+    hashes.extend(pairs.filter(|(range, _)| range.start < old_size).map(|(_, hash)| hash));
+    hashes.reverse();
+    Frontier::from_hashes(old_size, hashes).ok()
+}
+
 /// Splits the prefix `proof` from `old_size` to `new_frontier` into the old frontier and its
 /// extension. Returns `None` if the sizes have no extension or `proof` has the wrong length.
 pub fn split_prefix_proof(
@@ -39,19 +49,17 @@ pub fn split_prefix_proof(
     new_frontier: &Frontier,
 ) -> Option<(Frontier, Vec<Hash>)> {
     let new_hashes = new_frontier.hashes();
-    let mut old_hashes = Vec::with_capacity(old_size.count_ones() as usize);
+    let old_frontier = extract_old_frontier(old_size, new_frontier.size(), proof)?;
     let mut extension = Vec::with_capacity(proof.len() + new_hashes.len());
     let mut proof = proof.iter();
     for range in list_proof_ranges(old_size, new_frontier.size())? {
         let hash = *proof.next()?;
         match (range.end - range.start).count_ones() as usize {
-            _ if range.start < old_size => old_hashes.push(hash),
+            _ if range.start < old_size => {}
             1 => extension.push(hash),
             count => extension.extend(&new_hashes[new_hashes.len() - count..]),
         }
     }
-    old_hashes.reverse();
-    let old_frontier = Frontier::from_hashes(old_size, old_hashes).ok()?;
     proof.next().is_none().then_some((old_frontier, extension))
 }
 

@@ -24,17 +24,26 @@ pub fn verify_inclusion(
     proof: &[Hash],
     root: &Hash,
 ) -> Result<(), ProofError> {
+    check_root(&compute_inclusion_root(leaf_hash, index, size, proof)?, root)
+}
+
+/// Returns the root that `proof` leads to from `leaf_hash` at `index` in a tree with `size`.
+pub fn compute_inclusion_root(
+    leaf_hash: &Hash,
+    index: u64,
+    size: u64,
+    proof: &[Hash],
+) -> Result<Hash, ProofError> {
     if index >= size {
         return Err(ProofError::IndexOutOfRange { index, size });
     }
     let siblings = Subtree { level: 0, index }.list_siblings(size);
     check_length(proof, siblings.clone().count())?;
-    let computed = siblings.zip(proof).fold(*leaf_hash, |hash, (range, sibling)| {
+    Ok(siblings.zip(proof).fold(*leaf_hash, |hash, (range, sibling)| {
         if range.start < index {
             hash_children(sibling, &hash)
         } else {
             hash_children(&hash, sibling)
         }
-    });
-    check_root(&computed, root)
+    }))
 }

@@ -36,17 +36,28 @@ pub fn verify_leaves(
     proof: &[Hash],
     root: &Hash,
 ) -> Result<(), ProofError> {
-    let Some(&(index, _)) = leaves.last() else { return check_length(proof, 0) };
+    if leaves.is_empty() {
+        return check_length(proof, 0);
+    }
+    check_root(&compute_leaves_root(leaves, size, proof)?, root)
+}
+
+/// Returns the root that `proof` leads to from `leaves` in a tree with `size`.
+pub fn compute_leaves_root(
+    leaves: &[(u64, Hash)],
+    size: u64,
+    proof: &[Hash],
+) -> Result<Hash, ProofError> {
     if !leaves.is_sorted_by(|left, right| left.0 < right.0) {
         return Err(ProofError::UnsortedIndexes);
     }
-    if index >= size {
+    if let Some(&(index, _)) = leaves.last().filter(|(index, _)| *index >= size) {
         return Err(ProofError::IndexOutOfRange { index, size });
     }
     let mut used_count = 0;
     let computed = compute_node(0..size, leaves, proof, &mut used_count);
     check_length(proof, used_count)?;
-    check_root(&computed, root)
+    Ok(computed)
 }
 
 fn collect_proof_ranges(node: Range<u64>, indexes: &[u64], ranges: &mut Vec<Range<u64>>) {

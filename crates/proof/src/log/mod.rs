@@ -13,10 +13,10 @@ mod reader;
 mod subtree;
 
 pub use consistency::{prove_consistency, prove_prefix, verify_consistency, verify_prefix};
-pub use extension::{compute_new_root, extend_frontier, split_prefix_proof};
+pub use extension::{compute_new_root, extend_frontier, extract_old_frontier, split_prefix_proof};
 pub use frontier::Frontier;
-pub use inclusion::{prove_inclusion, verify_inclusion};
-pub use leaves::{prove_leaves, verify_leaves};
+pub use inclusion::{compute_inclusion_root, prove_inclusion, verify_inclusion};
+pub use leaves::{compute_leaves_root, prove_leaves, verify_leaves};
 pub use memory::{MemoryLog, MemoryTree};
 pub use reader::{HashReader, LeafReader, ReadError, read_frontier};
 pub use subtree::Subtree;

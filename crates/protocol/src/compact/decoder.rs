@@ -3,32 +3,98 @@
 use std::sync::Arc;
 
 use freshledger_proof::Hash;
-use freshledger_proof::log::{Frontier, compute_new_root, extend_frontier};
+use freshledger_proof::log::{self, Frontier, compute_new_root, extend_frontier};
 
 use super::cache::ReceivedCache;
+use super::dictionary::compute_frontier_checksum;
+use super::leaves::read_leaves;
 use super::primitives::Reader;
 use super::state_proof::read_state_proof;
-use super::{ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, HeadEncoding, PreviousHead};
-use crate::limits::RESPONSE_BYTES_MAX;
-use crate::wire::{CertifiedResponse, Response, ResponseFrame, ShardAnswer};
+use super::{
+    ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, Dictionary, HeadEncoding,
+    PreviousHead, RELATIVE_TAG,
+};
+use crate::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
+use crate::wire::{
+    CertifiedRequest, CertifiedResponse, Response, ResponseFrame, ShardAnswer, ShardRequest,
+};
 use crate::{Certificate, DecodeError, Epoch, Head, NodeId, NodeSignature, ShardId, decode};
+
+const DECLARED_FRONTIERS_MAX: usize = 2 * SHARD_COUNT_MAX as usize;
 
 /// Decodes the frames of one connection. It must get all of them in order, even those of abandoned
 /// requests. After an error, the connection must be closed.
 #[derive(Debug, Clone, Default)]
 pub struct ResponseDecoder {
+    shard_count: u8,
     state: ConnectionState,
     cache: ReceivedCache,
+    /// Each stays until the connection has carried a larger head of its shard.
+    declared_frontiers: Vec<(ShardId, Arc<Frontier>)>,
+}
+
+/// What the answers of one frame share.
+struct FrameContext<'a> {
+    is_relative: bool,
+    requests: &'a [ShardRequest],
+    proof_bytes_max: usize,
 }
 
 impl ResponseDecoder {
+    /// Creates the decoder of a client of a cluster with `shard_count` shards.
+    pub fn new(shard_count: u8, dictionary: Dictionary) -> Self {
+        Self { shard_count, cache: ReceivedCache::new(dictionary), ..Self::default() }
+    }
+
+    /// Returns the declaration to send with `request`, unless it would be empty.
+    pub fn build_declaration(&mut self, request: &CertifiedRequest) -> Option<Declaration> {
+        let frontiers = request.shards.iter().filter_map(|request| self.declare_frontier(request));
+        let declaration =
+            Declaration { frontiers: frontiers.collect(), values: self.cache.declare_values() };
+        (declaration != Declaration::default()).then_some(declaration)
+    }
+
+    fn declare_frontier(&mut self, request: &ShardRequest) -> Option<(ShardId, u64)> {
+        let ShardRequest { shard, known_size, .. } = *request;
+        let is_carried = |previous: &PreviousHead| {
+            (previous.head.size, previous.frontier.is_some()) >= (known_size, true)
+        };
+        if self.state.find_head(shard).is_some_and(is_carried)
+            || self.declared_frontiers.len() == DECLARED_FRONTIERS_MAX
+            || self.find_declared(shard, known_size).is_some()
+        {
+            return None;
+        }
+        let frontier = self.cache.dictionary.find_frontier(shard, known_size)?;
+        let checksum = compute_frontier_checksum(&frontier);
+        self.declared_frontiers.push((shard, frontier));
+        Some((shard, checksum))
+    }
+
+    fn find_declared(&self, shard: ShardId, size: u64) -> Option<&Frontier> {
+        let mut declared = self.declared_frontiers.iter();
+        let found = declared.find(|(other, frontier)| (*other, frontier.size()) == (shard, size));
+        found.map(|(_, frontier)| &**frontier)
+    }
+
     /// Decodes a `payload` in the compact or the Borsh encoding.
-    pub fn decode_frame(&mut self, payload: &[u8]) -> Result<ResponseFrame, DecodeError> {
+    ///
+    /// `find_request` returns the request with the frame's id. Without it, the response may lack the
+    /// certificate's roots and the writes in its leaves, and then does not verify.
+    pub fn decode_frame<'a>(
+        &mut self,
+        payload: &[u8],
+        find_request: impl FnOnce(u64) -> Option<&'a CertifiedRequest>,
+    ) -> Result<ResponseFrame, DecodeError> {
         let reader = &mut Reader(payload);
-        let (id, COMPACT_TAG) = reader.read_value()? else { return decode(payload) };
+        let (id, tag @ (COMPACT_TAG | RELATIVE_TAG)) = reader.read_value()? else {
+            return decode(payload);
+        };
+        let (is_relative, request) = (tag == RELATIVE_TAG, find_request(id));
         let credit = Some(reader.read_varint()?);
+        let roots = if is_relative { Default::default() } else { reader.read_value()? };
         let mut response = CertifiedResponse {
-            certificate: self.read_certificate(reader)?,
+            certificate: self.read_certificate(reader, roots)?,
             nonce_index: reader.read_varint()?,
             nonce_count: reader.read_varint()?,
             nonce_proof: reader.read_hashes(&[])?,
@@ -37,20 +103,29 @@ impl ResponseDecoder {
         };
         let answer_count: u8 = reader.read_varint()?;
         response.answers.reserve_exact(answer_count.into());
-        let mut remaining_bytes = RESPONSE_BYTES_MAX;
+        let requests = request.map_or(&[][..], |request| &request.shards);
+        let mut context =
+            FrameContext { is_relative, requests, proof_bytes_max: RESPONSE_BYTES_MAX };
         for _ in 0..answer_count {
-            let answer = self.read_answer(reader, remaining_bytes)?;
-            remaining_bytes = remaining_bytes.saturating_sub(answer.state_proof.len());
+            let answer = self.read_answer(reader, &context)?;
+            context.proof_bytes_max =
+                context.proof_bytes_max.saturating_sub(answer.state_proof.len());
             response.answers.push(answer);
         }
         if !reader.0.is_empty() {
             return Err(DecodeError::new("compact frame has trailing bytes"));
         }
+        if let Some(request) = request.filter(|_| is_relative) {
+            derive_roots(&mut response, request, self.shard_count).map_err(DecodeError::new)?;
+        }
         Ok(ResponseFrame { id, response: Response::Certified(response), credit })
     }
 
-    fn read_certificate(&mut self, reader: &mut Reader) -> Result<Certificate, DecodeError> {
-        let (nonce_root, heads_root) = reader.read_value()?;
+    fn read_certificate(
+        &mut self,
+        reader: &mut Reader,
+        (nonce_root, heads_root): (Hash, Hash),
+    ) -> Result<Certificate, DecodeError> {
         let signatures = (0..reader.read_varint::<u8>()?).map(|_| {
             let node = NodeId(reader.read_varint()?);
             self.state.shard_mask.0 ^= reader.read_varint::<u64>()?;
@@ -67,13 +142,18 @@ impl ResponseDecoder {
     fn read_answer(
         &mut self,
         reader: &mut Reader,
-        proof_bytes_max: usize,
+        context: &FrameContext,
     ) -> Result<ShardAnswer, DecodeError> {
         let shard = reader.read_value()?;
         let mut answer = self.read_head(reader, shard)?;
-        answer.state_proof = read_state_proof(reader, &mut self.cache, proof_bytes_max)?;
+        answer.state_proof = read_state_proof(reader, &mut self.cache, context.proof_bytes_max)?;
         if reader.read_value()? {
-            (answer.write_leaf_indexes, answer.leaves) = reader.read_value()?;
+            if context.is_relative {
+                let request = context.requests.iter().find(|request| request.shard == shard);
+                read_leaves(reader, &mut answer, request.map(|request| &request.writes[..]))?;
+            } else {
+                (answer.write_leaf_indexes, answer.leaves) = reader.read_value()?;
+            }
             let dictionary = self.state.get_log_dictionary(shard, &answer.consistency_proof);
             answer.leaves_proof = reader.read_hashes(dictionary)?;
         }
@@ -90,7 +170,9 @@ impl ResponseDecoder {
             (encoding @ (HeadEncoding::Literal | HeadEncoding::Linked), _) => {
                 let epoch = Epoch(reader.read_varint()?);
                 let (size, linked_size) = (reader.read_varint()?, reader.read_varint()?);
-                let (state_root, proof) = (reader.read_value()?, reader.read_hashes(&[])?);
+                let declared = self.find_declared(shard, linked_size);
+                let state_root = reader.read_value()?;
+                let proof = reader.read_hashes(declared.map_or(&[], Frontier::hashes))?;
                 let log_root = match encoding {
                     HeadEncoding::Literal => reader.read_value()?,
                     _ => compute_new_root(linked_size, size, &proof).ok_or_else(|| {
@@ -104,27 +186,61 @@ impl ResponseDecoder {
                 return Ok(ShardAnswer::new(head, head.size, Vec::new()));
             }
             (HeadEncoding::Extended, Some(previous)) => {
-                let (answer, frontier) = read_extension(reader, previous)?;
-                (answer, Some(Arc::new(frontier)))
+                let Head { epoch, size, .. } = previous.head;
+                read_extension(reader, (shard, epoch, size), previous.frontier.as_deref())?
+            }
+            (HeadEncoding::Declared, _) => {
+                let (epoch, size) = (Epoch(reader.read_varint()?), reader.read_varint()?);
+                let frontier = self.find_declared(shard, size).ok_or_else(|| {
+                    DecodeError::new(format!(
+                        "shard {shard} has no declared frontier of size {size}"
+                    ))
+                })?;
+                read_extension(reader, (shard, epoch, size), Some(frontier))?
             }
             (_, None) => {
                 return Err(DecodeError::new(format!("shard {shard} has no previous head")));
             }
         };
+        if let Some(frontier) = &frontier {
+            self.cache.dictionary.set_frontier(shard, Arc::clone(frontier));
+        }
+        (self.declared_frontiers)
+            .retain(|(other, frontier)| *other != shard || frontier.size() >= answer.head.size);
         self.state.set_head(answer.head, frontier);
         Ok(answer)
     }
 }
 
+/// Sets the certificate's roots to those that the proofs lead to. The signatures then decide.
+fn derive_roots(
+    response: &mut CertifiedResponse,
+    request: &CertifiedRequest,
+    shard_count: u8,
+) -> Result<(), log::ProofError> {
+    let (index, count) = (response.nonce_index.into(), response.nonce_count.into());
+    response.certificate.nonce_root = log::compute_inclusion_root(
+        &request.nonce.hash_leaf(),
+        index,
+        count,
+        &response.nonce_proof,
+    )?;
+    let heads = response.answers.iter().map(|answer| answer.head);
+    let leaves = Vec::from_iter(heads.map(|head| (head.shard.0.into(), head.hash_leaf())));
+    response.certificate.heads_root =
+        log::compute_leaves_root(&leaves, shard_count.into(), &response.heads_proof)?;
+    Ok(())
+}
+
 fn read_extension(
     reader: &mut Reader,
-    previous: &PreviousHead,
-) -> Result<(ShardAnswer, Frontier), DecodeError> {
-    let old_size = previous.head.size;
+    (shard, epoch, old_size): (ShardId, Epoch, u64),
+    old_frontier: Option<&Frontier>,
+) -> Result<(ShardAnswer, Option<Arc<Frontier>>), DecodeError> {
     // A sum that wraps is below `old_size`, which `extend_frontier` rejects.
     let size = old_size.wrapping_add(reader.read_varint()?);
     let state_root = reader.read_value()?;
-    let old_frontier = match &previous.frontier {
+    let old_frontier = match old_frontier {
         Some(frontier) => frontier,
         None => {
             let hashes = (0..old_size.count_ones()).map(|_| reader.read_value::<Hash>());
@@ -134,6 +250,6 @@ fn read_extension(
     };
     let (frontier, proof) = extend_frontier(old_frontier, size, || reader.read_value().ok())
         .ok_or_else(|| DecodeError::new(format!("invalid extension from {old_size} to {size}")))?;
-    let head = Head { size, log_root: frontier.root(), state_root, ..previous.head };
-    Ok((ShardAnswer::new(head, old_size, proof), frontier))
+    let head = Head { shard, epoch, size, log_root: frontier.root(), state_root };
+    Ok((ShardAnswer::new(head, old_size, proof), Some(Arc::new(frontier))))
 }

@@ -1,31 +1,53 @@
 //! The node's end of the compact encoding.
 
-use freshledger_proof::log::split_prefix_proof;
+use std::collections::BTreeMap;
+
+use freshledger_proof::Hash;
+use freshledger_proof::log::{Frontier, split_prefix_proof};
 
 use super::cache::SentCache;
+use super::dictionary::compute_frontier_checksum;
+use super::leaves::write_leaves;
 use super::primitives::Writer;
 use super::state_proof::write_state_proof;
-use super::{ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, HeadEncoding, PreviousHead};
+use super::{
+    ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, PreviousHead,
+    RELATIVE_TAG,
+};
 use crate::wire::{ACCOUNT_FILTER_WIRE_VERSION, Response, ResponseFrame, ShardAnswer};
-use crate::{Certificate, encode};
+use crate::{Certificate, ShardId, encode};
 
-/// The frames of a restore, whose hashes rarely repeat, do not allocate or use the cache.
-const UNCACHED_FRAME_COUNT: u64 = 2;
+/// A declared frontier that is further behind belongs to a restore. Its client may not read the shard
+/// again soon, so it gets the shorter link that lacks the new frontier.
+const DECLARED_EXTENSION_SIZE_MAX: u64 = 1 << 13;
 
 /// Encodes the frames of one connection. Each result must be sent, in the order of the calls.
+///
+/// The default is for the newest wire version, but omits nothing that follows from a request. It
+/// therefore also encodes a frame that was altered or answers another request.
 #[derive(Debug, Clone, Default)]
 pub struct ResponseEncoder {
     state: ConnectionState,
     cache: SentCache,
-    frame_count: u64,
+    /// The checksum of each frontier that the client has declared since the shard's last link.
+    declared_frontiers: BTreeMap<ShardId, u64>,
     /// Whether the client's wire version lacks the cache.
     is_client_outdated: bool,
+    /// Whether frames omit what follows from their request.
+    is_relative: bool,
 }
 
 impl ResponseEncoder {
-    /// Creates the encoder for a client of `wire_version`. The default is the newest version.
+    /// Creates the encoder of a prover's frames for a client of `wire_version`.
     pub fn new(wire_version: u16) -> Self {
-        Self { is_client_outdated: wire_version < ACCOUNT_FILTER_WIRE_VERSION, ..Self::default() }
+        let is_client_outdated = wire_version < ACCOUNT_FILTER_WIRE_VERSION;
+        Self { is_client_outdated, is_relative: !is_client_outdated, ..Self::default() }
+    }
+
+    /// Takes a request's `declaration`. It must get all of the connection in order, or none.
+    pub fn record_declaration(&mut self, declaration: &Declaration) {
+        self.declared_frontiers.extend(declaration.frontiers.iter().copied());
+        self.cache.record_declared(&declaration.values);
     }
 
     /// Returns the compact encoding of a certified response with a credit, which only a request with
@@ -37,8 +59,7 @@ impl ResponseEncoder {
             return encode(frame);
         };
         let writer = &mut Writer(Vec::with_capacity(borsh::object_length(frame).unwrap_or(0)));
-        self.frame_count += 1;
-        writer.write_value(&(id, COMPACT_TAG));
+        writer.write_value(&(id, if self.is_relative { RELATIVE_TAG } else { COMPACT_TAG }));
         writer.write_varint(*credit);
         self.write_certificate(writer, &response.certificate);
         writer.write_varint(response.nonce_index);
@@ -51,7 +72,9 @@ impl ResponseEncoder {
     }
 
     fn write_certificate(&mut self, writer: &mut Writer, certificate: &Certificate) {
-        writer.write_value(&(certificate.nonce_root, certificate.heads_root));
+        if !self.is_relative {
+            writer.write_value(&(certificate.nonce_root, certificate.heads_root));
+        }
         writer.write_varint(certificate.signatures.len() as u64);
         for signer in &certificate.signatures {
             writer.write_varint(signer.node.0);
@@ -65,14 +88,16 @@ impl ResponseEncoder {
         let ShardAnswer { head, write_leaf_indexes, leaves, leaves_proof, .. } = answer;
         writer.write_value(&head.shard);
         self.write_head(writer, answer);
-        let cache = (self.frame_count > UNCACHED_FRAME_COUNT && !self.is_client_outdated)
-            .then_some(&mut self.cache);
+        let cache = (!self.is_client_outdated).then_some(&mut self.cache);
         write_state_proof(writer, &answer.state_proof, &answer.hints.state_proof_parts, cache);
         let has_leaves =
             !(write_leaf_indexes.is_empty() && leaves.is_empty() && leaves_proof.is_empty());
         writer.write_value(&has_leaves);
         if has_leaves {
-            writer.write_value(&(write_leaf_indexes, leaves));
+            match self.is_relative {
+                true => write_leaves(writer, answer),
+                false => writer.write_value(&(write_leaf_indexes, leaves)),
+            }
             let dictionary = self.state.get_log_dictionary(head.shard, &answer.consistency_proof);
             writer.write_hashes(leaves_proof, dictionary);
         }
@@ -83,27 +108,56 @@ impl ResponseEncoder {
         let is_linked = |previous: &&PreviousHead| {
             (previous.head.epoch, previous.head.size) == (head.epoch, *linked_size)
         };
-        if let Some(previous) = self.state.find_head(head.shard).filter(is_linked) {
-            if previous.head == *head && proof.is_empty() {
-                return writer.write_value(&HeadEncoding::Repeated);
-            }
-            if let Some(frontier) = &hints.frontier
-                && frontier.size() == head.size
-                && let Some((old_frontier, extension)) =
-                    split_prefix_proof(*linked_size, proof, frontier)
-                // A proof from another frontier is evidence of a fork, and must arrive unchanged.
-                && previous.frontier.as_deref().is_none_or(|sent| *sent == old_frontier)
-            {
-                writer.write_value(&HeadEncoding::Extended);
-                writer.write_varint(head.size - linked_size);
-                writer.write_value(&head.state_root);
-                if previous.frontier.is_none() {
-                    writer.0.extend_from_slice(old_frontier.hashes().as_flattened());
-                }
-                writer.0.extend_from_slice(extension.as_flattened());
-                return self.state.set_head(*head, hints.frontier.clone());
-            }
+        let previous = self.state.find_head(head.shard).filter(is_linked);
+        let declared_checksum = self.declared_frontiers.get(&head.shard).copied();
+        if head.size > *linked_size {
+            self.declared_frontiers.remove(&head.shard);
         }
+        if previous.is_some_and(|previous| previous.head == *head) && proof.is_empty() {
+            return writer.write_value(&HeadEncoding::Repeated);
+        }
+        let frontier = hints.frontier.as_ref().filter(|frontier| {
+            frontier.size() == head.size && (previous.is_some() || declared_checksum.is_some())
+        });
+        let Some((old_frontier, extension)) =
+            frontier.and_then(|frontier| split_prefix_proof(*linked_size, proof, frontier))
+        else {
+            return self.write_link(writer, answer, &[]);
+        };
+        // A proof from another frontier is evidence of a fork, and must arrive unchanged.
+        let is_declared = declared_checksum
+            .is_some_and(|checksum| checksum == compute_frontier_checksum(&old_frontier));
+        let added_size = head.size - linked_size;
+        let old_hashes: &[Hash] = match previous.map(|previous| previous.frontier.as_deref()) {
+            Some(Some(sent)) if *sent == old_frontier => {
+                writer.write_value(&HeadEncoding::Extended);
+                &[]
+            }
+            _ if is_declared && added_size <= DECLARED_EXTENSION_SIZE_MAX => {
+                writer.write_value(&HeadEncoding::Declared);
+                writer.write_varint(head.epoch.0);
+                writer.write_varint(*linked_size);
+                &[]
+            }
+            Some(None) => {
+                writer.write_value(&HeadEncoding::Extended);
+                old_frontier.hashes()
+            }
+            _ => {
+                let declared = is_declared.then_some(&old_frontier);
+                return self.write_link(writer, answer, declared.map_or(&[], Frontier::hashes));
+            }
+        };
+        writer.write_varint(added_size);
+        writer.write_value(&head.state_root);
+        writer.0.extend_from_slice(old_hashes.as_flattened());
+        writer.0.extend_from_slice(extension.as_flattened());
+        self.state.set_head(*head, hints.frontier.clone());
+    }
+
+    /// Writes a head with its whole consistency proof, which may refer to `declared_hashes`.
+    fn write_link(&mut self, writer: &mut Writer, answer: &ShardAnswer, declared_hashes: &[Hash]) {
+        let ShardAnswer { head, linked_size, consistency_proof: proof, hints, .. } = answer;
         // Only a prover sets a frontier, and its proof leads to its root.
         let is_root_omitted = hints.frontier.is_some() && (1..head.size).contains(linked_size);
         writer.write_value(&if is_root_omitted {
@@ -115,7 +169,7 @@ impl ResponseEncoder {
             writer.write_varint(value);
         }
         writer.write_value(&head.state_root);
-        writer.write_hashes(proof, &[]);
+        writer.write_hashes(proof, declared_hashes);
         if !is_root_omitted {
             writer.write_value(&head.log_root);
         }

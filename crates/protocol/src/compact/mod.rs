@@ -1,4 +1,5 @@
-//! The compact encoding of certified responses, which omits what their connection has carried before.
+//! The compact encoding of certified responses, which omits what the client holds: its request, what
+//! the connection has carried before, and what the client has declared.
 //!
 //! It is lossless: [`ResponseDecoder`] returns exactly the frame that a prover gave to
 //! [`ResponseEncoder`], even if that proves a fork. The verifier sees only the decoded frame, so no
@@ -6,7 +7,9 @@
 
 mod cache;
 mod decoder;
+mod dictionary;
 mod encoder;
+mod leaves;
 pub(crate) mod primitives;
 mod record;
 mod state_proof;
@@ -19,12 +22,16 @@ use freshledger_proof::log::{Frontier, hash_children};
 use freshledger_proof::state::ProofPart;
 
 pub use self::decoder::ResponseDecoder;
+pub use self::dictionary::{Declaration, Dictionary, Frontiers};
 pub use self::encoder::ResponseEncoder;
+pub use self::leaves::{WriteLocation, locate_writes};
 use crate::limits::SHARD_COUNT_MAX;
 use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask};
 
 /// Stands where the Borsh encoding of a frame has the tag of its response.
 const COMPACT_TAG: u8 = u8::MAX;
+/// Like [`COMPACT_TAG`], for a frame without the roots and the writes that follow from its request.
+const RELATIVE_TAG: u8 = u8::MAX - 1;
 
 /// The hash of a heads tree's subtree without a head, for each level.
 static ABSENT_SUBTREE_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
@@ -41,6 +48,8 @@ pub struct EncodingHints {
     pub frontier: Option<Arc<Frontier>>,
     /// The parts of the state proof, in ascending order of offset.
     pub state_proof_parts: Vec<ProofPart>,
+    /// The result of [`locate_writes`].
+    pub write_locations: Vec<Option<WriteLocation>>,
 }
 
 impl PartialEq for EncodingHints {
@@ -59,6 +68,8 @@ enum HeadEncoding {
     Extended,
     /// Like `Literal`, without the `log_root`, which follows from the consistency proof.
     Linked,
+    /// An extension of a frontier that the client has declared.
+    Declared,
 }
 
 /// A shard's head in the connection's last compact frame that answered it.

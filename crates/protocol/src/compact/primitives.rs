@@ -30,6 +30,11 @@ impl Writer {
         self.write_varint(value.map_or(0, |value| u128::from(value) + 1));
     }
 
+    pub(super) fn write_sized_bytes(&mut self, bytes: &[u8]) {
+        self.write_varint(bytes.len() as u64);
+        self.0.extend_from_slice(bytes);
+    }
+
     pub(super) fn write_hashes(&mut self, hashes: &[Hash], dictionary: &[Hash]) {
         let (mut reference_mask, mut indexes) = (0u64, Vec::new());
         for (bit_index, hash) in hashes.iter().take(REFERENCE_COUNT_MAX).enumerate() {
@@ -82,6 +87,11 @@ impl<'a> Reader<'a> {
     pub(super) fn read_bytes(&mut self, length: u64) -> Result<&'a [u8], DecodeError> {
         let length = usize::try_from(length).map_err(DecodeError::new)?;
         self.0.split_off(..length).ok_or_else(|| DecodeError::new("length exceeds the frame"))
+    }
+
+    pub(super) fn read_sized_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
+        let length = self.read_varint()?;
+        self.read_bytes(length)
     }
 
     pub(super) fn read_hashes(&mut self, dictionary: &[Hash]) -> Result<Vec<Hash>, DecodeError> {

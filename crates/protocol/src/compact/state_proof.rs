@@ -11,10 +11,14 @@ use crate::{DecodeError, Entry, decode};
 
 const KIND_BITS: u32 = 3;
 const KIND_END: u64 = 0;
+/// Like [`KIND_CACHED`] without literal bytes, whose length the slot replaces.
+const KIND_SLOT: u64 = 1;
 const KIND_CACHED: u64 = 2;
 const KIND_HEADER: u64 = 3;
 const KIND_ENTRY: u64 = 4;
 const KIND_NEW: u64 = 5;
+const KIND_NEW_HASH: u64 = 6;
+const KIND_DECLARED: u64 = 7;
 
 /// The length of a header with a version. It spares longer values a failed decoding.
 const HEADER_BYTES_MAX: usize = 18;
@@ -60,13 +64,26 @@ fn write_cached(
     digest: &Hash,
     cache: &mut SentCache,
 ) -> usize {
-    if let Some(slot) = cache.find_or_insert(digest) {
-        write_literal(writer, literal, KIND_CACHED);
-        writer.write_varint(slot);
-    } else {
-        write_literal(writer, literal, KIND_NEW);
-        writer.write_varint(bytes.len() as u64);
-        writer.0.extend_from_slice(bytes);
+    match cache.find_or_insert(digest) {
+        Some(slot) if literal.is_empty() => {
+            writer.write_varint(u64::from(slot) << KIND_BITS | KIND_SLOT)
+        }
+        Some(slot) => {
+            write_literal(writer, literal, KIND_CACHED);
+            writer.write_varint(slot);
+        }
+        None if bytes.len() == size_of::<Hash>() => {
+            write_literal(writer, literal, KIND_NEW_HASH);
+            writer.0.extend_from_slice(bytes);
+        }
+        None if let Some(index) = cache.find_declared(digest) => {
+            write_literal(writer, literal, KIND_DECLARED);
+            writer.write_varint(index as u64);
+        }
+        None => {
+            write_literal(writer, literal, KIND_NEW);
+            writer.write_sized_bytes(bytes);
+        }
     }
     bytes.len()
 }
@@ -119,12 +136,20 @@ pub(super) fn read_state_proof(
     let mut proof = Vec::with_capacity(PROOF_CAPACITY_BYTES);
     while proof.len() <= bytes_max {
         let descriptor: u64 = reader.read_varint()?;
-        proof.extend_from_slice(reader.read_bytes(descriptor >> KIND_BITS)?);
-        match descriptor % (1 << KIND_BITS) {
+        let (length, kind) = (descriptor >> KIND_BITS, descriptor % (1 << KIND_BITS));
+        if kind == KIND_SLOT {
+            proof.extend_from_slice(cache.get_bytes(length as usize)?);
+            continue;
+        }
+        proof.extend_from_slice(reader.read_bytes(length)?);
+        match kind {
             KIND_END => return Ok(proof),
-            KIND_NEW => {
-                let length = reader.read_varint()?;
-                let bytes = reader.read_bytes(length)?;
+            KIND_DECLARED => proof.extend_from_slice(cache.insert_declared(reader.read_varint()?)?),
+            KIND_NEW | KIND_NEW_HASH => {
+                let bytes = match kind {
+                    KIND_NEW => reader.read_sized_bytes()?,
+                    _ => reader.read_bytes(size_of::<Hash>() as u64)?,
+                };
                 cache.insert_bytes(bytes)?;
                 proof.extend_from_slice(bytes);
             }

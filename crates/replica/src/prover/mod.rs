@@ -8,7 +8,7 @@ mod leaves;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError};
-use freshledger_protocol::compact::EncodingHints;
+use freshledger_protocol::compact::{EncodingHints, locate_writes};
 use freshledger_protocol::wire::{CertifiedResponse, Refusal, ShardAnswer, ShardRequest};
 
 pub use self::hints::append_hints;
@@ -63,6 +63,7 @@ pub fn prove_shard(
 
     let leaves = leaves::collect_leaves(write_leaf_indexes, request.leaf_read, head.size, reader)?;
     let leaf_indexes: Vec<u64> = leaves.iter().map(|(index, _)| *index).collect();
+    let write_locations = locate_writes(&request.writes, write_leaf_indexes, &leaves);
     Ok(ShardAnswer {
         head,
         linked_size,
@@ -71,7 +72,11 @@ pub fn prove_shard(
         write_leaf_indexes: write_leaf_indexes.to_vec(),
         leaves,
         leaves_proof: log::prove_leaves(reader, &leaf_indexes, head.size)?,
-        hints: EncodingHints { frontier: version.frontier.clone(), state_proof_parts },
+        hints: EncodingHints {
+            frontier: version.frontier.clone(),
+            state_proof_parts,
+            write_locations,
+        },
     })
 }
 

@@ -109,12 +109,11 @@ impl SessionDriver<'_> {
                     pin!(self.connection.reader.read_frame()).poll(context)?
             {
                 let Some(frame) = frame else { return Poll::Ready(Ok(())) };
-                self.session.handle_request(
-                    now,
-                    &*self.backend,
-                    decode_request(frame)?,
-                    frame.len(),
-                );
+                let request = decode_request(frame)?;
+                if let Some(declaration) = &request.declaration {
+                    self.encoder.record_declaration(declaration);
+                }
+                self.session.handle_request(now, &*self.backend, request, frame.len());
                 has_input = true;
             }
             self.session.handle_timeout(now);

@@ -195,7 +195,7 @@ impl<Address: Clone> Session<Address> {
         frame: RequestFrame,
         frame_bytes: usize,
     ) {
-        let RequestFrame { id, request, schedule } = frame;
+        let RequestFrame { id, request, schedule, .. } = frame;
         let mut shards = ShardMask::EMPTY;
         let work = match request {
             Request::WatchMember(member) => {

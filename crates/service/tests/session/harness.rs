@@ -179,7 +179,7 @@ impl Harness {
     ) -> u64 {
         let Connection { session, backend, last_id, .. } = &mut self.connections[index];
         *last_id += 1;
-        let frame = RequestFrame { id: *last_id, request, schedule };
+        let frame = RequestFrame { id: *last_id, request, schedule, declaration: None };
         let (id, frame_bytes) = (frame.id, encode(&frame).len());
         session.as_mut().unwrap().handle_request(self.now, backend, frame, frame_bytes);
         self.collect_outputs();

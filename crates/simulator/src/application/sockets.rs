@@ -114,7 +114,12 @@ impl Sockets {
             let held = CertifiedRequest { shards: held.collect(), ..*request };
             if !held.shards.is_empty() {
                 let (id, schedule, request) = (frame.id, frame.schedule, Request::Certified(held));
-                self.get_socket(node).held_frames.push(RequestFrame { id, request, schedule });
+                self.get_socket(node).held_frames.push(RequestFrame {
+                    id,
+                    request,
+                    schedule,
+                    declaration: None,
+                });
             }
             if request.shards.is_empty() {
                 return;

@@ -26,7 +26,7 @@ fn build_connection(sizes: &[usize]) -> TestConnection {
     connection
 }
 
-fn count_occurrences(payload: &[u8], bytes: &[u8]) -> usize {
+pub(crate) fn count_occurrences(payload: &[u8], bytes: &[u8]) -> usize {
     payload.windows(bytes.len()).filter(|window| *window == bytes).count()
 }
 

@@ -325,7 +325,7 @@ impl TestConnection {
 
     /// Returns `None` unless `payload` is a certified response with the original id and credit.
     pub(crate) fn decode_response(&mut self, payload: &[u8]) -> Option<CertifiedResponse> {
-        match self.decoder.decode_frame(payload).ok()? {
+        match self.decoder.decode_frame(payload, |_| None).ok()? {
             ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(1) } => {
                 Some(response)
             }

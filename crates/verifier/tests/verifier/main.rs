@@ -3,6 +3,7 @@
 mod account_filter;
 mod checks;
 mod compact;
+mod declarations;
 mod files;
 mod greetings;
 mod head_merges;
