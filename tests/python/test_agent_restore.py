@@ -59,6 +59,11 @@ def send_first_call(agent: Agent, kind: str) -> None:
         results = agent.post("/v1/checks", checks=CHECKS)["results"]
         assert all(result["decision"] == "allowed" for result in results)
         assert None not in [result["version"] for result in results]
+    elif kind == "omit_versions":
+        results = agent.post("/v1/checks", checks=CHECKS, omit_versions=True)["results"]
+        assert {(result["decision"], "version" in result) for result in results} == {
+            ("allowed", False)
+        }
     elif kind == "check":
         assert agent.get_decision("d0", "user:ann") == "allowed"
     elif kind == "evaluation":
@@ -82,6 +87,23 @@ def test_first_call_and_readiness_share_one_certificate(
 
     # On a busy machine the first call can be late, or a follow-up can miss its certificate.
     wait_until(restore_agent)
+
+
+@pytest.mark.parametrize("kind", ["checks", "omit_versions", "evaluation"])
+def test_only_a_reported_version_of_a_new_write_takes_a_second_nonce(
+    cluster: Cluster, config_path: Path, kind: str
+) -> None:
+    def restore_after_write() -> bool:
+        with start_agent(config_path) as agent:
+            wait_until(lambda: agent.get("/ready").status == 200)
+            cluster.run_client("grant", "d0", "user:bob", "viewer")
+            cluster.run_client("revoke", "d0", "user:bob")
+            counter = RequestCounter(cluster)
+            send_first_call(agent, kind)
+            return (counter.take_counts()["nonces"] > CELL_COUNT) == (kind == "checks")
+
+    # On a busy machine a follow-up can miss its certificate.
+    wait_until(restore_after_write)
 
 
 def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> None:

@@ -8,6 +8,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::endpoints::State;
 use crate::error::{ApiError, ErrorKind};
 use crate::limits::{BATCH_RUNNING_CHECKS_MAX, RUNNING_CHECKS_MAX};
+use crate::restore::Versions;
 
 pub(crate) struct CheckLimiter(Semaphore);
 
@@ -23,6 +24,7 @@ impl State {
     pub(crate) async fn check_batch(
         &self,
         checks: &[(Identifier, Principal)],
+        versions: Versions,
     ) -> Result<Vec<Result<CheckResult, Error>>, ApiError> {
         let deadline = Instant::now() + self.client.timeout();
         let permit_count = checks.len().min(BATCH_RUNNING_CHECKS_MAX) as u32;
@@ -31,15 +33,17 @@ impl State {
             let message = format!("checks in progress exceed the limit of {RUNNING_CHECKS_MAX}");
             ApiError::new(ErrorKind::Overloaded, message)
         })?;
-        Ok(self.restore.check_many(&self.client.with_deadline(deadline), checks).await)
+        Ok(self.restore.check_many(&self.client.with_deadline(deadline), checks, versions).await)
     }
 
     pub(crate) async fn check_single(
         &self,
         document: Identifier,
         principal: Principal,
+        versions: Versions,
     ) -> Result<CheckResult, Error> {
-        let mut results = self.restore.check_many(&self.client, &[(document, principal)]).await;
+        let mut results =
+            self.restore.check_many(&self.client, &[(document, principal)], versions).await;
         results.pop().expect("one check has one result")
     }
 }

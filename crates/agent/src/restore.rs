@@ -19,6 +19,13 @@ struct Allowance {
     used_count: usize,
 }
 
+/// Whether a response states the versions of its checks. Proving one can cost a restore a second nonce.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Versions {
+    Reported,
+    Omitted,
+}
+
 /// How a batch of checks is sent.
 #[derive(Debug, PartialEq, Eq)]
 enum CheckMode {
@@ -69,6 +76,7 @@ impl Restore {
         &self,
         client: &Client,
         checks: &[(Identifier, Principal)],
+        versions: Versions,
     ) -> Vec<Result<CheckResult, Error>> {
         if checks.is_empty() {
             return Vec::new();
@@ -78,7 +86,10 @@ impl Restore {
         match mode {
             CheckMode::Restore => {
                 let _head_fetch = self.head_fetches.try_read();
-                client.restore_checks(checks).await
+                match versions {
+                    Versions::Reported => client.restore_checks(checks).await,
+                    Versions::Omitted => client.restore_decisions(checks).await,
+                }
             }
             CheckMode::RestorePriority => client.with_restore_priority().check_many(checks).await,
             CheckMode::Read => client.check_many(checks).await,

@@ -71,6 +71,9 @@ pub(crate) struct HerdOptions {
     /// Give the clients old heads without their frontiers, as in a backup of an older client
     #[arg(long)]
     no_frontiers: bool,
+    /// Send the checks of --interface agent with `omit_versions`
+    #[arg(long)]
+    omit_versions: bool,
     /// What each restoring client is
     #[arg(long, value_enum, default_value_t)]
     pub(crate) interface: Interface,
@@ -92,6 +95,7 @@ impl HerdOptions {
             working_set_size: self.working_set,
             interface: self.interface,
             has_frontiers: !self.no_frontiers,
+            omits_versions: self.omit_versions,
         };
         self.run.build_plan(Benchmark::Herd(herd), self.arrival_window.max(Duration::from_secs(1)))
     }

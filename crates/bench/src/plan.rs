@@ -127,6 +127,8 @@ pub(crate) struct Herd {
     pub(crate) interface: Interface,
     #[serde(default)]
     pub(crate) has_frontiers: bool,
+    #[serde(default)]
+    pub(crate) omits_versions: bool,
 }
 
 /// The calls whose figures a benchmark reports first.

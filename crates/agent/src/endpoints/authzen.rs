@@ -16,6 +16,7 @@ use crate::error::{ApiError, ErrorKind};
 use crate::input::Batch;
 use crate::json_types::{Keyword, Object, Optional, UniqueKeys};
 use crate::response::{ApiResult, Response, build_success};
+use crate::restore::Versions;
 
 pub(crate) const EVALUATION_PATH: &str = "/access/v1/evaluation";
 pub(crate) const EVALUATIONS_PATH: &str = "/access/v1/evaluations";
@@ -186,9 +187,10 @@ fn describe_missing_field(path: &str) -> ApiError {
 pub(crate) async fn handle_evaluation(state: &State, input: EvaluationInput) -> ApiResult {
     let defaults = EvaluationInput::default();
     let output = match input.apply_defaults(&defaults).map_err(describe_missing_field)?.to_check() {
-        Ok(((document, principal), role)) => {
-            EvaluationOutput::new(state.check_single(document, principal).await?.decision, role)
-        }
+        Ok(((document, principal), role)) => EvaluationOutput::new(
+            state.check_single(document, principal, Versions::Omitted).await?.decision,
+            role,
+        ),
         Err(denial) => denial.into(),
     };
     Ok(build_success(&output))
@@ -217,7 +219,7 @@ pub(crate) async fn handle_evaluations(state: &State, input: EvaluationsInput) -
         }));
     }
     // One round for all items is faster than a short circuit with a round for each.
-    let mut results = state.check_batch(&checks).await?.into_iter();
+    let mut results = state.check_batch(&checks, Versions::Omitted).await?.into_iter();
     let mut evaluations = Vec::with_capacity(items.len());
     for required_role in required_roles {
         let output = match required_role {

@@ -9,6 +9,7 @@ use super::State;
 use super::batch::build_batch_response;
 use crate::input::{Batch, Document, RoleName, Subject};
 use crate::response::{ApiResult, build_success};
+use crate::restore::Versions;
 
 // Unknown fields are errors, because ignoring a misspelled `role` would allow a viewer to edit.
 #[derive(Deserialize)]
@@ -26,6 +27,10 @@ pub(crate) struct CheckInput {
 #[serde(deny_unknown_fields)]
 pub(crate) struct ChecksInput {
     checks: Batch<CheckItem>,
+    // Off by default, because callers rely on `version`. It spares a restore under writes its second
+    // nonce, so turn it on unless a conditional write follows. See journal/agent-restore.md.
+    #[serde(default)]
+    omit_versions: bool,
 }
 
 #[derive(Deserialize)]
@@ -45,7 +50,8 @@ fn get_default_role() -> RoleName {
 struct CheckOutput {
     decision: &'static str,
     role: Option<Role>,
-    version: Version,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version: Option<Version>,
     shard: ShardId,
     size: u64,
     #[serde(with = "hex")]
@@ -59,7 +65,7 @@ impl CheckOutput {
         Self {
             decision: result.decision.require_role(required_role).as_str(),
             role: result.decision.role(),
-            version: result.version,
+            version: Some(result.version),
             shard: result.shard,
             size: result.size,
             nonce: result.nonce.0,
@@ -74,7 +80,7 @@ pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult 
         let saved = state.client.check_with_proof(&document, &principal).await?;
         (saved.result, Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON")))
     } else {
-        (state.check_single(document, principal).await?, None)
+        (state.check_single(document, principal, Versions::Reported).await?, None)
     };
     Ok(build_success(&CheckOutput { proof, ..CheckOutput::new(&result, input.role.0) }))
 }
@@ -82,7 +88,14 @@ pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult 
 pub(crate) async fn handle_checks(state: &State, input: ChecksInput) -> ApiResult {
     let split_item = |item: CheckItem| ((item.document.0, item.principal.0), item.role.0);
     let (checks, roles): (Vec<_>, Vec<_>) = input.checks.0.into_iter().map(split_item).unzip();
-    let results = state.check_batch(&checks).await?.into_iter().zip(roles);
-    let outputs = results.map(|(result, role)| Ok(CheckOutput::new(&result?, role)));
+    let versions = if input.omit_versions { Versions::Omitted } else { Versions::Reported };
+    let results = state.check_batch(&checks, versions).await?.into_iter().zip(roles);
+    let outputs = results.map(|(result, role)| {
+        let output = CheckOutput::new(&result?, role);
+        Ok(CheckOutput {
+            version: output.version.filter(|_| versions == Versions::Reported),
+            ..output
+        })
+    });
     Ok(build_batch_response(state, &Vec::from_iter(outputs)))
 }

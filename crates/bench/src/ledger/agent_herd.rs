@@ -29,7 +29,7 @@ use super::session::{LedgerSession, format_checks};
 use crate::agent_process::{
     build_agent_command, connect_agent, format_batch, format_check, post_json,
 };
-use crate::plan::Plan;
+use crate::plan::{Benchmark, Plan};
 use crate::system::{Answers, CallError, PREPARATION_TIMEOUT, System, Traffic};
 use crate::workload::{Check, CheckScope};
 
@@ -45,6 +45,7 @@ pub(crate) struct AgentSystem {
     program: PathBuf,
     directory: PathBuf,
     timeout: Duration,
+    omits_versions: bool,
     free_processes: Arc<Semaphore>,
     stops: Mutex<JoinSet<Traffic>>,
     /// Removes `directory`, and kills the agents if this process is killed.
@@ -74,7 +75,17 @@ impl AgentSystem {
         }
         let free_processes = Arc::new(Semaphore::new(LIVE_AGENTS_MAX));
         let (timeout, stops) = (plan.timeout, Mutex::default());
-        Ok(Self { ledger, program, directory, timeout, free_processes, stops, watchdog })
+        let omits_versions = matches!(plan.benchmark, Benchmark::Herd(herd) if herd.omits_versions);
+        Ok(Self {
+            ledger,
+            program,
+            directory,
+            timeout,
+            omits_versions,
+            free_processes,
+            stops,
+            watchdog,
+        })
     }
 
     async fn spawn_agent(&self, socket_path: &Path) -> Result<Child> {
@@ -91,8 +102,13 @@ impl AgentSystem {
         let socket_path = self.directory.join(format!("{client_index}/agent.sock"));
         let mut agent = self.spawn_agent(&socket_path).await?;
         let checks = format_checks(&self.ledger.dataset, checks);
-        let bodies =
-            checks.chunks(BATCH_CHECKS_MAX).map(|it| format_batch("checks", it, format_check));
+        let bodies = checks.chunks(BATCH_CHECKS_MAX).map(|checks| {
+            let mut body = format_batch("checks", checks, format_check);
+            if self.omits_versions {
+                body.insert_str(1, r#""omit_versions":true,"#);
+            }
+            body
+        });
         let requests = send_requests(&mut agent, &socket_path, bodies.collect());
         // The agent's own timeout ends first, and its error has the cause.
         let outputs = timeout(2 * self.timeout, requests).await;

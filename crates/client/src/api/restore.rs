@@ -176,9 +176,26 @@ impl Client {
         &self,
         working_set: &[(Identifier, Principal)],
     ) -> Vec<Result<CheckResult, Error>> {
+        self.run_restore_checks(working_set, Check::new).await
+    }
+
+    /// Like [`Self::restore_checks`] without that further step, so such an allow may lack its version.
+    pub async fn restore_decisions(
+        &self,
+        working_set: &[(Identifier, Principal)],
+    ) -> Vec<Result<CheckResult, Error>> {
+        self.run_restore_checks(working_set, Check::for_restore).await
+    }
+
+    async fn run_restore_checks(
+        &self,
+        working_set: &[(Identifier, Principal)],
+        start_check: fn(&Identifier, Principal) -> Check,
+    ) -> Vec<Result<CheckResult, Error>> {
         let context = self.begin_call().with_class(Class::Restore);
-        let checks =
-            working_set.iter().map(|(document, principal)| Check::new(document, principal.clone()));
+        let checks = working_set
+            .iter()
+            .map(|(document, principal)| start_check(document, principal.clone()));
         Restore::start(context, checks.collect(), context.compute_hold_deadline())
             .await
             .checks
