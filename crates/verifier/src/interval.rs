@@ -25,6 +25,9 @@
 //! - below a quorum size that it had received by then, as [`crate::attested_sizes`] proves, or
 //! - on that read's shard, and below that read's head.
 //!
+//! A mark is also a result at every other head whose filter has the same hash. The account's interval
+//! then lasts until that read's instant too, which follows the start of each record of that read.
+//!
 //! If this is true of every ordered pair in a set of records, then the latest start precedes the
 //! earliest of the reads' instants. All the records held at that instant.
 //!
@@ -66,7 +69,10 @@ impl<'a> Interval<'a> {
         let shard = self.record.shard();
         self.start_index.is_none_or(|start_index| match shard == read.shard() {
             true => start_index < read.size(),
-            false => read.request_start().follows_leaf(shard, start_index),
+            false => {
+                read.is_mark_at_head_of(self.record)
+                    || read.request_start().follows_leaf(shard, start_index)
+            }
         })
     }
 }

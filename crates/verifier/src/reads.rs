@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use freshledger_proof::Hash;
 use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::{Bucket, FilterStage, Fingerprint};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, INDIRECT_GRANTS_MAX};
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectStatus, Read, ShardId, Version, decode,
+    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectKind, ObjectStatus, Read, ShardId,
+    Version, decode,
 };
 
 use crate::request_start::RequestStart;
@@ -19,6 +21,8 @@ pub struct ProvenRead {
     records: ObjectRecords,
     shard: ShardId,
     size: u64,
+    /// The hash of a subtree that holds the whole account filter at that size.
+    filter_hash: Option<Hash>,
     start: Arc<RequestStart>,
 }
 
@@ -101,6 +105,13 @@ impl ProvenRead {
             || (is_marked && !BrokenVariant::IgnoredMark.is_enabled())
     }
 
+    /// Returns whether this is a [`Read::Mark`] of the very filter that the head of `other` has.
+    pub(crate) fn is_mark_at_head_of(&self, other: &Self) -> bool {
+        self.records.mark.is_some()
+            && self.filter_hash.is_some()
+            && self.filter_hash == other.filter_hash
+    }
+
     /// Lists the deleted accounts in the page of a [`Read::Accounts`].
     pub fn list_deleted_accounts(&self) -> impl Iterator<Item = ObjectKey> {
         let accounts = self.records.accounts.iter();
@@ -161,6 +172,7 @@ pub(crate) fn verify_reads(
     reads.iter().for_each(|read| read.append_queries(&mut queries));
     let records = state::verify_proof(&head.state_root, &queries, proof)
         .map_err(|error| InvalidProof::State(shard, error))?;
+    let filter_hash = records.find_covering_hash(ObjectKind::AccountFilter as u8);
     let mut query_results = records.iter();
     let mut take_result = || query_results.next().expect("each query has a result");
     let mut proven_reads = Vec::with_capacity(reads.len());
@@ -176,7 +188,7 @@ pub(crate) fn verify_reads(
             _ => decode_records(&read, first, take_result()),
         }?;
         let start = Arc::clone(start);
-        proven_reads.push(ProvenRead { read, records, shard, size, start });
+        proven_reads.push(ProvenRead { read, records, shard, size, filter_hash, start });
     }
     Ok(proven_reads)
 }

@@ -27,9 +27,20 @@ pub struct Record<'a> {
 pub struct ProvenRecords<'a> {
     records: Vec<Record<'a>>,
     matches: Vec<MatchRange>,
+    root_branch: Option<RootBranch>,
 }
 
+/// The prefix and the children of a root that branches within the keys' first byte.
+type RootBranch = (Prefix, [Hash; 2]);
+
 impl<'a> ProvenRecords<'a> {
+    /// Returns the hash of the root's child that covers all keys with this `first_byte`, if one does.
+    /// Trees with the same result have the same records under those keys.
+    pub fn find_covering_hash(&self, first_byte: u8) -> Option<Hash> {
+        let ((prefix, child_hashes), key) = (self.root_branch?, [first_byte; _]);
+        prefix.locate_key(&key).is_eq().then(|| child_hashes[get_bit(&key, prefix.bit_count())])
+    }
+
     /// Iterates over the result of each query, in the order of the queries.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[Record<'a>]> {
         (0..self.matches.len()).map(|query_index| &self[query_index])
@@ -61,6 +72,7 @@ pub fn verify_proof<'a>(
         key: KEY_MIN,
         siblings: Vec::with_capacity(TYPICAL_DEPTH),
         records: Vec::with_capacity(queries.len()),
+        root_branch: None,
     };
     let computed_root = match proof {
         [] => EMPTY_ROOT,
@@ -70,7 +82,11 @@ pub fn verify_proof<'a>(
     if computed_root != *root {
         return Err(ProofError::RootMismatch);
     }
-    Ok(ProvenRecords { records: verifier.records, matches: verifier.tracker.into_matches() })
+    Ok(ProvenRecords {
+        records: verifier.records,
+        matches: verifier.tracker.into_matches(),
+        root_branch: verifier.root_branch,
+    })
 }
 
 struct Verifier<'a, 'q> {
@@ -81,6 +97,19 @@ struct Verifier<'a, 'q> {
     /// The prefix length and sibling hash of each common-path branch that awaits its child's hash.
     siblings: Vec<(u16, &'a Hash)>,
     records: Vec<Record<'a>>,
+    /// The last such branch so far. The root is hashed last, and has the shortest prefix.
+    root_branch: Option<RootBranch>,
+}
+
+fn hash_and_record_branch(
+    prefix: Prefix,
+    child_hashes: [Hash; 2],
+    root_branch: &mut Option<RootBranch>,
+) -> Hash {
+    if u32::from(prefix.bit_count()) < u8::BITS {
+        *root_branch = Some((prefix, child_hashes));
+    }
+    hash_branch(&prefix, &child_hashes)
 }
 
 impl<'a> Verifier<'a, '_> {
@@ -110,7 +139,11 @@ impl<'a> Verifier<'a, '_> {
         for (bit_count, sibling) in self.siblings.drain(sibling_count..).rev() {
             let mut child_hashes = [*sibling; 2];
             child_hashes[get_bit(&self.key, bit_count)] = hash;
-            hash = hash_branch(&Prefix::new(&self.key, bit_count), &child_hashes);
+            hash = hash_and_record_branch(
+                Prefix::new(&self.key, bit_count),
+                child_hashes,
+                &mut self.root_branch,
+            );
         }
         Ok(hash)
     }
@@ -130,6 +163,10 @@ impl<'a> Verifier<'a, '_> {
             self.read_subtree(bit_count + 1, child_active)
         };
         let child_hashes = [read_child(0)?, read_child(1)?];
-        Ok(hash_branch(&Prefix::new(&self.key, bit_count), &child_hashes))
+        Ok(hash_and_record_branch(
+            Prefix::new(&self.key, bit_count),
+            child_hashes,
+            &mut self.root_branch,
+        ))
     }
 }

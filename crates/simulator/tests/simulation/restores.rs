@@ -109,7 +109,7 @@ fn a_restore_that_reads_the_account_filter_takes_five_round_trips_whatever_its_s
         assert!(trip_count <= 5, "{trip_count} round trips, has_filter {has_filter}");
         assert_eq!(
             (counts.request_count, counts.follow_up_count, counts.signature_count),
-            (1, has_filter.into(), 4)
+            (1, has_filter.into(), if has_filter { 3 } else { 4 })
         );
     }
     Ok(())
