@@ -55,6 +55,7 @@ An entry whose decision was replaced says so below its title.
 - [load-control](load-control.md): one queue, one window and credits, against the alternatives.
 - [failover](failover.md): spare connections and reports by nodes, in place of hedges and probes.
 - [slow-nodes](slow-nodes.md): moving clients and leaderships off a slow node, against a second request.
+- [fleet-calibration](fleet-calibration.md): what the fleet simulator lacked to show the latencies of real machines.
 - [fleet-simulation](fleet-simulation.md): the collapse of hedging, credits against a deadline queue, and each mechanism by itself.
 - [restored-load-tests](restored-load-tests.md): the limits of the load tests that came back, and the defects that they had hidden.
 

@@ -132,3 +132,25 @@ The final build recovered in 41 of 42 runs of the named scenarios. In the other,
 | `cpu-steal` | Check p99 407 (723) ms, above the writes' 326 | Reads have the smallest share for their volume |
 | A zone returns | Single calls take 1 to 1.5 s | Not traced |
 | `pause` | Check p99 81 (185) ms, and 97 ms at scale 8 | The report takes 100 ms, so the requirement of 100 ms holds only because few calls meet it |
+
+## The default model against measurements
+
+Measured figures are from the reference deployment. Simulated ones are single runs of one cell unless they say otherwise. The
+[earlier policy](../experiments/hedging-client.patch) is that of commit `3582383`.
+
+| | Measured | Simulated | Scale |
+| --- | --- | --- | --- |
+| Earlier policy, load from 96 clients: herd p50 and p99, ms | 36; 82 to 89 | 37; 78 | 8 |
+| Its write p99, ms | 45 | 64 | 8 |
+| Earlier policy with the fleet on three cells: requests/s | 117,000 to 137,000 | 149,000 | 32 |
+| Its MB/s of responses | 565 to 645 | 720 | 32 |
+| Earlier policy with the fleet: herd p99 in a run without a collapse, ms | 606 | 77 to 127 | 8 |
+| Restores that timed out in a run with a collapse | 2 to 35% | 93% | 1 |
+| Earlier policy, instant herd without the fleet: last client ready, s | 2.1 | 4.7 | 16 |
+| The same beside a third of the fleet's checks, s | 6.9 | over 10 | 16 |
+| First build with credits, instant herd beside the fleet: restores that timed out | 25% | 0 to 4% | 64 |
+
+The model is close in steady operation, and shows the same collapse. It does not predict the size of an episode. A real tunnel gets cheaper for each packet
+as its batches grow, so the model is too slow at saturation. Real hosts withhold up to half of the CPU time for seconds, which only `cpu-steal` includes.
+
+A later trace led to [a calibrated model](fleet-calibration.md).
