@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub struct DecodeError(String);
 
 impl DecodeError {
+    #[cold]
     pub(crate) fn new(reason: impl ToString) -> Self {
         Self(reason.to_string())
     }

@@ -22,7 +22,12 @@ impl Identifier {
             return Err(InputError::new(field, reason));
         }
         InputError::check_limit(field, text.len(), "bytes", IDENTIFIER_BYTES_MAX)?;
-        if let Some((offset, character)) = text.char_indices().find(|(_, c)| c.is_control()) {
+        // Without an early exit, this loop is vectorized.
+        let is_printable_ascii =
+            text.bytes().fold(true, |all, byte| all & matches!(byte, b' '..=b'~'));
+        if !is_printable_ascii
+            && let Some((offset, character)) = text.char_indices().find(|(_, c)| c.is_control())
+        {
             let code_point = u32::from(character);
             let reason = format!("control character U+{code_point:04X} at byte {offset} of the id");
             return Err(InputError::new(field, reason));
@@ -58,12 +63,32 @@ impl Identifier {
 
 impl BorshDeserialize for Identifier {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        Self::parse("identifier", String::deserialize_reader(reader)?).map_err(io::Error::other)
+        // Borsh's own `String` would allocate and zero up to 1 MiB before it finds the input too short.
+        let length = u32::deserialize_reader(reader)? as usize;
+        InputError::check_limit("identifier", length, "bytes", IDENTIFIER_BYTES_MAX)
+            .map_err(io::Error::other)?;
+        let mut bytes = vec![0; length];
+        reader.read_exact(&mut bytes)?;
+        let text = String::from_utf8(bytes).map_err(io::Error::other)?;
+        Self::parse("identifier", text).map_err(io::Error::other)
     }
 }
 
 impl fmt::Display for Identifier {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(formatter)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{decode, encode};
+
+    #[test]
+    fn decoding_refuses_an_excessive_length_before_it_reads_the_text() {
+        let message = decode::<Identifier>(&encode(&500_000_u32)).unwrap_err().to_string();
+        assert!(message.contains("identifier") && message.contains("256"), "{message}");
+        assert!(decode::<Identifier>(&encode(&"a".repeat(IDENTIFIER_BYTES_MAX))).is_ok());
     }
 }

@@ -64,16 +64,31 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads the shortest unsigned LEB128 encoding of a `T`.
+    #[inline(always)]
     pub(crate) fn read_varint<T: TryFrom<u128>>(&mut self) -> Result<T, DecodeError> {
+        let (value, rest) = match *self.0 {
+            [low @ ..CONTINUATION_BIT, ref rest @ ..] => (low.into(), rest),
+            [low, high @ 1..CONTINUATION_BIT, ref rest @ ..] => {
+                (u128::from(high) << 7 | u128::from(low & !CONTINUATION_BIT), rest)
+            }
+            _ => (self.read_long_varint()?, self.0),
+        };
+        self.0 = rest;
+        T::try_from(value).map_err(|_| DecodeError::new("varint is out of range"))
+    }
+
+    #[inline]
+    fn read_long_varint(&mut self) -> Result<u128, DecodeError> {
         let mut value = 0;
         for shift in (0..u64::BITS).step_by(7) {
-            let byte: u8 = self.read_value()?;
+            let byte =
+                *self.0.split_off_first().ok_or_else(|| DecodeError::new("varint is truncated"))?;
             value |= u128::from(byte & !CONTINUATION_BIT) << shift;
             if byte == 0 && shift > 0 {
                 break;
             }
             if byte < CONTINUATION_BIT {
-                return T::try_from(value).map_err(|_| DecodeError::new("varint is out of range"));
+                return Ok(value);
             }
         }
         Err(DecodeError::new("varint is overlong"))
