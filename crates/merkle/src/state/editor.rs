@@ -86,7 +86,9 @@ impl Editor {
     /// ends of the range are read.
     pub fn remove_range(&mut self, first: &Key, last: &Key) -> Result<u64, PageError> {
         // A removal that changes nothing must not copy a path or make a page dirty.
-        if self.scan(first, last, 1)?.is_empty() {
+        let mut has_record = false;
+        self.tree.visit_range(first, last, 1, PageAccess::Load, |_, _| has_record = true)?;
+        if !has_record {
             return Ok(0);
         }
         let root = self.tree.root_node.as_mut().expect("a tree with a record has a root");
@@ -166,7 +168,7 @@ fn limit_draft_size(node: &mut Node) {
 fn pack_draft(node: &mut Node) {
     let Node::Draft(page) = node else { return };
     page.finish();
-    if page.count_encoded_bytes() > PAGE_BYTES {
+    if !page.fits_in_slot() {
         let right = Box::new(page.split_off_right());
         let mut children = [Node::Draft(mem::take(page)), Node::Draft(right)];
         children.iter_mut().for_each(pack_draft);

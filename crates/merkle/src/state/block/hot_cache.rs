@@ -54,7 +54,9 @@ pub(in crate::state) fn read_hot_block<T>(
 ) -> T {
     let (line, tag) = (find_line(hash), u32::from_le_bytes([hash[2], hash[3], hash[4], hash[5]]));
     let is_repeated = line.last_tag.load(Relaxed) == tag;
-    line.last_tag.store(tag, Relaxed);
+    if !is_repeated {
+        line.last_tag.store(tag, Relaxed);
+    }
     if let Some(Some((cached_hash, cached))) = line.entry.try_read().as_deref()
         && cached_hash == hash
     {

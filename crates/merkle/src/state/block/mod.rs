@@ -15,7 +15,7 @@ use record_codec::{DIGEST_OFFSET, derive_digest};
 pub(super) use record_codec::{RecordCodec, replace_suffix};
 
 use super::hashing::{hash_branch, hash_leaf};
-use super::prefix::count_common_bits;
+use super::prefix::{compare_keys, count_common_bits};
 use super::{KEY_MIN, Key, Prefix};
 use crate::Hash;
 
@@ -42,22 +42,38 @@ pub(super) struct PackedBlock<'a> {
 }
 
 impl PackedBlock<'_> {
-    /// Calls `reader` with the value of `key`. Only entries of its section cost a digest.
-    pub(super) fn read_value<T>(&self, key: &Key, reader: impl FnOnce(&[u8]) -> T) -> Option<T> {
+    /// Calls `visitor` with the first `limit` records of `first..=last`, and returns their count.
+    /// Only the entries of the range's sections cost a digest.
+    #[inline]
+    pub(super) fn visit_range(
+        &self,
+        first: &Key,
+        last: &Key,
+        limit: usize,
+        mut visitor: impl FnMut(&Key, &[u8]),
+    ) -> usize {
         let (mut codec, mut input) = (RecordCodec::new(self.prefix.first_key()), self.bytes);
-        let mut value = Vec::with_capacity(VALUE_BYTES_PER_WEIGHT);
-        while !input.is_empty() {
+        let (mut value, mut count) = (Vec::with_capacity(VALUE_BYTES_PER_WEIGHT), 0);
+        let section_start = Prefix::new(first, 8 * DIGEST_OFFSET as u16);
+        while !input.is_empty() && count < limit {
             value.clear();
             let is_entry = codec.read_record(&mut input, &mut value).expect(MALFORMED_BLOCK);
-            let mut found_key = codec.key;
-            if is_entry && found_key[..DIGEST_OFFSET] == key[..DIGEST_OFFSET] {
-                derive_digest(&mut found_key, &value).expect(MALFORMED_BLOCK);
+            if compare_keys(&codec.key, section_start.first_key()).is_lt() {
+                continue;
             }
-            if found_key >= *key {
-                return (found_key == *key).then(|| reader(&value));
+            let mut key = codec.key;
+            if is_entry && compare_keys(&key, last).is_le() {
+                derive_digest(&mut key, &value).expect(MALFORMED_BLOCK);
+            }
+            if compare_keys(&key, last).is_gt() {
+                break;
+            }
+            if compare_keys(&key, first).is_ge() {
+                visitor(&key, &value);
+                count += 1;
             }
         }
-        None
+        count
     }
 
     #[inline]
@@ -72,20 +88,20 @@ impl PackedBlock<'_> {
             keys: [KEY_MIN; BLOCK_WEIGHT_MAX],
             value_offsets: [0; BLOCK_WEIGHT_MAX + 1],
             common_bit_counts: [0; BLOCK_WEIGHT_MAX],
+            is_entry: [false; BLOCK_WEIGHT_MAX],
             values: Vec::with_capacity(VALUES_CAPACITY_BYTES),
             record_count: 0,
         };
         let (mut codec, mut input) = (RecordCodec::new(self.prefix.first_key()), self.bytes);
-        let mut is_entry = [false; BLOCK_WEIGHT_MAX];
         while !input.is_empty() {
             let index = block.record_count;
-            *is_entry.get_mut(index)? = codec.read_record(&mut input, &mut block.values)?;
+            *block.is_entry.get_mut(index)? = codec.read_record(&mut input, &mut block.values)?;
             block.keys[index] = codec.key;
             block.value_offsets[index + 1] = block.values.len() as u16;
             block.record_count += 1;
         }
         // In a loop of their own, the CPU overlaps the digests.
-        for index in (0..block.record_count).filter(|&index| is_entry[index]) {
+        for index in (0..block.record_count).filter(|&index| block.is_entry[index]) {
             let value = &block.values[usize::from(block.value_offsets[index])..];
             derive_digest(&mut block.keys[index], value)?;
         }
@@ -106,6 +122,8 @@ pub(super) struct Block {
     value_offsets: [u16; BLOCK_WEIGHT_MAX + 1],
     /// The number of key bits that each record shares with the previous one.
     common_bit_counts: [u16; BLOCK_WEIGHT_MAX],
+    /// Whether each key ends with the digest of the principal in its value.
+    pub(super) is_entry: [bool; BLOCK_WEIGHT_MAX],
     values: Vec<u8>,
     pub(super) record_count: usize,
 }
@@ -113,8 +131,8 @@ pub(super) struct Block {
 impl Block {
     #[inline]
     pub(super) fn get_record(&self, index: usize) -> (&Key, &[u8]) {
-        let [start, end] = [index, index + 1].map(|index| usize::from(self.value_offsets[index]));
-        (&self.keys[index], &self.values[start..end])
+        let (start, end) = (self.value_offsets[index], self.value_offsets[index + 1]);
+        (&self.keys[index], &self.values[start.into()..end.into()])
     }
 
     pub(super) fn list_records(&self) -> impl Iterator<Item = (&Key, &[u8])> {

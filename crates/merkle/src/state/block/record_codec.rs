@@ -43,7 +43,7 @@ struct Fields<'a> {
 }
 
 impl<'a> Fields<'a> {
-    fn parse(key: &Key, value: &'a [u8]) -> Self {
+    fn parse(key: &Key, value: &'a [u8], is_known_entry: bool) -> Self {
         let literal = Self {
             form: LITERAL_FORM,
             principal: None,
@@ -53,7 +53,7 @@ impl<'a> Fields<'a> {
         };
         let fields = match key[DIGEST_OFFSET..] == Hash::default() {
             true => Self::parse_header(value),
-            false => Self::parse_entry(key, value),
+            false => Self::parse_entry(key, value, is_known_entry),
         };
         fields.unwrap_or(literal)
     }
@@ -66,13 +66,13 @@ impl<'a> Fields<'a> {
         (form < LITERAL_FORM).then_some(fields)
     }
 
-    fn parse_entry(key: &Key, mut value: &'a [u8]) -> Option<Self> {
+    fn parse_entry(key: &Key, mut value: &'a [u8], is_known_entry: bool) -> Option<Self> {
         let principal @ (tag, id) = split_principal(&mut value)?;
         let form = split_option(&mut value)?.map_or(0, |[role]| role.saturating_add(1));
         let index = split_option(&mut value)?.map(u64::from_le_bytes);
         let is_entry = form < HEADER_FORM
             && tag <= PRINCIPAL_TAG_MAX
-            && key[DIGEST_OFFSET..] == hash_principal(tag, id);
+            && (is_known_entry || key[DIGEST_OFFSET..] == hash_principal(tag, id));
         let principal = Some(principal);
         is_entry.then_some(Self { form, principal, last_leaf_index: None, index, remainder: value })
     }
@@ -134,8 +134,16 @@ impl RecordCodec {
         Self { key: *first_key, index: 0 }
     }
 
-    pub(in crate::state) fn write_record(&mut self, key: &Key, value: &[u8], output: &mut Vec<u8>) {
-        let (fields, tag_offset, mut key) = (Fields::parse(key, value), output.len(), *key);
+    /// `is_known_entry` states that this record was read as an entry, which saves checking its digest.
+    pub(in crate::state) fn write_record(
+        &mut self,
+        key: &Key,
+        value: &[u8],
+        is_known_entry: bool,
+        output: &mut Vec<u8>,
+    ) {
+        let (fields, tag_offset, mut key) =
+            (Fields::parse(key, value, is_known_entry), output.len(), *key);
         let mut tag = fields.form << 4;
         output.push(0);
         if fields.principal.is_some() {

@@ -2,7 +2,7 @@
 
 use std::ops::{Deref, Range};
 
-use super::{Entry, HASH_BYTES, Page, Subtree};
+use super::{Entry, HASH_BYTES, ItemKind, Page, Subtree};
 use crate::Hash;
 use crate::state::block::{BLOCK_WEIGHT_MAX, RecordCodec, compute_weight, find_branch};
 use crate::state::hashing::{hash_branch, hash_leaf};
@@ -62,11 +62,14 @@ impl Page {
     /// Replaces any block whose prefix `key` has by its records, and then searches `key`.
     fn unpack_block_of(&mut self, key: &Key) -> Result<usize, usize> {
         let index = self.search_key(key)?;
-        if !self.entries[index].is_block {
+        if !self.entries[index].is_block() {
             return Ok(index);
         }
         let block = self.get_block(index).unpack();
         self.replace_items(index..index + 1, || block.list_records());
+        for (entry, _) in self.entries[index..].iter_mut().zip(block.is_entry).filter(|it| it.1) {
+            entry.kind = ItemKind::UnpackedEntry;
+        }
         self.search_key(key)
     }
 
@@ -139,7 +142,7 @@ impl Page {
     /// Appends a block up to its packed records, which the caller appends to `data`.
     pub(super) fn push_block_start(&mut self, prefix: &Prefix, hashes: [&Hash; 2], entry: Entry) {
         let (offset, bit_count) = (self.data.len() as u16, prefix.bit_count());
-        self.entries.push(Entry { offset, bit_count, is_block: true, ..entry });
+        self.entries.push(Entry { offset, bit_count, kind: ItemKind::Block, ..entry });
         self.data.extend_from_slice(prefix.as_bytes());
         hashes.iter().for_each(|hash| self.data.extend_from_slice(*hash));
     }
@@ -168,7 +171,7 @@ impl Page {
         }
         let hash = if subtree.is_item() {
             self.entries[start].is_stale = false;
-            if self.entries[start].is_block {
+            if self.entries[start].is_block() {
                 return subtree;
             }
             hash_leaf(self.get_key(start), self.get_payload(start))
@@ -199,11 +202,23 @@ impl Page {
         packed
     }
 
+    fn pack_item(&self, index: usize, codec: &mut RecordCodec, output: &mut Vec<u8>) {
+        let kind = self.entries[index].kind;
+        if kind != ItemKind::Block {
+            let (key, value) = (self.get_key(index), self.get_payload(index));
+            return codec.write_record(key, value, kind == ItemKind::UnpackedEntry, output);
+        }
+        let block = self.get_block(index).unpack();
+        for ((key, value), is_entry) in block.list_records().zip(block.is_entry) {
+            codec.write_record(key, value, is_entry, output);
+        }
+    }
+
     /// Appends `subtree` of `source` as blocks, and returns its indexes in this page.
     fn push_subtree(&mut self, source: &Self, subtree: Subtree) -> Subtree {
         let (index, entries) = (self.item_count(), &source.entries[subtree.start..subtree.end]);
         let weight: usize = entries.iter().map(|entry| usize::from(entry.weight)).sum();
-        if let [Entry { is_block: true, .. }] = entries {
+        if let [Entry { kind: ItemKind::Block, .. }] = entries {
             self.copy_item(source, subtree.start);
         } else if subtree.is_item() || weight <= BLOCK_WEIGHT_MAX {
             let record_count = entries.iter().map(|entry| entry.record_count).sum();
@@ -213,8 +228,7 @@ impl Page {
             self.push_block_start(&prefix, [source.get_hash(subtree), branch_hash], entry);
             let mut codec = RecordCodec::new(prefix.first_key());
             for index in subtree.start..subtree.end {
-                source
-                    .visit_item(index, |key, value| codec.write_record(key, value, &mut self.data));
+                source.pack_item(index, &mut codec, &mut self.data);
             }
         } else {
             let left = self.push_subtree(source, source.get_child(subtree, 0));

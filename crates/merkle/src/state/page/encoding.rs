@@ -40,11 +40,22 @@ impl<D: Deref<Target = [u8]>> Page<D> {
     /// Returns the size in the packed format without padding. It is an estimate until `finish`.
     pub(in crate::state) fn count_encoded_bytes(&self) -> usize {
         let count_item_bytes = |(index, entry): (usize, &Entry)| {
-            let header_bytes =
-                if entry.is_block { BLOCK_HEADER_BYTES + HASH_BYTES } else { RECORD_HEADER_BYTES };
+            let header_bytes = if entry.is_block() {
+                BLOCK_HEADER_BYTES + HASH_BYTES
+            } else {
+                RECORD_HEADER_BYTES
+            };
             header_bytes + self.compress_prefix(index).1.len() + self.get_payload(index).len()
         };
         PAGE_HEADER_BYTES + self.entries.iter().enumerate().map(count_item_bytes).sum::<usize>()
+    }
+
+    /// Returns whether this finished page fits in a slot.
+    pub(in crate::state) fn fits_in_slot(&self) -> bool {
+        // An encoded block has a header instead of its branch's hash, and at most its whole prefix.
+        let saved_bytes = self.item_count() * (HASH_BYTES - BLOCK_HEADER_BYTES);
+        PAGE_HEADER_BYTES + self.data.len() - saved_bytes <= PAGE_BYTES
+            || self.count_encoded_bytes() <= PAGE_BYTES
     }
 
     /// Appends exactly [`PAGE_BYTES`] to `output`. The page must be finished, and fit in `format`.

@@ -24,6 +24,15 @@ use crate::Hash;
 // An item is: prefix | its hash | hash of the branch before it | packed records, or one value.
 const HASH_BYTES: usize = size_of::<Hash>();
 
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum ItemKind {
+    #[default]
+    Record,
+    /// An unchanged record whose key's digest was derived from its value.
+    UnpackedEntry,
+    Block,
+}
+
 #[derive(Clone, Copy, Default)]
 struct Entry {
     /// The start of the item in `Page::data`.
@@ -37,12 +46,17 @@ struct Entry {
     child_distances: [u8; 2],
     record_count: u8,
     weight: u8,
-    is_block: bool,
+    kind: ItemKind,
     /// Whether the hashes of this item's ancestors, and a record's own, must be recomputed.
     is_stale: bool,
 }
 
 impl Entry {
+    #[inline]
+    fn is_block(&self) -> bool {
+        self.kind == ItemKind::Block
+    }
+
     #[inline]
     fn get_hash_offset(&self) -> usize {
         usize::from(self.offset + self.bit_count.div_ceil(8))
@@ -131,7 +145,7 @@ impl<D: Deref<Target = [u8]>> Page<D> {
         &self.data[start..self.get_offset(index + 1)]
     }
 
-    /// Returns the item at `index`, which must be a block.
+    /// Returns the prefix and the payload of the item at `index`. Only a block can be unpacked.
     #[inline]
     pub(super) fn get_block(&self, index: usize) -> PackedBlock<'_> {
         let prefix = Prefix::new(self.get_key(index), self.entries[index].bit_count);
@@ -149,18 +163,16 @@ impl<D: Deref<Target = [u8]>> Page<D> {
         })
     }
 
-    /// Returns the indexes of the items whose prefixes intersect the non-empty `first..=last`.
-    fn find_items(&self, first: &Key, last: &Key) -> Range<usize> {
-        let (Ok(start) | Err(start)) = self.search_key(first);
-        start..self.search_key(last).map_or_else(|end| end, |index| index + 1)
-    }
-
     pub(super) fn read_value<T>(&self, key: &Key, reader: impl FnOnce(&[u8]) -> T) -> Option<T> {
         let index = self.search_key(key).ok()?;
-        match self.entries[index].is_block {
-            true => self.get_block(index).read_value(key, reader),
-            false => Some(reader(self.get_payload(index))),
+        if !self.entries[index].is_block() {
+            return Some(reader(self.get_payload(index)));
         }
+        let (mut reader, mut result) = (Some(reader), None);
+        self.get_block(index).visit_range(key, key, 1, |_, value| {
+            result = reader.take().map(|reader| reader(value));
+        });
+        result
     }
 
     /// Calls `visitor` with the first `limit` records of `first..=last`, and returns their count.
@@ -171,26 +183,21 @@ impl<D: Deref<Target = [u8]>> Page<D> {
         limit: usize,
         mut visitor: impl FnMut(&Key, &[u8]),
     ) -> usize {
+        let (Ok(start) | Err(start)) = self.search_key(first);
         let mut count = 0;
-        for index in self.find_items(first, last) {
-            if count == limit {
+        for index in start..self.item_count() {
+            let item = self.get_block(index);
+            if count == limit || item.prefix.locate_key(last).is_lt() {
                 break;
             }
-            self.visit_item(index, |key, value| {
-                if count < limit && (first..=last).contains(&key) {
-                    visitor(key, value);
-                    count += 1;
-                }
-            });
+            if self.entries[index].is_block() {
+                count += item.visit_range(first, last, limit - count, &mut visitor);
+            } else {
+                visitor(self.get_key(index), item.bytes);
+                count += 1;
+            }
         }
         count
-    }
-
-    fn visit_item(&self, index: usize, mut visitor: impl FnMut(&Key, &[u8])) {
-        if !self.entries[index].is_block {
-            return visitor(self.get_key(index), self.get_payload(index));
-        }
-        self.get_block(index).unpack().list_records().for_each(|(key, value)| visitor(key, value));
     }
 
     #[inline]
