@@ -30,6 +30,7 @@ mod listing;
 mod manifest;
 mod membership_check;
 mod pending_write;
+mod precomputed_key;
 mod quorum;
 mod reads;
 mod request;

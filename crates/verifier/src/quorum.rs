@@ -10,6 +10,7 @@ use freshledger_protocol::{
 use parking_lot::Mutex;
 
 use crate::InvalidProof;
+use crate::precomputed_key::PrecomputedKeys;
 
 /// The responses of one round arrive together, so about 20 recent certificates are enough.
 const CACHED_SIGNATURES_MAX: usize = 64;
@@ -19,6 +20,7 @@ const CACHED_SIGNATURES_MAX: usize = 64;
 #[derive(Debug, Default)]
 pub struct SignatureCache {
     entries: Mutex<VecDeque<(Signature, PublicKey, RoundStatement)>>,
+    precomputed_keys: PrecomputedKeys,
     verified_count: AtomicU64,
 }
 
@@ -38,7 +40,8 @@ impl SignatureCache {
         if self.entries.lock().contains(&entry) {
             return Ok(());
         }
-        key.verify(&statement, &signer.signature)
+        self.precomputed_keys
+            .verify_signature(key, &statement, &signer.signature)
             .map_err(|_| InvalidProof::Signature(signer.node))?;
         self.verified_count.fetch_add(1, Ordering::Relaxed);
         let mut entries = self.entries.lock();
