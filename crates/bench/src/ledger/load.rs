@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_client::{Client, ClientOptions, ClientParts, Error};
-use freshledger_protocol::{DocumentChange, Rejection, WriteBody};
+use freshledger_protocol::{DocumentChange, ObjectKey, Rejection, WriteBody};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -121,10 +121,23 @@ fn activate_account_filter(config_path: &Path) -> Result<()> {
 
 /// Returns the number of records written.
 async fn run_loader(client: Client, dataset: Dataset, part: Part) -> Result<u64, Error> {
+    let indexes = tokio::task::block_in_place(|| order_objects(dataset, part));
+    write_all(client, indexes.into_iter().map(|index| dataset.build_object_write(index))).await
+}
+
+/// Returns the indexes of the objects of `part`, without document 0. The documents are in key order,
+/// because in a random order every checkpoint rewrites pages of the whole state.
+fn order_objects(dataset: Dataset, part: Part) -> Vec<u64> {
     let first_document_index = dataset.count_principal_objects();
-    let indexes =
-        part.list_indexes(dataset.count_objects()).filter(|it| *it != first_document_index);
-    write_all(client, indexes.map(|index| dataset.build_object_write(index))).await
+    let indexes = part.list_indexes(dataset.count_objects());
+    let mut indexes: Vec<u64> = indexes.filter(|index| *index != first_document_index).collect();
+    let principal_count = indexes.partition_point(|index| *index < first_document_index);
+    indexes[principal_count..].sort_by_cached_key(|index| {
+        let document = dataset.format_document(index - first_document_index);
+        let [first, second, third, fourth, ..] = ObjectKey::for_document(&document).to_header_key();
+        u32::from_be_bytes([first, second, third, fourth])
+    });
+    indexes
 }
 
 /// Writes `bodies` in concurrent batches, and returns the number of their records.
