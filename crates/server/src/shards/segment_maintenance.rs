@@ -8,6 +8,8 @@ use freshledger_merkle::log::read_frontier;
 use freshledger_protocol::NodeId;
 use freshledger_storage::StorageError;
 use freshledger_storage::log::{Retention, SEGMENT_LEAF_COUNT};
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 
 use super::cancelled::Cancelled;
 use super::context::StorageContext;
@@ -22,6 +24,9 @@ const RETENTION_INTERVAL: Duration = Duration::from_secs(30);
 const REPAIR_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Shards take turns with this many segments, so that all of them get their newest segments first.
 const REPAIR_BATCH_COUNT: usize = 8;
+/// Shards that archive at the same time. An upload mostly waits for the store, and one at a time
+/// falls behind a bulk load; see `journal/full-size.md`.
+const RETENTION_THREAD_COUNT: usize = 4;
 /// Uploads and removals make their own checks. This one only informs the status and the metrics.
 const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -33,13 +38,39 @@ pub(super) fn run_maintenance(context: &StorageContext) -> Result<(), Cancelled>
         for task in &mut tasks {
             repaired_count += task.repair_segments()?;
             task.pack_new_hashes();
-            task.apply_retention();
             context.sleep(Duration::ZERO)?;
         }
+        apply_due_retention(context, &mut tasks)?;
         if repaired_count == 0 {
             context.sleep(POLL_INTERVAL)?;
         }
     }
+}
+
+fn apply_due_retention(
+    context: &StorageContext,
+    tasks: &mut [Maintenance<'_>],
+) -> Result<(), Cancelled> {
+    if context.archive.is_replaced() {
+        // The archive check counts that error, and retention resumes as soon as it ends.
+        tasks.iter_mut().for_each(|task| task.retention_at = Instant::now());
+        return Ok(());
+    }
+    let mut due_tasks: Vec<_> = tasks.iter_mut().filter(|task| task.is_retention_due()).collect();
+    // Replicas that share an archive then rarely upload the same segment at once.
+    due_tasks.shuffle(&mut rand::rng());
+    let thread_count = due_tasks.len().min(RETENTION_THREAD_COUNT);
+    let due_tasks = Mutex::new(due_tasks);
+    let take_task = || due_tasks.lock().pop().filter(|_| !context.shutdown.is_cancelled());
+    let run_tasks = || std::iter::from_fn(take_task).for_each(Maintenance::apply_retention);
+    std::thread::scope(|scope| {
+        for _ in 1..thread_count {
+            // The other threads take the tasks of one that cannot start.
+            let _ = std::thread::Builder::new().spawn_scoped(scope, run_tasks);
+        }
+        run_tasks();
+    });
+    context.sleep(Duration::ZERO)
 }
 
 /// Sends the result of the first check to the start, or stops the node if that no longer waits.
@@ -146,22 +177,19 @@ impl<'a> Maintenance<'a> {
         }
     }
 
+    /// A restart rebuilds the duplicate window from the leaves before the checkpoint.
+    fn compute_first_required_index(&self) -> u64 {
+        self.shard.store.lock().saved_size.saturating_sub(self.shard.get_window())
+    }
+
+    fn is_retention_due(&self) -> bool {
+        self.compute_first_required_index() / SEGMENT_LEAF_COUNT != self.first_required_segment
+            || Instant::now() >= self.retention_at
+    }
+
     fn apply_retention(&mut self) {
         let StorageContext { settings, counters, shards, archive, .. } = self.context;
-        if archive.is_replaced() {
-            // The archive check counts that error, and retention resumes as soon as it ends.
-            self.retention_at = Instant::now();
-            return;
-        }
-        // A restart rebuilds the duplicate window from the leaves before the checkpoint.
-        let first_required_index =
-            self.shard.store.lock().saved_size.saturating_sub(self.shard.get_window());
-        let first_required_segment = first_required_index / SEGMENT_LEAF_COUNT;
-        if first_required_segment == self.first_required_segment
-            && Instant::now() < self.retention_at
-        {
-            return;
-        }
+        let first_required_index = self.compute_first_required_index();
         let local_leaves_bytes =
             match (self.context.disk_space.has_spare_space(), &settings.archive) {
                 (true, _) => convert_mib_to_bytes(settings.local_leaves_mib),
@@ -182,7 +210,7 @@ impl<'a> Maintenance<'a> {
                 archive.objects.record_error();
             }
         }
-        self.first_required_segment = first_required_segment;
+        self.first_required_segment = first_required_index / SEGMENT_LEAF_COUNT;
         self.retention_at = Instant::now() + RETENTION_INTERVAL;
     }
 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_merkle::Hash;
 use object_store::path::Path as ObjectPath;
+use parking_lot::{Mutex, MutexGuard};
 use sha2::{Digest, Sha256};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -62,6 +63,7 @@ struct Resources {
     runtime: Handle,
     cache: VerifiedCache,
     read_permits: Semaphore,
+    removal_lock: Mutex<()>,
     error_count: AtomicU64,
 }
 
@@ -91,6 +93,7 @@ impl Archive {
             runtime,
             cache: create_cache(),
             read_permits: Semaphore::new(READ_COUNT_MAX),
+            removal_lock: Mutex::default(),
             error_count: AtomicU64::new(0),
         });
         Self { resources, prefix, location: location.to_owned(), identity: None, shard: None }
@@ -146,6 +149,12 @@ impl Archive {
     pub(crate) fn check_current(&self) -> Result<(), StorageError> {
         self.check_identity()?;
         self.identity.as_ref().map_or(Ok(()), |identity| identity.check_watermarks(self.shard))
+    }
+
+    /// Orders the removals of local files across shards, so that the check before each one covers
+    /// the watermark that the previous one raised.
+    pub(crate) fn lock_removals(&self) -> MutexGuard<'_, ()> {
+        self.resources.removal_lock.lock()
     }
 
     /// Returns the newest segment of this shard for which the node relies on the archive.

@@ -69,8 +69,11 @@ impl Log {
             }
             result => result?,
         }
+        let removal_guard = self.shared.archive.lock_removals();
+        self.shared.archive.check_current()?;
         // The file is removed even if this write fails, because that may be for lack of space.
         let result = self.shared.archive.raise_watermark(segment, None);
+        drop(removal_guard);
         let _guard = self.shared.restore_lock.lock();
         remove_file_if_present(&self.get_path(kind, segment))?;
         self.shared.files.evict_segment(segment);

@@ -12,11 +12,10 @@ use super::{Log, SEGMENT_LEAF_COUNT};
 use crate::StorageError;
 
 impl Log {
-    /// Succeeds only if the node's current archive holds a verified copy of `segment`.
+    /// Succeeds only if the archive holds a verified copy of `segment`. Writes to no outdated archive.
     pub(super) fn archive_segment(&self, segment: u64) -> Result<(), StorageError> {
         self.shared.archive.check_current()?;
-        self.upload_segment(segment)?;
-        self.shared.archive.check_current()
+        self.upload_segment(segment)
     }
 
     /// Uploads the segment of the watermark again if the archive has lost it, but only once every
