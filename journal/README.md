@@ -35,6 +35,7 @@ An entry whose decision was replaced says so below its title.
 - [state-tree-tuning](state-tree-tuning.md): the CPU cost of its proofs and updates.
 - [state-page-store](state-page-store.md): a file of fixed slots against embedded databases.
 - [compact-state](compact-state.md): packed blocks, a cache of hot blocks, shared slots and patches.
+- [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [wal](wal.md): one frame for each fsync.
 - [torn-blocks](torn-blocks.md): every in-place write against torn 4 KiB blocks.

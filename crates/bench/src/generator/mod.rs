@@ -26,7 +26,7 @@ use crate::workload::{Change, Check, Workload};
 
 /// Bounds the memory of an open-loop stream in one process. A call beyond it counts as failed.
 const OUTSTANDING_OPERATIONS_MAX: u32 = 500_000;
-const WARM_UP_CONCURRENCY: usize = 8;
+const WARM_UP_CONCURRENCY: usize = 32;
 
 #[derive(Debug, Clone, Copy)]
 enum CallKind {
