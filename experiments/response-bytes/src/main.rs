@@ -16,6 +16,7 @@ use std::time::Instant;
 use clap::Parser;
 use freshledger_merkle::log::{self, LeafReader, MemoryTree};
 use freshledger_merkle::state::{self, PageAccess};
+use freshledger_proof::state::compute_proof_root;
 use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::compact::{Dictionary, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::wire::{
@@ -64,6 +65,9 @@ struct Options {
     /// Read no mark, to show the filter's part of the state proofs
     #[arg(long)]
     without_marks: bool,
+    /// Keep all connections, instead of losing a third after the warm-up
+    #[arg(long)]
+    without_failover: bool,
     /// Declare nothing
     #[arg(long)]
     without_declarations: bool,
@@ -295,6 +299,9 @@ impl<'a> Client<'a> {
                 state::ProofPart::Value { .. } => {}
             }
         }
+        if !reads.is_empty() {
+            answer.head.state_root = compute_proof_root(&queries, &answer.state_proof).unwrap();
+        }
         self.requests.push(request);
         answer
     }
@@ -303,7 +310,8 @@ impl<'a> Client<'a> {
         let shard_mask: ShardMask =
             (cell..SHARD_COUNT).step_by(CELL_COUNT.into()).map(ShardId).collect();
         let heads = Vec::from_iter(
-            shard_mask.iter().map(|shard| self.shard.build_version(shard, self.seconds).head),
+            (shard_mask.iter().map(|shard| self.shard.build_version(shard, self.seconds).head))
+                .chain(answers.iter().map(|answer| answer.head)),
         );
         let nonces = Vec::from_iter((0..ROUND_NONCE_COUNT).map(|_| Nonce(self.rng.random())));
         let nonce_tree =
@@ -371,7 +379,7 @@ impl<'a> Client<'a> {
         self.connections = std::array::from_fn(|_| open_connection(self.options, &self.dictionary));
         self.run_checks(0, true, &mut Totals::default());
         let call_rate = CLIENT_WRITE_RATE + CLIENT_CHECK_CALL_RATE;
-        let mut failed_cell = Some(0);
+        let mut failed_cell = (!self.options.without_failover).then_some(0);
         while self.seconds < RUN_SECONDS - 1.0 {
             if self.seconds < WARMUP_SECONDS {
                 (checks, writes) = Default::default();
@@ -397,7 +405,13 @@ impl<'a> Client<'a> {
 /// Removes one part of `frame` after the other, and counts by how much its encoding shrinks.
 fn count_parts(encoder: &ResponseEncoder, mut frame: ResponseFrame, totals: &mut Totals) {
     let removals: [(_, fn(&mut CertifiedResponse)); _] = [
-        ("part: state proofs", |it| it.answers.iter_mut().for_each(|it| it.state_proof.clear())),
+        // One byte stays, because an answer without a proof has a state root.
+        ("part: state proofs", |it| {
+            for answer in &mut it.answers {
+                answer.state_proof.truncate(1);
+                answer.hints.state_proof_parts.clear();
+            }
+        }),
         ("part: leaves", |it| {
             for answer in &mut it.answers {
                 (answer.write_leaf_indexes, answer.leaves, answer.leaves_proof) =

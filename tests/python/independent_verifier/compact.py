@@ -19,9 +19,12 @@ from .messages import (
     NodeSignature,
     ResponseFrame,
     ShardAnswer,
+    ShardRequest,
 )
 from .primitives import VerificationError, require
 from .records import Entry, Group, Header, Principal, Role, Service, Status, User, Write
+from .response import build_queries
+from .state_tree import compute_state_root
 
 COMPACT_TAG = 255
 RELATIVE_TAG = 254
@@ -149,7 +152,7 @@ class CompactDecoder:
         credit = reader.read_varint(1 << 32)
         root_bytes = 0 if is_relative else 32
         certificate = Certificate(reader.read_bytes(root_bytes), reader.read_bytes(root_bytes), [])
-        writes = {item.shard: item.writes for item in request.shards} if is_relative else None
+        requests = {item.shard: item for item in request.shards} if is_relative else None
         for _ in range(reader.read_varint(256)):
             node = reader.read_varint(1 << 32)
             self._shard_mask ^= reader.read_varint()
@@ -162,7 +165,7 @@ class CompactDecoder:
             nonce_count=reader.read_varint(1 << 32),
             nonce_proof=reader.read_hashes([]),
             heads_proof=reader.read_hashes(ABSENT_HASHES),
-            answers=[self._read_answer(reader, writes) for _ in range(reader.read_varint(256))],
+            answers=[self._read_answer(reader, requests) for _ in range(reader.read_varint(256))],
         )
         reader.require_end()
         if is_relative:
@@ -176,22 +179,27 @@ class CompactDecoder:
         return ResponseFrame(frame_id, response), credit
 
     def _read_answer(
-        self, reader: _CompactReader, writes: dict[int, list[Write]] | None
+        self, reader: _CompactReader, requests: dict[int, ShardRequest] | None
     ) -> ShardAnswer:
         head, frontier, linked_size, proof = self._read_head(reader)
         self._heads[head.shard] = dataclasses.replace(head), frontier
         answer = ShardAnswer(head, linked_size, proof, self._read_state_proof(reader), [], [], [])
+        request = (requests or {}).get(head.shard, ShardRequest(head.shard))
+        if not head.state_root:
+            queries = [query for read in request.reads for query in build_queries(read)]
+            head.state_root = compute_state_root(queries, answer.state_proof)
         if reader.read_tag(2):
-            if writes is None:
+            if requests is None:
                 answer.write_leaf_indexes = read_value(list[U64 | None], reader)
                 answer.leaves = read_value(list[IndexedLeaf], reader)
             else:
-                reader.read_leaves(answer, writes.get(head.shard, []))
+                reader.read_leaves(answer, request.writes)
             answer.leaves_proof = reader.read_hashes(list(frontier.values()) or proof)
         return answer
 
     def _read_head(self, reader: _CompactReader) -> tuple[Head, Subtrees, int, list[bytes]]:
-        shard, tag = reader.read_integer(1), reader.read_tag(4)
+        shard, tag = reader.read_integer(1), reader.read_tag(7)
+        require(tag != 4, f"shard {shard} has no declared frontier")
         if tag in (0, 3):
             epoch, size, linked_size = (reader.read_varint() for _ in range(3))
             state_root, proof = reader.read_bytes(32), reader.read_hashes([])
@@ -204,7 +212,10 @@ class CompactDecoder:
         old, frontier = self._heads[shard]
         if tag == 1:
             return old, frontier, old.size, []
-        size, state_root = old.size + reader.read_varint(), reader.read_bytes(32)
+        if tag == 6:
+            head = dataclasses.replace(old, state_root=reader.read_bytes(32))
+            return head, frontier, old.size, []
+        size, state_root = old.size + reader.read_varint(), reader.read_bytes(0 if tag == 5 else 32)
         require(0 < old.size < size < 1 << 64, f"invalid extension from {old.size} to {size}")
         subtrees = frontier or reader.read_subtrees(0, old.size)
         subtrees |= reader.read_subtrees(old.size, size)

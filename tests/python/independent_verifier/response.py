@@ -101,7 +101,7 @@ def _verify_link(answer: ShardAnswer, trusted: Head | None) -> None:
         require(trusted == head, f"two different heads at size {size}")
 
 
-def _build_queries(read: Read) -> list[Query]:
+def build_queries(read: Read) -> list[Query]:
     header = encode_key(read.object, HEADER_POSITION)
     match read:
         case HeaderRead():
@@ -123,11 +123,11 @@ def _build_queries(read: Read) -> list[Query]:
 
 def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[ObjectState]:
     """Verify the `state_proof` of an answer or of a follow-up at the certified `head`."""
-    all_queries = [query for read in reads for query in _build_queries(read)]
+    all_queries = [query for read in reads for query in build_queries(read)]
     results = verify_queries(head.state_root, all_queries, state_proof)
     states = []
     for read in reads:
-        queries = _build_queries(read)
+        queries = build_queries(read)
         if isinstance(read, MarkRead):
             stage, bucket = (results[query][0][1] if results[query] else None for query in queries)
             is_active = proves_active(read.fingerprint, stage, bucket)

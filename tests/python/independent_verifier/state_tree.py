@@ -100,13 +100,21 @@ class _ProofReader(Reader):
         return position + extension
 
 
-def verify_queries(root: bytes, queries: list[Query], proof: bytes) -> dict[Query, list[Record]]:
-    """Return the records that `proof` proves at `root` for each of `queries`."""
-    scans = {
+def _start_scans(queries: list[Query]) -> dict[Query, _Scan]:
+    return {
         query: _Scan(_unpack_bits(query.first), _unpack_bits(query.last), query.limit)
         for query in queries
     }
-    reader = _ProofReader(proof)
+
+
+def compute_state_root(queries: list[Query], proof: bytes) -> bytes:
+    """Return the root that the non-empty `proof` of `queries` leads to."""
+    return _ProofReader(proof).read_subtree("", list(_start_scans(queries).values()))
+
+
+def verify_queries(root: bytes, queries: list[Query], proof: bytes) -> dict[Query, list[Record]]:
+    """Return the records that `proof` proves at `root` for each of `queries`."""
+    scans, reader = _start_scans(queries), _ProofReader(proof)
     if scans and root != EMPTY_ROOT:
         require(reader.read_subtree("", list(scans.values())) == root, "state proof: root mismatch")
     reader.require_end()

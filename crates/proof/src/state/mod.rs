@@ -15,4 +15,4 @@ pub use key::{KEY_BYTES, KEY_MAX, KEY_MIN, Key, increment_key};
 pub use prefix::Prefix;
 pub use proof_codec::{ProofError, ProofPart};
 pub use query::Query;
-pub use verify::{ProvenRecords, Record, verify_proof};
+pub use verify::{ProvenRecords, Record, compute_proof_root, verify_proof};

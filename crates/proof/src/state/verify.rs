@@ -65,6 +65,22 @@ pub fn verify_proof<'a>(
     queries: &[Query],
     proof: &'a [u8],
 ) -> Result<ProvenRecords<'a>, ProofError> {
+    let (computed_root, records) = read_proof(queries, proof)?;
+    if computed_root != *root {
+        return Err(ProofError::RootMismatch);
+    }
+    Ok(records)
+}
+
+/// Returns the only root against which `proof` answers `queries`.
+pub fn compute_proof_root(queries: &[Query], proof: &[u8]) -> Result<Hash, ProofError> {
+    read_proof(queries, proof).map(|(root, _)| root)
+}
+
+fn read_proof<'a>(
+    queries: &[Query],
+    proof: &'a [u8],
+) -> Result<(Hash, ProvenRecords<'a>), ProofError> {
     let (tracker, active) = QueryTracker::new(queries);
     let mut verifier = Verifier {
         tracker,
@@ -78,15 +94,9 @@ pub fn verify_proof<'a>(
         [] => EMPTY_ROOT,
         _ => verifier.read_subtree(0, active)?,
     };
-    verifier.reader.finish()?;
-    if computed_root != *root {
-        return Err(ProofError::RootMismatch);
-    }
-    Ok(ProvenRecords {
-        records: verifier.records,
-        matches: verifier.tracker.into_matches(),
-        root_branch: verifier.root_branch,
-    })
+    let Verifier { tracker, reader, records, root_branch, .. } = verifier;
+    reader.finish()?;
+    Ok((computed_root, ProvenRecords { records, matches: tracker.into_matches(), root_branch }))
 }
 
 struct Verifier<'a, 'q> {

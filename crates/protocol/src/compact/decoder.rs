@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use freshledger_proof::Hash;
 use freshledger_proof::log::{self, Frontier, compute_new_root, extend_frontier};
+use freshledger_proof::state::compute_proof_root;
 
 use super::cache::ReceivedCache;
 use super::dictionary::compute_frontier_checksum;
@@ -12,7 +13,7 @@ use super::primitives::Reader;
 use super::state_proof::read_state_proof;
 use super::{
     ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, Dictionary, HeadEncoding,
-    PreviousHead, RELATIVE_TAG,
+    OMITTED_ROOT, PreviousHead, RELATIVE_TAG,
 };
 use crate::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
 use crate::wire::{
@@ -147,9 +148,15 @@ impl ResponseDecoder {
         let shard = reader.read_value()?;
         let mut answer = self.read_head(reader, shard)?;
         answer.state_proof = read_state_proof(reader, &mut self.cache, context.proof_bytes_max)?;
+        let request = context.requests.iter().find(|request| request.shard == shard);
+        if let Some(request) = request.filter(|_| answer.head.state_root == OMITTED_ROOT) {
+            let mut queries = Vec::with_capacity(2 * request.reads.len());
+            request.reads.iter().for_each(|read| read.append_queries(&mut queries));
+            answer.head.state_root =
+                compute_proof_root(&queries, &answer.state_proof).map_err(DecodeError::new)?;
+        }
         if reader.read_value()? {
             if context.is_relative {
-                let request = context.requests.iter().find(|request| request.shard == shard);
                 read_leaves(reader, &mut answer, request.map(|request| &request.writes[..]))?;
             } else {
                 (answer.write_leaf_indexes, answer.leaves) = reader.read_value()?;
@@ -185,18 +192,27 @@ impl ResponseDecoder {
             (HeadEncoding::Repeated, Some(&PreviousHead { head, .. })) => {
                 return Ok(ShardAnswer::new(head, head.size, Vec::new()));
             }
-            (HeadEncoding::Extended, Some(previous)) => {
-                let Head { epoch, size, .. } = previous.head;
-                read_extension(reader, (shard, epoch, size), previous.frontier.as_deref())?
+            (HeadEncoding::RepeatedLog, Some(previous)) => {
+                let head = Head { state_root: reader.read_value()?, ..previous.head };
+                (ShardAnswer::new(head, head.size, Vec::new()), previous.frontier.clone())
             }
-            (HeadEncoding::Declared, _) => {
+            (encoding @ (HeadEncoding::Extended | HeadEncoding::ExtendedLog), Some(previous)) => {
+                let Head { epoch, size, .. } = previous.head;
+                read_extension(
+                    reader,
+                    encoding,
+                    (shard, epoch, size),
+                    previous.frontier.as_deref(),
+                )?
+            }
+            (encoding @ HeadEncoding::Declared, _) => {
                 let (epoch, size) = (Epoch(reader.read_varint()?), reader.read_varint()?);
                 let frontier = self.find_declared(shard, size).ok_or_else(|| {
                     DecodeError::new(format!(
                         "shard {shard} has no declared frontier of size {size}"
                     ))
                 })?;
-                read_extension(reader, (shard, epoch, size), Some(frontier))?
+                read_extension(reader, encoding, (shard, epoch, size), Some(frontier))?
             }
             (_, None) => {
                 return Err(DecodeError::new(format!("shard {shard} has no previous head")));
@@ -234,12 +250,16 @@ fn derive_roots(
 
 fn read_extension(
     reader: &mut Reader,
+    encoding: HeadEncoding,
     (shard, epoch, old_size): (ShardId, Epoch, u64),
     old_frontier: Option<&Frontier>,
 ) -> Result<(ShardAnswer, Option<Arc<Frontier>>), DecodeError> {
     // A sum that wraps is below `old_size`, which `extend_frontier` rejects.
     let size = old_size.wrapping_add(reader.read_varint()?);
-    let state_root = reader.read_value()?;
+    let state_root = match encoding {
+        HeadEncoding::ExtendedLog => OMITTED_ROOT,
+        _ => reader.read_value()?,
+    };
     let old_frontier = match old_frontier {
         Some(frontier) => frontier,
         None => {

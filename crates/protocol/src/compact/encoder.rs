@@ -11,15 +11,18 @@ use super::leaves::write_leaves;
 use super::primitives::Writer;
 use super::state_proof::write_state_proof;
 use super::{
-    ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, PreviousHead,
-    RELATIVE_TAG,
+    ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, OMITTED_ROOT,
+    PreviousHead, RELATIVE_TAG,
 };
 use crate::wire::{ACCOUNT_FILTER_WIRE_VERSION, Response, ResponseFrame, ShardAnswer};
-use crate::{Certificate, ShardId, encode};
+use crate::{Certificate, Head, ShardId, encode};
 
 /// A declared frontier that is further behind belongs to a restore. Its client may not read the shard
 /// again soon, so it gets the shorter link that lacks the new frontier.
 const DECLARED_EXTENSION_SIZE_MAX: u64 = 1 << 13;
+
+/// The client hashes a proof twice to save its root, which pays only for that of one or two checks.
+const ROOTLESS_PROOF_BYTES_MAX: usize = 3_072;
 
 /// Encodes the frames of one connection. Each result must be sent, in the order of the calls.
 ///
@@ -113,8 +116,13 @@ impl ResponseEncoder {
         if head.size > *linked_size {
             self.declared_frontiers.remove(&head.shard);
         }
-        if previous.is_some_and(|previous| previous.head == *head) && proof.is_empty() {
-            return writer.write_value(&HeadEncoding::Repeated);
+        match previous.filter(|_| proof.is_empty()).map(|previous| previous.head) {
+            Some(sent) if sent == *head => return writer.write_value(&HeadEncoding::Repeated),
+            Some(sent) if sent == (Head { state_root: OMITTED_ROOT, ..*head }) => {
+                writer.write_value(&(HeadEncoding::RepeatedLog, head.state_root));
+                return self.state.set_head(*head, previous.and_then(|it| it.frontier.clone()));
+            }
+            _ => {}
         }
         let frontier = hints.frontier.as_ref().filter(|frontier| {
             frontier.size() == head.size && (previous.is_some() || declared_checksum.is_some())
@@ -127,32 +135,45 @@ impl ResponseEncoder {
         // A proof from another frontier is evidence of a fork, and must arrive unchanged.
         let is_declared = declared_checksum
             .is_some_and(|checksum| checksum == compute_frontier_checksum(&old_frontier));
-        let added_size = head.size - linked_size;
-        let old_hashes: &[Hash] = match previous.map(|previous| previous.frontier.as_deref()) {
-            Some(Some(sent)) if *sent == old_frontier => {
-                writer.write_value(&HeadEncoding::Extended);
-                &[]
+        let has_short_proof = (1..=ROOTLESS_PROOF_BYTES_MAX).contains(&answer.state_proof.len());
+        let extended = match self.is_relative && has_short_proof {
+            true => HeadEncoding::ExtendedLog,
+            false => HeadEncoding::Extended,
+        };
+        let (encoding, old_hashes) = match previous.map(|previous| previous.frontier.as_deref()) {
+            Some(Some(sent)) if *sent == old_frontier => (extended, &[][..]),
+            _ if is_declared && head.size - linked_size <= DECLARED_EXTENSION_SIZE_MAX => {
+                (HeadEncoding::Declared, &[][..])
             }
-            _ if is_declared && added_size <= DECLARED_EXTENSION_SIZE_MAX => {
-                writer.write_value(&HeadEncoding::Declared);
-                writer.write_varint(head.epoch.0);
-                writer.write_varint(*linked_size);
-                &[]
-            }
-            Some(None) => {
-                writer.write_value(&HeadEncoding::Extended);
-                old_frontier.hashes()
-            }
+            Some(None) => (extended, old_frontier.hashes()),
             _ => {
                 let declared = is_declared.then_some(&old_frontier);
                 return self.write_link(writer, answer, declared.map_or(&[], Frontier::hashes));
             }
         };
-        writer.write_varint(added_size);
-        writer.write_value(&head.state_root);
-        writer.0.extend_from_slice(old_hashes.as_flattened());
-        writer.0.extend_from_slice(extension.as_flattened());
-        self.state.set_head(*head, hints.frontier.clone());
+        self.write_extension(writer, answer, encoding, [old_hashes, &extension]);
+    }
+
+    fn write_extension(
+        &mut self,
+        writer: &mut Writer,
+        answer: &ShardAnswer,
+        encoding: HeadEncoding,
+        hash_lists: [&[Hash]; 2],
+    ) {
+        let mut head = answer.head;
+        writer.write_value(&encoding);
+        if let HeadEncoding::Declared = encoding {
+            writer.write_varint(head.epoch.0);
+            writer.write_varint(answer.linked_size);
+        }
+        writer.write_varint(head.size - answer.linked_size);
+        match encoding {
+            HeadEncoding::ExtendedLog => head.state_root = OMITTED_ROOT,
+            _ => writer.write_value(&head.state_root),
+        }
+        hash_lists.iter().for_each(|hashes| writer.0.extend_from_slice(hashes.as_flattened()));
+        self.state.set_head(head, answer.hints.frontier.clone());
     }
 
     /// Writes a head with its whole consistency proof, which may refer to `declared_hashes`.

@@ -33,6 +33,8 @@ const COMPACT_TAG: u8 = u8::MAX;
 /// Like [`COMPACT_TAG`], for a frame without the roots and the writes that follow from its request.
 const RELATIVE_TAG: u8 = u8::MAX - 1;
 
+const OMITTED_ROOT: Hash = [u8::MAX; _];
+
 /// The hash of a heads tree's subtree without a head, for each level.
 static ABSENT_SUBTREE_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
     let hashes =
@@ -70,11 +72,16 @@ enum HeadEncoding {
     Linked,
     /// An extension of a frontier that the client has declared.
     Declared,
+    /// Like `Extended`, without the `state_root`, which follows from the state proof.
+    ExtendedLog,
+    /// Like `Repeated`, with the `state_root` that an `ExtendedLog` has omitted.
+    RepeatedLog,
 }
 
 /// A shard's head in the connection's last compact frame that answered it.
 #[derive(Debug, Clone)]
 struct PreviousHead {
+    /// An omitted `state_root` is [`OMITTED_ROOT`], because the client may have abandoned the request.
     head: Head,
     /// `None` until an extension has carried it.
     frontier: Option<Arc<Frontier>>,

@@ -73,6 +73,18 @@ fn connections_that_alternate_carry_no_old_frontier() {
 }
 
 #[test]
+fn state_root_is_omitted_beside_a_proof_and_sent_if_its_head_repeats() {
+    let (mut connection, mut tracker) = (Connection::new(&Dictionary::default()), build_tracker(3));
+    let request = build_read_request(SHARD, build_access("d", "user:a"));
+    let counts = [3, 5, 5, 5, 8].map(|size| {
+        let mut ledger = build_ledger(size);
+        let payload = connection.run_request(&mut ledger, &mut tracker, request.clone()).unwrap();
+        count_occurrences(&payload, &ledger.shards[0].0.version().head.state_root)
+    });
+    assert_eq!(counts, [1, 0, 1, 0, 0]);
+}
+
+#[test]
 fn restore_gets_only_the_new_half_of_its_link() {
     let mut connection = Connection::new(&build_dictionary(&build_ledger(7)));
     let payload = connection.fetch_head(&mut build_tracker(7), 8_203);
