@@ -1,7 +1,7 @@
 //! One authenticated connection to a node.
 
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -12,12 +12,14 @@ use freshledger_transport::{
 };
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Sleep, sleep, timeout};
 
 use crate::state::ClientState;
 
 /// TCP's own retransmissions back off, and would notice the end of a partition seconds late.
 const CONNECT_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the [`Hello`] waits for a first request. A node closes a connection that lacks it after 10 s.
+const HELLO_DELAY_MAX: Duration = Duration::from_secs(1);
 
 /// Connects to `address`. While the first attempt is unanswered, short ones run beside it.
 pub(super) async fn connect_persistently(address: String) -> io::Result<TcpStream> {
@@ -41,6 +43,8 @@ pub(crate) struct Connection {
     reader: FrameReader<ReadHalf<TlsStream>>,
     writer: FrameWriter<WriteHalf<TlsStream>>,
     needs_flush: bool,
+    /// Runs while the [`Hello`] is the only frame that was queued.
+    hello_timer: Option<Pin<Box<Sleep>>>,
 }
 
 impl Connection {
@@ -65,7 +69,8 @@ impl Connection {
             credential: state.get_credential().signed.clone(),
         });
         let reader = FrameReader::new(read_half, RESPONSE_BYTES_MAX);
-        Ok(Self { reader, writer, needs_flush: true })
+        let hello_timer = Some(Box::pin(sleep(HELLO_DELAY_MAX)));
+        Ok(Self { reader, writer, needs_flush: false, hello_timer })
     }
 
     pub(crate) fn queue_frame(&mut self, payload: &[u8]) {
@@ -75,7 +80,11 @@ impl Connection {
 
     /// Writes as much of the queue as the socket accepts, and wakes `context` for the rest.
     pub(crate) fn write_queued(&mut self, context: &mut Context<'_>) -> Result<(), FrameError> {
+        if let Some(timer) = &mut self.hello_timer {
+            self.needs_flush = self.needs_flush || timer.as_mut().poll(context).is_ready();
+        }
         if self.needs_flush {
+            self.hello_timer = None;
             self.needs_flush = pin!(self.writer.flush()).poll(context)?.is_pending();
         }
         Ok(())
