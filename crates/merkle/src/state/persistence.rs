@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::node::Node;
 use super::prefix::{count_common_bits, get_bit};
+use super::reclaim::prefetch_node;
 use super::{Editor, Key, PageHandle, StateTree};
 
 /// The pages by which two versions differ, each list in key order.
@@ -60,7 +61,7 @@ impl StateTree {
         let mut pages = Vec::new();
         let mut stack = Vec::from_iter(&self.root_node);
         while let Some(node) = stack.last().filter(|_| pages.len() < limit) {
-            if node.get_prefix().locate_key(first).is_gt() {
+            if pages.is_empty() && node.get_prefix().locate_key(first).is_gt() {
                 stack.pop();
             } else {
                 advance_traversal(&mut stack, &mut pages);
@@ -90,7 +91,9 @@ fn is_same_node(left: &Node, right: &Node) -> bool {
 /// Replaces the top of `stack` with its children, or moves it to `pages`.
 fn advance_traversal(stack: &mut Vec<&Node>, pages: &mut Vec<Arc<PageHandle>>) {
     match stack.pop().expect("the traversal has a next node") {
-        Node::Branch(branch) => stack.extend(branch.children.iter().rev()),
+        Node::Branch(branch) => {
+            stack.extend(branch.children.iter().rev().inspect(|it| prefetch_node(it)))
+        }
         Node::Page(handle) => pages.push(Arc::clone(handle)),
         Node::Draft(_) => unreachable!("a finished tree holds no draft"),
     }

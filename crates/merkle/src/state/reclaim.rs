@@ -33,7 +33,7 @@ pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
 }
 
 /// Prefetches the reference count, which shares a line with the first field, and any children.
-fn prefetch_node(node: &Node) {
+pub(super) fn prefetch_node(node: &Node) {
     match node {
         Node::Branch(branch) => {
             prefetch_line(&**branch);

@@ -36,6 +36,11 @@ fn generate_principal() -> impl Strategy<Value = Principal> {
         "[0-9A-HJKMNP-TV-Z]{26}",
         "[0-9a-zA-Z_-]{1,256}",
         "[ -@_|~a-z]{1,60}",
+        "[ -~]{1,60}",
+        "(user_|auth0\\|)?[ab]{1,3}(@example[.]com|@example[.]org)?",
+        "user_[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}",
+        "a{250,256}",
+        "a{1,12}",
         "\\PC{1,60}",
     ];
     (id.prop_map(make_id), 0..5).prop_map(|(id, kind)| match kind {
@@ -138,9 +143,11 @@ fn grants_pack_to_their_size_limits() {
         let actual = (sizes.sum::<usize>() / 8000, tree.dirty_bytes().get() / 8000);
         assert!(actual.0 <= encoded_max && actual.1 <= resident_max, "{actual:?}");
     };
-    assert_size(format_uuid, 37, 50);
-    assert_size(|digits| format_uuid(digits).to_uppercase(), 37, 50);
-    assert_size(|digits| format!("{}@example.com", &digits[..12]), 40, 54);
+    assert_size(format_uuid, 37, 47);
+    assert_size(|digits| format_uuid(digits).to_uppercase(), 37, 47);
+    assert_size(|digits| format!("{}@example.com", &digits[..12]), 32, 42);
+    assert_size(|digits| format!("user_{}", format_uuid(digits)), 43, 53);
+    assert_size(|digits| format!("{}A!{}", &digits[..17], &digits[17..34]), 52, 62);
     assert_size(|digits| format!("é{}", &digits[..22]), 46, 60);
 }
 

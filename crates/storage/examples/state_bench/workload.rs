@@ -31,7 +31,7 @@ pub(crate) enum IdForm {
     Uuid,
     /// An email address of 28 characters
     Email,
-    /// 36 random characters in no alphabet that packs
+    /// 36 random printable ASCII characters
     Opaque,
 }
 

@@ -74,17 +74,15 @@ fn find_sparse_pages(
     let first_prefix = scanned.first().map(|page| page.summary().prefix);
     let wrapped = tree.list_pages(&KEY_MIN, scanned_count - scanned.len()).into_iter();
     scanned.extend(wrapped.take_while(|page| Some(page.summary().prefix) != first_prefix));
-    let mut sparse_pages = Vec::new();
-    for page in scanned {
+    let mut last_page = None;
+    let is_sparse = |page: &&Arc<PageHandle>| {
+        page.slot().is_some_and(|slot| page_file.allocator.lock().is_sparse(slot))
+            && page.summary().format == PageFormat::Packed
+    };
+    let examined = scanned.iter().inspect(|&page| last_page = Some(page));
+    let sparse_pages = examined.filter(is_sparse).take(changed_count).cloned().collect();
+    if let Some(page) = last_page {
         *cursor = increment_key(&page.summary().prefix.last_key()).unwrap_or(KEY_MIN);
-        if page.summary().format == PageFormat::Packed
-            && page.slot().is_some_and(|slot| page_file.allocator.lock().is_sparse(slot))
-        {
-            sparse_pages.push(page);
-        }
-        if sparse_pages.len() == changed_count {
-            break;
-        }
     }
     sparse_pages
 }

@@ -5,7 +5,7 @@
 
 use freshledger_proof::hash_concatenation;
 
-use super::id_codec::{pack_id, unpack_id};
+use super::id_codec::{FORM_MASK, IdCodec};
 use super::varint::{read_varint, write_varint};
 use crate::Hash;
 use crate::state::prefix::count_common_bits;
@@ -28,7 +28,7 @@ const LITERAL_FORM: u8 = 15;
 
 const ANYONE_TAG: u8 = 0;
 const LINK_TAG: u8 = 3;
-const PRINCIPAL_TAG_MAX: u8 = 31;
+const PRINCIPAL_TAG_MAX: u8 = 15;
 
 /// A value, divided into the fields that pack.
 struct Fields<'a> {
@@ -127,11 +127,12 @@ pub(in crate::state) struct RecordCodec {
     /// The previous record's key. An entry's lacks its digest.
     pub(super) key: Key,
     index: u64,
+    ids: IdCodec,
 }
 
 impl RecordCodec {
     pub(in crate::state) fn new(first_key: &Key) -> Self {
-        Self { key: *first_key, index: 0 }
+        Self { key: *first_key, index: 0, ids: IdCodec::new() }
     }
 
     /// `is_known_entry` states that this record was read as an entry, which saves checking its digest.
@@ -160,7 +161,7 @@ impl RecordCodec {
         if let Some((principal_tag, id)) = fields.principal {
             let offset = output.len();
             output.push(0);
-            output[offset] = principal_tag << 3 | pack_id(id, output);
+            output[offset] = principal_tag << 3 | self.ids.write_id(id, output);
         }
         if let Some(index) = fields.last_leaf_index {
             self.write_index_delta(index, output);
@@ -206,7 +207,7 @@ impl RecordCodec {
             replace_suffix(&mut self.key, shared_length, input.split_off(..suffix_length.into())?)?;
         }
         if is_entry {
-            read_principal(input, values)?;
+            read_principal(&mut self.ids, input, values)?;
             values.push(u8::from(form > 0));
             values.extend(form.checked_sub(1));
         } else if form < LITERAL_FORM {
@@ -232,16 +233,16 @@ impl RecordCodec {
 }
 
 #[inline]
-fn read_principal(input: &mut &[u8], values: &mut Vec<u8>) -> Option<()> {
+fn read_principal(ids: &mut IdCodec, input: &mut &[u8], values: &mut Vec<u8>) -> Option<()> {
     let byte = *input.split_off_first()?;
-    let (tag, id_form) = (byte >> 3, byte & 7);
+    let (tag, id_form) = ((byte & !FORM_MASK) >> 3, byte & FORM_MASK);
     values.push(tag);
     if get_fixed_id_length(tag).is_some() {
-        return unpack_id(id_form, input, values);
+        return ids.read_id(id_form, input, values);
     }
     values.extend_from_slice(&[0; 4]);
     let start = values.len();
-    unpack_id(id_form, input, values)?;
+    ids.read_id(id_form, input, values)?;
     let length = (values.len() - start) as u32;
     values[start - 4..start].copy_from_slice(&length.to_le_bytes());
     Some(())
