@@ -122,6 +122,11 @@ impl Node {
         self.certification.handle_applied(entry);
     }
 
+    /// Answers from `version` instead of an equal one, whose pages can then be freed.
+    pub fn handle_pages_packed(&mut self, version: Arc<ShardVersion>) {
+        self.certification.handle_pages_packed(version);
+    }
+
     /// Notes that a checkpoint of `shard` at `position` is durable.
     pub fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
         self.consensus.handle_checkpoint_saved(shard, position);

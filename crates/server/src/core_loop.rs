@@ -216,6 +216,7 @@ impl CoreLoop {
             ShardEvent::CheckpointSaved(shard, position) => {
                 self.node.handle_checkpoint_saved(shard, position)
             }
+            ShardEvent::PagesPacked(version) => self.node.handle_pages_packed(version),
             ShardEvent::SnapshotInstalled(version) => self.node.handle_snapshot_installed(version),
             ShardEvent::SnapshotRequired(shard) => self.node.handle_snapshot_required(shard),
             ShardEvent::SnapshotFailed(shard) => self.node.handle_snapshot_failed(shard),

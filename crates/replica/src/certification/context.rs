@@ -131,8 +131,11 @@ impl Context {
     pub(super) fn push_version(&mut self, version: Arc<ShardVersion>, size_min: Option<u64>) {
         let shard = version.head.shard;
         self.advanced_shards.insert(shard);
-        let history = self.histories[shard.index()].as_mut();
-        history.expect("the shard is in this node's cell").push_version(version, size_min);
+        self.get_history_mut(shard).push_version(version, size_min);
+    }
+
+    pub(super) fn get_history_mut(&mut self, shard: ShardId) -> &mut History {
+        self.histories[shard.index()].as_mut().expect("the shard is in this node's cell")
     }
 
     /// Returns whether the commit position is at least `committed`'s size.

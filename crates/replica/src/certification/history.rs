@@ -49,6 +49,16 @@ impl History {
         self.versions.push_back(version);
     }
 
+    /// Replaces the retained version that has the head and the position of `version`, if any.
+    pub(super) fn replace_version(&mut self, version: Arc<ShardVersion>) {
+        let mut retained = self.versions.iter_mut();
+        if let Some(equal) =
+            retained.find(|it| (it.head, it.position) == (version.head, version.position))
+        {
+            *equal = version;
+        }
+    }
+
     /// Returns the head at the commit position.
     pub(super) fn newest(&self) -> &CommittedHead {
         self.heads.back().expect("a history is never empty")
@@ -75,5 +85,28 @@ impl History {
     /// Returns the first retained version whose size is at least `size`.
     pub(super) fn find_version(&self, size: u64) -> Option<&Arc<ShardVersion>> {
         self.versions.get(self.versions.partition_point(|version| version.head.size < size))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::{PublicKey, ShardId};
+
+    use super::*;
+    use crate::state_machine::{StateMachine, StateMachineConfig};
+
+    #[test]
+    fn only_an_equal_version_is_replaced() {
+        let (root_key, shard) = (PublicKey([0; 32]), ShardId(0));
+        let config = StateMachineConfig { root_key, shard, shard_count: 1, window: 1 };
+        let old = StateMachine::new(config).version().clone();
+        let mut history = History::new(old.clone());
+        for (size, is_replaced) in [(1, false), (0, true)] {
+            let head = Head { size, ..old.head };
+            let version = Arc::new(ShardVersion { head, ..ShardVersion::clone(&old) });
+            history.replace_version(version.clone());
+            assert_eq!(Arc::ptr_eq(history.find_version(0).unwrap(), &version), is_replaced);
+        }
+        assert_eq!(Arc::strong_count(&old), 1);
     }
 }

@@ -151,6 +151,10 @@ impl Certification {
         }
     }
 
+    pub(crate) fn handle_pages_packed(&mut self, version: Arc<ShardVersion>) {
+        self.context.get_history_mut(version.head.shard).replace_version(version);
+    }
+
     pub(crate) fn handle_snapshot_installed(&mut self, version: Arc<ShardVersion>) {
         self.context.push_version(version, None);
     }

@@ -18,7 +18,7 @@ fn compute_cache_bytes(memory_bytes: u64, members: &[&Member], node: NodeId) -> 
     let own = members.iter().find(|member| member.id == node);
     let node_count = own
         .map_or(1, |own| members.iter().filter(|member| get_host(member) == get_host(own)).count());
-    ((memory_bytes / node_count as u64).saturating_sub(FIXED_BYTES) / 8 * 5).max(CACHE_BYTES_MIN)
+    ((memory_bytes / node_count as u64).saturating_sub(FIXED_BYTES) * 2 / 3).max(CACHE_BYTES_MIN)
 }
 
 fn get_host(member: &Member) -> Option<&str> {
@@ -55,7 +55,7 @@ mod tests {
             peer_address: address.into(),
         });
         for (memory_gib, node, expected_mib) in
-            [(32, 1, 19_200), (32, 2, 8_960), (4, 1, 1_280), (4, 3, 256), (4, 9, 1_280)]
+            [(32, 1, 20_480), (32, 2, 9_557), (4, 1, 1_365), (4, 3, 256), (4, 9, 1_365)]
         {
             let actual = compute_cache_bytes(memory_gib << 30, &members.each_ref(), NodeId(node));
             assert_eq!(actual >> 20, expected_mib);

@@ -87,6 +87,8 @@ pub(crate) enum ShardEvent {
     Applied(Vec<AppliedEntry>),
     /// The shard no longer needs the entries up to this position.
     CheckpointSaved(ShardId, RaftPosition),
+    /// This version equals one that was reported before, and has packed pages.
+    PagesPacked(Arc<ShardVersion>),
     /// A state page is corrupt. The shard discards all entries until it installs a snapshot.
     SnapshotRequired(ShardId),
     /// This version is the shard's state and its durable checkpoint.

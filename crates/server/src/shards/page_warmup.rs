@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshledger_merkle::state::{KEY_MIN, Key, PAGE_BYTES, PageFormat, increment_key};
 
+use super::ShardEvent;
 use super::cancelled::Cancelled;
 use super::checkpoints::save_checkpoint;
 use super::context::StorageContext;
@@ -48,6 +49,8 @@ fn pack_shard(context: &StorageContext, shard: &Shard) -> Result<(), Cancelled> 
         {
             free_retired_versions([shard]);
             save_checkpoint(context, shard);
+            // Otherwise the core would keep the plain pages of a shard that has no writes.
+            context.send_event(ShardEvent::PagesPacked(shard.get_version()));
             saved_count = packed_count;
         }
         context.throttle_bytes(&context.transfer_limit, (page_count * PAGE_BYTES) as u64)?;

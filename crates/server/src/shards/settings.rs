@@ -18,7 +18,7 @@ const FIRST_SCRUB_DELAY_MAX: Duration = Duration::from_secs(600);
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
-    /// Memory for state pages. The default is half of the node's memory above 2 GiB.
+    /// Memory for state pages. The default is two thirds of the node's memory above 2 GiB.
     pub cache_mib: Option<NonZeroU32>,
     /// Threads that apply entries. The default is one for each available core, at most 8.
     pub apply_thread_count: Option<NonZeroUsize>,

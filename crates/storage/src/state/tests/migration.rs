@@ -101,6 +101,23 @@ fn migration_beside_writes_resumes_after_a_power_loss_at_any_step() {
     assert!(actual_count <= expected_count * 11 / 10, "{actual_count} pages were not merged");
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn space_of_plain_pages_is_released_even_in_short_runs() {
+    use std::os::unix::fs::MetadataExt;
+    let (directory, expected) = create_plain_store(1500);
+    let count_blocks = || directory.path().join("pages").metadata().unwrap().blocks();
+    let plain_block_count = count_blocks();
+    let (mut store, tree, _) = StateStore::open(directory.path(), &PageCache::new(0)).unwrap();
+    // These pages stand for the new ones that a long migration scatters over the file.
+    let _retained = Vec::from_iter(tree.list_pages(&KEY_MIN, usize::MAX).into_iter().step_by(12));
+    store.save_checkpoint(&pack_range(&tree, &KEY_MIN, &KEY_MAX), b"").unwrap();
+    drop(tree);
+    (0..2).for_each(|_| store.release_free_space());
+    assert!(count_blocks() < plain_block_count / 2, "{} of {plain_block_count}", count_blocks());
+    assert_recovers(directory.path(), &expected, b"");
+}
+
 #[test]
 fn released_reader_accepts_the_store_until_its_first_checkpoint_and_then_refuses_it() {
     let (directory, _) = create_plain_store(100);
