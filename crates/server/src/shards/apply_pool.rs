@@ -161,6 +161,8 @@ fn count_bytes(entries: &[CommittedEntry]) -> usize {
 
 fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
     let (mut applied, mut errors) = (Vec::new(), Vec::new());
+    // The disk reads of all shards overlap, so the batch waits for the disk once.
+    batch.iter().for_each(|(shard, entries)| context.get_shard(*shard).read_ahead_pages(entries));
     for (shard, entries) in batch.iter_mut() {
         let result = context.get_shard(*shard).apply_entries(
             &std::mem::take(entries),

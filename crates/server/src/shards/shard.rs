@@ -175,6 +175,13 @@ impl Shard {
         self.config.window
     }
 
+    /// See [`StateMachine::read_ahead_pages`].
+    pub(super) fn read_ahead_pages(&self, entries: &[CommittedEntry]) {
+        if let Some(machine) = self.machine.lock().as_mut() {
+            machine.read_ahead_pages(entries);
+        }
+    }
+
     /// Adds the result of each entry to `applied`, up to the first error, and its size to
     /// `node_bytes`.
     pub(super) fn apply_entries(
@@ -184,9 +191,6 @@ impl Shard {
         node_bytes: &AtomicU64,
     ) -> Result<(), ApplyError> {
         let mut slot = self.machine.lock();
-        if let Some(machine) = slot.as_mut() {
-            machine.read_ahead_pages(entries);
-        }
         for entry in entries {
             let machine = slot.as_mut().ok_or(ApplyError::StateLost)?;
             let previous_key_count = machine.get_key_count();
