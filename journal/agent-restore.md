@@ -57,3 +57,27 @@ Wrong guess: the TLS provider. It already avoids AWS-LC's slow seeding, and did 
 
 A database without a cursor reloads every ACL. The app sent one request for each document, and each waited for its own certificates:
 56 s for 20,000 documents. `/v1/acls` runs 256 listings at a time, which share requests: 1.5 s.
+
+## The version and the second nonce
+
+Under writes, the agent's restore took 1.9 times as long as the library's on real machines. A reported version promises that the membership held during it: a removal from the group and then
+a write to the document stop every conditional write that rests on an earlier allow. If the version is newer than the greeting, both may lie between the two cells' reads.
+Only a read of the group that follows the document's certificate excludes that.
+
+| Option | Defect |
+| --- | --- |
+| Report the version at the greeting's size | It can omit an acknowledged write. |
+| Report `null` | That means a document that never changed. |
+| Report the version, and confirm it before a conditional write | The write may go through another agent. |
+| Order the two reads by the signers' clocks | No rule of this kind may use a clock. |
+| **Prove it only for a caller that receives it** | A batch must opt out with `omit_versions`. AuthZEN has no version, and gains without a change. |
+
+100 agents on loopback, with 500,000 records and 2,000 writes/s, sent 338 certified requests with versions and 300, the minimum, without. They verified 12.4 and 11.1 signatures each.
+That is one run of each on an overloaded host, so the ratio to the library was not measured again.
+
+Two further attempts at the start were rejected. Of its 1,000 page faults, 580 are the heap's and 220 the relocations', in a build without LTO.
+
+| Option | Measured |
+| --- | --- |
+| Populate the heap in batches | 2 MiB took 1.0 to 1.35 ms with `MADV_POPULATE_WRITE`, and 1.2 to 1.4 ms page by page, in a separate program. |
+| A program that is not position-independent | It listens after 4.7 ms instead of 6.0, and answers after 16.5 instead of 16.7 (medians of 25 alternating starts). |

@@ -88,7 +88,7 @@ response once more, and its prover records offsets; neither was timed alone.
 
 ## Not built
 
-These gains are computed.
+These gains are computed. Most of the first three options [were built later](declared-data.md).
 
 | Option | Restore, KB | Check | Write | Cost |
 | --- | --- | --- | --- | --- |
