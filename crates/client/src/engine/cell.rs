@@ -12,9 +12,12 @@ use freshledger_verifier::VerifyError;
 use smallvec::SmallVec;
 
 use super::context::{Action, Context};
+use super::hedges::HedgePolicy;
 use super::pool::Pool;
-use super::queue::JobQueue;
+use super::probes::Probes;
+use super::queue::{Batch, JobQueue};
 use super::requests::{SentRequest, SentRequests};
+use super::timers::Timer;
 use super::tuning::{
     BATCH_COST_MAX, BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF,
     SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
@@ -29,8 +32,8 @@ pub(super) struct CellClient {
     pub(super) credits: PerClass<usize>,
     /// Since when jobs have waited without a sign of progress from any node.
     pub(super) waiting_since: Option<Instant>,
-    /// An overtaken read may move once the client has sent the request with this id.
-    pub(super) next_overtaken_id: u64,
+    pub(super) hedges: HedgePolicy,
+    pub(super) probes: Probes,
     queues: PerClass<JobQueue>,
     /// Failed jobs, with the time of their retry.
     delayed: Vec<(Instant, Vec<Job>)>,
@@ -45,7 +48,8 @@ impl CellClient {
             requests: SentRequests::default(),
             credits: PerClass([INITIAL_CREDIT; _]),
             waiting_since: None,
-            next_overtaken_id: 0,
+            hedges: HedgePolicy::new(),
+            probes: Probes::default(),
             queues: PerClass::default(),
             delayed: Vec::new(),
             scan_at: now,
@@ -55,9 +59,9 @@ impl CellClient {
     /// Returns whether a new call of `class` may start. An unavailable cell delays only its own jobs.
     pub(super) fn has_credit(&self, context: &mut Context, class: Class) -> bool {
         self.queues[class].cost() + self.requests.usage[class].cost < self.credits[class]
-            || self
-                .waiting_since
-                .is_some_and(|since| context.has_reached(since + SILENCE_BACKOFF.initial))
+            || self.waiting_since.is_some_and(|since| {
+                context.has_reached(Timer::Wait, since + SILENCE_BACKOFF.initial)
+            })
     }
 
     pub(super) fn queue_job(&mut self, context: &mut Context, job: Job) {
@@ -97,9 +101,13 @@ impl CellClient {
             self.close_connection(context, node, Unavailable::SilentNode(node).into());
         }
         self.pool.advance_connections(context);
-        self.delayed.iter().for_each(|(retry_at, _)| _ = context.has_reached(*retry_at));
+        // Sets the timer for the requests that were just sent.
+        self.find_unresponsive_node(context);
+        self.delayed
+            .iter()
+            .for_each(|(retry_at, _)| _ = context.has_reached(Timer::Backoff, *retry_at));
         if !self.requests.is_empty() || self.queues.0.iter().any(|queue| queue.len() > 0) {
-            context.has_reached(self.scan_at);
+            context.has_reached(Timer::Expiry, self.scan_at);
         } else {
             self.waiting_since = None;
         }
@@ -128,26 +136,61 @@ impl CellClient {
         if is_held
             || routes.is_empty()
             || usage.last_sent_at.is_some_and(|at| {
-                usage.request_count >= 2 && !context.has_reached(at + batch_delay)
+                usage.request_count >= 2 && !context.has_reached(Timer::Batch, at + batch_delay)
             })
         {
             return;
         }
-        for (node, shards) in routes {
+        for &(node, shards) in &routes {
             while self.requests.usage[class].cost < self.credits[class]
                 && let Some(batch) = self.queues[class].take_batch(shards, context.now)
             {
-                let connection =
-                    self.pool.find_connection(node).expect("the pool has routed to it");
-                self.requests.send_batch(context, connection, class, batch);
-                connection.record_request(context.now);
+                self.send_batch(context, node, class, batch);
+                self.probes.request_count += u64::from(class == Class::Read);
             }
+        }
+        if let Some(shard) = routes[0].1.iter().next().filter(|_| class == Class::Read) {
+            self.probe_nodes(context, shard);
         }
         self.pool.maintain_connections(context);
     }
 
+    pub(super) fn send_batch(
+        &mut self,
+        context: &mut Context,
+        node: NodeId,
+        class: Class,
+        batch: Batch,
+    ) {
+        let hedge_delay = self.compute_hedge_delay(class, batch.cost);
+        let connection = self.pool.find_connection(node).expect("the pool has chosen it");
+        self.requests.send_batch(context, connection, class, batch, hedge_delay);
+        connection.record_request(context.now);
+    }
+
+    /// Notes that `request`, which is all or a part of request `id`, has its response.
+    pub(super) fn record_latency(
+        &mut self,
+        now: Instant,
+        id: u64,
+        request: &SentRequest,
+        is_refused: bool,
+    ) {
+        let &SentRequest { node, class, sent_at, .. } = request;
+        if let Some(connection) = self.pool.find_connection(node).filter(|_| class != Class::Bulk) {
+            connection.record_latency(now, id, sent_at);
+        }
+        if !is_refused && self.requests.find_class(node, id).is_none() {
+            self.hedges.record_answer(class, now - sent_at);
+            self.probes.record_answer(id, now - sent_at);
+        }
+    }
+
     /// Closes the connection to `node`, and retries its requests.
     pub(super) fn close_connection(&mut self, context: &mut Context, node: NodeId, error: Error) {
+        if self.pool.find_connection(node).is_some_and(|it| it.is_unresponsive()) {
+            self.hedges.refund_hedge();
+        }
         self.pool.close_connection(context, node);
         self.retry_requests(context, node, &error);
     }

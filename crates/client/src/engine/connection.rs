@@ -11,17 +11,34 @@ use rand::RngExt;
 use super::context::{Action, Context};
 use super::tuning::{
     CONNECT_BACKOFF, CONNECT_TIME_FACTOR, CONNECTION_COUNT_MAX, CONNECTION_LIFETIME,
-    LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
+    HEDGE_DELAY_MIN, LATE_ANSWER_COUNT_MAX, SILENCE_BACKOFF, SUSPICION_DELAY,
 };
 
 /// The frame that a node owes its client.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum DueFrame {
+pub(super) enum DueFrame {
+    /// Any frame for the first request of a new connection, which may take 50 ms.
+    First,
     /// The notice that a node sends at once on an idle connection.
     Acknowledgement,
     Response,
     /// Any frame after a notice or a part of a frame, which may take [`SILENCE_MAX`].
     Progress,
+}
+
+/// A period in which a frame is due.
+#[derive(Clone, Copy)]
+pub(super) struct Silence {
+    pub(super) since: Instant,
+    pub(super) due_frame: DueFrame,
+    /// Whether requests avoid the connection for the rest of this period.
+    pub(super) is_unresponsive: bool,
+}
+
+impl Silence {
+    fn new(since: Instant, due_frame: DueFrame) -> Self {
+        Self { since, due_frame, is_unresponsive: false }
+    }
 }
 
 /// What the other connection's node, or a greeting, has said about a node.
@@ -38,16 +55,17 @@ pub(super) struct Connection {
     pub(super) expires_at: Instant,
     pub(super) suspicion_delay: Duration,
     silence_timeout: Duration,
-    /// Since when a frame is due.
-    silence: Option<(Instant, DueFrame)>,
+    pub(super) acknowledgement_delay: Duration,
+    pub(super) silence: Option<Silence>,
     /// From when the node acknowledges the next request at once.
     idle_at: Instant,
     has_sent_request: bool,
     pub(super) health: Health,
     /// The consecutive answers that were late.
     late_answer_count: u32,
-    /// The id of the newest request that has an answer.
+    /// The id and the send time of the newest request that has an answer.
     pub(super) answered_id: u64,
+    pub(super) answered_sent_at: Instant,
     pub(super) refused_shards: ShardMask,
     pub(super) refused_at: Option<Instant>,
     /// Whether a refusal makes it the spare, until it is replaced. One period of lag does not.
@@ -78,12 +96,14 @@ impl Connection {
             expires_at: context.now + lifetime,
             suspicion_delay: SUSPICION_DELAY + extra_delay,
             silence_timeout: SILENCE_BACKOFF.compute_delay(0, &mut context.rng) + extra_delay,
+            acknowledgement_delay: HEDGE_DELAY_MIN + connect_time,
             silence: None,
             idle_at: if has_shares { context.now } else { context.now + IDLE_DELAY },
             has_sent_request: false,
             health: Health::Up,
             late_answer_count: 0,
             answered_id: 0,
+            answered_sent_at: context.now,
             reports_speed: has_shares,
             refused_shards: ShardMask::EMPTY,
             refused_at: None,
@@ -97,10 +117,14 @@ impl Connection {
     }
 
     pub(super) fn record_request(&mut self, now: Instant) {
-        self.has_sent_request = true;
+        let is_first = !std::mem::replace(&mut self.has_sent_request, true) && self.watch.is_none();
         let is_idle = now >= std::mem::replace(&mut self.idle_at, now + IDLE_DELAY);
-        let due_frame = if is_idle { DueFrame::Acknowledgement } else { DueFrame::Response };
-        self.silence.get_or_insert((now, due_frame));
+        let due_frame = match is_idle {
+            true if is_first => DueFrame::First,
+            true => DueFrame::Acknowledgement,
+            false => DueFrame::Response,
+        };
+        self.silence.get_or_insert(Silence::new(now, due_frame));
     }
 
     pub(super) fn record_response(
@@ -112,7 +136,7 @@ impl Connection {
         let due_frame = if is_notice { DueFrame::Progress } else { DueFrame::Response };
         // A node that reports a queue is compared with its peers by them.
         self.late_answer_count *= u32::from(!is_notice);
-        self.silence = has_unanswered_request.then_some((now, due_frame));
+        self.silence = has_unanswered_request.then_some(Silence::new(now, due_frame));
         self.idle_at = now + IDLE_DELAY;
     }
 
@@ -123,6 +147,7 @@ impl Connection {
     /// Notes the answer to request `id` of `sent_at`. Peers cannot see a slow path to this client alone.
     pub(super) fn record_latency(&mut self, now: Instant, id: u64, sent_at: Instant) {
         self.answered_id = self.answered_id.max(id);
+        self.answered_sent_at = self.answered_sent_at.max(sent_at);
         let is_late = now > sent_at + 2 * self.suspicion_delay;
         self.late_answer_count = if is_late { self.late_answer_count.saturating_add(1) } else { 0 };
     }
@@ -138,6 +163,18 @@ impl Connection {
 
     pub(super) fn is_slow(&self) -> bool {
         matches!(self.health, Health::Slow(_))
+    }
+
+    pub(super) fn is_unresponsive(&self) -> bool {
+        self.silence.is_some_and(|silence| silence.is_unresponsive)
+    }
+
+    pub(super) fn is_healthy(&self) -> bool {
+        self.health == Health::Up && self.refused_at.is_none() && !self.is_unresponsive()
+    }
+
+    pub(super) fn has_defect(&self, now: Instant) -> bool {
+        self.rank_defects(now) != Default::default()
     }
 
     pub(super) fn is_late(&self) -> bool {
@@ -171,7 +208,7 @@ impl Connection {
 
     /// Returns from when the node's silence suggests that it has failed.
     pub(super) fn find_suspicion_time(&self) -> Option<Instant> {
-        let (since, due_frame) = self.silence?;
+        let Silence { since, due_frame, .. } = self.silence?;
         let promised_delay =
             if due_frame == DueFrame::Progress { SILENCE_MAX } else { Duration::ZERO };
         Some(since + promised_delay + self.suspicion_delay)
@@ -184,9 +221,11 @@ impl Connection {
         doubling_count: u32,
         other_delay: Duration,
     ) -> Option<Instant> {
-        let (since, due_frame) = self.silence?;
+        let Silence { since, due_frame, .. } = self.silence?;
         // A NAT drops all existing connections at once. If new ones are silent too, the cell has failed.
-        if due_frame == DueFrame::Acknowledgement && doubling_count < CONNECTION_COUNT_MAX as u32 {
+        if matches!(due_frame, DueFrame::First | DueFrame::Acknowledgement)
+            && doubling_count < CONNECTION_COUNT_MAX as u32
+        {
             return Some(since + self.suspicion_delay.max(other_delay));
         }
         let timeout = self.silence_timeout.saturating_mul(2u32.saturating_pow(doubling_count));

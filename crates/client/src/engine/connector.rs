@@ -13,6 +13,7 @@ use freshledger_protocol::{AvoidedShares, Member, NodeId};
 use rand::RngExt;
 
 use super::context::{Action, Context};
+use super::timers::Timer;
 use super::tuning::{
     CONNECT_BACKOFF, CONNECT_TIME_FACTOR, HANDSHAKE_DELAY, IDLE_CONNECT_TIME_MAX,
     LOCAL_CONNECT_TIME_MAX,
@@ -148,13 +149,18 @@ impl Connector {
 
     pub(super) fn advance_attempts(&mut self, context: &mut Context) {
         self.start_handshake(context);
-        if self.third_connect_at.take_if(|time| context.has_reached(*time)).is_some()
+        if self
+            .third_connect_at
+            .take_if(|time| context.has_reached(Timer::Connect, *time))
+            .is_some()
             && self.list_open_candidates().count() == 2
             && self.list_connected().next().is_none()
         {
             self.start_connect(context);
         }
-        if !context.has_reached(self.handshake_at) || !context.has_reached(self.race_at) {
+        if !context.has_reached(Timer::Handshake, self.handshake_at)
+            || !context.has_reached(Timer::Connect, self.race_at)
+        {
             return;
         }
         if self.candidates.iter().all(|(_, stage)| *stage != Stage::Untried) {
@@ -176,7 +182,7 @@ impl Connector {
         self.race_at =
             context.now + CONNECT_BACKOFF.compute_delay(self.race_count, &mut context.rng);
         self.race_count += 1;
-        context.has_reached(self.race_at);
+        context.has_reached(Timer::Connect, self.race_at);
     }
 
     /// Makes the preferred candidate untried again if no connect has completed. A full listen backlog
@@ -232,21 +238,24 @@ impl Connector {
             *connect_time > LOCAL_CONNECT_TIME_MAX || self.candidates[*other].0.zone != member.zone
         });
         if let Some((_, started_at, connect_time)) = remote_connect {
-            return !context.has_reached(started_at + compute_connect_timeout(connect_time));
+            return !context
+                .has_reached(Timer::Handshake, started_at + compute_connect_timeout(connect_time));
         }
         let started_at = *started_at;
         // A third connect measures the round trip that the preferred one should take.
         if self.list_open_candidates().count() == 2
-            && context.has_reached(started_at + LOCAL_CONNECT_TIME_MAX)
+            && context.has_reached(Timer::Connect, started_at + LOCAL_CONNECT_TIME_MAX)
         {
             self.start_connect(context);
         }
-        !context.has_reached(started_at + ZONE_ROUND_TRIP_MAX)
+        !context.has_reached(Timer::Handshake, started_at + ZONE_ROUND_TRIP_MAX)
     }
 
     fn start_handshake(&mut self, context: &mut Context) {
         let Some((index, started_at, connect_time)) = self.list_connected().next() else { return };
-        if !context.has_reached(self.handshake_at) || self.must_await_preferred(context, index) {
+        if !context.has_reached(Timer::Handshake, self.handshake_at)
+            || self.must_await_preferred(context, index)
+        {
             return;
         }
         let is_first = !self.has_handshake();

@@ -8,6 +8,7 @@ use std::time::Instant;
 use freshledger_protocol::NodeId;
 use rand::rngs::SmallRng;
 
+use super::timers::{Timer, TimerTable};
 use crate::job::Job;
 use crate::state::ClientState;
 use crate::{Error, Statistics};
@@ -38,16 +39,15 @@ pub(super) struct Context {
     pub(super) wakers: Vec<Waker>,
     /// The counts since the last flush.
     pub(super) statistics: Statistics,
-    /// The earliest time that [`Self::has_reached`] has seen in the future during this flush.
-    pub(super) deadline: Option<Instant>,
+    pub(super) timers: TimerTable,
     pub(super) last_request_id: u64,
 }
 
 impl Context {
-    /// Returns whether `time` has come. If not, the engine is flushed again at `time`.
-    pub(super) fn has_reached(&mut self, time: Instant) -> bool {
+    /// Returns whether `time` has come. If not, it sets `timer`, so the engine is flushed again by then.
+    pub(super) fn has_reached(&mut self, timer: Timer, time: Instant) -> bool {
         if self.now < time {
-            self.deadline = Some(self.deadline.map_or(time, |deadline| deadline.min(time)));
+            self.timers.set_timer(timer, time);
         }
         self.now >= time
     }

@@ -17,6 +17,7 @@ use smallvec::SmallVec;
 use super::cell::CellClient;
 use super::context::Context;
 use super::requests::SentRequest;
+use super::timers::Timer;
 use super::tuning::BACKGROUND_TIMEOUT;
 use crate::Unavailable;
 use crate::job::{Inbox, Job, Reply, ShardResults, Work};
@@ -118,7 +119,8 @@ impl Deliveries {
     /// Passes the links that have arrived or timed out to the sequencer.
     pub(super) fn advance_links(&mut self, context: &mut Context, cells: &mut [CellClient]) {
         while let Some(index) = self.links.iter().position(|link| {
-            !link.inbox.lock().results.is_empty() || context.has_reached(link.deadline)
+            !link.inbox.lock().results.is_empty()
+                || context.has_reached(Timer::Expiry, link.deadline)
         }) {
             let LinkJob { id, inbox, .. } = self.links.swap_remove(index);
             let proof = inbox.lock().results.pop().and_then(|(_, result)| result.ok());

@@ -9,11 +9,14 @@ mod connector;
 mod context;
 mod delivery;
 mod gate;
-mod late_requests;
+mod hedges;
+mod node_choice;
 mod pool;
+mod probes;
 mod queue;
 mod requests;
 mod restore;
+mod timers;
 mod tuning;
 
 use std::collections::VecDeque;
@@ -37,6 +40,8 @@ use self::delivery::{Deliveries, deliver_proof};
 pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
 use self::gate::CallGate;
 use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
+pub use self::timers::Timer;
+use self::timers::TimerTable;
 use self::tuning::AVOIDANCE_DURATION;
 use crate::credential::CurrentCredential;
 pub use crate::job::Step;
@@ -82,7 +87,7 @@ impl Engine {
                 actions: VecDeque::new(),
                 wakers: Vec::new(),
                 statistics: Statistics::default(),
-                deadline: None,
+                timers: TimerTable::default(),
                 last_request_id: ResponseFrame::CONNECTION_ID,
             },
         }
@@ -187,6 +192,7 @@ impl Engine {
         if let Some(request) = cell.requests.find_request(node, frame.id) {
             request.traces.record_frame(node, payload.len(), context.now);
         }
+        cell.pool.record_frame(context);
         let is_notice = matches!(frame.response, Response::Pending);
         // Hints need no quorum and end no wait, so an earlier notice stays in force.
         let is_hint = matches!(frame.response, Response::GroupHints(_));
@@ -210,7 +216,7 @@ impl Engine {
 
     /// Acts on the inputs since the previous call, and wakes the calls that have results.
     pub fn flush(&mut self) {
-        self.context.deadline = None;
+        self.context.timers = TimerTable::default();
         self.adopt_manifest();
         self.adopt_credential();
         let Self { context, cells, gates, .. } = self;
@@ -269,7 +275,12 @@ impl Engine {
 
     /// Returns when the next flush is due without any input.
     pub fn next_deadline(&self) -> Option<Instant> {
-        self.context.deadline
+        self.list_timers().map(|(_, time)| time).min()
+    }
+
+    /// Lists the timers that the last flush has set, each with its expiration.
+    pub fn list_timers(&self) -> impl Iterator<Item = (Timer, Instant)> {
+        self.context.timers.list_timers()
     }
 }
 
@@ -319,9 +330,7 @@ fn handle_response(
         }
         _ => cell.requests.take_answered(node, id, &response)?,
     };
-    if let Some(connection) = cell.pool.find_connection(node).filter(|_| class != Class::Bulk) {
-        connection.record_latency(context.now, id, request.sent_at);
-    }
+    cell.record_latency(context.now, id, &request, matches!(response, Response::Refused(..)));
     let result = match response {
         Response::Refused(_, refusal) => {
             cell.handle_refusal(context, request, refusal);

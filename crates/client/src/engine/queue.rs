@@ -29,7 +29,7 @@ pub(super) struct Batch {
     /// Sorted by shard, and within one in the order of their reads and writes.
     pub(super) jobs: Vec<Job>,
     pub(super) shards: BTreeMap<ShardId, ShardRequest>,
-    cost: usize,
+    pub(super) cost: usize,
 }
 
 impl JobQueue {
@@ -126,7 +126,7 @@ impl Batch {
             })
     }
 
-    fn add_job(&mut self, job: Job) {
+    pub(super) fn add_job(&mut self, job: Job) {
         if let Work::Certify(request, _) | Work::FollowUp(_, request, _) = &job.work {
             let merged =
                 self.shards.entry(job.shard).or_insert_with(|| ShardRequest::new(job.shard, 0));

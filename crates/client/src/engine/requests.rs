@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
@@ -26,10 +26,16 @@ pub(super) struct SentRequest {
     /// Not empty, and sorted by shard.
     pub(super) jobs: Vec<Job>,
     pub(super) sent_at: Instant,
+    /// How long it may take, by the latencies before it was sent.
+    pub(super) hedge_delay: Option<Duration>,
     pub(super) traces: RequestTraces,
 }
 
 impl SentRequest {
+    pub(super) fn is_first_attempt(&self) -> bool {
+        self.jobs.iter().all(|job| job.failure_count == 0)
+    }
+
     pub(super) fn list_shards(&self) -> ShardMask {
         self.jobs.iter().map(|job| job.shard).collect()
     }
@@ -94,6 +100,7 @@ impl SentRequests {
         connection: &mut Connection,
         class: Class,
         batch: Batch,
+        hedge_delay: Option<Duration>,
     ) {
         let (Batch { jobs, shards, .. }, node) = (batch, connection.node);
         let timeout = jobs.iter().map(|job| job.deadline - context.now).max().unwrap_or_default();
@@ -139,8 +146,10 @@ impl SentRequests {
         usage.last_sent_at = Some(context.now);
         let (initial_node, sent_at) = (*self.initial_node.get_or_insert(node), context.now);
         let traces = RequestTraces::record_request(&jobs, node, initial_node, sent_at);
-        self.requests
-            .insert((node, id), SentRequest { node, class, pending, jobs, sent_at, traces });
+        self.requests.insert(
+            (node, id),
+            SentRequest { node, class, pending, jobs, sent_at, hedge_delay, traces },
+        );
     }
 
     /// Removes the shards of request `id` that `response` names, or all if it names none of them.

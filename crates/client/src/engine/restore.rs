@@ -10,6 +10,7 @@ use freshledger_verifier::{InvalidProof, VerifyError};
 use super::cell::CellClient;
 use super::context::Context;
 use super::requests::SentRequest;
+use super::timers::Timer;
 use super::tuning::GREETING_TIME_DIVISOR;
 use crate::job::{GroupHints, Job, Work};
 
@@ -33,7 +34,7 @@ impl GreetingBarrier {
             let opens_at = context.now + (deadline - context.now) / GREETING_TIME_DIVISOR;
             self.opens_at.map_or(opens_at, |earlier| earlier.min(opens_at))
         });
-        self.opens_at.is_some_and(|opens_at| !context.has_reached(opens_at))
+        self.opens_at.is_some_and(|opens_at| !context.has_reached(Timer::Wait, opens_at))
     }
 }
 

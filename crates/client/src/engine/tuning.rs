@@ -38,10 +38,35 @@ pub(super) const CONNECT_TIME_FACTOR: u32 = 6;
 pub(super) const LATE_ANSWER_COUNT_MAX: u32 = 8;
 /// A connection whose node is reported as slow for about this long is replaced.
 pub(super) const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
-/// A late read moves to the spare if its node has answered a request that is this many requests newer.
+
+/// A read, or the acknowledgement on an idle connection, is not late before this time.
+pub(super) const HEDGE_DELAY_MIN: Duration = Duration::from_millis(8);
+/// The same for a write. A slow fsync delays the writes of every node.
+pub(super) const WRITE_HEDGE_DELAY_MIN: Duration = Duration::from_millis(200);
+/// A request is not late before this multiple of its class's longest recent latency.
+pub(super) const HEDGE_LATENCY_FACTOR: u32 = 4;
+/// The further delay for each KiB of unanswered cost, so that no request is late by its size alone.
+pub(super) const HEDGE_DELAY_PER_KIB: Duration = Duration::from_micros(5);
+/// The answers that pay for one hedge, and a new client's budget.
+pub(super) const HEDGE_COST: u32 = 100;
+/// The budget that a hedge must leave, unless an acknowledgement is missing.
+pub(super) const HEDGE_RESERVE: u32 = 50;
+/// A read may spend the reserve after the suspicion delay, if a request this much newer has its answer.
 pub(super) const OVERTAKING_REQUEST_COUNT: u64 = 16;
-/// At most one in this many requests moves for that reason.
-pub(super) const OVERTAKEN_REQUEST_INTERVAL: u64 = 100;
+/// Bounds a burst of hedges.
+pub(super) const HEDGE_BUDGET_MAX: u32 = 3 * HEDGE_COST;
+
+/// The read requests between two pairs of probes, which therefore add 0.5%.
+pub(super) const PROBE_REQUEST_COUNT: u64 = 400;
+/// The shortest time between two pairs, and the timeout of a probe.
+pub(super) const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A client whose pairs would be further apart sends none, because their results would be outdated.
+pub(super) const PROBE_INTERVAL_MAX: Duration = Duration::from_secs(60);
+/// The consecutive pairs that the spare must win to become the preferred connection.
+pub(super) const PROBE_WIN_COUNT: u32 = 3;
+/// A probe wins if the other takes a quarter longer, and longer by this much. With less, the distance
+/// between zones would gather a fleet on the nodes of its own zone.
+pub(super) const PROBE_MARGIN_MIN: Duration = Duration::from_millis(2);
 
 /// The time until further members get a TCP connect, and between a cell's replaced connections.
 pub(super) const CONNECT_BACKOFF: Backoff = Backoff::from_millis(150, 600);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use freshledger_client::engine::Timer;
 use freshledger_protocol::ShardMask;
 use freshledger_protocol::wire::{Refusal, Response};
 
@@ -205,6 +206,36 @@ fn call_waits_only_for_acknowledgements_after_a_nat_drops_both_connections() {
             assert!(elapsed_ms <= elapsed_ms_max, "{elapsed_ms} ms after {idle_ms} idle ms");
         }
     }
+}
+
+#[test]
+fn call_takes_at_most_20_ms_each_time_that_a_nat_drops_both_connections() {
+    for (call_count, idle_ms) in [(0, 5_000), (50, 0)] {
+        for seed in 0..10 {
+            let (mut harness, ..) = Harness::with_spare(seed);
+            for _ in 0..3 {
+                harness.run_head_calls(call_count);
+                harness.advance_ms(idle_ms);
+                let dropped = Vec::from_iter(harness.connections.keys().copied());
+                let result = harness.start_head_call(0);
+                harness.advance_ms(20);
+                harness.requests.retain(|request| !dropped.contains(&request.node));
+                harness.answer_requests();
+                assert_eq!((dropped.len(), result.take()), (2, Some(Ok(0))), "{idle_ms} idle ms");
+                harness.advance_ms(10_000);
+                harness.run_head_call();
+            }
+        }
+    }
+}
+
+#[test]
+fn request_on_an_open_connection_sets_three_timers() {
+    let (mut harness, ..) = Harness::with_spare(0);
+    harness.run_head_calls(50);
+    harness.start_head_call(0);
+    let timers = Vec::from_iter(harness.engine.list_timers().map(|(timer, _)| timer));
+    assert_eq!(timers, [Timer::Expiry, Timer::Hedge, Timer::Silence]);
 }
 
 #[test]

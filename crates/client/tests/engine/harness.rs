@@ -216,6 +216,10 @@ impl Harness {
         request.node
     }
 
+    pub(crate) fn run_head_calls(&mut self, call_count: usize) {
+        (0..call_count).for_each(|_| _ = self.run_head_call());
+    }
+
     /// Returns the only request that has arrived.
     #[track_caller]
     pub(crate) fn take_request(&mut self) -> Received {

@@ -1,26 +1,26 @@
 //! A node that serves this client slowly or not at all, whether or not its peers report it.
 
 use freshledger_protocol::wire::Response;
-
-use freshledger_protocol::{AvoidedShares, NodeId};
+use freshledger_protocol::{AvoidedShares, LeafRead, NodeId, ShardId};
+use futures_util::future::join_all;
 
 use crate::harness::{Harness, NodeState, get_zone};
 
 #[test]
-fn running_client_finds_the_fastest_coordinator() {
+fn light_client_leaves_a_node_whose_answers_are_all_late() {
     let (mut harness, slow_node, _) = Harness::with_spare(0);
-    let has_left = (0..100).any(|_| {
+    let has_left = (0..20).any(|_| {
         let _result = harness.start_head_call(0);
         let has_left = harness.requests.iter().all(|request| request.node != slow_node);
         harness.advance_ms(if has_left { 1 } else { 300 });
         harness.answer_requests();
         has_left
     });
-    assert!(has_left, "the client stayed for 30 s on a node that answers after 300 ms");
+    assert!(has_left, "the client stayed for 6 s on a node that answers after 300 ms");
 }
 
 #[test]
-fn late_read_leaves_a_responsive_node_when_later_requests_overtake_it() {
+fn late_read_of_a_new_client_leaves_a_node_that_reports_it_as_queued() {
     let (mut harness, node, _) = Harness::with_spare(0);
     let (result, stalled) = (harness.start_head_call(0), harness.take_request());
     for _ in 0..35 {
@@ -30,6 +30,85 @@ fn late_read_leaves_a_responsive_node_when_later_requests_overtake_it() {
         harness.answer_requests();
     }
     assert_eq!(result.take(), Some(Ok(0)), "the read stayed for 105 ms on node {node}");
+}
+
+/// Makes a call every 2 ms for 6 s, and answers each at once. The first node answers probes after
+/// `probe_delay_ms`, or never. Returns whether the client has left that node.
+fn run_calls_with_late_probes(probe_delay_ms: Option<u64>) -> bool {
+    let (mut harness, slow_node, _) = Harness::with_spare(0);
+    let has_left = (0..3_000).any(|_| {
+        let result = harness.start_head_call(0);
+        let request = harness.requests.pop_front().unwrap();
+        harness.send_answer(&request);
+        assert_eq!(result.take(), Some(Ok(0)));
+        let late_probe = harness.requests.pop_front_if(|probe| probe.node == slow_node);
+        harness.answer_requests();
+        if let Some((probe, delay_ms)) = late_probe.zip(probe_delay_ms) {
+            harness.advance_ms(delay_ms);
+            harness.send_answer(&probe);
+        }
+        harness.advance_ms(2);
+        request.node != slow_node
+    });
+    let statistics = harness.client.statistics();
+    assert_eq!((statistics.retry_count, harness.handshake_count), (0, 2));
+    assert!(statistics.probe_count * 100 < statistics.request_count, "{statistics:?}");
+    has_left
+}
+
+#[test]
+fn running_client_finds_the_fastest_coordinator() {
+    assert_eq!([None, Some(3), Some(1)].map(run_calls_with_late_probes), [true, true, false]);
+}
+
+#[test]
+fn late_read_leaves_a_responsive_node_only_when_a_later_request_overtakes_it() {
+    const READ_COUNT: usize = 12;
+    /// Below half of the minimum hedge delay, so the node never counts as silent.
+    const ANSWER_INTERVAL_MS: u64 = 3;
+    let (mut harness, node, spare) = Harness::with_spare(0);
+    harness.ledger.write(crate::ledger::build_grant(0, 0));
+    harness.run_head_calls(200);
+    let result = harness.start_call(async |client| {
+        let read_leaf = |_| client.read_leaves(ShardId(0), LeafRead::Range { start: 0, count: 1 });
+        join_all((0..READ_COUNT).map(read_leaf)).await.iter().all(Result::is_ok)
+    });
+    let mut queued = std::mem::take(&mut harness.requests);
+    assert_eq!((queued.len(), queued.pop_back().unwrap().node), (READ_COUNT, node));
+    for request in queued {
+        harness.advance_ms(ANSWER_INTERVAL_MS);
+        harness.send_answer(&request);
+        assert_eq!(harness.client.statistics().hedge_count, 0);
+    }
+    let mut answered = Vec::new();
+    for _ in 0..5 {
+        harness.advance_ms(ANSWER_INTERVAL_MS);
+        harness.start_head_call(0);
+        answered.extend(harness.answer_requests());
+        assert_eq!(harness.client.statistics().hedge_count, 1);
+    }
+    answered.retain(|request| request.list_shard_requests()[0].leaf_read.is_some());
+    assert_eq!((answered.len(), answered[0].node, result.take()), (1, spare, Some(true)));
+}
+
+#[test]
+fn late_answers_cause_at_most_one_hedge_in_100_requests_and_no_handshake() {
+    const CALL_COUNT: u64 = 2_000;
+    let (mut harness, ..) = Harness::with_spare(0);
+    harness.run_head_calls(50);
+    for index in 0..CALL_COUNT {
+        let result = harness.start_head_call(0);
+        if index % 20 == 0 {
+            harness.advance_ms(9);
+        }
+        harness.answer_requests();
+        assert_eq!(result.take(), Some(Ok(0)));
+    }
+    let retry_count = harness.client.statistics().retry_count;
+    assert!(
+        (1..=CALL_COUNT / 100).contains(&retry_count) && harness.handshake_count == 2,
+        "{retry_count}"
+    );
 }
 
 const CLIENT_COUNT: usize = 300;
@@ -43,13 +122,19 @@ fn create_client(seed: usize, shares: &[(u32, u8)]) -> Harness {
 
 #[test]
 fn first_request_leaves_a_node_that_only_this_client_cannot_reach() {
-    let mut harness = create_client(0, &[]);
-    let (_result, request) = (harness.start_head_call(0), harness.take_request());
-    harness.states[request.node.0 as usize - 1] = NodeState::DropsPackets;
-    harness.requests.clear();
-    let elapsed_ms = harness.wait_for_request();
-    assert!(elapsed_ms <= 110, "the request was repeated after {elapsed_ms} ms");
-    assert_ne!(harness.take_request().node, request.node);
+    for state in [NodeState::DropsPackets, NodeState::RefusesConnections] {
+        for seed in 0..20 {
+            // A node of the previous release promises no early frame, so only its silence timeout applies.
+            let clients = [(create_client(seed, &[]), 110), (Harness::new(seed as u64), 1_500)];
+            for (mut harness, elapsed_ms) in clients {
+                let (result, request) = (harness.start_head_call(0), harness.take_request());
+                harness.states[request.node.0 as usize - 1] = state;
+                assert!(harness.wait_for_request() <= elapsed_ms, "{state:?}, seed {seed}");
+                assert_ne!(harness.answer_requests()[0].node, request.node);
+                assert_eq!(result.take(), Some(Ok(0)));
+            }
+        }
+    }
 }
 
 #[test]

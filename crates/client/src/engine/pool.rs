@@ -1,7 +1,5 @@
 //! A cell's connections: one in use, and a spare in another zone. Each one's node watches the other.
 
-mod node_choice;
-
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -13,9 +11,14 @@ use rand::seq::SliceRandom;
 use super::connection::{Connection, Health};
 use super::connector::Connector;
 use super::context::{Action, Context};
+use super::node_choice::{
+    choose_kept_node, choose_node, list_candidates, must_prefer_spare, needs_new_connection,
+};
+use super::timers::Timer;
 use super::tuning::{
     AVOIDANCE_DURATION, BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX,
-    CONNECTION_LIFETIME, MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SUSPICION_DELAY,
+    CONNECTION_LIFETIME, MAINTENANCE_DELAY_MAX, MAINTENANCE_DELAY_MIN, SILENCE_BACKOFF,
+    SUSPICION_DELAY,
 };
 
 pub(super) struct Pool {
@@ -93,6 +96,99 @@ impl Pool {
         self.connections.iter().any(|connection| !connection.is_down())
     }
 
+    /// Lists each of two connections with the other one, the preferred one first.
+    pub(super) fn list_pairs(&self) -> impl Iterator<Item = (&Connection, &Connection)> {
+        let pairs = self.connections.iter().zip(self.connections.iter().rev());
+        pairs.filter(|(connection, other)| connection.node != other.node)
+    }
+
+    /// Returns the node for the requests of `shard`, or `None` to wait for a new connection.
+    pub(super) fn route_shard(&mut self, context: &mut Context, shard: ShardId) -> Option<NodeId> {
+        let best = choose_node(&self.connections, shard);
+        if let Some((node, false)) = best {
+            return Some(node);
+        }
+        if self
+            .find_retry_time(SILENCE_BACKOFF.initial)
+            .is_some_and(|time| !context.has_reached(Timer::Backoff, time))
+        {
+            return None;
+        }
+        self.request_connection(context);
+        let may_connect_soon = self.find_connector().is_some_and(|connector| {
+            !context.has_reached(Timer::Wait, connector.started_at + SUSPICION_DELAY)
+        });
+        best.filter(|_| !may_connect_soon).map(|(node, _)| node)
+    }
+
+    /// Returns when to try a cell again that only refuses. The delay doubles up to `delay_max`, or the
+    /// fleet's attempts would fill the links that the cell needs to regain its quorum. It does not begin
+    /// anew when an unreachable cell returns, because its nodes then have to elect their leaders.
+    fn find_retry_time(&self, delay_max: Duration) -> Option<Instant> {
+        let Range { start, end } = self.refusal_period.clone()?;
+        Some(end + delay_max.min(end - start + self.outage_duration))
+    }
+
+    /// Opens a missing spare or replaces a defective connection, once that is due. Only a client in use calls it.
+    pub(super) fn maintain_connections(&mut self, context: &mut Context) {
+        if context.now < self.maintain_at || self.connector.is_some() {
+            return;
+        }
+        // During elections every node but the most advanced one refuses some shards. If that moved
+        // clients for good, the whole fleet would end up on that node.
+        for connection in self.connections.iter_mut().filter(|it| !it.is_unreliable) {
+            if self.refusal_period.is_none() && connection.refused_at.take().is_some() {
+                (connection.refused_shards, connection.is_unreliable) = (ShardMask::EMPTY, true);
+            }
+        }
+        if must_prefer_spare(&self.connections, context.now) {
+            self.prefer_spare(context);
+        } else if needs_new_connection(&self.connections, context.now) {
+            self.request_connection(context);
+        }
+    }
+
+    pub(super) fn prefer_spare(&mut self, context: &mut Context) {
+        self.connections.reverse();
+        self.postpone_maintenance(context);
+    }
+
+    fn request_connection(&mut self, context: &mut Context) {
+        if let Some((_, needed_at)) = &mut self.connector {
+            return *needed_at = context.now;
+        }
+        if self.connections.len() == self.members.len()
+            || !context.has_reached(Timer::Backoff, self.connect_at)
+        {
+            return;
+        }
+        let kept_node = choose_kept_node(&self.connections, context.now);
+        let kept_member =
+            kept_node.filter(|_| !self.is_degraded).and_then(|it| self.find_member(it));
+        let candidates = list_candidates(&self.members, &self.connections, kept_member);
+        let postponed_node = self.silent_node.filter(|_| candidates.len() > 1);
+        self.connector =
+            Some((Connector::new(candidates, postponed_node, context.now), context.now));
+    }
+
+    /// Avoids `node` until its next frame. If that leaves no connection, it opens one.
+    pub(super) fn mark_unresponsive(&mut self, context: &mut Context, node: NodeId) {
+        if let Some(silence) = self.find_connection(node).and_then(|it| it.silence.as_mut()) {
+            silence.is_unresponsive = true;
+        }
+        if self.connections.iter().all(Connection::is_unresponsive) {
+            self.request_connection(context);
+        }
+    }
+
+    /// Cancels the connection that [`Self::mark_unresponsive`] has begun. In a congested network, a
+    /// late frame precedes the end of that TCP connect, so no node gets a handshake.
+    pub(super) fn record_frame(&mut self, context: &mut Context) {
+        if self.connections.iter().all(Connection::is_unresponsive) {
+            self.stop_connector(context);
+        }
+    }
+
     /// Adds the connection whose handshake has finished, and returns the nodes whose connections it replaces.
     pub(super) fn add_connection(&mut self, context: &mut Context, node: NodeId) -> Vec<NodeId> {
         let (now, shares) = (context.now, self.greeting_shares.take());
@@ -105,7 +201,7 @@ impl Pool {
         self.is_degraded = shares.as_ref().is_some_and(|it| it.count_down() >= CELL_SIZE - QUORUM);
         let is_redirected =
             shares.is_some_and(|shares| connector.follow_redirect(context, node, &shares));
-        let kept_node = self.find_best_node(now);
+        let kept_node = choose_kept_node(&self.connections, now);
         let get_zone = |node| self.find_member(node).map(|member| &member.zone);
         if !self.is_degraded && kept_node.and_then(get_zone) == get_zone(node) {
             connection.expires_at = now + AVOIDANCE_DURATION;
@@ -246,10 +342,12 @@ impl Pool {
             let doubling_count =
                 if has_alternative { self.silent_connection_count } else { u32::MAX };
             let closing_time = connection.find_closing_time(doubling_count, other_delay);
-            if !has_alternative && suspicion_time.is_some_and(|time| context.has_reached(time)) {
+            if !has_alternative
+                && suspicion_time.is_some_and(|time| context.has_reached(Timer::Silence, time))
+            {
                 self.request_connection(context);
             }
-            if closing_time.is_some_and(|time| context.has_reached(time)) {
+            if closing_time.is_some_and(|time| context.has_reached(Timer::Silence, time)) {
                 self.silent_connection_count += 1;
                 self.silent_node = Some(node);
                 return Some(node);
