@@ -82,9 +82,14 @@ fn health_check_does_not_wait_for_the_timeout_of_idle_connections() {
     let connection_timeout = Duration::from_secs(5);
     wait_until(|| {
         let start = std::time::Instant::now();
-        let _streams = Vec::from_iter((0..100).map(|_| TcpStream::connect(address).unwrap()));
+        let streams = Vec::from_iter((0..5 * 64 + 1).map(|_| TcpStream::connect(address).unwrap()));
         wait_for_endpoint(&cluster, "/health", 200, "healthy\n");
-        start.elapsed() < connection_timeout
+        let is_open = |stream: &&TcpStream| {
+            stream.set_nonblocking(true).unwrap();
+            stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
+        };
+        let open_count = streams.iter().filter(is_open).count();
+        (48..64).contains(&open_count) && start.elapsed() < connection_timeout
     });
 }
 
