@@ -202,6 +202,14 @@ impl Connection {
         }
     }
 
+    /// Makes the node acknowledge the next request at once, if necessary by a new watch of `member`.
+    pub(super) fn request_acknowledgement(&mut self, context: &mut Context, member: NodeId) {
+        if context.now < self.idle_at {
+            (self.watch, self.silence, self.idle_at) = (None, None, context.now);
+            self.watch_member(context, member);
+        }
+    }
+
     pub(super) fn is_awaiting_frame(&self) -> bool {
         self.silence.is_some()
     }

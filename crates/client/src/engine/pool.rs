@@ -176,8 +176,9 @@ impl Pool {
         if let Some(silence) = self.find_connection(node).and_then(|it| it.silence.as_mut()) {
             silence.is_unresponsive = true;
         }
-        if self.connections.iter().all(Connection::is_unresponsive) {
-            self.request_connection(context);
+        match self.connections.iter_mut().find(|other| !other.is_unresponsive()) {
+            Some(other) => other.request_acknowledgement(context, node),
+            None => self.request_connection(context),
         }
     }
 

@@ -210,8 +210,9 @@ fn call_waits_only_for_acknowledgements_after_a_nat_drops_both_connections() {
 
 #[test]
 fn call_takes_at_most_20_ms_each_time_that_a_nat_drops_both_connections() {
-    for (call_count, idle_ms) in [(0, 5_000), (50, 0)] {
-        for seed in 0..10 {
+    // After 410 calls, a probe has just used the spare.
+    for (call_count, idle_ms, seed_count) in [(0, 5_000, 10), (50, 0, 10), (410, 0, 1)] {
+        for seed in 0..seed_count {
             let (mut harness, ..) = Harness::with_spare(seed);
             for _ in 0..3 {
                 harness.run_head_calls(call_count);

@@ -217,7 +217,11 @@ impl Harness {
     }
 
     pub(crate) fn run_head_calls(&mut self, call_count: usize) {
-        (0..call_count).for_each(|_| _ = self.run_head_call());
+        for _ in 0..call_count {
+            let result = self.start_head_call(0);
+            self.answer_requests();
+            result.take().unwrap().unwrap();
+        }
     }
 
     /// Returns the only request that has arrived.
