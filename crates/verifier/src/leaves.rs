@@ -26,6 +26,11 @@ pub struct WriteReceipt {
 }
 
 impl WriteReceipt {
+    /// Returns whether the write had an expiry that was after its leaf's timestamp.
+    pub fn is_unexpired(&self) -> bool {
+        self.request_id.is_unexpired_at(self.timestamp_ms)
+    }
+
     /// Returns `None` unless the proven `leaf` holds exactly the `expected` write.
     pub(crate) fn from_leaf(leaf_index: u64, leaf: &Leaf, expected: &Write) -> Option<Self> {
         let LeafContent::Write { write, outcome, previous_leaf_index, .. } = &leaf.content else {

@@ -157,7 +157,9 @@ impl<'a> WritePipeline<'a> {
             // Without an expiry, only attempts in quick succession get past an object's narrowings.
             let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
                 true => is_base_recent,
-                false => chunk.iter().any(PendingWrite::has_expiry),
+                false => {
+                    chunk.iter().any(PendingWrite::has_expiry) && !proofs.iter().all(has_expired)
+                }
             };
             for (mut pending, proof) in chunk.into_iter().zip(proofs).rev() {
                 if matches!(proof, Err(Error::OutcomeUnknown(_))) {
@@ -180,7 +182,9 @@ impl<'a> WritePipeline<'a> {
             rejection_count =
                 if is_rejected { rejection_count + u32::from(counts_rejection) } else { 0 };
             self.context.has_started = is_rejected;
-            base_age_max = RECENT_BASE_AGE;
+            // However slow a rejection was, a fetch would take as long to return a newer head.
+            let rejection_latency = is_rejected.then(|| attempt.end - attempt.start);
+            base_age_max = RECENT_BASE_AGE + rejection_latency.unwrap_or_default();
             if rejection_count > IMMEDIATE_REISSUE_COUNT {
                 // A head from before the backoff would be rejected for any write during it.
                 base_age_max = Duration::ZERO;
@@ -308,6 +312,12 @@ impl<'a> WritePipeline<'a> {
             }
         }
     }
+}
+
+/// Returns whether the write of `proof` was ordered without an expiry that counted.
+fn has_expired(proof: &ProofResult) -> bool {
+    matches!(proof, Ok(WriteProof::Logged { receipt, .. })
+        if !receipt.is_unexpired())
 }
 
 fn build_receipt(shard: ShardId, size: u64, receipt: WriteReceipt, body: &WriteBody) -> Receipt {

@@ -37,7 +37,7 @@ pub(super) struct SlowMembers {
     assessments: BTreeMap<NodeId, Assessment>,
     /// Whether the runtime has yet to take the result of the last comparison.
     has_new_result: bool,
-    quorum_delay: Duration,
+    pub(super) quorum_delay: Duration,
 }
 
 impl SlowMembers {

@@ -114,3 +114,32 @@ pub(crate) fn a_narrowing_that_is_stamped_by_an_unchecked_clock_still_counts() -
     world.run_for(Duration::from_millis(100))?;
     assert_delayed_grant_is_rejected(&mut world)
 }
+
+#[test]
+fn a_grant_with_a_short_timeout_succeeds_although_a_revocation_precedes_each_attempt()
+-> ScriptResult {
+    let mut world = start_with_stable_leader()?;
+    world.complete_call(READER, &[1], build_unrelated_write())?;
+    take_sample(&mut world)?;
+    world.inject_fault(Fault::HoldRequests(WRITER, ShardId(0).into()))?;
+    let grant = build_write(DocumentChange::Grant(Principal::Anyone, Role::Editor));
+    let grant = world.start_call(WRITER, &[2], grant, Duration::from_millis(250));
+    let mut revocations = Vec::new();
+    for attempt_count in 1..=3 {
+        world.wait_until("an attempt", |world| world.count_attempts(grant) == attempt_count)?;
+        revocations.push(world.start_call(
+            READER,
+            &[1],
+            build_unrelated_write(),
+            Duration::from_millis(100),
+        ));
+        world.run_for(Duration::from_millis(30))?;
+        world.inject_fault(Fault::HoldRequests(WRITER, ShardMask::EMPTY))?;
+        world.inject_fault(Fault::HoldRequests(WRITER, ShardId(0).into()))?;
+    }
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Written(vec![Outcome::Changed]));
+    for revocation in revocations {
+        assert!(matches!(world.wait_for_result(revocation)?, CallResult::Written(_)));
+    }
+    Ok(())
+}

@@ -3,6 +3,7 @@
 //! The replica drives `raft::Raft` directly, not through `RawNode`: it decides for each message
 //! which WAL record it depends on, and it runs the timers itself, from the node's seed.
 
+mod contention;
 mod election;
 mod epoch;
 mod flow_control;
@@ -18,6 +19,7 @@ use freshledger_protocol::{Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
 
 use raft::{Config, INVALID_ID, Raft, StateRole};
 
+use self::contention::Contention;
 use self::election::{LEASE_TICKS, Timers};
 use self::epoch::EpochProgress;
 use self::flow_control::{AppendLimiter, CommitHistory};
@@ -48,6 +50,7 @@ pub(super) struct Replica {
     is_commit_dirty: bool,
     /// Commands that wait to be appended or forwarded, each with the tick of its arrival.
     commands: VecDeque<(u64, Vec<u8>)>,
+    contention: Contention,
     commit_history: CommitHistory,
     limiter: AppendLimiter,
     /// The last index handed to the state machine.
@@ -108,6 +111,7 @@ impl Replica {
             epoch: EpochProgress::default(),
             is_commit_dirty: false,
             commands: VecDeque::new(),
+            contention: Contention::default(),
             commit_history: CommitHistory::default(),
             limiter: AppendLimiter::default(),
             dispatched_index: applied.index.0,

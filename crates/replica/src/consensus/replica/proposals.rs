@@ -4,6 +4,7 @@ use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::{Command, Epoch, FormatVersion, decode, encode};
 
 use super::Replica;
+use super::contention::{Contention, NextEntry};
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
@@ -14,6 +15,8 @@ const BATCH_BYTES_TARGET: u64 = 256 << 10;
 /// Uncommitted entries of one shard. At the limit commands wait and share the next entry, so the
 /// cost for each command falls as the load rises.
 const UNCOMMITTED_ENTRIES_MAX: u64 = 8;
+/// A longer batch is decoded only after a recent narrowing, so an import alone costs the core nothing.
+const TRACKED_BATCH_LENGTH_MAX: usize = 64;
 
 impl Replica {
     pub(crate) fn queue_command(&mut self, context: &mut Context, command: Vec<u8>) {
@@ -43,12 +46,40 @@ impl Replica {
             }
             let commands = self.take_batch(context);
             match self.leader() {
-                Some(_) if self.is_leader() => self.append_commands(context, commands, None),
+                Some(_) if self.is_leader() => self.append_batch(context, commands),
                 Some(leader) => {
                     context.outbox.send(leader, PeerMessage::Forward(self.shard(), commands));
                 }
                 None => context.counters.dropped_command_count += commands.len() as u64,
             }
+        }
+    }
+
+    fn append_batch(&mut self, context: &mut Context, mut commands: Vec<Vec<u8>>) {
+        let entry = NextEntry {
+            index: self.raft.raft_log.last_index() + 1,
+            now: context.now.monotonic,
+            timestamp_ms: context.now.unix_ms,
+            has_quorum_delay: !context.slow_members.quorum_delay.is_zero(),
+        };
+        if self.contention.has_narrowed_object() || commands.len() <= TRACKED_BATCH_LENGTH_MAX {
+            commands.retain(|command| self.contention.admit_command(command, entry));
+        }
+        commands.extend(self.contention.take_due_commands(entry));
+        if !commands.is_empty() {
+            self.append_commands(context, commands, None);
+        }
+    }
+
+    pub(super) fn append_deferred_commands(&mut self, context: &mut Context) {
+        let (log, now) = (&self.raft.raft_log, context.now.monotonic);
+        if !self.is_leader() {
+            // Their coordinators propose them to the next leader.
+            self.contention = Contention::default();
+        }
+        self.contention.record_progress(log.applied, self.head.size, now);
+        if self.contention.has_deferred_commands() && self.admit_append(context) {
+            self.append_batch(context, Vec::new());
         }
     }
 
