@@ -58,6 +58,8 @@ An entry whose decision was replaced says so below its title.
 - [slow-nodes](slow-nodes.md): moving clients and leaderships off a slow node, against a second request.
 - [fleet-calibration](fleet-calibration.md): what the fleet simulator lacked to show the latencies of real machines.
 - [fleet-simulation](fleet-simulation.md): the collapse of hedging, credits against a deadline queue, and each mechanism by itself.
+- [budgeted-hedges](budgeted-hedges.md): leaving dropped connections and slow paths that no node can see.
+- [deferred-revocations](deferred-revocations.md): grants on a busy document that no expiry can help.
 - [restored-load-tests](restored-load-tests.md): the limits of the load tests that came back, and the defects that they had hidden.
 
 The earlier designs:

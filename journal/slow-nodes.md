@@ -85,7 +85,7 @@ None of this has run on real machines. `UNCOMMITTED_ENTRIES_MAX`, `PONG_TIMEOUT_
 
 ## Open
 
-- With a zone down and 300 ms of delay, grants to busy documents time out. A delay below 200 ms gets no larger window, and was not measured.
+- The timeouts of grants led to [deferred revocations](deferred-revocations.md). A delay below 200 ms gets no larger window, and was not measured.
 - With a zone down and a hung disk, the retries exceed 5%.
 - Evening out the load is slow where the empty nodes hold no spares. In `uneven-load --scale 64 --check-rate 120000`, one node's part of the requests fell from 35% to about 25% in 40 s.
 - A same-zone spare that was opened while a zone was down stays until its rotation, 5 to 15 minutes later.

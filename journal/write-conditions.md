@@ -76,4 +76,4 @@ It does not cover a delay in the network or in a leader, a canceled call, or a w
 ## Deadlines of 250 ms or less
 
 Such a grant still fails on an object that is narrowed during each of its attempts. Any expiry that is later than its sample could pass after the deadline on a clock that is
-250 ms behind, which breaks R7. Honoring it only under the leader that stamped the sample needs a new rule for outcomes, and still assumes that this clock is not set back. Not built.
+250 ms behind, which breaks R7. Honoring it only under the leader that stamped the sample needs a new rule for outcomes, and still assumes that this clock is not set back. Not built. Leaders now [defer revocations](deferred-revocations.md) instead.
