@@ -41,6 +41,7 @@ An entry whose decision was replaced says so below its title.
 - [torn-blocks](torn-blocks.md): every in-place write against torn 4 KiB blocks.
 - [log-segments](log-segments.md): which hashes to store, and the disk budget.
 - [cold-proofs](cold-proofs.md): one read for a proof from an old head.
+- [cold-cache](cold-cache.md): a herd beside a fleet that misses the cache.
 - [retention-clock](retention-clock.md): the clock by which hashes expire.
 - [archive-identity](archive-identity.md): detecting an unmounted or outdated archive, and never overwriting another history.
 - [archive-reads](archive-reads.md): reading archived leaves by block, without the disk.

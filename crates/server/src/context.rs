@@ -23,6 +23,7 @@ pub(crate) struct NodeContext {
     pub(crate) pauses: Mutex<crate::clients::PauseDetector>,
     /// When each shard's lease ends, by shard index and as of that flush.
     pub(crate) lease_expiries: Mutex<[Option<Instant>; u64::BITS as usize]>,
+    pub(crate) disk_readers: crate::clients::DiskReaders,
     pub(crate) core: CoreHandle,
     pub(crate) shards: Shards,
     pub(crate) service: Arc<Service<CompletionSender>>,

@@ -16,7 +16,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::clients::{accept_clients, tick_service};
+use crate::clients::{DiskReaders, accept_clients, tick_service};
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
@@ -33,8 +33,8 @@ use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
 
 const CLIENT_THREAD_COUNT_DEFAULT_MAX: usize = 16;
-/// Threads that read cold pages and segments for clients: the queue depth offered to the disk.
-const DISK_READ_THREAD_COUNT_MAX: usize = 64;
+/// Blocking threads that remain for queries while all disk readers are busy.
+const QUERY_THREAD_COUNT: usize = 8;
 /// Client threads yield to the core, WAL and apply threads, so a herd causes no election.
 const CLIENT_THREAD_NICENESS: i32 = 5;
 /// File descriptors that clients cannot take from storage and peers.
@@ -182,6 +182,7 @@ fn open_context(
         tls: dialer.tls.clone(),
         greeting: Default::default(),
         pauses: Default::default(),
+        disk_readers: Default::default(),
         lease_expiries: [None; _].into(),
         core: core.clone(),
         shards,
@@ -210,7 +211,7 @@ fn start_client_runtime(
         + CLIENT_THREAD_NICENESS;
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count)
-        .max_blocking_threads(DISK_READ_THREAD_COUNT_MAX)
+        .max_blocking_threads(DiskReaders::THREAD_COUNT_MAX + QUERY_THREAD_COUNT)
         .thread_name("clients")
         // On Linux this sets the calling thread's priority, and lowering it needs no privilege.
         .on_thread_start(move || _ = rustix::process::setpriority_process(None, niceness))

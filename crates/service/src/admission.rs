@@ -10,9 +10,11 @@ use freshledger_replica::RequestHandle;
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Reservation};
+use crate::disk_limit::DiskLimit;
 use crate::fair_queue::{FairQueue, WaitingRequest};
 use crate::tuning::{
     CLASS_WEIGHTS, CREDIT_MAX, CREDIT_WINDOW_COUNT, MEMORY_BYTES_MAX, NOMINAL_ROUND_DURATION,
+    WINDOW_MIN,
 };
 use crate::window::{SegmentCounts, Window};
 
@@ -51,9 +53,11 @@ pub(crate) struct Admission<Address> {
     /// One for each connection with an unanswered request.
     pub(crate) connections: Budget,
     window: Mutex<Window>,
+    disk_limits: Mutex<PerClass<DiskLimit>>,
     state: Mutex<State<Address>>,
     /// Copies that a request reads without a lock.
     window_size: AtomicUsize,
+    disk_limit_sizes: PerClass<AtomicUsize>,
     waiting_count: AtomicUsize,
     /// See [`Self::set_quorum_delay`].
     quorum_delay_micros: AtomicU64,
@@ -70,6 +74,8 @@ impl<Address> Admission<Address> {
             connections: Budget::default(),
             window_size: AtomicUsize::new(window.size()),
             window: Mutex::new(window),
+            disk_limits: Mutex::default(),
+            disk_limit_sizes: PerClass(Class::ALL.map(|_| AtomicUsize::new(usize::MAX))),
             state: Mutex::new(State { queues: PerClass::default(), was_full: false }),
             waiting_count: AtomicUsize::new(0),
             quorum_delay_micros: AtomicU64::new(0),
@@ -80,6 +86,10 @@ impl<Address> Admission<Address> {
     pub(crate) fn get_window_size(&self) -> usize {
         let factor = 1 + self.get_quorum_delay().as_micros() / NOMINAL_ROUND_DURATION.as_micros();
         self.window_size.load(Ordering::Relaxed) * factor as usize / self.window_divisor
+    }
+
+    fn get_disk_limit(&self, class: Class) -> usize {
+        self.disk_limit_sizes[class].load(Ordering::Relaxed)
     }
 
     /// Sets the time for which each request waits for a delayed member. It uses no capacity
@@ -99,6 +109,7 @@ impl<Address> Admission<Address> {
     /// A request of any cost starts while there is capacity, so a large one cannot starve.
     fn has_capacity(&self, class: Class) -> bool {
         self.in_progress.has_capacity(class, self.get_window_size())
+            && self.in_progress.get_usage(class) < self.get_disk_limit(class)
             && self.response_bytes.has_capacity(class, MEMORY_BYTES_MAX)
     }
 
@@ -157,14 +168,36 @@ impl<Address> Admission<Address> {
     /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
     pub(crate) fn compute_credit(&self, class: Class) -> usize {
         let connection_count = self.connections.get_usage(class).max(1);
-        CREDIT_MAX.min(CREDIT_WINDOW_COUNT * self.get_window_size() / connection_count)
+        let window_size = self.get_window_size().min(self.get_disk_limit(class));
+        CREDIT_MAX.min(CREDIT_WINDOW_COUNT * window_size / connection_count)
     }
 
+    /// Records how long a certified request waited for a CPU.
     pub(crate) fn record_latency(&self, latency: Duration) {
         self.window.lock().record_latency(latency);
     }
 
+    /// Records how long a certified request of `class` waited for a response, with any disk reads.
+    pub(crate) fn record_proof_latency(&self, class: Class, latency: Duration) {
+        self.disk_limits.lock()[class].record_latency(latency);
+    }
+
+    pub(crate) fn set_disk_delays(&self, delays: PerClass<Duration>) {
+        let mut limits = self.disk_limits.lock();
+        Class::ALL.into_iter().for_each(|class| limits[class].queue_delay = delays[class]);
+    }
+
+    fn adapt_disk_limits(&self) {
+        let (size_min, window_size) = (WINDOW_MIN / self.window_divisor, self.get_window_size());
+        for class in Class::ALL {
+            let usage = self.in_progress.get_usage(class);
+            let size = self.disk_limits.lock()[class].adapt_size(usage, size_min, window_size);
+            self.disk_limit_sizes[class].store(size.unwrap_or(usize::MAX), Ordering::Relaxed);
+        }
+    }
+
     pub(crate) fn handle_tick(&self, segments: SegmentCounts, round_trip: Duration) {
+        self.adapt_disk_limits();
         let is_full = self.waiting_count.load(Ordering::SeqCst) > 0;
         let was_full = std::mem::replace(&mut self.state.lock().was_full, is_full);
         let mut window = self.window.lock();

@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::schedule::PerClass;
 use freshledger_protocol::{AvoidedShares, NodeId, ShardMask};
 use freshledger_replica::consensus::ServiceDelays;
 use parking_lot::Mutex;
@@ -99,6 +100,12 @@ impl<Address: Clone> Service<Address> {
     /// Each tick uses the newest.
     pub fn handle_peer_round_trip(&self, round_trip: Duration) {
         self.peer_round_trip_micros.store(round_trip.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Takes [`DiskQueue::compute_delay`](crate::DiskQueue::compute_delay) of each class. Each tick uses
+    /// the newest.
+    pub fn handle_disk_delays(&self, delays: PerClass<Duration>) {
+        self.admission.set_disk_delays(delays);
     }
 
     /// Takes the result of [`Node::get_quorum_delay`](freshledger_replica::Node::get_quorum_delay),

@@ -24,6 +24,9 @@ pub(crate) const QUEUE_DELAY_MAX: Duration = Duration::from_millis(50);
 /// A link with a short queue loses packets before [`QUEUE_DELAY_MAX`]. A loss below this delay has
 /// another cause.
 pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20);
+/// The wait for a disk reader above which a class is limited. It is below the 40 ms after which an
+/// answer can be overtaken, and must then be certified again.
+pub(crate) const DISK_QUEUE_DELAY_MAX: Duration = Duration::from_millis(30);
 /// A link counts as losing packets if more than one segment in this many is a retransmission.
 pub(crate) const LOSS_SEGMENT_COUNT: u64 = 100;
 /// The estimate of the latency without a queue rises by at most this in one tick.

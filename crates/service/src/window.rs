@@ -1,9 +1,9 @@
 //! The node's one controller: it sizes the window, the cost that may be in progress at once.
 //!
 //! Its signal is the round trip to the fastest peer, which rises with a queue on the node's own link,
-//! plus the wait of certified requests for a CPU or the disk. The window moves those queues into the
+//! plus the wait of certified requests for a CPU. The window moves those queues into the
 //! node's own, where classes have their shares and peer traffic does not wait. A whole round's latency
-//! would also rise with one slow peer, for which a smaller window does nothing.
+//! would also rise with one slow peer or a slow disk, for which a smaller window does nothing.
 
 use std::time::Duration;
 
@@ -30,6 +30,14 @@ impl SegmentCounts {
                 .saturating_sub(earlier.retransmitted_count),
         }
     }
+}
+
+/// Empties `latencies`. Their median ignores one slow shard and a few large proofs.
+pub(crate) fn take_median(latencies: &mut Vec<Duration>) -> Option<Duration> {
+    latencies.sort_unstable();
+    let median = latencies.get(latencies.len() / 2).copied();
+    latencies.clear();
+    median
 }
 
 pub(crate) struct Window {
@@ -70,10 +78,7 @@ impl Window {
 
     /// Adapts the size to the last tick, in which requests waited if `was_full`.
     pub(crate) fn adapt_size(&mut self, was_full: bool, has_loss: bool, round_trip: Duration) {
-        // The median ignores one slow shard and a few large proofs.
-        self.latencies.sort_unstable();
-        let latency = self.latencies.get(self.latencies.len() / 2).copied();
-        self.latencies.clear();
+        let latency = take_median(&mut self.latencies);
         if was_full && latency.is_none() {
             return;
         }

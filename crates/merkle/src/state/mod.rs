@@ -13,6 +13,7 @@ mod page_handle;
 mod persistence;
 mod prefetch;
 mod prove;
+mod queued_read;
 mod reclaim;
 mod tree;
 
@@ -28,6 +29,7 @@ pub use page_handle::{
 };
 pub use persistence::PageDiff;
 pub use prefetch::prefetch_paths;
+pub use queued_read::QueuedRead;
 pub use reclaim::drop_trees;
 pub use tree::StateTree;
 

@@ -136,6 +136,8 @@ struct StoredCopy {
 pub struct PageHandle {
     pub(super) resident: RwLock<Option<ResidentPage>>,
     is_referenced: AtomicBool,
+    /// See [`QueuedRead`](super::QueuedRead).
+    pub(super) is_read_queued: AtomicBool,
     /// This page's current contribution to `dirty_bytes`.
     counted_dirty_bytes: AtomicU32,
     stored: OnceLock<StoredCopy>,
@@ -152,6 +154,7 @@ impl PageHandle {
             counted_dirty_bytes: AtomicU32::new(page.resident_bytes() as u32),
             resident: RwLock::new(Some(page)),
             is_referenced: AtomicBool::new(false),
+            is_read_queued: AtomicBool::new(false),
             stored: OnceLock::new(),
             dirty_bytes: Some(dirty_bytes.clone()),
             summary,
@@ -168,6 +171,7 @@ impl PageHandle {
             counted_dirty_bytes: AtomicU32::new(0),
             resident: RwLock::new(None),
             is_referenced: AtomicBool::new(false),
+            is_read_queued: AtomicBool::new(false),
             stored: OnceLock::from(StoredCopy { source, location: location.into() }),
             dirty_bytes: None,
             summary,
@@ -261,6 +265,9 @@ impl PageHandle {
 
     /// A damaged page also yields `None`; the blocking retry reports it.
     fn try_load_page(&self, stored: &StoredCopy) -> Option<Page> {
+        if self.is_read_queued.load(Relaxed) {
+            return None;
+        }
         let mut buffer = [0; PAGE_BYTES];
         let is_read = stored.source.try_read_page(&*stored.location.try_read()?, &mut buffer);
         self.verify_page(is_read.then(|| Page::decode(self.summary.format, &buffer))??)

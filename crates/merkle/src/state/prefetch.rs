@@ -60,7 +60,7 @@ impl StateTree {
         is_resident
     }
 
-    fn find_pages(
+    pub(super) fn find_pages(
         &self,
         keys: impl IntoIterator<Item = Key>,
         visit_sibling: impl Fn(&Node),

@@ -151,6 +151,19 @@ fn only_pages_that_are_not_resident_are_read_ahead() {
 }
 
 #[test]
+fn missing_page_is_queued_once_and_read_only_when_the_read_is_started() {
+    let (tree, source) = build_evicted_tree(&make_documents(500, 4));
+    let (key, mut reads) = (make_check_queries(7, 1)[0].first, Vec::new());
+    tree.queue_reads([key, key], &mut reads);
+    assert_eq!((reads.len(), source.read_ahead_slots.lock().unwrap().len()), (1, 0));
+    reads.pop().unwrap().start_read();
+    assert_eq!(source.read_ahead_slots.lock().unwrap().len(), 1);
+    tree.get(&key).unwrap();
+    tree.queue_reads([key], &mut reads);
+    assert!(reads.is_empty());
+}
+
+#[test]
 fn removing_a_large_acl_reads_only_boundary_pages() {
     let (tree, source) = build_evicted_tree(&make_documents(3, 5000));
     let query = make_document_query(1, 2);

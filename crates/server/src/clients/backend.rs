@@ -7,7 +7,7 @@ use freshledger_merkle::log::prove_prefix;
 use freshledger_merkle::state::{Key, PageAccess};
 use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{ACCOUNT_FILTER_WIRE_VERSION, Refusal, Response};
+use freshledger_protocol::wire::{ACCOUNT_FILTER_WIRE_VERSION, Refusal, Response, ShardRequest};
 use freshledger_protocol::{
     Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
 };
@@ -60,6 +60,18 @@ impl Backend for NodeBackend {
 
     fn check_growth(&self) -> Result<(), Refusal> {
         self.context.shards.check_growth()
+    }
+
+    fn read_ahead<'a>(&self, class: Class, requests: impl Iterator<Item = &'a ShardRequest>) {
+        self.context.disk_readers.read_ahead(class, || {
+            let (mut queries, mut reads) = (Vec::new(), Vec::new());
+            for request in requests.filter(|request| !request.reads.is_empty()) {
+                request.reads.iter().for_each(|read| read.append_queries(&mut queries));
+                let version = self.context.shards.get_version(request.shard);
+                version.state.queue_reads(queries.drain(..).map(|query| query.first), &mut reads);
+            }
+            reads
+        });
     }
 
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {

@@ -18,7 +18,7 @@ use freshledger_transport::{FrameError, FrameReader, FrameWriter, TlsStream};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
-use tokio::task::{coop, spawn_blocking};
+use tokio::task::coop;
 use tokio::time::{Sleep, sleep, timeout};
 
 use super::backend::NodeBackend;
@@ -175,9 +175,9 @@ impl SessionDriver<'_> {
                         completions,
                     ))
                 }
-                Action::ReadDisk(batch, job, deadline) => {
+                Action::ReadDisk(batch, job, deadline, class) => {
                     let read = backend.context.service.track_disk_read(Instant::now(), &job);
-                    spawn_blocking(move || {
+                    self.backend.context.disk_readers.submit_proof(class, move || {
                         let answer = backend.prove_blocking(&job, deadline);
                         drop(read);
                         drop(completions.send(Completion::Proven(

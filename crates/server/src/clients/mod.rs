@@ -3,11 +3,13 @@
 mod backend;
 mod connection;
 mod credentials;
+mod disk_readers;
 mod pauses;
+mod reader_pool;
 mod segment_counts;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use freshledger_protocol::PublicKey;
 use freshledger_service::SERVICE_TICK_INTERVAL;
@@ -15,10 +17,14 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
 use self::credentials::Credentials;
+pub(crate) use self::disk_readers::DiskReaders;
 pub(crate) use self::pauses::PauseDetector;
 use self::segment_counts::read_segment_counts;
 use crate::context::NodeContext;
 use crate::listener::accept_connection;
+
+/// Background reads slow down once a read for a client has waited this long for a thread.
+const DISK_CONTENTION_DELAY: Duration = Duration::from_millis(10);
 
 pub(crate) async fn accept_clients(
     context: Arc<NodeContext>,
@@ -57,6 +63,12 @@ pub(crate) async fn tick_service(context: Arc<NodeContext>) {
     loop {
         tokio::time::sleep(SERVICE_TICK_INTERVAL).await;
         context.pauses.lock().handle_tick(Instant::now());
+        let disk_delays = context.disk_readers.handle_tick(Instant::now());
+        context.service.handle_disk_delays(disk_delays);
+        context.shards.set_clients_waiting(
+            context.service.get_load().waiting_count > 0
+                || disk_delays.0.iter().any(|delay| *delay > DISK_CONTENTION_DELAY),
+        );
         context.service.handle_tick(Instant::now(), read_segment_counts().unwrap_or_default());
         context.deliver_notifications();
     }

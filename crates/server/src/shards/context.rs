@@ -21,6 +21,9 @@ use super::shard::Shard;
 use super::transfer::PinnedVersions;
 use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
 
+/// Divides the rate of the scrubs while clients wait.
+const SCRUB_SLOWDOWN_FACTOR: u64 = 4;
+
 /// Totals since the process started.
 #[derive(Debug, Default)]
 pub(crate) struct StorageCounters {
@@ -64,6 +67,9 @@ pub(super) struct StorageContext {
     pub(super) pinned_versions: PinnedVersions,
     pub(super) transfer_limit: RateLimit,
     pub(super) scrub_limit: RateLimit,
+    /// Limits the warm-up while `are_clients_waiting`.
+    pub(super) contended_limit: RateLimit,
+    pub(super) are_clients_waiting: AtomicBool,
     pub(super) counters: StorageCounters,
 }
 
@@ -114,7 +120,13 @@ impl StorageContext {
 
     pub(super) fn throttle_scrub(&self, byte_count: u64) -> Result<(), Cancelled> {
         self.counters.scrubbed_bytes.fetch_add(byte_count, Relaxed);
-        self.throttle_bytes(&self.scrub_limit, byte_count)
+        let factor = if self.are_clients_waiting.load(Relaxed) { SCRUB_SLOWDOWN_FACTOR } else { 1 };
+        self.throttle_bytes(&self.scrub_limit, factor * byte_count)
+    }
+
+    pub(super) fn throttle_warmup(&self, byte_count: u64) -> Result<(), Cancelled> {
+        let is_limited = self.are_clients_waiting.load(Relaxed);
+        self.throttle_bytes(&self.contended_limit, if is_limited { byte_count } else { 0 })
     }
 
     /// Counts `byte_count` against `limit`, and waits as long as the limit requires.

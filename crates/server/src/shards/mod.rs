@@ -64,6 +64,8 @@ pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
 const SNAPSHOT_COUNT_MAX: usize = 8;
 /// Transfer connections that are served at a time: twice what four peers open together.
 const SERVED_CONNECTION_COUNT_MAX: usize = 80;
+/// The rate of the warm-up while clients wait. It is not 0, because the warm-up ends their misses.
+const CONTENDED_BYTES_PER_SECOND: u64 = 128 << 20;
 const RUNTIME_THREAD_COUNT: usize = 2;
 /// How long a start waits for the archive, which may hang.
 const FIRST_ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -167,11 +169,13 @@ impl Shards {
             process_nonce: rand::random(),
             shutdown: Default::default(),
             may_pack_hashes: Default::default(),
+            are_clients_waiting: Default::default(),
             is_checkpoint_requested: Default::default(),
             recently_applied_bytes: Default::default(),
             pinned_versions: Default::default(),
             transfer_limit: RateLimit::new(convert_mib_to_bytes(settings.transfer_mib_per_second)),
             scrub_limit: RateLimit::new(convert_mib_to_bytes(settings.scrub_mib_per_second)),
+            contended_limit: RateLimit::new(CONTENDED_BYTES_PER_SECOND),
             counters: StorageCounters::default(),
         };
         let versions = context.shards.iter().map(|shard| shard.get_version()).collect();
@@ -229,6 +233,11 @@ impl Shards {
             ));
         }
         Ok(())
+    }
+
+    /// Slows the warm-up and the scrubs while requests wait for the window or the disk.
+    pub(crate) fn set_clients_waiting(&self, are_clients_waiting: bool) {
+        self.context.are_clients_waiting.store(are_clients_waiting, Relaxed);
     }
 
     /// Queues consecutive committed entries.

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use freshledger_merkle::state::{KEY_MIN, Key, PAGE_BYTES, PageFormat, increment_key};
+use freshledger_storage::state::CacheWarmup;
 
 use super::ShardEvent;
 use super::cancelled::Cancelled;
 use super::checkpoints::save_checkpoint;
 use super::context::StorageContext;
-use super::shard::{Shard, free_retired_versions};
+use super::shard::{Shard, free_retired_versions, lower_thread_priority};
 
 /// Each keeps one batch of reads queued on the device.
 const WARMUP_THREAD_COUNT: usize = 4;
@@ -22,7 +23,10 @@ pub(super) fn run_page_warmup(context: &StorageContext) -> Result<(), Cancelled>
     std::thread::scope(|scope| {
         for index in 0..WARMUP_THREAD_COUNT {
             let shards = context.shards.iter().skip(index).step_by(WARMUP_THREAD_COUNT);
-            scope.spawn(move || shards.for_each(|shard| warm_shard(context, shard)));
+            scope.spawn(move || {
+                lower_thread_priority();
+                shards.for_each(|shard| warm_shard(context, shard));
+            });
         }
     });
     context.shards.iter().try_for_each(|shard| pack_shard(context, shard))
@@ -30,7 +34,9 @@ pub(super) fn run_page_warmup(context: &StorageContext) -> Result<(), Cancelled>
 
 fn warm_shard(context: &StorageContext, shard: &Shard) {
     let mut warmup = shard.store.lock().state.start_warmup();
-    while !context.shutdown.is_cancelled() && warmup.load_batch() {}
+    while !context.shutdown.is_cancelled() && warmup.load_batch() {
+        _ = context.throttle_warmup(CacheWarmup::BATCH_READ_BYTES);
+    }
 }
 
 /// A page that cannot be packed now stays readable, until a write or the next start packs it.

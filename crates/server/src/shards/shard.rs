@@ -75,16 +75,21 @@ pub(super) fn map_at_low_priority<T: Send>(
     open: impl Fn(ShardId) -> T + Sync,
 ) -> Vec<T> {
     let run_thread = |id| {
-        // Only Linux has a niceness for each thread. Raising it needs no privilege.
-        if cfg!(target_os = "linux") {
-            _ = rustix::process::nice(OPEN_THREAD_NICENESS);
-        }
+        lower_thread_priority();
         open(id)
     };
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(shards.iter().map(|id| scope.spawn(move || run_thread(id))));
         threads.into_iter().map(|thread| thread.join().expect("opening a shard panicked")).collect()
     })
+}
+
+/// Puts the calling thread below the client threads.
+pub(super) fn lower_thread_priority() {
+    // Only Linux has a niceness for each thread. Raising it needs no privilege.
+    if cfg!(target_os = "linux") {
+        _ = rustix::process::nice(OPEN_THREAD_NICENESS);
+    }
 }
 
 /// Frees the replaced versions of `shards` that are no longer in use.

@@ -149,6 +149,7 @@ impl<Address: Clone> Session<Address> {
 
     /// Completes an [`Action::ReadDisk`].
     pub fn handle_disk_answer(&mut self, batch: BatchId, shard: ShardId, answer: Answer) {
+        self.disk_job_count -= 1;
         if let Some((handle, job)) = self.answers.add_disk_answer(batch, shard, answer) {
             let AnswerJob { request, write_leaf_indexes, .. } = job;
             self.certify_again(handle, vec![UncertifiedShard { request, write_leaf_indexes }]);
@@ -186,7 +187,10 @@ impl<Address: Clone> Session<Address> {
             ..
         } = self.requests[&handle];
         if matches!(response, Response::Certified(_)) {
-            self.service.admission.record_latency(now - certified_at);
+            self.service.admission.record_proof_latency(class, now - certified_at);
+            if self.disk_busy_at.is_none_or(|busy_at| busy_at < certified_at) {
+                self.service.admission.record_latency(now - certified_at);
+            }
         }
         if self.release_shards(handle, shards) {
             let instants = [received_at, admitted_at, certified_at, now];
@@ -222,15 +226,20 @@ impl<Address: Clone> Session<Address> {
         now: Instant,
         backend: &impl Backend,
     ) -> Option<ResponseFrame> {
+        if self.disk_job_count > 0 {
+            self.disk_busy_at = Some(now);
+        }
         let (handle, shards, response) =
             self.answers.poll_response(|handle, batch, job, is_overtaken| {
                 let answer = if is_overtaken { None } else { backend.prove_cached(job) };
                 if answer.is_none() {
-                    self.actions.push_back(Action::ReadDisk(
-                        batch,
-                        job.clone(),
-                        self.requests[&handle].deadline,
-                    ));
+                    let LiveRequest { class, certified_at, deadline, .. } = self.requests[&handle];
+                    // Its wait for a CPU ends here.
+                    if self.disk_busy_at.replace(now).is_none_or(|busy_at| busy_at < certified_at) {
+                        self.service.admission.record_latency(now - certified_at);
+                    }
+                    self.disk_job_count += 1;
+                    self.actions.push_back(Action::ReadDisk(batch, job.clone(), deadline, class));
                 }
                 answer
             })?;

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule};
-use freshledger_protocol::wire::{Refusal, Request, RequestFrame, Response, ResponseFrame};
+use freshledger_protocol::wire::{
+    Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
+};
 use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask, Write};
 use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
 
@@ -53,6 +55,8 @@ pub trait Backend {
     fn check_growth(&self) -> Result<(), Refusal> {
         Ok(())
     }
+    /// Starts the disk reads that the admitted `requests` will need, so that they overlap with the round.
+    fn read_ahead<'a>(&self, _class: Class, _requests: impl Iterator<Item = &'a ShardRequest>) {}
     /// Returns the answer to `job`, or `None` if it needs a disk read.
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer>;
     /// Returns the newest state of the hosted `shard`, unless its replica has no lease or it may
@@ -73,7 +77,7 @@ pub enum Action {
     Certify(RequestHandle, ClientRequest),
     /// Prove the job on a thread that may block, unless the deadline passes, and call
     /// [`Session::handle_disk_answer`].
-    ReadDisk(BatchId, AnswerJob, Option<Instant>),
+    ReadDisk(BatchId, AnswerJob, Option<Instant>, Class),
     /// Answer the query, and call [`Session::handle_query_response`].
     Query(RequestHandle, Query),
     /// Close the connection, because the client does not read its responses.
@@ -131,6 +135,9 @@ pub struct Session<Address: Clone> {
     requests: BTreeMap<RequestHandle, LiveRequest>,
     classes: PerClass<ClassState>,
     answers: AnswerQueue,
+    /// The number of unfinished [`Action::ReadDisk`], and the last time at which one could delay a response.
+    disk_job_count: usize,
+    disk_busy_at: Option<Instant>,
     /// Oldest first.
     retained_versions: VecDeque<RetainedVersions>,
     /// The admitted restores whose hints are not yet built.
@@ -169,6 +176,8 @@ impl<Address: Clone> Session<Address> {
             requests: BTreeMap::new(),
             classes: PerClass::default(),
             answers: AnswerQueue::new(service.config.shard_count),
+            disk_job_count: 0,
+            disk_busy_at: None,
             retained_versions: VecDeque::new(),
             unhinted_handles: VecDeque::new(),
             follow_ups: Vec::new(),
@@ -238,7 +247,7 @@ impl<Address: Clone> Session<Address> {
             {
                 return Err(Refusal::Lagging);
             }
-            self.queue_request(now, id, work, schedule, frame_bytes)
+            self.queue_request(now, backend, id, work, schedule, frame_bytes)
         });
         if let Err(refusal) = result {
             self.responses.push_back(ResponseFrame::new(id, Response::Refused(shards, refusal)));
@@ -248,6 +257,7 @@ impl<Address: Clone> Session<Address> {
     fn queue_request(
         &mut self,
         now: Instant,
+        backend: &impl Backend,
         id: u64,
         work: Work,
         schedule: Option<Schedule>,
@@ -306,17 +316,24 @@ impl<Address: Clone> Session<Address> {
             self.queue_notice(now, handle);
         }
         if let Some(window) = window {
-            self.start_request(now, handle, window);
+            self.start_request(now, backend, handle, window);
         }
         Ok(())
     }
 
-    fn start_request(&mut self, now: Instant, handle: RequestHandle, window: Reservation) {
+    fn start_request(
+        &mut self,
+        now: Instant,
+        backend: &impl Backend,
+        handle: RequestHandle,
+        window: Reservation,
+    ) {
         let request = self.requests.get_mut(&handle).expect("a request stays until it is answered");
         self.classes[request.class].waiting_cost -= request.cost;
         (request.stage, request.admitted_at) = (Stage::Admitted { window }, now);
-        if request.class == Class::Restore && matches!(request.work, Work::Certified { .. }) {
-            self.unhinted_handles.push_back(handle);
+        if matches!(request.work, Work::Certified { .. }) {
+            backend.read_ahead(request.class, request.work.list_shard_requests());
+            self.unhinted_handles.extend((request.class == Class::Restore).then_some(handle));
         }
         self.submit_work(handle);
     }
@@ -344,7 +361,7 @@ impl<Address: Clone> Session<Address> {
         match notification {
             Notification::MemberChanged => self.report_member(),
             Notification::Decided(Decision { handle, window: Some(window) }) if is_reading => {
-                self.start_request(now, handle, window)
+                self.start_request(now, backend, handle, window)
             }
             Notification::Decided(Decision { handle, .. }) => {
                 self.handle_refused(

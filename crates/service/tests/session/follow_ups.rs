@@ -53,7 +53,7 @@ fn late_follow_up_reads_the_certified_version_after_a_newer_head_was_sent() {
     let id = send_follow_up(&mut harness, 0, 1, &[0]);
     let action = &harness.connections[0].actions[0];
     assert!(
-        matches!(action, Action::ReadDisk(_, job, _) if job.version.head.size == 5),
+        matches!(action, Action::ReadDisk(_, job, ..) if job.version.head.size == 5),
         "{action:?}"
     );
     harness.complete_action(0, 0, Some(5));

@@ -1,5 +1,6 @@
 //! One node with shards 0 and 1 of three. A session's address is its index.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -53,6 +54,9 @@ pub(crate) struct FakeBackend {
     role: CredentialRole,
     /// The shards whose answers need the disk.
     pub(crate) cold_shards: ShardMask,
+    /// A job that starts with one of these reads needs no disk even in a cold shard.
+    pub(crate) cached_reads: Vec<Read>,
+    pub(crate) read_ahead_shards: RefCell<Vec<(Class, ShardId)>>,
     pub(crate) answer_bytes: usize,
     /// The applied version of every shard, or `None` without a lease.
     pub(crate) leased_version: Option<Arc<ShardVersion>>,
@@ -86,8 +90,14 @@ impl Backend for FakeBackend {
         self.leased_version.clone()
     }
 
+    fn read_ahead<'a>(&self, class: Class, requests: impl Iterator<Item = &'a ShardRequest>) {
+        self.read_ahead_shards.borrow_mut().extend(requests.map(|request| (class, request.shard)));
+    }
+
     fn prove_cached(&self, job: &AnswerJob) -> Option<Answer> {
-        (!self.cold_shards.contains(job.request.shard)).then(|| Ok(self.build_answer(job)))
+        let is_cached = job.request.reads.first().is_some_and(|it| self.cached_reads.contains(it));
+        (is_cached || !self.cold_shards.contains(job.request.shard))
+            .then(|| Ok(self.build_answer(job)))
     }
 }
 
@@ -133,10 +143,14 @@ pub(crate) struct Harness {
 impl Harness {
     /// Opens `connection_count` connections with a writer's credential.
     pub(crate) fn new(connection_count: usize) -> Self {
+        Self::with_window(connection_count, WINDOW_BYTES)
+    }
+
+    pub(crate) fn with_window(connection_count: usize, window_bytes_max: usize) -> Self {
         let service = Arc::new(Service::new(ServiceConfig {
             shard_count: SHARD_COUNT,
             hosted_shards: ShardMask(0b11),
-            window_bytes_max: WINDOW_BYTES,
+            window_bytes_max,
             spare_count_max: 2,
         }));
         let now = Instant::now();
@@ -153,6 +167,8 @@ impl Harness {
             backend: FakeBackend {
                 role,
                 cold_shards: ShardMask::EMPTY,
+                cached_reads: Vec::new(),
+                read_ahead_shards: RefCell::default(),
                 answer_bytes: 0,
                 leased_version: None,
             },
@@ -212,7 +228,7 @@ impl Harness {
             (Action::Certify(handle, request), None) => {
                 session.handle_refused(now, backend, handle, request.shards, Refusal::NoQuorum);
             }
-            (Action::ReadDisk(batch, job, _), _) => {
+            (Action::ReadDisk(batch, job, ..), _) => {
                 let answer = size.map(|_| backend.build_answer(&job)).ok_or(OVERLOADED);
                 session.handle_disk_answer(batch, job.request.shard, answer);
             }

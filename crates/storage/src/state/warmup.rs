@@ -22,6 +22,9 @@ pub struct CacheWarmup {
 }
 
 impl CacheWarmup {
+    /// The most bytes in the pages of one [`Self::load_batch`].
+    pub const BATCH_READ_BYTES: u64 = (PAGES_PER_BATCH * PAGE_BYTES) as u64;
+
     pub(super) fn new(page_file: Arc<PageFile>, tree: &StateTree) -> Self {
         let pages = tree.list_pages(&KEY_MIN, usize::MAX).into_iter();
         let mut pages =

@@ -22,6 +22,25 @@ fn hot_page_survives_a_scan_within_the_budget() {
 }
 
 #[test]
+fn cached_only_access_does_not_try_the_file_while_a_read_is_queued() {
+    let (_directory, _cache, mut store, tree) = create_store(u64::MAX);
+    let tree = write_records(&tree, 0..10, 1);
+    store.save_checkpoint(&tree, b"").unwrap();
+    let read_and_evict = || {
+        let is_read = tree.get_with_access(&make_key(0), PageAccess::CachedOnly).is_ok();
+        tree.list_pages(&KEY_MIN, usize::MAX).iter().for_each(|page| _ = page.evict());
+        is_read
+    };
+    assert!(read_and_evict());
+    // Some file systems have no nonblocking reads.
+    let (is_file_readable, mut reads) = (read_and_evict(), Vec::new());
+    tree.queue_reads([make_key(0)], &mut reads);
+    assert!(!read_and_evict());
+    reads.pop().unwrap().start_read();
+    assert_eq!(read_and_evict(), is_file_readable);
+}
+
+#[test]
 fn dirty_pages_count_against_the_budget() {
     let budget_bytes = 1 << 20;
     let (_directory, cache, mut store, tree) = create_store(budget_bytes);

@@ -1,0 +1,66 @@
+# A herd beside a fleet that misses the cache
+
+## Problem
+
+[At 333 million records](full-size.md#the-first-herds-at-333-million-records), requests waited 2 to 5 s for the window after a restart or with a fifth of the cache,
+although a proof took 46 ms. The window shrank whenever the wait for proofs rose by 50 ms, whatever the cause. That wait included the disk.
+
+- A disk latency that admitted requests do not cause, such as that behind a warm-up, drove the window to 256 KiB. That admits about one restore at a time, where a node needs 15.
+- The window is common to all classes and the disk readers were FIFO, so the fleet's misses also delayed restores and writes.
+- A page was requested only after the round, and a thread then slept for it. A later answer for the same shard and connection could not even start its read.
+- The warm-up's four threads ran at a higher priority than the client threads, and without a limit.
+
+The first two are reproduced below. The others come from reading the code. How much each contributed on the machines was not measured.
+
+## Admission
+
+`service/tests/session/cold_pages.rs` offers a real `Service` the cost rates of the headline in virtual time, with rounds of 40 ms. Each cell is the number
+answered in the last 3 s and their longest latency in ms. In that time 375 restores and 3,000 reads arrive.
+
+| Design | Disk of 80 ms with spare capacity: restores | Reads | Disk of 20 ms for 750 of the requests: restores | Reads |
+| --- | --- | --- | --- | --- |
+| As before | 54; 4,860 | 33; 4,919 | 373; 116 | 377 |
+| Only a disk queue for each class | 54; 4,860 | 33; 4,919 | 374; 108 | 363 |
+| That, and a window that ignores the disk | 375; 120 | 3,000; 136 | 375; 64 | 338, and only memory bounds the disk queue |
+| That window and a limit for each class, with one FIFO queue | 375; 121 | 3,000; 136 | 376; 104 | 374 |
+| **All three** | 375; 120 | 3,000; 136 | 374; 64 | 376 |
+
+A class is limited by the smaller of its queue's age and its median wait for a proof. The age alone would let a hung disk stop cached reads, and the median alone would repeat the collapse.
+A budget of disk jobs was not built: they start a whole round after their admission, so it would oscillate.
+
+The first version of this model never cached a page. An overtaken answer then missed again, and reads took up to 1.4 s, which a node's cache prevents.
+
+## Reading ahead
+
+On Linux 7.3, 5,000 cold reads of 4 KiB cost, in two runs:
+
+| Call | CPU time of each, µs | Sleeps |
+| --- | --- | --- |
+| `pread` | 36, 43 | 4,838, 4,787 |
+| `preadv2` with `RWF_NOWAIT` | 10, 10 | 0, 0 |
+| `POSIX_FADV_WILLNEED` | 8, 7 | 13, 4 |
+
+So two threads submit the reads of each admitted request, and the client thread usually finds the pages in the kernel's cache after the round. The client threads do not
+submit them, because that blocks on a full device queue. We had assumed that a failed `RWF_NOWAIT` read does no I/O, but it submitted all 5,000.
+A page whose read is still queued is therefore not tried. `io_uring` was not built: it would save only the hand-off, and containers often forbid it.
+
+## On one machine
+
+```sh
+freshledger-bench herd --nodes 5 --shards 21 --records 4000000 --node-setting storage.cache_mib=40 --clients 800 --arrival-window 8s \
+  --working-set 85 --write-rate 1000 --check-rate 15000 --fleet-clients 1500 --warmup 4s --processes 2
+```
+
+The page files were evicted from the kernel's cache twice a second, and the builds alternated. Other work took most of the CPUs in all runs but the first and the last,
+so the runs show no ratio. No call failed.
+
+| Build | Herd p99, ms | Check p99, ms | CPU seconds of the nodes |
+| --- | --- | --- | --- |
+| `9914ad1` | 22; 1,761; 1,393 | 11; 4,620; 1,294 | 38, 19, 19 |
+| With all changes | 76; 533; 21 | 49; 426; 8 | 30, 19, 34 |
+
+## Limits
+
+- The warm-up's 128 MiB/s and the scrubs' quarter rate while clients wait are estimates, and have no test. A warm-up of 5 million pages can then take 150 s instead of 33.
+- The hashes of a cold log are not read ahead. A document that is not cached gives no group hint, so its group costs the restore another trip.
+- No read is saved. If 40% of a node's 40,000 checks, 10,000 writes and 11,000 restore reads a second miss, they need 24,000 of its disk's 30,000 reads. Beyond that, checks wait.
