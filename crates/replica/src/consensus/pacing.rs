@@ -10,11 +10,25 @@ use freshledger_protocol::{ShardId, ShardMask};
 
 use super::Tuning;
 
+/// A node that appends more commands in a tick is in a burst. By default that is 10,000 a second, or
+/// 50,000 in a cell. Applying them is then most of the work, and the commands of one entry share
+/// their copies and hashes of the state. See `journal/throughput.md`.
+const BURST_COMMAND_COUNT: f64 = 250.0;
+/// A burst multiplies the spacing of appends by the square of its relative rate, up to this factor.
+const BURST_FACTOR_MAX: f64 = 6.0;
+/// The time constant of that rate. It spans several of the longest spacings.
+const AVERAGE_TICKS: f64 = 8.0;
+
 #[derive(Debug, Default)]
 pub(super) struct Pacer {
     /// Commands queued since the last tick.
     command_count: u32,
     spacing: Duration,
+    /// Commands that the node has appended as a leader since the last tick, and their moving average.
+    appended_count: usize,
+    average_appended_count: f64,
+    /// At least `spacing`.
+    append_spacing: Duration,
     /// When the node last appended. All shards append at that instant, and share its frames.
     appended_at: Duration,
     /// The shards whose commands wait for the next append.
@@ -30,16 +44,26 @@ impl Pacer {
         self.command_count = self.command_count.saturating_add(1);
     }
 
+    pub(super) fn record_append(&mut self, command_count: usize) {
+        self.appended_count += command_count;
+    }
+
     pub(super) fn handle_tick(&mut self, tuning: &Tuning) {
         let excess_count =
             std::mem::take(&mut self.command_count).saturating_sub(tuning.unpaced_command_count);
         let spacing = tuning.batch_spacing_unit * excess_count.isqrt();
         self.spacing = spacing.min(tuning.batch_spacing_max);
+        let appended_count = std::mem::take(&mut self.appended_count) as f64;
+        self.average_appended_count +=
+            (appended_count - self.average_appended_count) / AVERAGE_TICKS;
+        let relative_rate = self.average_appended_count / BURST_COMMAND_COUNT;
+        let factor = (relative_rate * relative_rate).clamp(1.0, BURST_FACTOR_MAX);
+        self.append_spacing = self.spacing.mul_f64(factor);
     }
 
     /// Returns whether `shard` may append now. Otherwise [`Self::take_due_shards`] returns it later.
     pub(super) fn admit_append(&mut self, shard: ShardId, now: Duration) -> bool {
-        let is_admitted = now == self.appended_at || now >= self.appended_at + self.spacing;
+        let is_admitted = now == self.appended_at || now >= self.appended_at + self.append_spacing;
         if is_admitted {
             self.appended_at = now;
         } else {
@@ -56,6 +80,27 @@ impl Pacer {
     }
 
     pub(super) fn next_deadline(&self) -> Option<Duration> {
-        (!self.held_shards.is_empty()).then(|| self.appended_at + self.spacing)
+        (!self.held_shards.is_empty()).then(|| self.appended_at + self.append_spacing)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_burst_of_appended_commands_widens_the_spacing_of_appends() {
+        let (tuning, mut pacer) = (Tuning::default(), Pacer::default());
+        for (appended_count, expected_factor) in [(240, 1.0), (500, 4.0), (5_000, 6.0), (0, 1.0)] {
+            for _ in 0..80 {
+                (0..5_000).for_each(|_| pacer.count_command());
+                pacer.record_append(appended_count);
+                pacer.handle_tick(&tuning);
+            }
+            assert!(!pacer.admit_append(ShardId(0), Duration::from_micros(1)));
+            let factor = pacer.next_deadline().unwrap().div_duration_f64(tuning.batch_spacing_max);
+            assert!((factor - expected_factor).abs() < 0.01, "{appended_count} commands: {factor}");
+            assert_eq!(pacer.spacing(), tuning.batch_spacing_max);
+        }
     }
 }

@@ -29,7 +29,7 @@ pub struct Tuning {
     pub unpaced_command_count: u32,
     /// After a tick with `n` further commands, a node's appends are `sqrt(n)` times this apart.
     pub batch_spacing_unit: Duration,
-    /// Upper bound of that spacing. Zero turns pacing off.
+    /// Upper bound of that spacing, which a burst multiplies. Zero turns pacing off.
     pub batch_spacing_max: Duration,
 }
 

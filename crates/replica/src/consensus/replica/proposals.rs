@@ -137,6 +137,7 @@ impl Replica {
                 return;
             }
         }
+        context.pacer.record_append(commands.len());
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
         if context.format_version >= FormatVersion::V3 && self.has_recent_unchecked_entry(context) {
             commands.insert(0, encode(&Command::IgnoreSendTimes));
