@@ -160,6 +160,10 @@ def test_every_write_takes_a_deadline(agent, document):
         "/v1/group/remove": member,
         "/v1/write": write,
         "/v1/writes": {"writes": [write | {"document": f"{document}-2"}]},
+        "/v1/set-parent": {"document": document, "parent": f"{document}-2"},
+        "/v1/clear-parent": {"document": document},
+        "/v1/suspend-account": {"principal": f"user:{document}"},
+        "/v1/resume-account": {"principal": f"user:{document}"},
         "/v1/delete-account": {"principal": f"user:{document}"},
     } | {f"/v1/{action}": {"document": document} for action in ("trash", "untrash", "delete")}
     assert set(requests) == {

@@ -18,6 +18,7 @@ pub(crate) enum ErrorKind {
     MethodNotAllowed,
     RequestTimeout,
     Rejected,
+    InheritedAccess,
     TooLarge,
     UnsupportedMediaType,
     Internal,
@@ -36,7 +37,7 @@ impl ErrorKind {
             Self::NotFound => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::RequestTimeout => StatusCode::REQUEST_TIMEOUT,
-            Self::Rejected => StatusCode::CONFLICT,
+            Self::Rejected | Self::InheritedAccess => StatusCode::CONFLICT,
             Self::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             Self::UnsupportedMediaType => StatusCode::UNSUPPORTED_MEDIA_TYPE,
             Self::Internal => StatusCode::INTERNAL_SERVER_ERROR,
@@ -85,6 +86,7 @@ impl From<Error> for ApiError {
             Error::Rejected(rejection) => {
                 Self { rejection: Some(rejection), ..build_error(ErrorKind::Rejected) }
             }
+            Error::InheritedAccess(_) => build_error(ErrorKind::InheritedAccess),
             Error::Unavailable(_) => build_error(ErrorKind::Unavailable),
             Error::InvalidProof(_) => build_error(ErrorKind::VerificationFailed),
             Error::Fork(evidence) => {

@@ -51,6 +51,8 @@ pub(crate) struct ReadinessReport {
     forked_shards: BTreeSet<ShardId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    clock_offset_ms: Option<i64>,
 }
 
 impl Readiness {
@@ -157,6 +159,7 @@ impl Readiness {
             uncertified_shards: shards.iter().filter(is_uncertified).collect(),
             forked_shards,
             message: messages.chain(shard_errors.values()).next().cloned(),
+            clock_offset_ms: client.find_clock_offset_ms(),
         }
     }
 }

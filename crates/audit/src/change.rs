@@ -2,7 +2,8 @@
 
 use freshledger_client::{Error, ProvenLeaf};
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Leaf, LeafContent, Outcome, Principal, Role, ShardId, WriteBody,
+    Assignment, Identifier, Leaf, LeafContent, ObjectStatus, Outcome, Principal, Role, ShardId,
+    UnixTime, WriteBody,
 };
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
@@ -48,6 +49,9 @@ impl Serialize for Change {
                 serialize_body(&mut map, &write.body)?;
                 serialize_outcome(&mut map, *outcome)?;
                 map.serialize_entry("credential", credential)?;
+                if let Some(actor) = &write.actor {
+                    map.serialize_entry("actor", actor)?;
+                }
                 map.serialize_entry("request_id", &hex::encode(write.request_id.0))?;
                 map.serialize_entry("previous_leaf_index", previous_leaf_index)?;
             }
@@ -62,19 +66,28 @@ impl Serialize for Change {
 }
 
 fn serialize_body<M: SerializeMap>(map: &mut M, body: &WriteBody) -> Result<(), M::Error> {
+    let list_operations = || Vec::from_iter(Operation::list(body));
     match body {
-        WriteBody::Document { document, changes } => {
+        WriteBody::Document { document, .. } => {
             map.serialize_entry("kind", "document")?;
             map.serialize_entry("document", document)?;
-            map.serialize_entry("changes", &Vec::from_iter(changes.iter().map(Operation::from)))
+            map.serialize_entry("changes", &list_operations())
         }
-        WriteBody::Group { group, changes } => {
+        WriteBody::Group { group, .. } => {
             map.serialize_entry("kind", "group")?;
             map.serialize_entry("group", &Principal::Group(group.clone()))?;
-            map.serialize_entry("changes", &Vec::from_iter(changes.iter().map(Operation::from)))
+            map.serialize_entry("changes", &list_operations())
         }
         WriteBody::DeleteAccount(account) => {
             map.serialize_entry("kind", "delete_account")?;
+            map.serialize_entry("account", account)
+        }
+        WriteBody::SuspendAccount(account) => {
+            map.serialize_entry("kind", "suspend_account")?;
+            map.serialize_entry("account", account)
+        }
+        WriteBody::ResumeAccount(account) => {
+            map.serialize_entry("kind", "resume_account")?;
             map.serialize_entry("account", account)
         }
         WriteBody::RevokeCredential { credential, .. } => {
@@ -96,34 +109,46 @@ fn serialize_outcome<M: SerializeMap>(map: &mut M, outcome: Outcome) -> Result<(
 }
 
 /// One element of a write's `changes`.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 struct Operation<'a> {
     action: &'static str,
     #[serde(skip_serializing_if = "Option::is_none")]
     principal: Option<&'a Principal>,
     #[serde(skip_serializing_if = "Option::is_none")]
     role: Option<Role>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    expires_at: Option<UnixTime>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    parent: Option<&'a Identifier>,
 }
 
-impl<'a> From<&'a DocumentChange> for Operation<'a> {
-    fn from(change: &'a DocumentChange) -> Self {
-        let (action, principal, role) = match change {
-            DocumentChange::Grant(principal, role) => ("grant", Some(principal), Some(*role)),
-            DocumentChange::Revoke(principal) => ("revoke", Some(principal), None),
-            DocumentChange::Trash => ("trash", None, None),
-            DocumentChange::Untrash => ("untrash", None, None),
-            DocumentChange::Delete => ("delete", None, None),
-        };
-        Self { action, principal, role }
+impl<'a> Operation<'a> {
+    fn list(body: &'a WriteBody) -> impl Iterator<Item = Self> {
+        let is_group = matches!(body, WriteBody::Group { .. });
+        body.list_assignments().map(move |assignment| Self::new(assignment, is_group))
     }
-}
 
-impl<'a> From<&'a GroupChange> for Operation<'a> {
-    fn from(change: &'a GroupChange) -> Self {
-        let (action, principal) = match change {
-            GroupChange::Add(principal) => ("add", principal),
-            GroupChange::Remove(principal) => ("remove", principal),
-        };
-        Self { action, principal: Some(principal), role: None }
+    fn new(assignment: Assignment<'a>, is_group: bool) -> Self {
+        let for_action = |action| Self { action, ..Self::default() };
+        match assignment {
+            Assignment::Entry(principal, Some(access)) => Self {
+                principal: Some(principal),
+                role: access.role,
+                expires_at: access.expires_at,
+                ..for_action(if is_group { "add" } else { "grant" })
+            },
+            Assignment::Entry(principal, None) => Self {
+                principal: Some(principal),
+                ..for_action(if is_group { "remove" } else { "revoke" })
+            },
+            Assignment::Status(ObjectStatus::Active) => for_action("untrash"),
+            Assignment::Status(ObjectStatus::Trashed) => for_action("trash"),
+            Assignment::Status(ObjectStatus::Deleted) => for_action("delete"),
+            Assignment::Status(ObjectStatus::Suspended) => for_action("suspend"),
+            Assignment::Parent(Some(parent)) => {
+                Self { parent: Some(&parent.document), ..for_action("set_parent") }
+            }
+            Assignment::Parent(None) => for_action("clear_parent"),
+        }
     }
 }

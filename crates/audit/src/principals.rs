@@ -81,9 +81,10 @@ impl PrincipalReader {
     /// Returns the next changes, which may be none, or `None` after the last.
     pub(crate) async fn read_changes(&mut self) -> Result<Option<PrincipalChanges>, Error> {
         let principals = if let Some(principals) = self.read_leaves().await? {
-            principals
+            self.defer_accounts(principals)
         } else if !self.unread_versions.is_empty() {
-            self.read_index_pages().await?
+            let principals = self.read_index_pages().await?;
+            self.defer_accounts(principals)
         } else if !self.listed.is_empty() {
             self.read_listed().await?
         } else {
@@ -93,6 +94,12 @@ impl PrincipalReader {
         let (deleted_accounts, changed_groups) =
             principals.into_iter().filter(is_new).partition(Principal::is_account);
         Ok(Some(PrincipalChanges { changed_groups, deleted_accounts }))
+    }
+
+    /// Returns the groups among `principals`. Only its header tells whether an account is deleted.
+    fn defer_accounts(&mut self, mut principals: Vec<Principal>) -> Vec<Principal> {
+        self.listed.extend(principals.extract_if(.., |principal| principal.is_account()));
+        principals
     }
 
     async fn read_leaves(&mut self) -> Result<Option<Vec<Principal>>, Error> {

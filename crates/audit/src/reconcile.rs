@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
 use freshledger_protocol::limits::LEAF_READ_COUNT_MAX;
 use freshledger_protocol::{
-    DocumentChange, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, WriteBody,
+    Assignment, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, WriteBody,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -127,6 +127,13 @@ impl Reconciliation {
         for (batch, objects) in batches.zip(objects.chunks(Self::BATCH_DOCUMENT_COUNT)) {
             let mut comparisons = Vec::new();
             for (document, read) in batch.iter().zip(self.read_headers(objects).await?) {
+                if read.parent().is_some() {
+                    let reason = format!(
+                        "{:?} has a parent, which reconcile does not follow",
+                        document.as_str()
+                    );
+                    return Err(InputError::new("documents", reason).into());
+                }
                 changes.unknown_count += u64::from(read.header().is_none());
                 let cursor_size = get_cursor_size(&self.start, read.shard());
                 let is_after_cursor = |index| self.has_cursor && index >= cursor_size;
@@ -139,7 +146,7 @@ impl Reconciliation {
                         continue;
                     }
                     ObjectStatus::Trashed => changes.trashed.push(document.clone()),
-                    ObjectStatus::Active => {}
+                    ObjectStatus::Active | ObjectStatus::Suspended => {}
                 }
                 if read.version().is_some_and(is_after_cursor) {
                     comparisons.push((document, read, cursor_size));
@@ -212,8 +219,7 @@ async fn select_changed(
 }
 
 fn is_acl_change(change: &Change) -> bool {
-    let Some(WriteBody::Document { changes, .. }) = change.get_effective_write() else {
-        return false;
-    };
-    changes.iter().any(|it| matches!(it, DocumentChange::Grant(..) | DocumentChange::Revoke(_)))
+    let mut assignments =
+        change.get_effective_write().into_iter().flat_map(WriteBody::list_assignments);
+    assignments.any(|it| !matches!(it, Assignment::Status(_)))
 }

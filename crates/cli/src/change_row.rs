@@ -18,7 +18,9 @@ pub(crate) fn format_change_row(Change { index, leaf, .. }: &Change) -> String {
     let mut row = format!("{index}\t{}\t", humantime::format_rfc3339_millis(time));
     let result = match &leaf.content {
         LeafContent::Write { credential, write, outcome, .. } => {
-            write!(row, "{credential}\t{}\t{}", format_outcome(*outcome), format_body(&write.body))
+            let (outcome, body) = (format_outcome(*outcome), format_body(&write.body));
+            let actor = write.actor.as_ref().map(|actor| format!(" (actor {})", quote_id(actor)));
+            write!(row, "{credential}\t{outcome}\t{body}{}", actor.unwrap_or_default())
         }
         LeafContent::Epoch(_) => write!(row, "none\tchanged\tmembership\tbegin an epoch"),
         LeafContent::Activation(epoch, _) => {
@@ -45,6 +47,13 @@ fn format_body(body: &WriteBody) -> String {
                     format!("grant {} {role}", quote_id(principal))
                 }
                 DocumentChange::Revoke(principal) => format!("revoke {}", quote_id(principal)),
+                DocumentChange::GrantUntil(principal, role, time) => {
+                    format!("grant {} {role} until {time}", quote_id(principal))
+                }
+                DocumentChange::SetParent(parent) => {
+                    format!("set-parent {}", quote_id(&parent.document))
+                }
+                DocumentChange::ClearParent => "clear-parent".to_owned(),
                 DocumentChange::Trash => "trash".to_owned(),
                 DocumentChange::Untrash => "untrash".to_owned(),
                 DocumentChange::Delete => "delete".to_owned(),
@@ -54,6 +63,9 @@ fn format_body(body: &WriteBody) -> String {
         WriteBody::Group { group, changes } => {
             let changes = changes.iter().map(|change| match change {
                 GroupChange::Add(member) => format!("add {}", quote_id(member)),
+                GroupChange::AddUntil(member, time) => {
+                    format!("add {} until {time}", quote_id(member))
+                }
                 GroupChange::Remove(member) => format!("remove {}", quote_id(member)),
             });
             format!(
@@ -63,6 +75,8 @@ fn format_body(body: &WriteBody) -> String {
             )
         }
         WriteBody::DeleteAccount(account) => format!("{}\tdelete-account", quote_id(account)),
+        WriteBody::SuspendAccount(account) => format!("{}\tsuspend-account", quote_id(account)),
+        WriteBody::ResumeAccount(account) => format!("{}\tresume-account", quote_id(account)),
         WriteBody::RevokeCredential { credential, .. } => {
             format!("credential {credential}\trevoke-credential")
         }

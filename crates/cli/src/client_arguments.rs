@@ -8,7 +8,7 @@ use clap::Args;
 use freshledger_client::{
     Client, ClientConfig, ClientOptions, Error, ForkEvidence, SavedHeads, load_cursor,
 };
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{InputError, NodeId, Principal};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use tokio::runtime::Builder;
 
@@ -26,6 +26,23 @@ pub(crate) struct ClientArguments {
     /// Use only this node as the coordinator for its cell
     #[arg(long, global = true, value_name = "ID", value_parser = parse_node_id)]
     node: Option<NodeId>,
+}
+
+/// The option of every command that writes.
+#[derive(Debug, Args)]
+pub(crate) struct ActorArgument {
+    /// Record in the history that the write is made for this principal, such as user:ID
+    #[arg(long, value_name = "PRINCIPAL")]
+    actor: Option<String>,
+}
+
+impl ActorArgument {
+    /// Returns a clone of `client` that records the actor, if there is one.
+    pub(crate) fn build_client(&self, client: &Client) -> Result<Client, InputError> {
+        let actor = self.actor.as_deref().map(Principal::parse_listed).transpose();
+        let actor = actor.map_err(|error| InputError { field: "actor", ..error })?;
+        Ok(actor.map_or_else(|| client.clone(), |actor| client.with_actor(actor)))
+    }
 }
 
 impl ClientArguments {
@@ -95,7 +112,15 @@ impl ClientArguments {
         let runtime = builder.enable_all().build()?;
         let result = runtime.block_on(async {
             let client = Client::open(&config, options).await?;
-            match (operation(&client).await, client.flush().await) {
+            let result = operation(&client).await;
+            if let Some(offset_ms) = client.find_clock_offset_ms() {
+                let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
+                print_diagnostic(&format!(
+                    "warning: this host's clock is {} ms {direction} the nodes'; expiries follow the later clock",
+                    offset_ms.unsigned_abs()
+                ));
+            }
+            match (result, client.flush().await) {
                 (Ok(_), Err(error)) => Err(error)
                     .context("the operation completed, but the trusted heads cannot be stored"),
                 (_, Err(fork @ Error::Fork(_))) => Err(fork.into()),

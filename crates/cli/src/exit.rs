@@ -22,6 +22,7 @@ pub(crate) enum ExitStatus {
     Success,
     NotAllowed,
     Rejected,
+    InheritedAccess,
     BadInput,
     Unauthorized,
     Unavailable,
@@ -33,7 +34,7 @@ impl From<ExitStatus> for ExitCode {
     fn from(status: ExitStatus) -> Self {
         Self::from(match status {
             ExitStatus::Success => 0,
-            ExitStatus::NotAllowed | ExitStatus::Rejected => 1,
+            ExitStatus::NotAllowed | ExitStatus::Rejected | ExitStatus::InheritedAccess => 1,
             ExitStatus::BadInput | ExitStatus::Unauthorized => 2,
             ExitStatus::Unavailable | ExitStatus::OutcomeUnknown => 3,
             ExitStatus::VerificationFailed => 4,
@@ -76,6 +77,7 @@ fn classify_client_error(error: &ClientError) -> ExitStatus {
             ExitStatus::Unauthorized
         }
         ClientError::Rejected(_) => ExitStatus::Rejected,
+        ClientError::InheritedAccess(_) => ExitStatus::InheritedAccess,
         ClientError::Unavailable(_) => ExitStatus::Unavailable,
         ClientError::InvalidProof(_) | ClientError::Fork(_) => ExitStatus::VerificationFailed,
         ClientError::OutcomeUnknown(cause) => match classify_client_error(cause) {

@@ -38,12 +38,17 @@ impl ReadTarget<'_> {
 pub(crate) fn describe_write_target(body: &WriteBody, target: TargetStatus) -> Option<String> {
     match (target, body) {
         (TargetStatus::UnknownDocument, WriteBody::Document { document, changes })
-            if matches!(changes[..], [DocumentChange::Grant(..)]) =>
+            if matches!(
+                changes[..],
+                [DocumentChange::Grant(..)
+                    | DocumentChange::GrantUntil(..)
+                    | DocumentChange::SetParent(_)]
+            ) =>
         {
             Some(format!("new document: {}", quote_id(document)))
         }
         (TargetStatus::UnknownGroup, WriteBody::Group { group, changes })
-            if matches!(changes[..], [GroupChange::Add(_)]) =>
+            if matches!(changes[..], [GroupChange::Add(_) | GroupChange::AddUntil(..)]) =>
         {
             Some(format!("new group: {}", quote_id(format!("group:{group}"))))
         }
@@ -77,6 +82,13 @@ pub(crate) fn describe_write_target(body: &WriteBody, target: TargetStatus) -> O
             "it is unknown whether {} was in use: the ledger has no record of an account until it is deleted",
             quote_id(account)
         )),
+        (TargetStatus::Untracked, WriteBody::SuspendAccount(account)) => Some(format!(
+            "it is unknown whether {} was in use: the ledger had no record of it",
+            quote_id(account)
+        )),
+        (TargetStatus::Untracked, WriteBody::ResumeAccount(account)) => {
+            Some(format!("{} was never suspended", quote_id(account)))
+        }
         _ => None,
     }
 }

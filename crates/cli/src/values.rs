@@ -2,9 +2,9 @@
 //!
 //! Commands parse ids themselves, because clap's errors quote the value, and a link is a secret.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use freshledger_protocol::{Identifier, InputError, NodeId};
+use freshledger_protocol::{Identifier, InputError, NodeId, UnixTime};
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
     match humantime::parse_duration(text) {
@@ -24,4 +24,8 @@ pub(crate) fn parse_node_id(text: &str) -> Result<NodeId, std::num::ParseIntErro
 
 pub(crate) fn parse_document(text: &str) -> Result<Identifier, InputError> {
     Identifier::parse("document", text)
+}
+
+pub(crate) fn parse_expiry(text: &str) -> Result<UnixTime, String> {
+    UnixTime::parse_expiry("expires", text, SystemTime::now().into()).map_err(|error| error.reason)
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{InputError, ShardId, SignedCredential};
+use freshledger_protocol::{InputError, Principal, ShardId, SignedCredential};
 use freshledger_transport::TextFile;
 use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
@@ -40,6 +40,7 @@ pub struct Client {
     caller_check: Option<Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
     has_exact_ids: bool,
+    actor: Option<Arc<Principal>>,
     trace: Option<CallTrace>,
 }
 
@@ -113,6 +114,7 @@ impl Client {
             caller_check: None,
             has_first_attempt_expiry: false,
             has_exact_ids: false,
+            actor: None,
             trace: None,
         }
     }
@@ -167,6 +169,22 @@ impl Client {
     /// such an id can be deleted only with this clone, because the ledger has no list of accounts.
     pub fn with_exact_ids(&self) -> Self {
         Self { has_exact_ids: true, ..self.clone() }
+    }
+
+    /// Returns a clone whose writes record `actor` in their leaves, unless they name their own.
+    /// Clients before format version 3 cannot read a history or a range of the log with such a leaf.
+    pub fn with_actor(&self, actor: Principal) -> Self {
+        Self { actor: Some(Arc::new(actor)), ..self.clone() }
+    }
+
+    pub(crate) fn get_actor(&self) -> Option<&Principal> {
+        self.actor.as_deref()
+    }
+
+    /// Returns by how many milliseconds this host's clock was ahead of the signers' in the last check
+    /// that had their time, if the two were over 1 s apart. The later one makes entries expire early.
+    pub fn find_clock_offset_ms(&self) -> Option<i64> {
+        self.state.clock_alert.find_offset_ms()
     }
 
     /// Returns a clone whose calls are background work, which yields to interactive calls.

@@ -4,12 +4,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{InputError, NodeId, Rejection, ShardId};
+use freshledger_protocol::{Identifier, InputError, NodeId, Rejection, ShardId};
 use freshledger_transport::FileError;
 use freshledger_verifier::{CallEnded, ForkEvidence, InvalidProof, SearchError, VerifyError};
 
-/// The error of a call. For a write, every variant except [`Self::OutcomeUnknown`] guarantees that
-/// the write had no effect and never will.
+/// The error of a call. For a write, every variant except [`Self::OutcomeUnknown`] and
+/// [`Self::InheritedAccess`] guarantees that the write had no effect and never will.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
     /// An argument breaks a rule or a limit.
@@ -30,6 +30,10 @@ pub enum Error {
     /// The ledger proved that it rejected the write.
     #[error("the write was rejected: {0}")]
     Rejected(Rejection),
+    /// [`Client::revoke_all`](crate::Client::revoke_all) has revoked the document's own grants, but
+    /// the document has this parent.
+    #[error("the document's own grants are revoked, but it still inherits access from its parent {:?}", .0.as_str())]
+    InheritedAccess(Identifier),
     /// A node sent an invalid proof, and no node sent a valid one before the timeout.
     #[error("invalid proof: {0}")]
     InvalidProof(InvalidProof),
@@ -101,6 +105,11 @@ pub enum Unavailable {
     /// The deadline passed between two attempts of a write, or before the first.
     #[error("the deadline passed, and the write was not applied")]
     DeadlinePassed,
+    /// A proof would allow by the signers' clocks what has expired by the client's.
+    #[error(
+        "the grant has expired by this host's clock but not by the nodes', so no proof is saved"
+    )]
+    DisputedExpiry,
     /// Another flush held the lock of this head file.
     #[error("{0:?} was locked until the timeout")]
     LockedHeadFile(PathBuf),

@@ -7,6 +7,7 @@ mod api;
 mod backoff;
 mod call;
 mod client;
+mod clock_alert;
 pub mod cluster_copy;
 mod config;
 mod credential;
@@ -23,8 +24,8 @@ mod tokio_runtime;
 mod trace;
 
 pub use api::{
-    FilterActivation, LeafPage, ListingStream, ObjectSummary, Receipt, Restored, RevocationSummary,
-    TargetStatus, load_cursor, save_cursor,
+    AncestorHeaders, FilterActivation, LeafPage, ListingStream, ObjectSummary, Receipt, Restored,
+    RevocationSummary, TargetStatus, load_cursor, save_cursor,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
@@ -32,9 +33,9 @@ pub use error::{ConnectionFailure, Error, Unavailable};
 pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{
-    CertifiedHead, CheckResult, Decision, ForkEvidence, ForkKind, InvalidProof, ListedEntry,
-    Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads, SavedHistory, TrustedHead,
-    TrustedManifest, WriteRequest,
+    CertifiedHead, CheckResult, DecidingGrant, Decision, DenialReason, Explanation, ForkEvidence,
+    ForkKind, InvalidProof, ListedEntry, Listing, ProvenLeaf, ProvenRead, SavedCheck, SavedHeads,
+    SavedHistory, TrustedHead, TrustedManifest, WriteRequest,
 };
 pub use frontier_file::save_frontiers;
 pub use state::ClientParts;

@@ -1,7 +1,8 @@
 //! What a client's calls need from their environment.
 
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
+use freshledger_protocol::UnixTime;
 use futures_util::future::BoxFuture;
 
 use crate::job::Step;
@@ -12,6 +13,10 @@ use crate::job::Step;
 pub trait Runtime: Send + Sync {
     /// Returns the monotonic time.
     fn get_time(&self) -> Instant;
+    /// Returns the wall clock, which can only make a grant or a membership count as expired.
+    fn get_unix_time(&self) -> UnixTime {
+        SystemTime::now().into()
+    }
     /// Returns a future that ends at `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     /// Returns 32 unpredictable bytes. Freshness rests on them.

@@ -10,6 +10,7 @@ use freshledger_protocol::{
 use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
 use parking_lot::Mutex;
 
+use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
@@ -43,6 +44,7 @@ pub(crate) struct ClientState {
     filter_state: AtomicU8,
     pub(crate) dictionary: Dictionary,
     pub(crate) statistics: Mutex<Statistics>,
+    pub(crate) clock_alert: ClockAlert,
 }
 
 pub(crate) struct CellState {
@@ -92,6 +94,7 @@ impl ClientState {
             manifest_version: AtomicU64::new(manifest.version),
             filter_state: AtomicU8::new(0),
             dictionary: Dictionary::default(),
+            clock_alert: ClockAlert::default(),
             statistics: Mutex::default(),
         }
     }

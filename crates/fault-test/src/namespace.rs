@@ -73,6 +73,9 @@ impl Namespace {
                     Change::SetStatus(ObjectStatus::Active) => DocumentChange::Untrash,
                     Change::SetStatus(ObjectStatus::Trashed) => DocumentChange::Trash,
                     Change::SetStatus(ObjectStatus::Deleted) => DocumentChange::Delete,
+                    Change::SetStatus(ObjectStatus::Suspended) => {
+                        unreachable!("only an account is suspended")
+                    }
                 });
                 let changes = tag.map(DocumentChange::Revoke).chain(changes).collect();
                 WriteBody::Document { document: self.build_identifier(object), changes }

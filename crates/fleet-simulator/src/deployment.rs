@@ -135,7 +135,7 @@ impl Deployment {
         for (body, index) in filter_writes.chain(dataset.list_writes()).zip(0u128..) {
             let shard = body.compute_shard(manifest.shard_count);
             let request_id = RequestId(index.to_le_bytes());
-            let write = Write { request_id, base_size: 0, if_version: None, body };
+            let write = Write { request_id, base_size: 0, if_version: None, body, actor: None };
             commands[shard.index()].push(encode(&Command::Write(CREDENTIAL.id, write)));
         }
         let preload_shard = |shard: ShardId| {

@@ -206,8 +206,14 @@ impl<C: ShardClient> ShardImport<C> {
         for change in changes {
             let (principal, role) = match change {
                 DocumentChange::Grant(principal, role) => (principal, is_import.then_some(role)),
-                DocumentChange::Revoke(principal) => (principal, None),
-                DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
+                DocumentChange::Revoke(principal) | DocumentChange::GrantUntil(principal, ..) => {
+                    (principal, None)
+                }
+                DocumentChange::Trash
+                | DocumentChange::Untrash
+                | DocumentChange::Delete
+                | DocumentChange::SetParent(_)
+                | DocumentChange::ClearParent => {
                     continue;
                 }
             };
@@ -304,7 +310,7 @@ fn build_write(rows: &[PendingRow], base_size: u64) -> Write {
     let body = WriteBody::Document { document, changes: rows.iter().map(build_grant).collect() };
     let mut request_id = RequestId(rand::random());
     request_id.0[..REQUEST_ID_PREFIX.len()].copy_from_slice(REQUEST_ID_PREFIX);
-    Write { request_id, base_size, if_version: None, body }
+    Write { request_id, base_size, if_version: None, body, actor: None }
 }
 
 /// Returns the id of the reissue of `write`. An expiry replaces its last 8 bytes, so the first 8

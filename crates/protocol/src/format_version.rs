@@ -11,8 +11,8 @@ impl FormatVersion {
     pub const V1: Self = Self(1);
     /// Also rejects it after any narrowing of its object. Grants and untrashes record their index.
     pub const V2: Self = Self(2);
-    /// Adds peer messages, a write's send time, the [principal index](crate::principal_index) and the
-    /// [account filter](crate::account_filter).
+    /// Adds peer messages, a write's send time, the [principal index](crate::principal_index), the
+    /// [account filter](crate::account_filter), parents, expiring entries, suspensions and actors.
     pub const V3: Self = Self(3);
     /// The newest version that this program supports. It supports all earlier ones too.
     pub const NEWEST: Self = Self::V3;

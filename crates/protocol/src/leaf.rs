@@ -106,6 +106,9 @@ pub enum Rejection {
         crate::limits::DOCUMENT_GROUPS_MAX
     )]
     TooManyGroups,
+    /// The account to suspend or to resume is deleted.
+    #[error("the account is deleted")]
+    AccountDeleted,
 }
 
 /// An old member's statement that it applied the epoch leaf and signs no older epoch again.

@@ -6,6 +6,7 @@
 
 pub mod account_filter;
 mod certificate;
+mod change;
 mod characters;
 pub mod compact;
 mod credential;
@@ -30,10 +31,12 @@ pub mod schedule;
 mod signing;
 mod slow_members;
 mod status;
+mod unix_time;
 pub mod wire;
 mod write;
 
 pub use certificate::{Certificate, NodeSignature, RoundStatement};
+pub use change::{Access, Assignment, DocumentChange, GroupChange, NewParent};
 pub use characters::{is_invisible, is_normalized};
 pub use credential::{Credential, CredentialRole, SignedCredential};
 pub use encoding::{DecodeError, decode, encode};
@@ -50,11 +53,14 @@ pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
 pub use principal::{Principal, Role};
 pub use quorum_sizes::{Greeting, SignedSizes, SizeStatement};
 pub use read::{EntryPosition, LeafRead, Read};
-pub use record::{Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Version};
+pub use record::{
+    Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Parent, UntrashRecord, Version,
+};
 pub use replacement::Replacement;
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
 pub use status::{
     ClockStatus, NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
-pub use write::{DocumentChange, GroupChange, Write, WriteBody, WriteCondition};
+pub use unix_time::UnixTime;
+pub use write::{Write, WriteBody, WriteCondition};

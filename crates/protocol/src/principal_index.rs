@@ -1,4 +1,4 @@
-//! The principal index: a shard's changed groups and deleted accounts, in order of version.
+//! The principal index: a shard's changed groups and accounts, in order of version.
 //!
 //! It is stored as a group without an id, so a [`Read::List`] proves every change after a cursor.
 //! `docs/records.md` describes its rules.
@@ -23,7 +23,12 @@ pub fn build_read(first_version: u64, limit: u32) -> Read {
 
 /// Returns the header of an index that holds every object whose version is at least `first_version`.
 pub fn build_header(first_version: u64) -> Header {
-    Header { status: ObjectStatus::Active, last_leaf_index: first_version, version: None }
+    Header {
+        status: ObjectStatus::Active,
+        last_leaf_index: first_version,
+        version: None,
+        parent: None,
+    }
 }
 
 /// Returns the `first_version` that [`build_header`] stored in `header`.
@@ -34,7 +39,7 @@ pub fn get_first_version(header: &Header) -> u64 {
 /// Returns the entry of an object. Without `principal`, only the leaf at `version` names the object.
 pub fn build_entry(version: u64, principal: Option<Principal>) -> Entry {
     let principal = principal.unwrap_or(Principal::Anyone);
-    Entry { principal, role: None, added_index: Some(version) }
+    Entry { principal, role: None, added_index: Some(version), expires_at: None }
 }
 
 /// Returns the arguments of [`build_entry`], or `None` if `entry` has no version.

@@ -22,7 +22,7 @@ pub struct EntryPosition {
 impl EntryPosition {
     /// The position of the header.
     pub const HEADER: Self = Self { section: 0, digest: [0; 32] };
-    /// The position of a document's [untrash record](crate::Entry::for_untrash). Only a
+    /// The position of a document's [untrash record](crate::UntrashRecord). Only a
     /// [`Read::Access`] covers it.
     pub const UNTRASH: Self = {
         let mut position = Self::HEADER;
@@ -35,6 +35,10 @@ impl EntryPosition {
     pub const LAST_INDIRECT: Self = Self { section: 1, digest: [0xff; 32] };
     /// The highest position of an entry.
     pub const LAST: Self = Self { section: 2, digest: [0xff; 32] };
+
+    /// The position of a document's [`ancestor_hints`](crate::NewParent::ancestor_hints). No read
+    /// covers it.
+    pub const ANCESTOR_HINTS: Self = Self { section: u8::MAX, digest: [0; 32] };
 
     /// Returns the position of `principal`'s grant or membership.
     pub fn for_principal(principal: &Principal) -> Self {
@@ -90,6 +94,11 @@ pub enum Read {
         /// The most headers to return. Fewer prove the end of the listing.
         limit: u32,
     },
+    /// Demands a certificate whose signers state their clocks. No query.
+    Time {
+        /// Selects the shard. None of its records is read.
+        object: ObjectKey,
+    },
 }
 
 impl Read {
@@ -108,7 +117,8 @@ impl Read {
         | Self::Access { object, .. }
         | Self::List { object, .. }
         | Self::Mark { object, .. }
-        | Self::Accounts { object, .. }) = self;
+        | Self::Accounts { object, .. }
+        | Self::Time { object }) = self;
         object
     }
 
@@ -117,7 +127,9 @@ impl Read {
     pub fn to_start_key(&self) -> Key {
         self.object().to_entry_key(match self {
             Self::Mark { fingerprint, .. } => return fingerprint.to_bucket_query().first,
-            Self::Header { .. } | Self::Accounts { .. } => &EntryPosition::HEADER,
+            Self::Header { .. } | Self::Accounts { .. } | Self::Time { .. } => {
+                &EntryPosition::HEADER
+            }
             Self::Entry { position, .. } | Self::Access { position, .. } => position,
             Self::List { start, .. } => start,
         })
@@ -157,6 +169,7 @@ impl Read {
                     fingerprint.to_bucket_query(),
                 ]);
             }
+            Self::Time { .. } => {}
             Self::Accounts { limit, .. } => {
                 let [first, last] = [object.digest, [u8::MAX; _]]
                     .map(|digest| ObjectKey { kind: ObjectKind::Account, digest }.to_header_key());

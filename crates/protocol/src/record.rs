@@ -1,5 +1,6 @@
 //! Keys and values of the state tree.
 
+use std::io;
 use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -8,7 +9,8 @@ use freshledger_proof::state::{KEY_BYTES, Key};
 use serde::Serialize;
 use sha2::{Digest, Sha256};
 
-use crate::{CredentialId, EntryPosition, Identifier, Principal, Role, ShardId};
+use crate::schedule::{deserialize_trailer, serialize_trailer};
+use crate::{Access, CredentialId, EntryPosition, Identifier, Principal, Role, ShardId, UnixTime};
 
 /// The kind of an object: the first byte of its state keys.
 #[derive(
@@ -19,7 +21,7 @@ pub enum ObjectKind {
     Document,
     /// A group and its members.
     Group,
-    /// An account. It has a record only once it was the target of a deletion.
+    /// An account. It has a record only once a write has named it.
     Account,
     /// A credential. Every shard holds a record for each revoked one.
     Credential,
@@ -125,13 +127,18 @@ pub enum ObjectStatus {
     Trashed,
     /// A deleted document or account, or a revoked credential. Final.
     Deleted,
+    /// An account that has no access until it is resumed.
+    Suspended,
 }
 
 /// The leaf index of an object's last effective change, or `None` if it has had none.
 pub type Version = Option<u64>;
 
 /// The value at an object's header key.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// A client of format version 1 or 2 cannot decode a header with a parent or a suspension, nor an
+/// [`Entry`] with an expiry. So it never allows what one of them denies, whatever a node sends.
+#[derive(Debug, Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     /// The object's status.
     pub status: ObjectStatus,
@@ -139,6 +146,18 @@ pub struct Header {
     pub last_leaf_index: u64,
     /// Index of the newest leaf that changed the object.
     pub version: Version,
+    /// The parent of a document that is not deleted.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub parent: Option<Box<Parent>>,
+}
+
+/// The document from which another inherits roles and status.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Parent {
+    /// The parent's id.
+    pub document: Identifier,
+    /// Index of the leaf since which it has been the parent.
+    pub added_index: u64,
 }
 
 /// The value of a document's grant or a group's membership.
@@ -148,15 +167,47 @@ pub struct Entry {
     pub principal: Principal,
     /// The granted role; `None` for a group's member.
     pub role: Option<Role>,
-    /// Index of the leaf since which the principal has been a member, or has had exactly `role`.
-    /// `None` for a grant that a leaf of format version 1 wrote.
+    /// Index of the leaf since which the principal has been a member, or has had exactly `role`,
+    /// with this expiry. `None` for a grant that a leaf of format version 1 wrote.
     pub added_index: Option<u64>,
+    /// The time from which the entry gives no access.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub expires_at: Option<UnixTime>,
 }
 
 impl Entry {
-    /// Returns the value at [`EntryPosition::UNTRASH`] of a document that no leaf after
-    /// `leaf_index` untrashed. Clients of version 1 ignore it, as a grant without a role.
-    pub fn for_untrash(leaf_index: u64) -> Self {
-        Self { principal: Principal::Anyone, role: None, added_index: Some(leaf_index) }
+    /// Returns whether the entry gives no access at `now`.
+    pub fn is_expired_at(&self, now: UnixTime) -> bool {
+        self.expires_at.is_some_and(|expires_at| expires_at <= now)
+    }
+
+    /// Returns the role and the expiry.
+    pub fn to_access(&self) -> Access {
+        Access { role: self.role, expires_at: self.expires_at }
+    }
+}
+
+/// The value at [`EntryPosition::UNTRASH`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct UntrashRecord {
+    /// No later leaf has untrashed the document or cleared its parent.
+    pub leaf_index: u64,
+}
+
+/// Makes clients of version 1 decode the record as a grant without a role, which they ignore.
+const UNTRASH_PREFIX: [u8; 3] = [0, 0, 1];
+
+impl BorshSerialize for UntrashRecord {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(UNTRASH_PREFIX, self.leaf_index), writer)
+    }
+}
+
+impl BorshDeserialize for UntrashRecord {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match BorshDeserialize::deserialize_reader(reader)? {
+            (UNTRASH_PREFIX, leaf_index) => Ok(Self { leaf_index }),
+            _ => Err(io::Error::other("the untrash record has an unknown prefix")),
+        }
     }
 }

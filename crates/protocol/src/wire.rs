@@ -21,8 +21,8 @@ use crate::{
 
 /// The version of these messages.
 pub const WIRE_VERSION: u16 = 3;
-/// The first version with the account filter, and with the compact encoding's cache, declarations
-/// and relative frames.
+/// The first version with the records of format version 3, timed certificates, and the compact
+/// encoding's cache, declarations and relative frames.
 pub const ACCOUNT_FILTER_WIRE_VERSION: u16 = 3;
 /// The oldest version that a node accepts. Later ones only add to it.
 pub const WIRE_VERSION_MIN: u16 = 1;
@@ -258,8 +258,9 @@ pub enum Response {
         /// Whether the member is silent, while this node has a quorum without it.
         is_down: bool,
     },
-    /// Precedes the answers to an admitted [`Request::Certified`] of the restore class. It lists the
-    /// membership reads that its checks would need in the node's applied state, and proves nothing.
+    /// Precedes the answers to an admitted [`Request::Certified`] of the restore class, and to a
+    /// [`Request::FollowUp`] with a [`Read::Access`]. It lists the reads of memberships and ancestors
+    /// that its checks would need in the node's applied state, and proves nothing.
     /// It also repeats each [`Read::Mark`] that is marked, and has the header read of the account
     /// filter if that is incomplete.
     GroupHints(Vec<Read>),

@@ -1,16 +1,19 @@
 //! Writes: atomic changes to one object.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account_filter::FilterChange;
-use crate::limits::WRITE_CHANGES_MAX;
+use crate::limits::{ANCESTORS_MAX, WRITE_CHANGES_MAX};
 use crate::{
-    CredentialId, CredentialRole, EntryPosition, Identifier, InputError, LinkHash, ObjectKey,
-    Principal, Read, RequestId, Role, ShardId, Version,
+    Access, Assignment, CredentialId, CredentialRole, DocumentChange, EntryPosition, FormatVersion,
+    GroupChange, Identifier, InputError, LinkHash, ObjectKey, ObjectStatus, Principal, Read,
+    RequestId, ShardId, Version,
 };
 
 /// A write as a client sends it. A retry repeats it byte for byte.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Write {
     /// Identifies the write and its retries. It is random, except for any
     /// [expiry](RequestId::with_expiry) or [send time](RequestId::with_send_time).
@@ -20,8 +23,52 @@ pub struct Write {
     pub base_size: u64,
     /// If set, the write applies only if the object has exactly this version.
     pub if_version: Option<Version>,
+    /// The principal on whose behalf the writer says that it acts. It decides nothing.
+    pub actor: Option<Box<Principal>>,
     /// The object and its changes.
     pub body: WriteBody,
+}
+
+/// Precedes an actor. No [`WriteBody`] has this tag, so a write without an actor takes no byte for it.
+const ACTOR_TAG: u8 = 0x80;
+
+impl BorshSerialize for Write {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.request_id, self.base_size, self.if_version).serialize(writer)?;
+        self.actor.iter().try_for_each(|actor| (ACTOR_TAG, actor).serialize(writer))?;
+        self.body.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Write {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (request_id, base_size, if_version, mut tag) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut actor = None;
+        if tag == ACTOR_TAG {
+            actor = Some(Box::new(Principal::deserialize_reader(reader)?));
+            tag = u8::deserialize_reader(reader)?;
+        }
+        let body = borsh::de::EnumExt::deserialize_variant(reader, tag)?;
+        Ok(Self { request_id, base_size, if_version, actor, body })
+    }
+}
+
+impl Write {
+    /// Returns the first format version that has this kind of write. Earlier ones cannot decode it.
+    pub fn required_version(&self) -> FormatVersion {
+        let is_new = |assignment| match assignment {
+            Assignment::Entry(_, access) => access.is_some_and(|it| it.expires_at.is_some()),
+            Assignment::Parent(_) => true,
+            Assignment::Status(_) => {
+                matches!(self.body, WriteBody::SuspendAccount(_) | WriteBody::ResumeAccount(_))
+            }
+        };
+        match self.actor.is_some() || self.body.list_assignments().any(is_new) {
+            true => FormatVersion::V3,
+            false => FormatVersion::V1,
+        }
+    }
 }
 
 /// The object of a write and the changes to it, applied in order and atomically.
@@ -50,30 +97,10 @@ pub enum WriteBody {
         /// The credential to revoke.
         credential: CredentialId,
     },
-}
-
-/// One change to a document.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum DocumentChange {
-    /// Sets the principal's role, replacing any earlier one.
-    Grant(Principal, Role),
-    /// Removes the principal's grant.
-    Revoke(Principal),
-    /// Moves the document to the trash and keeps its ACL.
-    Trash,
-    /// Restores the document from the trash.
-    Untrash,
-    /// Deletes the document forever and drops its ACL. Must be the last change.
-    Delete,
-}
-
-/// One change to a group. Members are users and services.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum GroupChange {
-    /// Adds a member.
-    Add(Principal),
-    /// Removes a member.
-    Remove(Principal),
+    /// Denies a user or service all access, and keeps its grants and memberships.
+    SuspendAccount(Principal),
+    /// Ends the suspension of an account.
+    ResumeAccount(Principal),
 }
 
 /// A grant that must exist when a write is applied, because the write may only change its role.
@@ -85,14 +112,42 @@ pub struct WriteCondition {
     pub read: Read,
     /// The write's error if the read finds none.
     pub error_if_absent: InputError,
+    /// The role and the expiry that the write gives the link.
+    pub access: Access,
 }
 
 impl WriteBody {
-    /// Returns the group that this changes, or the account that it deletes.
+    /// Lists the key and the value of each change, in order.
+    pub fn list_assignments(&self) -> impl DoubleEndedIterator<Item = Assignment<'_>> {
+        let change_count = match self {
+            Self::Document { changes, .. } => changes.len(),
+            Self::Group { changes, .. } => changes.len(),
+            _ => 1,
+        };
+        (0..change_count).map(move |index| match self {
+            Self::Document { changes, .. } => changes[index].to_assignment(),
+            Self::Group { changes, .. } => changes[index].to_assignment(),
+            Self::DeleteAccount(_) | Self::RevokeCredential { .. } => {
+                Assignment::Status(ObjectStatus::Deleted)
+            }
+            Self::SuspendAccount(_) => Assignment::Status(ObjectStatus::Suspended),
+            Self::ResumeAccount(_) => Assignment::Status(ObjectStatus::Active),
+        })
+    }
+
+    /// Returns the group or the account that this changes.
     pub fn to_principal(&self) -> Option<Principal> {
         match self {
             Self::Group { group, .. } => Some(Principal::Group(group.clone())),
-            Self::DeleteAccount(account) => Some(account.clone()),
+            Self::ResumeAccount(account) => Some(account.clone()),
+            _ => self.find_disabled_account().cloned(),
+        }
+    }
+
+    /// Returns the account that this deletes or suspends. The account filter must mark it first.
+    pub fn find_disabled_account(&self) -> Option<&Principal> {
+        match self {
+            Self::DeleteAccount(account) | Self::SuspendAccount(account) => Some(account),
             _ => None,
         }
     }
@@ -100,18 +155,15 @@ impl WriteBody {
     /// Lists the grants that this write requires. They follow from its changes, so no copy or part
     /// of the write can lack them.
     pub fn list_conditions(&self) -> impl Iterator<Item = WriteCondition> {
-        let changes = match self {
-            Self::Document { changes, .. } => &changes[..],
-            _ => &[],
-        };
-        changes.iter().filter_map(|change| {
-            let DocumentChange::Grant(grantee @ Principal::Link(link), _) = change else {
+        self.list_assignments().filter_map(|assignment| {
+            let Assignment::Entry(grantee @ Principal::Link(link), Some(access)) = assignment
+            else {
                 return None;
             };
             let error_if_absent = link.validate_new_grant().err()?;
             let position = EntryPosition::for_principal(grantee);
             let read = Read::Entry { object: self.compute_object_key(), position };
-            Some(WriteCondition { link: *link, read, error_if_absent })
+            Some(WriteCondition { link: *link, read, error_if_absent, access })
         })
     }
 
@@ -120,7 +172,9 @@ impl WriteBody {
         match self {
             Self::Document { document, .. } => ObjectKey::for_document(document),
             Self::Group { group, .. } => ObjectKey::for_group(group),
-            Self::DeleteAccount(account) => ObjectKey::for_account(account),
+            Self::DeleteAccount(account)
+            | Self::SuspendAccount(account)
+            | Self::ResumeAccount(account) => ObjectKey::for_account(account),
             Self::RevokeCredential { credential, .. } => ObjectKey::for_credential(*credential),
         }
     }
@@ -133,17 +187,14 @@ impl WriteBody {
         }
     }
 
-    /// Returns whether no state of the object lets this write widen access.
+    /// Returns whether no state of the ledger lets this write widen access. Clearing a parent can,
+    /// because that parent may be in the trash.
     pub fn is_only_narrowing(&self) -> bool {
-        match self {
-            Self::Document { changes, .. } => changes.iter().all(|change| {
-                !matches!(change, DocumentChange::Grant(..) | DocumentChange::Untrash)
-            }),
-            Self::Group { changes, .. } => {
-                changes.iter().all(|change| matches!(change, GroupChange::Remove(_)))
-            }
-            Self::DeleteAccount(_) | Self::RevokeCredential { .. } => true,
-        }
+        self.list_assignments().all(|assignment| match assignment {
+            Assignment::Entry(_, access) => access.is_none(),
+            Assignment::Status(status) => status != ObjectStatus::Active,
+            Assignment::Parent(_) => false,
+        })
     }
 
     /// Returns the lowest credential role that may send this write.
@@ -164,20 +215,35 @@ impl WriteBody {
                 if changes[..changes.len() - 1].contains(&DocumentChange::Delete) {
                     return Err(InputError::new("changes", "delete must be the last change"));
                 }
-                Ok(())
             }
-            Self::Group { changes, .. } => {
-                validate_change_count(changes.len())?;
-                changes.iter().try_for_each(
-                    |(GroupChange::Add(member) | GroupChange::Remove(member))| {
-                        validate_account(member, "a group member must be user:ID or service:ID")
-                    },
-                )
+            Self::Group { changes, .. } => validate_change_count(changes.len())?,
+            Self::DeleteAccount(account)
+            | Self::SuspendAccount(account)
+            | Self::ResumeAccount(account) => {
+                validate_account(account, "an account must be user:ID or service:ID")?;
             }
-            Self::DeleteAccount(account) => {
-                validate_account(account, "an account must be user:ID or service:ID")
+            Self::RevokeCredential { .. } => {}
+        }
+        self.list_assignments().try_for_each(|assignment| self.validate_assignment(assignment))
+    }
+
+    fn validate_assignment(&self, assignment: Assignment<'_>) -> Result<(), InputError> {
+        if let Assignment::Entry(_, Some(Access { expires_at: Some(time), .. })) = assignment {
+            time.validate("expires")?;
+        }
+        match (self, assignment) {
+            (Self::Group { .. }, Assignment::Entry(member, _)) => {
+                validate_account(member, "a group member must be user:ID or service:ID")
             }
-            Self::RevokeCredential { .. } => Ok(()),
+            (Self::Document { document, .. }, Assignment::Parent(Some(parent))) => {
+                if parent.document == *document {
+                    let reason = "a document that is its own parent would form a cycle";
+                    return Err(InputError::new("parent", reason));
+                }
+                let hint_count = parent.ancestor_hints.len();
+                InputError::check_limit("ancestor_hints", hint_count, "hints", ANCESTORS_MAX - 1)
+            }
+            _ => Ok(()),
         }
     }
 }

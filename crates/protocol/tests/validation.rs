@@ -140,7 +140,8 @@ fn manifest_needs_the_root_key_and_a_valid_layout() {
 #[test]
 fn request_at_every_limit_is_valid_and_one_more_is_not() {
     let body = WriteBody::RevokeCredential { shard: ShardId(1), credential: CredentialId(1) };
-    let write = Write { request_id: RequestId([0; 16]), base_size: 0, if_version: None, body };
+    let write =
+        Write { request_id: RequestId([0; 16]), base_size: 0, if_version: None, body, actor: None };
     let (object, limit) = (ObjectKey::for_membership(), SHARD_LIST_ENTRIES_MAX as u32);
     let mut shard = ShardRequest::new(ShardId(1), 0);
     shard.reads = vec![Read::Header { object }; SHARD_READS_MAX];

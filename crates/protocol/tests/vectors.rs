@@ -30,7 +30,13 @@ fn build_user() -> Principal {
 fn build_write() -> Write {
     let changes = vec![DocumentChange::Grant(build_user(), Role::Editor)];
     let body = WriteBody::Document { document: build_id("report"), changes };
-    Write { request_id: RequestId([0xaa; 16]), base_size: 5, if_version: Some(Some(4)), body }
+    Write {
+        request_id: RequestId([0xaa; 16]),
+        base_size: 5,
+        if_version: Some(Some(4)),
+        body,
+        actor: None,
+    }
 }
 
 #[test]
@@ -80,17 +86,28 @@ fn state_keys_match_their_vectors() {
 
 #[test]
 fn state_values_match_their_vectors() {
-    let header = Header { status: ObjectStatus::Trashed, last_leaf_index: 9, version: Some(8) };
+    let header = Header {
+        status: ObjectStatus::Trashed,
+        last_leaf_index: 9,
+        version: Some(8),
+        parent: None,
+    };
     assert_hex(encode(&header), "010900000000000000010800000000000000");
-    let grant = Entry { principal: build_user(), role: Some(Role::Editor), added_index: None };
+    let grant = Entry {
+        principal: build_user(),
+        role: Some(Role::Editor),
+        added_index: None,
+        expires_at: None,
+    };
     assert_hex(encode(&grant), "0105000000616c696365010200");
     assert_hex(
         encode(&Entry { added_index: Some(6), ..grant }),
         "0105000000616c6963650102010600000000000000",
     );
-    assert_hex(encode(&Entry::for_untrash(6)), "0000010600000000000000");
+    assert_hex(encode(&UntrashRecord { leaf_index: 6 }), "0000010600000000000000");
     assert_hex(encode(&EntryPosition::UNTRASH), &format!("0001{}", "00".repeat(31)));
-    let member = Entry { principal: build_user(), role: None, added_index: Some(6) };
+    let member =
+        Entry { principal: build_user(), role: None, added_index: Some(6), expires_at: None };
     assert_hex(encode(&member), "0105000000616c69636500010600000000000000");
     assert_hex(encode(&Role::ALL), "00010203");
     assert_hex(encode(&[ObjectStatus::Active, ObjectStatus::Deleted]), "0002");
@@ -189,6 +206,7 @@ fn heads_and_round_statements_match_their_vectors() {
         nonce_root: [2; 32],
         heads_root: [3; 32],
         shard_mask: ShardMask(5),
+        time: None,
     };
     assert_hex(
         statement.to_message(),
@@ -256,6 +274,7 @@ fn certified_response_matches_its_vector() {
         node: NodeId(8),
         shard_mask: ShardMask(2),
         signature: Signature([6; 64]),
+        time: None,
     }];
     let response = CertifiedResponse {
         certificate: Certificate { nonce_root: [2; 32], heads_root: [3; 32], signatures },

@@ -106,6 +106,7 @@ fn build_command(index: u32) -> Vec<u8> {
         base_size: index.saturating_sub(1_000).into(),
         if_version: None,
         body: WriteBody::Document { document: build_id(index % DOCUMENT_COUNT), changes },
+        actor: None,
     };
     encode(&Command::Write(CredentialId(1), write))
 }

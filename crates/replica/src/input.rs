@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use freshledger_protocol::{Nonce, RequestId, ShardId, ShardMask};
 
-/// A reading of the runtime's clocks. Only the expiry of writes depends on one for safety.
+/// A reading of the runtime's clocks. Only expiries depend on one for safety.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Time {
     /// Time since an arbitrary origin, for timeouts.
     pub monotonic: Duration,
-    /// Unix time in milliseconds, for the timestamps of leaves. It must be read after the inputs
+    /// Unix time in milliseconds, for leaves and timed rounds. It must be read after the inputs
     /// of its batch have arrived, so that a pause cannot make a leaf older than its commands.
     pub unix_ms: u64,
 }
@@ -46,6 +46,8 @@ pub struct ClientRequest {
     pub connection_id: u64,
     /// The client's nonce.
     pub nonce: Nonce,
+    /// Whether the signers are to state their clocks.
+    pub is_timed: bool,
     /// The shards to certify: not empty, and all in this node's cell.
     pub shards: ShardMask,
     /// Writes to those shards, in the request's order.

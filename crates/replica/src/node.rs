@@ -53,9 +53,8 @@ impl Node {
             cluster_id: manifest.cluster_id,
             shard_count: manifest.shard_count,
         };
-        let now = startup.now.monotonic;
         let certification =
-            Certification::new(identity, tuning, startup.seed, now, &startup.checkpoints);
+            Certification::new(identity, tuning, startup.seed, startup.now, &startup.checkpoints);
         let has_complete_filter =
             startup.checkpoints.iter().any(|version| is_filter_complete(version));
         Ok(Self { consensus: Consensus::new(startup)?, certification, has_complete_filter })
@@ -64,7 +63,7 @@ impl Node {
     /// Advances the clock. `now.monotonic` must not decrease.
     pub fn handle_time(&mut self, now: Time) {
         self.consensus.handle_time(now);
-        self.certification.handle_time(now.monotonic);
+        self.certification.handle_time(now);
     }
 
     /// Returns the monotonic time at which [`Self::handle_time`] and a flush are due.

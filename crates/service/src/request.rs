@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use freshledger_protocol::schedule::{Class, REQUEST_COST};
 use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, Credential, CredentialRole, Nonce, ShardId, ShardMask, SignedManifest, Write, encode,
+    Command, Credential, CredentialRole, Nonce, Read, ShardId, ShardMask, SignedManifest, Write,
+    encode,
 };
 use freshledger_replica::{ClientRequest, EncodedWrite};
 
@@ -80,6 +81,13 @@ impl Work {
             Self::Query(_) => &[],
         };
         shards.iter().map(|shard| &shard.request)
+    }
+
+    /// Returns whether this gets hints in the restore class. A follow-up does if it reads an ancestor.
+    pub(crate) fn has_hints(&self, is_client_current: bool) -> bool {
+        let mut reads = self.list_shard_requests().flat_map(|request| &request.reads);
+        matches!(self, Self::Certified { .. })
+            || (is_client_current && reads.any(|read| matches!(read, Read::Access { .. })))
     }
 
     pub(crate) fn may_widen(&self) -> bool {
@@ -161,6 +169,7 @@ pub(crate) fn build_client_request(
     connection_id: u64,
     credential: Credential,
     nonce: Nonce,
+    is_timed: bool,
     shards: &[UncertifiedShard],
 ) -> ClientRequest {
     let undecided = shards.iter().filter(|shard| shard.write_leaf_indexes.is_empty());
@@ -172,5 +181,5 @@ pub(crate) fn build_client_request(
         })
     });
     let shards = shards.iter().map(|shard| shard.request.shard).collect();
-    ClientRequest { connection_id, nonce, shards, writes: writes.collect() }
+    ClientRequest { connection_id, nonce, is_timed, shards, writes: writes.collect() }
 }

@@ -46,6 +46,8 @@ pub struct Service<Address> {
     pub(crate) delays: Mutex<DelayProbe>,
     /// Whether `members` may have outdated watchers. It changes only under that lock.
     has_member_change: AtomicBool,
+    /// Whether a client has asked for the signers' time, so that the ledger seems to hold expiries.
+    pub(crate) is_time_expected: AtomicBool,
     /// For each shard, the largest size that this node has seen certified.
     pub(crate) certified_sizes: Vec<AtomicU64>,
     peer_round_trip_micros: AtomicU64,
@@ -61,6 +63,7 @@ impl<Address: Clone> Service<Address> {
             members: Mutex::new(MemberWatch::new()),
             delays: Mutex::default(),
             has_member_change: AtomicBool::new(false),
+            is_time_expected: AtomicBool::new(false),
             certified_sizes: (0..config.shard_count).map(|_| AtomicU64::new(0)).collect(),
             peer_round_trip_micros: AtomicU64::new(0),
             last_id: AtomicU64::new(0),

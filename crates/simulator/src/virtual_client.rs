@@ -33,6 +33,11 @@ impl Runtime for VirtualRuntime {
         self.0.lock().now
     }
 
+    /// A clock that is far behind, so that only the signers' clocks decide an expiry.
+    fn get_unix_time(&self) -> freshledger_protocol::UnixTime {
+        freshledger_protocol::UnixTime(0)
+    }
+
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
         let mut state = self.0.lock();
         state.last_timer_id += 1;

@@ -1,63 +1,84 @@
-//! The newest records that a check has proven, and the access that they give.
+//! The newest records that a check has proven, and the grants in them that apply to its principal.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use freshledger_protocol::{Entry, ObjectKey, ObjectStatus, Principal, Read, Role};
+use freshledger_protocol::{
+    Entry, ObjectKey, ObjectKind, ObjectStatus, Principal, Read, Role, UnixTime,
+};
 
-use crate::interval::{Interval, list_reads_to_repeat};
-use crate::{Decision, ProvenRead};
+use crate::chain::Chain;
+use crate::interval::Interval;
+use crate::{BrokenVariant, DecidingGrant, ProvenRead};
 
-/// A grant that applies to the principal.
+/// An unexpired grant in the chain.
 #[derive(Clone, Copy)]
 pub(crate) struct Grant<'a> {
     pub(crate) role: Role,
+    /// The depth in the chain of `document`, which holds `entry`.
+    pub(crate) depth: usize,
     document: &'a ProvenRead,
-    interval: Interval<'a>,
-    /// The principal's membership, if the grant is to a group.
+    entry: &'a Entry,
+    /// The principal's membership, if the grant is to a group and that is proven.
     pub(crate) membership: Option<&'a ProvenRead>,
 }
 
 impl<'a> Grant<'a> {
-    fn new(
-        document: &'a ProvenRead,
-        entry: &Entry,
-        membership: Option<&'a ProvenRead>,
-    ) -> Option<Self> {
-        let interval = Interval::for_grant(document, entry);
-        Some(Self { role: entry.role?, document, interval, membership })
+    /// Lists the entry and any membership, each with the read that proves it.
+    fn list_entries(self) -> impl Iterator<Item = (&'a ProvenRead, &'a Entry)> + Clone {
+        let membership = self.membership.map(|read| (read, &read.entries()[0]));
+        [(self.document, self.entry)].into_iter().chain(membership)
+    }
+
+    fn find_expiry(self) -> Option<UnixTime> {
+        self.list_entries().filter_map(|(_, entry)| entry.expires_at).min()
+    }
+
+    /// Lists what must have held at one instant for the result to report the document's version.
+    pub(crate) fn list_version_intervals(self) -> impl Iterator<Item = Interval<'a>> + Clone {
+        let reads = self.membership.filter(|_| self.depth == 0).map(|read| [self.document, read]);
+        reads.into_iter().flatten().map(Interval::for_record)
     }
 }
 
-/// The newest read of each record. It borrows them, so a check of one step copies nothing.
+/// The newest read of each record. It borrows them, so a check of one step copies none.
+#[derive(Clone)]
 pub(crate) struct AccessRecords<'a> {
-    principal: &'a Principal,
-    /// Whether a membership must also have held during the document's version.
-    pub(crate) is_version_required: bool,
-    pub(crate) document: &'a ProvenRead,
-    /// The read of the document that `document` replaced in the last step.
-    pub(crate) replaced_document: Option<&'a ProvenRead>,
+    pub(crate) principal: &'a Principal,
+    /// The latest time that any clock has shown during the check.
+    now: UnixTime,
+    pub(crate) chain: Chain<'a>,
+    /// The read of the document that the last step replaced.
+    replaced_document: Option<&'a ProvenRead>,
     /// The account's header, or its mark beside the document. `None` if the principal is no account.
     pub(crate) account: Option<&'a ProvenRead>,
-    /// For each group that was read, the proof of the principal's membership or of its absence.
-    memberships: BTreeMap<&'a ObjectKey, &'a ProvenRead>,
+    /// The result of a [`Read::Time`].
+    time: Option<&'a ProvenRead>,
+    /// The reads of other documents, and the proofs of memberships or of their absence.
+    others: BTreeMap<&'a ObjectKey, &'a ProvenRead>,
 }
 
 impl<'a> AccessRecords<'a> {
     /// Combines the `earlier` steps' records, from [`Self::clone_reads`], with a step's `results`.
+    /// The first of them all is a read of the checked document.
     pub(crate) fn new(
         principal: &'a Principal,
+        now: UnixTime,
         earlier: &'a [ProvenRead],
         results: &'a [ProvenRead],
     ) -> Self {
-        let (mut document, mut replaced_document, mut account) = (None, None, None);
-        let mut memberships = BTreeMap::new();
-        for record in earlier.iter().chain(results) {
+        let mut records = earlier.iter().chain(results);
+        let mut document = records.next().expect("the first step reads the document");
+        let (mut replaced_document, mut account, mut time) = (None, None, None);
+        let mut others = BTreeMap::new();
+        for record in records {
             match record.read() {
-                Read::Access { .. } => replaced_document = document.replace(record),
+                read if read == document.read() => {
+                    replaced_document = Some(std::mem::replace(&mut document, record));
+                }
                 Read::Header { .. } => account = Some(record),
                 Read::Mark { .. } => {
-                    // A header of the same step decides if it shows a deletion, or if the mark cannot.
+                    // A header of the same step decides if it denies, or if the mark cannot decide.
                     let decides = |header: &&ProvenRead| {
                         header.filter_stage().is_none()
                             && (header.status() != ObjectStatus::Active
@@ -65,130 +86,126 @@ impl<'a> AccessRecords<'a> {
                     };
                     account = account.filter(decides).or(Some(record));
                 }
-                read => _ = memberships.insert(read.object(), record),
+                Read::Time { .. } => time = Some(record),
+                read => _ = others.insert(read.object(), record),
             }
         }
-        let document = document.expect("the first step reads the document");
-        Self {
-            principal,
-            is_version_required: true,
-            document,
-            replaced_document,
-            account,
-            memberships,
-        }
+        let chain = Chain::new(document, |object| others.get(object).copied());
+        Self { principal, now, chain, replaced_document, account, time, others }
+    }
+
+    /// Returns these records with the read of the document that the last step replaced.
+    pub(crate) fn to_replaced(&self) -> Option<Self> {
+        let chain = Chain::new(self.replaced_document?, |object| self.others.get(object).copied());
+        Some(Self { chain, ..self.clone() })
     }
 
     /// Copies the newest read of each record, for the next step.
     pub(crate) fn clone_reads(&self) -> Vec<ProvenRead> {
-        let memberships = self.memberships.values().copied();
-        [self.document].into_iter().chain(self.account).chain(memberships).cloned().collect()
+        let reads = [Some(self.chain.document), self.account, self.time].into_iter().flatten();
+        reads.chain(self.others.values().copied()).cloned().collect()
     }
 
-    /// Returns the decision if the status of the document or the account overrides all grants.
-    pub(crate) fn decide_by_status(&self) -> Option<Decision> {
-        match (self.document.status(), self.account.map(ProvenRead::status)) {
-            (ObjectStatus::Deleted, _) => Some(Decision::Deleted),
-            (ObjectStatus::Trashed, _) => Some(Decision::Trashed),
-            (ObjectStatus::Active, None | Some(ObjectStatus::Active)) => None,
-            (ObjectStatus::Active, Some(_)) => Some(Decision::Denied),
-        }
-    }
-
-    /// Returns the decision of the newest grants, in which a group that was not read counts for
-    /// nothing. Also returns the read of the document that proves it, if any does.
-    pub(crate) fn decide_by_grants(&self) -> (Decision, Option<&'a ProvenRead>) {
-        match self.find_highest_role(self.document) {
-            None => (Decision::Denied, Some(self.document)),
-            Some((role, true)) => (Decision::Allowed(role), Some(self.document)),
-            Some((role, false)) => {
-                let proves_role = |read: &&'a _| self.find_highest_role(read) == Some((role, true));
-                (Decision::Allowed(role), self.replaced_document.filter(proves_role))
-            }
-        }
-    }
-
-    /// Returns whether an allow of `role` from `document` may report that read's version.
-    pub(crate) fn proves_version(mut self, document: &'a ProvenRead, role: Role) -> bool {
-        std::mem::replace(&mut self.is_version_required, true)
-            || self.find_highest_role(document) == Some((role, true))
-    }
-
-    /// Returns the principal's highest role in `document`, and whether the records of some grant of
-    /// that role held at one instant.
-    fn find_highest_role(&self, document: &'a ProvenRead) -> Option<(Role, bool)> {
-        self.list_grants(document)
-            .map(|grant| (grant.role, self.list_early_reads(grant).next().is_none()))
-            .max()
-    }
-
-    /// Lists the reads that must be repeated before `grant` can allow.
-    ///
-    /// The grant, the account and any membership must have held at one instant. See also
-    /// [`Self::is_version_required`].
-    pub(crate) fn list_early_reads(
+    /// Lists what must have held at one instant for `grant` to allow: each link of the whole chain,
+    /// the grant, any membership, the account, and a reading of the clocks if an entry expires.
+    pub(crate) fn list_intervals(
         &self,
         grant: Grant<'a>,
-    ) -> impl Iterator<Item = &'a Read> + use<'a> {
-        let [account, membership] =
-            [self.account, grant.membership].map(|record| record.map(Interval::for_record));
-        let version = self.is_version_required.then(|| Interval::for_record(grant.document));
-        list_reads_to_repeat([grant.interval].into_iter().chain(account).chain(membership))
-            .chain(list_reads_to_repeat(version.into_iter().chain(membership)))
-    }
-
-    /// Lists the reads that an allow through a raising group must repeat, however old the membership.
-    pub(crate) fn list_early_reads_for_groups(&self) -> impl Iterator<Item = &'a Read> {
-        self.list_raising_groups(self.document)
-            .filter_map(|(_, entry)| Grant::new(self.document, entry, None))
-            .flat_map(|grant| self.list_early_reads(grant))
-    }
-
-    /// Lists the base grant of `document`, and its higher grants to groups with a proven membership.
-    pub(crate) fn list_grants(&self, document: &'a ProvenRead) -> impl Iterator<Item = Grant<'a>> {
-        let group_grants = self.list_raising_groups(document).filter_map(|(group, entry)| {
-            let record =
-                self.memberships.get(&group).filter(|record| !record.entries().is_empty())?;
-            Grant::new(document, entry, Some(record))
+    ) -> impl Iterator<Item = Interval<'a>> + Clone {
+        let link_count = match BrokenVariant::UnvalidatedUpperChain.is_enabled() {
+            true => grant.depth + 1,
+            false => usize::MAX,
+        };
+        let documents = self.chain.list_documents().take(link_count).enumerate();
+        let links = documents.map(move |(depth, document)| match depth == grant.depth {
+            true => Interval::for_grant(document, grant.entry),
+            false => Interval::for_link(document),
         });
-        self.find_base_grant(document).into_iter().chain(group_grants)
+        let time = self
+            .time
+            .filter(|_| grant.list_entries().any(|(read, entry)| read.lacks_time_for(entry)));
+        links.chain(
+            [self.account, grant.membership, time].into_iter().flatten().map(Interval::for_record),
+        )
     }
 
-    /// Returns whether the reads of the document and the account followed an answer from the shard
-    /// of `group`. Only a membership that is newer than that answer makes a check repeat them.
-    pub(crate) fn has_recent_head(&self, group: &ObjectKey) -> bool {
-        [self.document].into_iter().chain(self.account).all(|read| read.follows_answer_for(group))
+    /// Lists the base grant, and the higher grants to groups with a proven, unexpired membership.
+    pub(crate) fn list_grants(&self) -> impl Iterator<Item = Grant<'a>> {
+        let group_grants = self.list_raising_groups().filter_map(|(group, grant)| {
+            let membership = *self.others.get(&group)?;
+            let is_member = !membership.entries().first()?.is_expired_at(self.now);
+            is_member.then_some(Grant { membership: Some(membership), ..grant })
+        });
+        self.find_base_grant().into_iter().chain(group_grants)
     }
 
-    /// Lists the raising groups of the newest document for which no membership was read.
+    /// Lists the raising groups for which no membership was read.
     pub(crate) fn list_unread_groups(&self) -> impl Iterator<Item = ObjectKey> {
-        let groups = self.list_raising_groups(self.document).map(|(group, _)| group);
-        groups.filter(|group| !self.memberships.contains_key(group))
+        let groups = self.list_raising_groups().map(|(group, _)| group);
+        groups.filter(|group| !self.others.contains_key(group))
     }
 
-    /// Lists the group grants of `document` that exceed the base role. Only accounts join groups.
-    pub(crate) fn list_raising_groups(
-        &self,
-        document: &'a ProvenRead,
-    ) -> impl Iterator<Item = (ObjectKey, &'a Entry)> {
-        let base_role = self.find_base_grant(document).map(|grant| grant.role);
-        let entries = if self.principal.is_account() { document.entries() } else { &[] };
-        entries.iter().filter_map(move |entry| match &entry.principal {
-            Principal::Group(group) if entry.role > base_role => {
-                Some((ObjectKey::for_group(group), entry))
+    /// Lists the group grants that exceed the base role. Only accounts join groups.
+    pub(crate) fn list_raising_groups(&self) -> impl Iterator<Item = (ObjectKey, Grant<'a>)> {
+        let base_role = self.find_base_grant().map(|grant| grant.role);
+        self.list_unexpired_grants().filter_map(move |grant| match &grant.entry.principal {
+            Principal::Group(group)
+                if Some(grant.role) > base_role && self.principal.is_account() =>
+            {
+                Some((ObjectKey::for_group(group), grant))
             }
             _ => None,
         })
     }
 
-    /// Returns the higher of the grants to the principal itself and to `anyone`, or else the older.
-    fn find_base_grant(&self, document: &'a ProvenRead) -> Option<Grant<'a>> {
-        let is_applicable = |entry: &&Entry| {
-            entry.principal == Principal::Anyone || entry.principal == *self.principal
-        };
-        let entries = document.entries().iter().filter(is_applicable);
-        entries
-            .filter_map(|entry| Grant::new(document, entry, None))
-            .max_by_key(|grant| (grant.role, Reverse(grant.interval.start_index)))
+    /// Returns the highest grant to the principal itself or to `anyone`. Among equals, that is the
+    /// one that lasts longest, then the nearest, then the oldest.
+    fn find_base_grant(&self) -> Option<Grant<'a>> {
+        let grants = self.list_unexpired_grants().filter(|grant| self.is_own_entry(grant.entry));
+        grants.max_by_key(|&Grant { role, depth, document, entry, .. }| {
+            let start_index = Interval::for_grant(document, entry).start_index;
+            (role, entry.expires_at.is_none(), entry.expires_at, Reverse((depth, start_index)))
+        })
+    }
+
+    fn is_own_entry(&self, entry: &Entry) -> bool {
+        entry.principal == Principal::Anyone || entry.principal == *self.principal
+    }
+
+    fn list_unexpired_grants(&self) -> impl Iterator<Item = Grant<'a>> {
+        self.chain.list_documents().enumerate().flat_map(move |(depth, document)| {
+            let entries = document.entries().iter().filter(|entry| !entry.is_expired_at(self.now));
+            entries.filter_map(move |entry| {
+                Some(Grant { role: entry.role?, depth, document, entry, membership: None })
+            })
+        })
+    }
+
+    /// Lists the chain's grants and the principal's memberships, each with the read that proves it.
+    fn list_entries(&self) -> impl Iterator<Item = (&'a ProvenRead, &'a Entry)> {
+        let groups = self.others.iter().filter(|(object, _)| object.kind == ObjectKind::Group);
+        let reads = self.chain.list_documents().chain(groups.map(|(_, read)| *read));
+        reads.flat_map(|read| read.entries().iter().map(move |entry| (read, entry)))
+    }
+
+    /// Returns the read of the signers' time, if an expiry needs it.
+    pub(crate) fn find_missing_time(&self) -> Option<Read> {
+        let (read, _) = self.list_entries().find(|(read, entry)| read.lacks_time_for(entry))?;
+        self.time.is_none().then(|| Read::Time { object: *read.read().object() })
+    }
+
+    /// Returns whether a membership, or a grant to the principal or to `anyone`, has expired.
+    pub(crate) fn has_expired_entry(&self) -> bool {
+        self.list_entries()
+            .any(|(_, entry)| entry.is_expired_at(self.now) && self.is_own_entry(entry))
+    }
+
+    pub(crate) fn describe_grant(&self, grant: Grant<'a>) -> DecidingGrant {
+        DecidingGrant {
+            principal: grant.entry.principal.clone(),
+            role: grant.role,
+            inherited_from: self.chain.find_ancestor_id(grant.depth).cloned(),
+            expires_at: grant.find_expiry(),
+        }
     }
 }

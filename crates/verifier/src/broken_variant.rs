@@ -35,6 +35,16 @@ pub enum BrokenVariant {
     PermitWithoutMarks,
     /// An activation copies the deleted accounts before the shards require permits.
     CopyBeforeRequired,
+    /// A document's link in a chain starts before the leaf that set its parent.
+    IgnoredMove,
+    /// An allow does not prove that the ancestors above its grant were active at its instant.
+    UnvalidatedUpperChain,
+    /// A document inherits a trash or deletion without proof that the chain held at one instant.
+    UnvalidatedStatus,
+    /// Only the client's clock decides an expiry.
+    IgnoredSignersTime,
+    /// Only the signers' clocks decide an expiry.
+    IgnoredClientTime,
 }
 
 #[cfg(feature = "broken-variants")]
@@ -58,6 +68,11 @@ impl BrokenVariant {
         Self::IgnoredMark,
         Self::PermitWithoutMarks,
         Self::CopyBeforeRequired,
+        Self::IgnoredMove,
+        Self::UnvalidatedUpperChain,
+        Self::UnvalidatedStatus,
+        Self::IgnoredSignersTime,
+        Self::IgnoredClientTime,
     ];
 
     /// Returns the variant's identifier.
@@ -76,6 +91,11 @@ impl BrokenVariant {
             Self::IgnoredMark => "IgnoredMark",
             Self::PermitWithoutMarks => "PermitWithoutMarks",
             Self::CopyBeforeRequired => "CopyBeforeRequired",
+            Self::IgnoredMove => "IgnoredMove",
+            Self::UnvalidatedUpperChain => "UnvalidatedUpperChain",
+            Self::UnvalidatedStatus => "UnvalidatedStatus",
+            Self::IgnoredSignersTime => "IgnoredSignersTime",
+            Self::IgnoredClientTime => "IgnoredClientTime",
         }
     }
 

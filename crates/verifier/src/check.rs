@@ -1,109 +1,31 @@
-//! Computes a check's decision from proven records.
+//! A check as a list of dependent reads.
 //!
-//! The first step reads the document and the account. A check ends once all of this is true:
+//! The first step reads the document and the account. From the newest read of each record, a
+//! [`Conclusion`] derives the decision and two lists of reads:
 //!
-//! 1. It has read the principal's membership of every group that could raise the role.
-//! 2. The decision is that of the newest read of each record.
-//! 3. For an allow, a grant of this role, the document's active status, the active account and any
-//!    membership that the role needs held at one instant, as [`crate::interval`] proves. The
-//!    membership also held during the reported version of the document. That version is the newest,
-//!    or the one that it replaced in this step.
+//! - The missing ones name records that could change the decision: a parent, the membership of a
+//!   group that would raise the role, the account if its filter cannot tell, and the signers' time.
+//! - The early ones may precede the start of another record that the decision rests on, by the rule
+//!   of [`crate::interval`].
 //!
-//! A further step reads the account, the unread groups, and the records whose intervals are too
-//! short for rule 3. The second step of a group check differs:
+//! A step performs both lists, and the check ends when they are empty. Any further read in a step only
+//! saves a later step. A restore adds the missing reads to its first step, under the same certificates.
 //!
-//! - A client that had answers from the groups' shards before the first step expects any membership
-//!   to be older than those. It reads the account again only for a grant that may be too new.
-//! - Any other client, such as a restoring one, learns the groups' heads during the first step at
-//!   the earliest. It repeats the reads of the document and the account in advance.
-//!
-//! The account is read from its own shard, or as a mark in the filter of another one. If the
-//! filter is incomplete or marks it, an allow needs the first kind of read, which may add a step.
-//!
-//! A restore instead adds the group reads to the first step, under that step's certificates. The same
-//! three rules then decide whether a further step is needed, except that it takes none for the
-//! version: see [`Check::for_restore`].
-//!
-//! Rule 2 cannot starve on a document that is written all the time. A new state of the document
-//! causes reads of the other records only, and the state stays the newest proven one meanwhile.
-//! After the second step, the document is read again only for a membership that may have started
-//! after its last read, and so at most once for each membership. A check therefore takes at most two
-//! steps without groups, and four with them. Only a membership that is first proven after the second
-//! step adds more, at most two, and one that ends meanwhile may pass the role to another group.
+//! A document that is written all the time cannot starve a check. Its new state makes only the reads
+//! of other records early, and stays the newest proven one meanwhile. Without a parent or an expiry, a
+//! check takes at most two steps, or four with groups. Each ancestor adds one. Only changes to the
+//! records that the decision rests on add more.
 
 use freshledger_protocol::account_filter::Fingerprint;
 use freshledger_protocol::{
-    EntryPosition, Identifier, Nonce, ObjectKey, Principal, Read, Role, ShardId, Version,
+    EntryPosition, Identifier, Nonce, ObjectKey, ObjectKind, Principal, Read, ShardId, UnixTime,
 };
 
 use crate::access_records::AccessRecords;
-use crate::{BrokenVariant, ProvenRead};
-
-/// Whether a principal may access a document.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Decision {
-    /// The principal's highest role from a direct, `anyone` or group grant.
-    Allowed(Role),
-    /// The principal has no grant, or its account is deleted.
-    Denied,
-    /// The document is in the trash.
-    Trashed,
-    /// The document is deleted.
-    Deleted,
-}
-
-impl Decision {
-    /// Returns `allowed`, `denied`, `trashed` or `deleted`.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Allowed(_) => "allowed",
-            Self::Denied => "denied",
-            Self::Trashed => "trashed",
-            Self::Deleted => "deleted",
-        }
-    }
-
-    /// Returns the role, if access is allowed.
-    pub fn role(self) -> Option<Role> {
-        if let Self::Allowed(role) = self { Some(role) } else { None }
-    }
-
-    /// Returns the decision for an action that needs at least `required_role`.
-    #[must_use]
-    pub fn require_role(self, required_role: Role) -> Self {
-        match self {
-            Self::Allowed(role) if role < required_role => Self::Denied,
-            decision => decision,
-        }
-    }
-}
-
-/// A decision, and the state of the document that it rests on.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-#[non_exhaustive]
-pub struct CheckResult {
-    /// The decision.
-    pub decision: Decision,
-    /// The document's shard.
-    pub shard: ShardId,
-    /// The size of that shard's head.
-    pub size: u64,
-    /// The document's version at that head. For an allow, this version is active and has the grant,
-    /// and any membership held during it. The account was active during the call, perhaps before it.
-    ///
-    /// A restore's allow has `None` if it has not proven that of the membership. The document then has
-    /// a version, so a write with this one as its `if_version` is rejected.
-    pub version: Version,
-    /// The nonce of the check's first read of the document.
-    pub nonce: Nonce,
-}
-
-impl CheckResult {
-    pub(crate) fn new(decision: Decision, document: &ProvenRead, nonce: Nonce) -> Self {
-        let (shard, size, version) = (document.shard(), document.size(), document.version());
-        Self { decision, shard, size, version, nonce }
-    }
-}
+use crate::chain::ChainEnd;
+use crate::clocks::Clocks;
+use crate::conclusion::{Conclusion, Goals};
+use crate::{CheckResult, ProvenRead};
 
 /// One check in progress. Perform [`Self::reads`] and pass the results to [`Self::handle_reads`]
 /// until that returns the result.
@@ -111,7 +33,8 @@ impl CheckResult {
 pub struct Check {
     principal: Principal,
     position: EntryPosition,
-    is_version_required: bool,
+    goals: Goals,
+    clocks: Clocks,
     reads: Vec<Read>,
     /// The nonce of the first read of the document.
     first_nonce: Option<Nonce>,
@@ -122,20 +45,36 @@ pub struct Check {
 impl Check {
     /// Starts a check of `principal`'s access to `document`.
     pub fn new(document: &Identifier, principal: Principal) -> Self {
+        Self::with_goals(ObjectKey::for_document(document), principal, Goals::ALL)
+    }
+
+    /// Starts a check that repeats no read for [`CheckResult::version`], and omits it instead. It
+    /// also omits the role that a trashed document would give.
+    pub fn for_restore(document: &Identifier, principal: Principal) -> Self {
+        Self::with_goals(ObjectKey::for_document(document), principal, Goals::RESTORE)
+    }
+
+    /// Starts a check that finds out whether `document` is trashed or deleted through an ancestor.
+    pub fn for_status(document: ObjectKey) -> Self {
+        Self::with_goals(document, Principal::Anyone, Goals::SAVED)
+    }
+
+    pub(crate) fn with_goals(object: ObjectKey, principal: Principal, goals: Goals) -> Self {
         let position = EntryPosition::for_principal(&principal);
-        let access = Read::Access { object: ObjectKey::for_document(document), position };
+        let access = Read::Access { object, position };
         let reads = if principal.is_account() {
             vec![access, Read::Header { object: ObjectKey::for_account(&principal) }]
         } else {
             vec![access]
         };
-        let (first_nonce, earlier_records) = (None, Vec::new());
-        Self { principal, position, is_version_required: true, reads, first_nonce, earlier_records }
+        let (clocks, first_nonce, earlier_records) = Default::default();
+        Self { principal, position, goals, clocks, reads, first_nonce, earlier_records }
     }
 
-    /// Starts a check that repeats no read for [`CheckResult::version`], and omits it instead.
-    pub fn for_restore(document: &Identifier, principal: Principal) -> Self {
-        Self { is_version_required: false, ..Self::new(document, principal) }
+    /// Takes the client's wall clock, read after a step's results have arrived. Without it, only the
+    /// signers' clocks decide whether an entry has expired.
+    pub fn set_client_time(&mut self, now: UnixTime) {
+        self.clocks.client_time = self.clocks.client_time.max(now);
     }
 
     /// Makes the first step read the account's mark at the document's head. With `is_header_read`, it
@@ -179,38 +118,37 @@ impl Check {
         &self.reads
     }
 
-    /// Lists the reads of memberships and of the account that are missing from `results`, which answer [`Self::reads`].
+    /// Lists the reads of ancestors, memberships and the account that are missing from `results`,
+    /// which answer [`Self::reads`].
     pub fn list_dependent_reads(&self, results: &[ProvenRead]) -> Vec<Read> {
-        let records = AccessRecords::new(&self.principal, &self.earlier_records, results);
-        if records.decide_by_status().is_some() {
-            return Vec::new();
-        }
-        let position = self.position;
-        let mut reads = Vec::from_iter(
-            records.list_unread_groups().map(|object| Read::Entry { object, position }),
-        );
-        if records.account.is_some_and(ProvenRead::is_inconclusive_mark)
-            && (!reads.is_empty() || records.list_grants(records.document).next().is_some())
-        {
-            reads.push(self.build_account_read());
-        }
+        let mut reads = self.draw_conclusion(results).missing_reads;
+        reads.retain(|read| !matches!(read, Read::Time { .. }));
         reads
     }
 
-    fn build_account_read(&self) -> Read {
-        Read::Header { object: ObjectKey::for_account(&self.principal) }
-    }
-
-    /// Appends one of [`Self::list_dependent_reads`] to the current step. Its nonce, too, must have been
-    /// created after the previous step, or after the check began.
+    /// Appends a read that is or may become one of [`Self::list_dependent_reads`] to the current step.
+    /// Its nonce, too, must have been created after the previous step, or after the check began.
     ///
     /// # Panics
-    /// If `read` is not for a membership or the account of the check's principal.
+    /// If `read` is not about the check's principal.
     pub fn add_dependent_read(&mut self, read: Read) {
-        let is_valid = matches!(read, Read::Entry { position, .. } if position == self.position)
-            || read == self.build_account_read();
+        let is_valid = match read {
+            Read::Entry { object, position } => {
+                (object.kind, position) == (ObjectKind::Group, self.position)
+            }
+            Read::Access { object, position } => {
+                (object.kind, position) == (ObjectKind::Document, self.position)
+            }
+            _ => read == Read::Header { object: ObjectKey::for_account(&self.principal) },
+        };
         assert!(is_valid, "{read:?} is not a read of the check's principal");
         self.reads.push(read);
+    }
+
+    fn draw_conclusion<'a>(&'a self, results: &'a [ProvenRead]) -> Conclusion<'a> {
+        let now = self.clocks.with_results(results).get_latest_time();
+        let records = AccessRecords::new(&self.principal, now, &self.earlier_records, results);
+        Conclusion::new(records, self.position, self.goals)
     }
 
     /// Takes one step's results. Returns `None` if another step is needed.
@@ -219,62 +157,56 @@ impl Check {
     /// If `results` do not answer [`Self::reads`] in order.
     pub fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult> {
         assert!(results.iter().map(ProvenRead::read).eq(&self.reads), "results must match reads");
-        let mut records = AccessRecords::new(&self.principal, &self.earlier_records, results);
-        records.is_version_required = self.is_version_required;
-        let nonce = *self.first_nonce.get_or_insert(records.document.nonce());
-        if let Some(decision) = records.decide_by_status() {
-            return Some(CheckResult::new(decision, records.document, nonce));
+        self.clocks = self.clocks.with_results(results);
+        let nonce = *self.first_nonce.get_or_insert(results[0].nonce());
+        let signers_time = self.clocks.signers_time;
+        let conclusion = self.draw_conclusion(results);
+        if conclusion.is_proven() {
+            return Some(CheckResult { signers_time, ..conclusion.to_result(nonce) });
         }
-        if BrokenVariant::UnvalidatedAccount.is_enabled() {
-            records.account = None;
+        if let Some(predecessor) = conclusion.find_proven_predecessor(self.position) {
+            return Some(CheckResult { signers_time, ..predecessor.to_result(nonce) });
         }
-        let is_account_unknown =
-            records.account.take_if(|read| read.is_inconclusive_mark()).is_some();
-        let unread_groups: Vec<ObjectKey> = records.list_unread_groups().collect();
-        if unread_groups.is_empty()
-            && let (decision, Some(document)) = records.decide_by_grants()
-            && !(is_account_unknown && decision.role().is_some())
-        {
-            let mut result = CheckResult::new(decision, document, nonce);
-            if decision.role().is_some_and(|role| !records.proves_version(document, role)) {
-                result.version = None;
-            }
-            return Some(result);
-        }
-        self.reads.clear();
-        let account = records.account.map(ProvenRead::read);
-        if !self.earlier_records.is_empty() || unread_groups.is_empty() {
-            append_repeated_reads(&records, &mut self.reads);
-            append_distinct(account, &mut self.reads);
-        } else if unread_groups.iter().all(|group| records.has_recent_head(group)) {
-            append_repeated_reads(&records, &mut self.reads);
-            append_distinct(records.list_early_reads_for_groups(), &mut self.reads);
-        } else {
-            self.reads.extend([records.document.read()].into_iter().chain(account));
-        }
-        if is_account_unknown {
-            self.reads.push(self.build_account_read());
-        }
-        let position = self.position;
-        self.reads.extend(unread_groups.into_iter().map(|object| Read::Entry { object, position }));
-        self.earlier_records = records.clone_reads();
+        let reads = list_next_reads(&conclusion, self.earlier_records.is_empty());
+        (self.earlier_records, self.reads) = (conclusion.records.clone_reads(), reads);
         None
     }
 }
 
-/// Appends to `reads` those that must be repeated to validate the grants of the highest role.
-fn append_repeated_reads(records: &AccessRecords<'_>, reads: &mut Vec<Read>) {
-    let document = records.document;
-    let highest_role = records.list_grants(document).map(|grant| grant.role).max();
-    for grant in records.list_grants(document).filter(|grant| Some(grant.role) == highest_role) {
-        append_distinct(records.list_early_reads(grant), reads);
+/// Lists the early reads of `conclusion`, those that are likely to become early, and the missing ones.
+fn list_next_reads(conclusion: &Conclusion<'_>, is_first_step: bool) -> Vec<Read> {
+    let records = &conclusion.records;
+    let account = records.account.filter(|read| !read.is_inconclusive_mark());
+    let first_reads = records.chain.list_documents().chain(account);
+    let is_chain_read = !matches!(records.chain.end, ChainEnd::Unread(_));
+    let has_parent = records.chain.document.parent().is_some();
+    let mut unread_groups = records.list_unread_groups().filter(|_| conclusion.has_role).peekable();
+    let (mut repeated, early_reads) = (Vec::new(), conclusion.list_early_reads());
+    if has_parent {
+        // A chain has too many records to repeat any of them on a guess.
+        repeated.extend(early_reads.filter(|_| is_chain_read));
+    } else if !is_first_step || unread_groups.peek().is_none() {
+        repeated.extend(early_reads.chain(account.map(ProvenRead::read)));
+    } else if unread_groups
+        .all(|group| first_reads.clone().all(|read| read.follows_answer_for(&group)))
+    {
+        // Any membership is probably older than that answer, so only a new grant makes a read early.
+        let grants = records.list_raising_groups();
+        repeated.extend(
+            early_reads.chain(grants.flat_map(|(_, grant)| conclusion.list_early_reads_of(grant))),
+        );
+    } else {
+        // Without a recent head of the group's shard, a membership probably makes both reads early.
+        repeated.extend(first_reads.map(ProvenRead::read));
     }
-}
-
-fn append_distinct<'a>(candidates: impl IntoIterator<Item = &'a Read>, reads: &mut Vec<Read>) {
-    for read in candidates {
-        if !reads.contains(read) {
+    // The account's header replaces a mark that cannot tell.
+    let inconclusive_mark = records.account.filter(|_| account.is_none()).map(ProvenRead::read);
+    let mut reads = Vec::new();
+    for read in repeated {
+        if Some(read) != inconclusive_mark && !reads.contains(read) {
             reads.push(*read);
         }
     }
+    reads.extend(&conclusion.missing_reads);
+    reads
 }

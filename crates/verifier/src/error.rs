@@ -89,6 +89,9 @@ pub enum InvalidProof {
     /// A proven record or leaf cannot be decoded.
     #[error(transparent)]
     Malformed(#[from] DecodeError),
+    /// The request asked for the signers' time, and a signer stated none.
+    #[error("the certificate for shard {0} lacks the signers' time")]
+    MissingTime(ShardId),
     /// A saved check of format version 1 decides on a state that its own last step supersedes.
     #[error("the last step proves a newer state of the document, which gives another decision")]
     ContradictedDecision,

@@ -8,12 +8,13 @@
 //! A proven record held without interruption in the interval from its start leaf to its read's
 //! instant. The start leaf is
 //!
-//! - for a membership, its `added_index`;
-//! - for a grant on an active document, the later of its `added_index` and the last untrash;
+//! - for a grant or a membership, its `added_index`;
+//! - for a document's link in a chain, which is its parent or the lack of one, and its active status,
+//!   the later of the parent's `added_index` and the last leaf that untrashed it or cleared its parent;
 //! - otherwise the object's version. An object without a version has never changed.
 //!
 //! An account that a complete filter does not mark was active until that read's instant, so its
-//! interval has no start either.
+//! interval has no start either. Nor has that of the signers' time.
 //!
 //! A leaf of format version 1 records neither a grant's index nor an untrash. Its grants start at
 //! the version. Its untrashes precede every grant with an index, because the format version never
@@ -56,12 +57,24 @@ impl<'a> Interval<'a> {
         Self { start_index, record }
     }
 
-    /// Returns an interval in which the now active `document` was active and had `grant`.
+    /// Returns the part of [`Self::for_link`] in which `document` had `grant`.
     pub(crate) fn for_grant(document: &'a ProvenRead, grant: &Entry) -> Self {
-        let untrash_index =
-            document.untrash_index().filter(|_| !BrokenVariant::IgnoredUntrash.is_enabled());
-        let start_index = grant.added_index.or(document.version()).max(untrash_index);
-        Self { start_index, record: document }
+        let link = Self::for_link(document);
+        Self { start_index: grant.added_index.or(document.version()).max(link.start_index), ..link }
+    }
+
+    /// Returns an interval in which `document` had its present parent or none, and was active if it
+    /// is now.
+    pub(crate) fn for_link(document: &'a ProvenRead) -> Self {
+        // No untrash of format version 1 follows an entry with an index, or the version.
+        let bound_old_untrash = || {
+            let indexes = document.entries().iter().filter_map(|entry| entry.added_index);
+            indexes.min().or(document.version()).filter(|_| document.parent().is_none())
+        };
+        let untrash_index = (document.untrash_index().or_else(bound_old_untrash))
+            .filter(|_| !BrokenVariant::IgnoredUntrash.is_enabled());
+        let parent = document.parent().filter(|_| !BrokenVariant::IgnoredMove.is_enabled());
+        Self { start_index: untrash_index.max(parent.map(|it| it.added_index)), record: document }
     }
 
     /// Returns whether this interval is proven to start before the instant of `read`.

@@ -19,7 +19,11 @@ mod attested_sizes;
 mod broken_variant;
 mod certified_head;
 mod certified_state;
+mod chain;
 mod check;
+mod clocks;
+mod conclusion;
+mod decision;
 mod error;
 mod file;
 mod fork;
@@ -46,7 +50,8 @@ pub use answer::{CertifiedAnswer, ProvenResults, VerifiedAnswer};
 pub use broken_variant::BrokenVariant;
 pub use certified_head::CertifiedHead;
 pub use certified_state::CertifiedState;
-pub use check::{Check, CheckResult, Decision};
+pub use check::Check;
+pub use decision::{CheckResult, DecidingGrant, Decision, DenialReason, Explanation};
 pub use error::{InvalidProof, VerifyError};
 pub use file::{
     CheckRecorder, FileError, HistoryRecorder, Recorder, SavedCheck, SavedHeads, SavedHistory,

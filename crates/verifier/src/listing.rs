@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX};
 use freshledger_protocol::{
-    DocumentChange, Entry, EntryPosition, GroupChange, LeafContent, LeafRead, ObjectKey,
-    ObjectStatus, Outcome, Principal, Read, Role, ShardId, Version, WriteBody,
+    Access, Assignment, Entry, EntryPosition, Identifier, LeafContent, LeafRead, ObjectKey,
+    ObjectStatus, Outcome, Principal, Read, Role, ShardId, UnixTime, Version, WriteBody,
 };
 use serde::Serialize;
 use serde_json::json;
@@ -24,10 +24,13 @@ const PAGE_ENTRIES: u32 = SHARD_LIST_ENTRIES_MAX as u32;
 /// All entries of one version of a document or a group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct Listing {
-    /// The object's status.
+    /// The object's own status, whatever those of its ancestors are.
     pub status: ObjectStatus,
     /// The object's version.
     pub version: Version,
+    /// The document's parent. The grants that it passes on are not listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent: Option<Identifier>,
     /// The object's shard.
     pub shard: ShardId,
     /// The size of a fresh head at which the object had this version.
@@ -41,9 +44,12 @@ impl Listing {
     /// opens its entries. [`ListedEntry::format_json`] continues it, and `]}` ends it.
     pub fn format_json_prefix(&self, target: impl Serialize) -> String {
         let Self { status, version, shard, size, .. } = self;
-        let fields = json!({
+        let mut fields = json!({
             "status": status, "version": version, "shard": shard, "size": size, "target": target,
         });
+        if let Some(parent) = &self.parent {
+            fields["parent"] = json!(parent);
+        }
         format!("{},\"entries\":[", fields.to_string().trim_end_matches('}'))
     }
 }
@@ -60,11 +66,17 @@ pub struct ListedEntry {
     pub role: Option<Role>,
     /// Whether the principal is a deleted account, to which the entry gives no access.
     pub is_deleted: bool,
+    /// Whether the principal is an account that was suspended when it was read, after the entries.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_suspended: bool,
+    /// The time from which the entry gives no access. It stays listed afterward.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_at: Option<UnixTime>,
 }
 
 impl ListedEntry {
-    fn new(principal: Principal, role: Option<Role>) -> Self {
-        Self { principal, role, is_deleted: false }
+    fn new(principal: Principal, Access { role, expires_at }: Access) -> Self {
+        Self { principal, role, is_deleted: false, is_suspended: false, expires_at }
     }
 
     /// Returns one or more `entries` as a part of a JSON array, with a comma before it unless `is_first`.
@@ -117,7 +129,8 @@ impl ListingScan {
         assert_eq!(self.step, Some(ListingStep::Page(*page.read())), "page must match step");
         let (status, version) = (page.status(), page.version());
         let (shard, size) = (page.shard(), page.size());
-        let summary = Listing { status, version, shard, size, entries: Vec::new() };
+        let parent = page.parent().map(|parent| parent.document.clone());
+        let summary = Listing { status, version, parent, shard, size, entries: Vec::new() };
         if self.summary.replace(summary).is_none() {
             self.first_version = version;
         }
@@ -130,7 +143,9 @@ impl ListingScan {
             None => self.build_history_step(shard, version, 1),
         };
         let entries = page.into_entries().into_iter();
-        entries.map(|Entry { principal, role, .. }| ListedEntry::new(principal, role))
+        entries.map(|Entry { principal, role, expires_at, .. }| {
+            ListedEntry::new(principal, Access { role, expires_at })
+        })
     }
 
     fn build_history_step(
@@ -173,27 +188,11 @@ impl ListingScan {
 
     /// Records the changes of `body` that no later change has replaced.
     fn record_earlier_write(&mut self, body: WriteBody) {
-        let mut record_change = |principal: Principal, role: Option<Option<Role>>| {
-            let entry = role.map(|role| ListedEntry::new(principal.clone(), role));
-            self.changes.entry(principal).or_insert(entry);
-        };
-        match body {
-            WriteBody::Document { changes, .. } => {
-                changes.into_iter().rev().for_each(|change| match change {
-                    DocumentChange::Grant(grantee, role) => {
-                        record_change(grantee, Some(Some(role)))
-                    }
-                    DocumentChange::Revoke(grantee) => record_change(grantee, None),
-                    DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {}
-                })
+        for assignment in body.list_assignments().rev() {
+            if let Assignment::Entry(principal, access) = assignment {
+                let entry = access.map(|access| ListedEntry::new(principal.clone(), access));
+                self.changes.entry(principal.clone()).or_insert(entry);
             }
-            WriteBody::Group { changes, .. } => {
-                changes.into_iter().rev().for_each(|change| match change {
-                    GroupChange::Add(member) => record_change(member, Some(None)),
-                    GroupChange::Remove(member) => record_change(member, None),
-                })
-            }
-            WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => {}
         }
     }
 
@@ -216,14 +215,14 @@ impl ListingScan {
     /// Returns the reads for [`Self::mark_deleted_accounts`].
     ///
     /// The accounts are read after the last page. A deletion is final, so every account that is
-    /// still active was also active at the instant at which the entries held.
+    /// not deleted was not deleted at the instant at which the entries held.
     pub fn list_account_reads(&self, entries: &[ListedEntry]) -> Vec<Read> {
         assert_eq!(self.step, None, "the scan must have ended");
         let accounts = entries.iter().filter(|entry| entry.principal.is_account());
         accounts.map(|it| Read::Header { object: ObjectKey::for_account(&it.principal) }).collect()
     }
 
-    /// Sets `is_deleted` in `entries`.
+    /// Sets `is_deleted` and `is_suspended` in `entries`.
     ///
     /// # Panics
     /// If `results` do not answer [`Self::list_account_reads`] in order.
@@ -233,6 +232,7 @@ impl ListingScan {
         let accounts = entries.iter_mut().filter(|entry| entry.principal.is_account());
         for (entry, header) in accounts.zip(results) {
             entry.is_deleted = header.status() == ObjectStatus::Deleted;
+            entry.is_suspended = header.status() == ObjectStatus::Suspended;
         }
     }
 }

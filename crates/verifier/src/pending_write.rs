@@ -16,13 +16,14 @@
 //! Each attempt consumes a new proof of the write's conditions, which also limits its base.
 
 use std::collections::HashSet;
+use std::hash::Hash;
+use std::mem::discriminant;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{ATTEMPT_LIFETIME_MAX, CLOCK_ERROR_MAX, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
-    DocumentChange, GroupChange, Identifier, InputError, Outcome, Principal, Read, Rejection,
-    RequestId, Write, WriteBody, compute_expiry,
+    Assignment, InputError, Outcome, Read, Rejection, RequestId, Write, WriteBody, compute_expiry,
 };
 
 use crate::write_conditions::ConditionProof;
@@ -300,8 +301,8 @@ impl PendingWrite {
     /// If no attempt has begun.
     pub fn build_write(&self) -> Write {
         let (request_id, base_size) = self.identity.expect("an attempt has begun");
-        let WriteRequest { body, if_version, .. } = self.request.clone();
-        Write { request_id, base_size, if_version, body }
+        let WriteRequest { body, if_version, actor, .. } = self.request.clone();
+        Write { request_id, base_size, if_version, actor, body }
     }
 
     /// Takes the `proof` for [`Self::build_write`], which was sent and proven within `attempt`.
@@ -343,22 +344,19 @@ fn limit_expiry(
     Some((compute_expiry(timestamp_ms, timeout)?, expired_at))
 }
 
-/// Lists the object's id with the principal of each change, or with `None` for a change of status.
-/// Accounts and credentials have only one possible change, so their order does not matter.
-fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = (&Identifier, Option<&Principal>)> {
-    (0..).map_while(move |index: usize| match body {
-        WriteBody::Document { document, changes } => Some(match changes.get(index)? {
-            DocumentChange::Grant(principal, _) | DocumentChange::Revoke(principal) => {
-                (document, Some(principal))
-            }
-            DocumentChange::Trash | DocumentChange::Untrash | DocumentChange::Delete => {
-                (document, None)
-            }
-        }),
-        WriteBody::Group { group, changes } => {
-            let (GroupChange::Add(member) | GroupChange::Remove(member)) = changes.get(index)?;
-            Some((group, Some(member)))
+/// Lists the object's id with the kind of each change, and any principal that it names.
+fn list_written_keys(body: &WriteBody) -> impl Iterator<Item = impl Hash + Eq> {
+    let (id, account) = match body {
+        WriteBody::Document { document: id, .. } | WriteBody::Group { group: id, .. } => {
+            (Some(id), None)
         }
-        WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => None,
+        WriteBody::ResumeAccount(account) => (None, Some(account)),
+        _ => (None, body.find_disabled_account()),
+    };
+    // A credential has only one possible change, so the order of its writes does not matter.
+    let assignments = body.list_assignments().filter(move |_| id.is_some() || account.is_some());
+    assignments.map(move |assignment| match assignment {
+        Assignment::Entry(principal, _) => (id, discriminant(&assignment), Some(principal)),
+        _ => (id, discriminant(&assignment), account),
     })
 }

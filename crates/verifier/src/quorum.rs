@@ -81,8 +81,8 @@ pub(crate) fn verify_quorum(
     let Certificate { nonce_root, heads_root, .. } = *certificate;
     certificate.signatures.iter().try_for_each(|signer| {
         let member = cell.find_member(signer.node).expect("only members were retained");
-        let shard_mask = signer.shard_mask;
-        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+        let NodeSignature { shard_mask, time, .. } = *signer;
+        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
         cache.verify_signature(member.public_key, statement, signer)
     })
 }

@@ -7,8 +7,8 @@ use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::{Bucket, FilterStage, Fingerprint};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, INDIRECT_GRANTS_MAX};
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectKind, ObjectStatus, Read, ShardId,
-    Version, decode,
+    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectKind, ObjectStatus, Parent, Read,
+    ShardId, UnixTime, UntrashRecord, Version, decode,
 };
 
 use crate::request_start::RequestStart;
@@ -23,6 +23,7 @@ pub struct ProvenRead {
     size: u64,
     /// The hash of a subtree that holds the whole account filter at that size.
     filter_hash: Option<Hash>,
+    signers_time: Option<UnixTime>,
     start: Arc<RequestStart>,
 }
 
@@ -35,7 +36,7 @@ struct ObjectRecords {
     /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
     mark: Option<(FilterStage, bool)>,
     /// The result of a [`Read::Accounts`].
-    accounts: Box<[(ObjectKey, ObjectStatus)]>,
+    accounts: Box<[(ObjectKey, Version)]>,
 }
 
 impl ProvenRead {
@@ -51,12 +52,35 @@ impl ProvenRead {
 
     /// Returns the object's status.
     pub fn status(&self) -> ObjectStatus {
-        self.records.header.map(|header| header.status).unwrap_or_default()
+        self.header().map(|header| header.status).unwrap_or_default()
     }
 
     /// Returns the object's version.
     pub fn version(&self) -> Version {
-        self.records.header?.version
+        self.header()?.version
+    }
+
+    /// Returns the document's parent.
+    pub fn parent(&self) -> Option<&Parent> {
+        self.header()?.parent.as_deref()
+    }
+
+    /// Returns the latest clock of the head's signers, if their round was timed.
+    pub fn signers_time(&self) -> Option<UnixTime> {
+        self.signers_time
+    }
+
+    /// Returns whether `entry` expires, and this read's certificate cannot tell whether it has.
+    pub(crate) fn lacks_time_for(&self, entry: &Entry) -> bool {
+        entry.expires_at.is_some() && self.signers_time.is_none()
+    }
+
+    /// Returns whether a client of format version 2 could not verify this result.
+    pub(crate) fn needs_version_3(&self) -> bool {
+        self.signers_time.is_some()
+            || self.parent().is_some()
+            || self.status() == ObjectStatus::Suspended
+            || self.entries().iter().any(|entry| entry.expires_at.is_some())
     }
 
     /// For a [`Read::Access`], returns an index that no untrash of format version 2 or later exceeds.
@@ -112,10 +136,10 @@ impl ProvenRead {
             && self.filter_hash == other.filter_hash
     }
 
-    /// Lists the deleted accounts in the page of a [`Read::Accounts`].
-    pub fn list_deleted_accounts(&self) -> impl Iterator<Item = ObjectKey> {
+    /// Lists the accounts in the page of a [`Read::Accounts`] that were ever deleted or suspended.
+    pub fn list_changed_accounts(&self) -> impl Iterator<Item = ObjectKey> {
         let accounts = self.records.accounts.iter();
-        accounts.filter(|(_, status)| *status == ObjectStatus::Deleted).map(|(account, _)| *account)
+        accounts.filter(|(_, version)| version.is_some()).map(|(account, _)| *account)
     }
 
     /// Returns the last account of a full page of a [`Read::Accounts`], at which the next page starts.
@@ -165,11 +189,28 @@ pub(crate) fn verify_reads(
     start: &Arc<RequestStart>,
 ) -> Result<Vec<ProvenRead>, InvalidProof> {
     let (shard, size) = (head.shard, head.size);
-    if reads.is_empty() {
-        return proof.is_empty().then(Vec::new).ok_or(InvalidProof::UnrequestedData(shard));
+    let signers_time = head.certification().certificate.find_latest_time();
+    if signers_time.is_none() && reads.iter().any(|read| matches!(read, Read::Time { .. })) {
+        return Err(InvalidProof::MissingTime(shard));
     }
+    let build_result = |read, records, filter_hash| ProvenRead {
+        read,
+        records,
+        shard,
+        size,
+        filter_hash,
+        signers_time,
+        start: Arc::clone(start),
+    };
     let mut queries = Vec::with_capacity(2 * reads.len());
     reads.iter().for_each(|read| read.append_queries(&mut queries));
+    if queries.is_empty() {
+        let results = reads.iter().map(|&read| build_result(read, ObjectRecords::default(), None));
+        return proof
+            .is_empty()
+            .then(|| results.collect())
+            .ok_or(InvalidProof::UnrequestedData(shard));
+    }
     let records = state::verify_proof(&head.state_root, &queries, proof)
         .map_err(|error| InvalidProof::State(shard, error))?;
     let filter_hash = records.find_covering_hash(ObjectKind::AccountFilter as u8);
@@ -177,18 +218,17 @@ pub(crate) fn verify_reads(
     let mut take_result = || query_results.next().expect("each query has a result");
     let mut proven_reads = Vec::with_capacity(reads.len());
     for &read in reads {
-        let first = take_result();
+        let first = if matches!(read, Read::Time { .. }) { &[] } else { take_result() };
         if matches!(read, Read::Access { .. }) && first.len() >= ACCESS_RECORD_LIMIT as usize {
             return Err(InvalidProof::IncompleteAccess(shard));
         }
         let records = match read {
-            Read::Header { .. } => decode_records(&read, first, &[]),
+            Read::Header { .. } | Read::Time { .. } => decode_records(&read, first, &[]),
             Read::Mark { fingerprint, .. } => decode_mark(fingerprint, first, take_result()),
             Read::Accounts { .. } => decode_accounts(first),
             _ => decode_records(&read, first, take_result()),
         }?;
-        let start = Arc::clone(start);
-        proven_reads.push(ProvenRead { read, records, shard, size, filter_hash, start });
+        proven_reads.push(build_result(read, records, filter_hash));
     }
     Ok(proven_reads)
 }
@@ -207,11 +247,14 @@ fn decode_records(
         records.next_if(|record| record.key == key).map(|record| record.value)
     };
     let header: Option<Header> = take_value(&EntryPosition::HEADER).map(decode).transpose()?;
-    let untrash: Option<Entry> = take_value(&EntryPosition::UNTRASH).map(decode).transpose()?;
+    let untrash: Option<UntrashRecord> =
+        take_value(&EntryPosition::UNTRASH).map(decode).transpose()?;
     let untrash_index = match untrash {
-        Some(record) => record.added_index,
+        Some(record) => Some(record.leaf_index),
         // A document with that many indirect grants omits its untrash record.
-        None if first.len() > INDIRECT_GRANTS_MAX => header.and_then(|header| header.version),
+        None if first.len() > INDIRECT_GRANTS_MAX => {
+            header.as_ref().and_then(|header| header.version)
+        }
         None => None,
     };
     let entries = records.map(|record| decode(record.value)).collect::<Result<_, _>>()?;
@@ -234,7 +277,7 @@ fn decode_mark(
 fn decode_accounts(headers: &[Record]) -> Result<ObjectRecords, InvalidProof> {
     let accounts = headers.iter().map(|record| {
         let account = decode(&record.key[..size_of::<ObjectKey>()])?;
-        Ok((account, decode::<Header>(record.value)?.status))
+        Ok((account, decode::<Header>(record.value)?.version))
     });
     Ok(ObjectRecords {
         accounts: accounts.collect::<Result<_, InvalidProof>>()?,

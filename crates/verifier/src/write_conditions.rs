@@ -31,8 +31,12 @@ impl ConditionProof {
         let reads = body.list_conditions().map(|condition| condition.read);
         assert!(results.iter().map(|result| *result.read()).eq(reads), "results must match reads");
         for (condition, result) in body.list_conditions().zip(results) {
-            if result.entries().is_empty() {
-                return Err(condition.error_if_absent);
+            let entry = result.entries().first().ok_or(condition.error_if_absent)?;
+            // Its caller means to change a role, and must not revive the link by omitting a field.
+            if entry.expires_at.is_some() && condition.access.expires_at.is_none() {
+                let reason =
+                    "the link has an expiry; state one, or give the link's token to remove it";
+                return Err(InputError::new("expires", reason));
             }
         }
         let base_size_max = results.iter().map(ProvenRead::size).min().unwrap_or(u64::MAX);

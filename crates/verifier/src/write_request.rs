@@ -1,12 +1,15 @@
 //! A write as its caller states it.
 
-use freshledger_protocol::{RequestId, Version, Write, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, NewParent, Principal, RequestId, Version, Write, WriteBody,
+};
 
 /// One atomic write to one object.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct WriteRequest {
     pub(crate) body: WriteBody,
     pub(crate) if_version: Option<Version>,
+    pub(crate) actor: Option<Box<Principal>>,
     /// The `request_id` and `base_size`, if the caller chose them.
     pub(crate) identity: Option<(RequestId, u64)>,
     /// The `request_id` of the one reissue of a write with an `identity`.
@@ -23,6 +26,30 @@ impl WriteRequest {
     #[must_use]
     pub fn if_version(self, version: Version) -> Self {
         Self { if_version: Some(version), ..self }
+    }
+
+    /// Records in the write's leaf on whose behalf it is made.
+    #[must_use]
+    pub fn with_actor(self, actor: Principal) -> Self {
+        Self { actor: Some(Box::new(actor)), ..self }
+    }
+
+    /// Like [`Self::with_actor`], unless the request has an actor or was made from a [`Write`].
+    pub fn set_default_actor(&mut self, actor: &Principal) {
+        if self.identity.is_none() {
+            self.actor.get_or_insert_with(|| Box::new(actor.clone()));
+        }
+    }
+
+    /// Returns the last parent that the request sets, to fill in its hints, unless the request was made from a [`Write`].
+    pub fn find_new_parent_mut(&mut self) -> Option<&mut NewParent> {
+        let (WriteBody::Document { changes, .. }, None) = (&mut self.body, self.identity) else {
+            return None;
+        };
+        changes.iter_mut().rev().find_map(|change| match change {
+            DocumentChange::SetParent(parent) => Some(&mut **parent),
+            _ => None,
+        })
     }
 
     /// Lets a request made from a [`Write`] succeed on an object that others keep narrowing.
@@ -44,14 +71,14 @@ impl WriteRequest {
 /// The client chooses the `request_id` and `base_size`, and reissues the write when that is safe.
 impl From<WriteBody> for WriteRequest {
     fn from(body: WriteBody) -> Self {
-        Self { body, if_version: None, identity: None, reissue_id: None }
+        Self { body, if_version: None, actor: None, identity: None, reissue_id: None }
     }
 }
 
 /// The write is sent exactly as it is and never reissued, so the caller can get
 /// [`Rejection::StaleBase`](freshledger_protocol::Rejection::StaleBase).
 impl From<Write> for WriteRequest {
-    fn from(Write { request_id, base_size, if_version, body }: Write) -> Self {
-        Self { body, if_version, identity: Some((request_id, base_size)), reissue_id: None }
+    fn from(Write { request_id, base_size, if_version, actor, body }: Write) -> Self {
+        Self { body, if_version, actor, identity: Some((request_id, base_size)), reissue_id: None }
     }
 }

@@ -1,6 +1,6 @@
 //! `/v1/check` and `/v1/checks`.
 
-use freshledger_client::CheckResult;
+use freshledger_client::{CheckResult, Explanation};
 use freshledger_protocol::{Role, ShardId, Version};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
@@ -50,6 +50,8 @@ fn get_default_role() -> RoleName {
 struct CheckOutput {
     decision: &'static str,
     role: Option<Role>,
+    #[serde(flatten)]
+    explanation: Explanation,
     #[serde(skip_serializing_if = "Option::is_none")]
     version: Option<Version>,
     shard: ShardId,
@@ -65,6 +67,7 @@ impl CheckOutput {
         Self {
             decision: result.decision.require_role(required_role).as_str(),
             role: result.decision.role(),
+            explanation: result.to_explanation(required_role),
             version: Some(result.version),
             shard: result.shard,
             size: result.size,
@@ -78,7 +81,8 @@ pub(crate) async fn handle_check(state: &State, input: CheckInput) -> ApiResult 
     let (document, principal) = (input.document.0, input.principal.0);
     let (result, proof) = if input.include_proof {
         let saved = state.client.check_with_proof(&document, &principal).await?;
-        (saved.result, Some(RawValue::from_string(saved.to_json()).expect("a proof is JSON")))
+        let proof = RawValue::from_string(saved.to_json()).expect("a proof is JSON");
+        (saved.result, Some(proof))
     } else {
         (state.check_single(document, principal, Versions::Reported).await?, None)
     };

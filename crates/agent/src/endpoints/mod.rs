@@ -10,6 +10,7 @@ mod listings;
 pub(crate) mod reads;
 pub(crate) mod restore;
 pub(crate) mod revoke_all;
+mod write_inputs;
 pub(crate) mod writes;
 
 use freshledger_client::Client;

@@ -86,7 +86,7 @@ pub(crate) async fn handle_group_check(state: &State, input: MemberInput) -> Api
 
 pub(crate) async fn handle_document_status(state: &State, input: DocumentInput) -> ApiResult {
     let summary = state.client.read_summary(ObjectKey::for_document(&input.document.0)).await?;
-    Ok(build_success(&TargetOutput::new(summary, summary.version, TargetStatus::UnknownDocument)))
+    Ok(build_success(&TargetOutput::new(&summary, summary.version, TargetStatus::UnknownDocument)))
 }
 
 pub(crate) async fn handle_account_status(state: &State, input: AccountInput) -> ApiResult {

@@ -5,6 +5,7 @@ use serde::Deserialize;
 use super::writes::Writer;
 use crate::deadline::Deadline;
 use crate::input::{Account, Document, Grantee, Group};
+use crate::json_types::Optional;
 use crate::response::{ApiResult, build_success};
 
 #[derive(Deserialize)]
@@ -13,6 +14,10 @@ pub(crate) struct RevokeAllInput {
     document: Document,
     #[serde(default)]
     except: Vec<Grantee>,
+    #[serde(default)]
+    keep_inherited: bool,
+    #[serde(default)]
+    actor: Optional<Grantee>,
     #[serde(default)]
     deadline_ms: Deadline,
 }
@@ -24,17 +29,22 @@ pub(crate) struct RemoveAllInput {
     #[serde(default)]
     except: Vec<Account>,
     #[serde(default)]
+    actor: Optional<Grantee>,
+    #[serde(default)]
     deadline_ms: Deadline,
 }
 
 pub(crate) async fn handle_revoke_all(writer: Writer<'_>, input: RevokeAllInput) -> ApiResult {
     let except = Vec::from_iter(input.except.into_iter().map(|grantee| grantee.0));
-    let client = writer.build_client(input.deadline_ms)?;
-    Ok(build_success(&client.revoke_all(&input.document.0, &except).await?))
+    let client = writer.build_client(input.deadline_ms, input.actor)?;
+    Ok(build_success(&match input.keep_inherited {
+        true => client.revoke_own_grants(&input.document.0, &except).await?,
+        false => client.revoke_all(&input.document.0, &except).await?,
+    }))
 }
 
 pub(crate) async fn handle_remove_all(writer: Writer<'_>, input: RemoveAllInput) -> ApiResult {
     let except = Vec::from_iter(input.except.into_iter().map(|account| account.0));
-    let client = writer.build_client(input.deadline_ms)?;
+    let client = writer.build_client(input.deadline_ms, input.actor)?;
     Ok(build_success(&client.remove_all_members(&input.group.0, &except).await?))
 }

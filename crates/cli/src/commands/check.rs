@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_client::{CheckResult, Decision};
+use freshledger_client::{CheckResult, Decision, DenialReason};
 use freshledger_protocol::{Identifier, Principal, Role};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use serde_json::{Value, json};
@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
+use crate::quoting::quote_id;
 use crate::values::parse_document;
 
 #[derive(Debug, Args)]
@@ -39,40 +40,63 @@ pub(crate) fn run_check(arguments: &CheckArguments) -> anyhow::Result<Report> {
             return Ok((client.check(&document, &principal).await?, None));
         }
         let saved = client.check_with_proof(&document, &principal).await?;
-        Ok((saved.result, Some(saved.to_json())))
+        Ok((saved.result.clone(), Some(saved.to_json())))
     })?;
     if let Some((path, proof)) = arguments.save_proof.as_ref().zip(proof) {
         write_file_atomically(path, proof.as_bytes(), FileAccess::Private)?;
     }
-    let mut json = build_check_json(&document, &principal, &result);
-    let decision = result.decision.require_role(required_role);
-    json["decision"] = decision.as_str().into();
-    let (status, description) = match (decision, result.decision) {
-        (Decision::Allowed(_), _) => (ExitStatus::Success, describe_decision(decision)),
-        (_, Decision::Allowed(role)) => {
-            (ExitStatus::NotAllowed, format!("denied: {role} is below {required_role}"))
-        }
-        _ => (ExitStatus::NotAllowed, describe_decision(decision)),
-    };
+    let is_allowed = result.decision.role() >= Some(required_role);
     let (shard, size, nonce) = (result.shard, result.size, hex::encode(result.nonce.0));
+    let description = describe_decision(result.decision, required_role);
     let text = format!("{description} (shard {shard}, size {size}, nonce {nonce})");
-    Ok(Report::new(text, json).with_status(status))
+    let json = build_check_json(&document, &principal, &result, required_role);
+    let status = if is_allowed { ExitStatus::Success } else { ExitStatus::NotAllowed };
+    Ok(Report::new(text + &describe_cause(&result), json).with_status(status))
 }
 
-pub(crate) fn describe_decision(decision: Decision) -> String {
+pub(crate) fn describe_decision(decision: Decision, required_role: Role) -> String {
     match decision {
+        Decision::Allowed(role) if role < required_role => {
+            format!("denied: {role} is below {required_role}")
+        }
         Decision::Allowed(role) => format!("allowed as {role}"),
-        _ => decision.as_str().to_owned(),
+        decision => decision.as_str().to_owned(),
     }
+}
+
+/// Returns further lines about what the document's own ACL and status do not show.
+pub(crate) fn describe_cause(result: &CheckResult) -> String {
+    let reason = result
+        .reason
+        .filter(|it| !matches!(it, DenialReason::NoGrant | DenialReason::AccountDeleted));
+    let grant = result.grant.as_deref();
+    let lines = [
+        reason.map(|reason| reason.to_string()),
+        (result.ancestor.as_ref())
+            .map(|id| format!("the ancestor {} is {}", quote_id(id), result.decision.as_str())),
+        result
+            .get_role_if_untrashed()
+            .map(|role| format!("outside the trash, the role would be {role}")),
+        grant.and_then(|grant| {
+            let ancestor = quote_id(grant.inherited_from.as_ref()?);
+            Some(format!(
+                "inherited from the grant to {} on {ancestor}",
+                quote_id(&grant.principal)
+            ))
+        }),
+        grant.and_then(|grant| grant.expires_at).map(|time| format!("expires at {time}")),
+    ];
+    lines.into_iter().flatten().map(|line| format!("\n{line}")).collect()
 }
 
 pub(crate) fn build_check_json(
     document: &Identifier,
     principal: &Principal,
     result: &CheckResult,
+    required_role: Role,
 ) -> Value {
-    json!({
-        "decision": result.decision.as_str(),
+    let mut json = json!({
+        "decision": result.decision.require_role(required_role).as_str(),
         "role": result.decision.role(),
         "document": document.as_str(),
         "principal": principal,
@@ -80,5 +104,9 @@ pub(crate) fn build_check_json(
         "shard": result.shard,
         "size": result.size,
         "nonce": hex::encode(result.nonce.0),
-    })
+    });
+    if let Value::Object(fields) = json!(result.to_explanation(required_role)) {
+        fields.into_iter().for_each(|(name, value)| json[name] = value);
+    }
+    json
 }

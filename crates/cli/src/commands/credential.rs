@@ -10,7 +10,7 @@ use freshledger_protocol::{CredentialId, CredentialRole, ObjectStatus};
 use futures_util::future::try_join_all;
 use serde_json::json;
 
-use crate::client_arguments::ClientArguments;
+use crate::client_arguments::{ActorArgument, ClientArguments};
 use crate::cluster_arguments::DirectoryArgument;
 use crate::output::{Report, format_table};
 use crate::values::{parse_duration, parse_keyword};
@@ -25,6 +25,8 @@ pub(crate) enum CredentialCommand {
         credential: String,
         #[command(flatten)]
         admin: AdminArguments,
+        #[command(flatten)]
+        actor: ActorArgument,
     },
     /// List the issued credentials with their proven status
     List(AdminArguments),
@@ -64,7 +66,9 @@ impl AdminArguments {
 pub(crate) fn run_credential_command(command: CredentialCommand) -> anyhow::Result<Report> {
     match command {
         CredentialCommand::Issue(arguments) => issue_credential(&arguments),
-        CredentialCommand::Revoke { credential, admin } => revoke_credential(&credential, &admin),
+        CredentialCommand::Revoke { credential, admin, actor } => {
+            revoke_credential(&credential, &admin, &actor)
+        }
         CredentialCommand::List(admin) => list_credentials(&admin),
     }
 }
@@ -83,7 +87,11 @@ fn issue_credential(arguments: &IssueArguments) -> anyhow::Result<Report> {
     ))
 }
 
-fn revoke_credential(name_or_id: &str, arguments: &AdminArguments) -> anyhow::Result<Report> {
+fn revoke_credential(
+    name_or_id: &str,
+    arguments: &AdminArguments,
+    actor: &ActorArgument,
+) -> anyhow::Result<Report> {
     let (cluster, admin) = arguments.open_cluster()?;
     // An id need not be listed: it may come from the log, after the directory was restored.
     let records = cluster.list_credentials()?;
@@ -95,7 +103,8 @@ fn revoke_credential(name_or_id: &str, arguments: &AdminArguments) -> anyhow::Re
         "admin.toml uses credential {id}; first run `credential issue NAME --role admin --default`"
     );
     admin.run_operation(async |client| {
-        let receipts: Result<Vec<_>, _> = client.revoke_credential(id).await.into_iter().collect();
+        let receipts: Result<Vec<_>, _> =
+            actor.build_client(client)?.revoke_credential(id).await.into_iter().collect();
         receipts.context("the credential is not revoked on every shard; repeat the command")
     })?;
     let report = Report::new(

@@ -155,9 +155,13 @@ impl Demo {
         expected: Decision,
         start: Instant,
     ) -> anyhow::Result<()> {
-        let decision = describe_decision(result.decision);
+        let decision = describe_decision(result.decision, Role::Viewer);
         print_result(&format!("check {document} {}: {decision}", self.user), start)?;
-        ensure!(result.decision == expected, "expected {}", describe_decision(expected));
+        ensure!(
+            result.decision == expected,
+            "expected {}",
+            describe_decision(expected, Role::Viewer)
+        );
         Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! The `group` commands.
 
 use clap::{Args, Subcommand};
-use freshledger_protocol::{GroupChange, Identifier, Principal, WriteBody};
+use freshledger_protocol::{GroupChange, Identifier, Principal, UnixTime, WriteBody};
 use serde_json::json;
 
 use super::listing::run_listing;
@@ -11,6 +11,7 @@ use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
 use crate::output::Report;
 use crate::unknown_target::ReadTarget;
+use crate::values::parse_expiry;
 
 #[derive(Debug, Args)]
 pub(crate) struct GroupArguments {
@@ -23,7 +24,13 @@ pub(crate) struct GroupArguments {
 #[derive(Debug, Subcommand)]
 enum GroupCommand {
     /// Add a member
-    Add(ChangeArguments),
+    Add {
+        #[command(flatten)]
+        change: ChangeArguments,
+        /// End the membership at an RFC 3339 time, or after a duration such as 30d; by default it has no end
+        #[arg(long, value_name = "WHEN", value_parser = parse_expiry)]
+        expires: Option<UnixTime>,
+    },
     /// Remove a member
     Remove(ChangeArguments),
     /// Remove every member, including any whose addition had an unknown outcome
@@ -58,7 +65,9 @@ pub(crate) fn run_group_command(
     is_json: bool,
 ) -> anyhow::Result<Report> {
     match command {
-        GroupCommand::Add(arguments) => change_group(&client, &arguments, GroupChange::Add),
+        GroupCommand::Add { change, expires } => {
+            change_group(&client, &change, |member| GroupChange::for_member(member, expires))
+        }
         GroupCommand::Remove(arguments) => change_group(&client, &arguments, GroupChange::Remove),
         GroupCommand::RemoveAll(arguments) => run_remove_all(&client, &arguments),
         GroupCommand::List { group } => {
@@ -71,7 +80,7 @@ pub(crate) fn run_group_command(
 fn change_group(
     client: &ClientArguments,
     ChangeArguments { member, condition }: &ChangeArguments,
-    build_change: fn(Principal) -> GroupChange,
+    build_change: impl FnOnce(Principal) -> GroupChange,
 ) -> anyhow::Result<Report> {
     let group = Identifier::parse_group(&member.group)?;
     let changes = vec![build_change(Principal::parse_account(&member.principal)?)];

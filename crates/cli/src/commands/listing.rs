@@ -24,8 +24,13 @@ pub(super) fn run_listing(
     let (listing, entry_count) = client
         .run_operation(async |client| spool_entries(client, target, is_json, &mut spool).await)?;
     let Listing { status, version, shard, .. } = listing;
+    let parent = listing
+        .parent
+        .as_ref()
+        .map(|parent| format!(", parent: {}", quote_id(parent)))
+        .unwrap_or_default();
     let summary = format!(
-        "{} (shard {shard}, version {}), entries: {entry_count}",
+        "{} (shard {shard}, version {}), entries: {entry_count}{parent}",
         format_value(status),
         format_value(version)
     );
@@ -72,7 +77,12 @@ async fn spool_entries(
 }
 
 fn format_row(entry: &ListedEntry) -> String {
-    let note = if entry.is_deleted { "account deleted" } else { "" };
+    let notes = [
+        entry.is_deleted.then(|| "account deleted".to_owned()),
+        entry.is_suspended.then(|| "account suspended".to_owned()),
+        entry.expires_at.map(|time| format!("until {time}")),
+    ];
+    let note = Vec::from_iter(notes.into_iter().flatten()).join(", ");
     let role = entry.role.map_or("member", Role::as_str);
     format!("{}\t{role}\t{note}", quote_id(&entry.principal))
 }

@@ -21,7 +21,7 @@ mod verify;
 mod write;
 
 use clap::Subcommand;
-use freshledger_protocol::DocumentChange;
+use freshledger_protocol::{DocumentChange, WriteBody};
 
 use crate::output::Report;
 
@@ -53,8 +53,16 @@ pub(crate) enum Command {
     Trash(write::DocumentWriteArguments),
     /// Restore a document from the trash
     Untrash(write::DocumentWriteArguments),
+    /// Make a document inherit the roles, the trash and the deletion of another, such as its folder
+    SetParent(write::SetParentArguments),
+    /// Remove a document's parent
+    ClearParent(write::DocumentWriteArguments),
     /// Delete a user's or service's account permanently
-    DeleteAccount(write::DeleteAccountArguments),
+    DeleteAccount(write::AccountWriteArguments),
+    /// Deny a user or service all access, keeping its grants and memberships
+    SuspendAccount(write::AccountWriteArguments),
+    /// End the suspension of an account
+    ResumeAccount(write::AccountWriteArguments),
     /// Change and read a group's members
     Group(group::GroupArguments),
     /// Decide whether a principal may access a document
@@ -63,7 +71,7 @@ pub(crate) enum Command {
     Acl(read::DocumentArguments),
     /// Show whether a document is active, trashed or deleted, and its version
     DocumentStatus(read::DocumentArguments),
-    /// Show whether an account is active or deleted
+    /// Show whether an account is active, suspended or deleted
     AccountStatus(read::AccountArguments),
     /// Fetch a certified head for every shard
     Heads(read::HeadsArguments),
@@ -97,7 +105,19 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Delete(arguments) => write::change_document(&arguments, DocumentChange::Delete),
         Command::Trash(arguments) => write::change_document(&arguments, DocumentChange::Trash),
         Command::Untrash(arguments) => write::change_document(&arguments, DocumentChange::Untrash),
-        Command::DeleteAccount(arguments) => write::run_delete_account(&arguments),
+        Command::DeleteAccount(arguments) => {
+            write::change_account(&arguments, WriteBody::DeleteAccount)
+        }
+        Command::SuspendAccount(arguments) => {
+            write::change_account(&arguments, WriteBody::SuspendAccount)
+        }
+        Command::ResumeAccount(arguments) => {
+            write::change_account(&arguments, WriteBody::ResumeAccount)
+        }
+        Command::SetParent(arguments) => write::run_set_parent(&arguments),
+        Command::ClearParent(arguments) => {
+            write::change_document(&arguments, DocumentChange::ClearParent)
+        }
         Command::Group(arguments) => group::run_group_command(arguments, is_json),
         Command::Check(arguments) => check::run_check(&arguments),
         Command::Acl(arguments) => read::run_acl(&arguments, is_json),

@@ -10,6 +10,7 @@ use serde_json::json;
 use super::listing::run_listing;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, format_value};
+use crate::quoting::quote_id;
 use crate::unknown_target::ReadTarget;
 use crate::values::parse_document;
 
@@ -48,7 +49,7 @@ pub(crate) fn run_acl(
 pub(crate) fn run_document_status(arguments: &DocumentArguments) -> anyhow::Result<Report> {
     let document = parse_document(&arguments.document)?;
     let summary = read_summary(&arguments.client, ObjectKey::for_document(&document))?;
-    Ok(build_status_report(summary)
+    Ok(build_status_report(summary.clone())
         .with_read_target(ReadTarget::Document(&document), summary.version))
 }
 
@@ -63,7 +64,14 @@ fn read_summary(client: &ClientArguments, object: ObjectKey) -> anyhow::Result<O
 
 fn build_status_report(summary: ObjectSummary) -> Report {
     let (status, version) = (format_value(summary.status), format_value(summary.version));
-    Report::new(format!("{status} (shard {}, version {version})", summary.shard), summary)
+    let mut text = format!("{status} (shard {}, version {version})", summary.shard);
+    if let Some(parent) = &summary.parent {
+        text += &format!("\nparent: {}", quote_id(parent));
+    }
+    if let Some(ancestor) = &summary.ancestor {
+        text += &format!("\nthe ancestor {} is {status}", quote_id(ancestor));
+    }
+    Report::new(text, summary)
 }
 
 pub(crate) fn run_heads(

@@ -4,7 +4,7 @@ use clap::Args;
 use freshledger_client::{RevocationSummary, TargetStatus};
 use freshledger_protocol::{Identifier, InputError, Principal};
 
-use crate::client_arguments::ClientArguments;
+use crate::client_arguments::{ActorArgument, ClientArguments};
 use crate::output::Report;
 use crate::quoting::quote_id;
 use crate::unknown_target::ReadTarget;
@@ -16,6 +16,11 @@ pub(crate) struct RevokeAllArguments {
     document: String,
     #[command(flatten)]
     exceptions: Exceptions,
+    /// Succeed even if the document still inherits access from a parent
+    #[arg(long)]
+    keep_inherited: bool,
+    #[command(flatten)]
+    actor: ActorArgument,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -26,6 +31,8 @@ pub(crate) struct RemoveAllArguments {
     group: String,
     #[command(flatten)]
     exceptions: Exceptions,
+    #[command(flatten)]
+    actor: ActorArgument,
 }
 
 #[derive(Debug, Args)]
@@ -45,11 +52,16 @@ impl Exceptions {
 }
 
 pub(crate) fn run_revoke_all(arguments: &RevokeAllArguments) -> anyhow::Result<Report> {
-    let RevokeAllArguments { document, exceptions, client } = arguments;
+    let RevokeAllArguments { document, exceptions, keep_inherited, actor, client } = arguments;
     let document = parse_document(document)?;
     let except = exceptions.parse_principals(Principal::parse_listed)?;
-    let summary =
-        client.run_operation(async |client| Ok(client.revoke_all(&document, &except).await?))?;
+    let summary = client.run_operation(async |client| {
+        let client = actor.build_client(client)?;
+        Ok(match keep_inherited {
+            true => client.revoke_own_grants(&document, &except).await?,
+            false => client.revoke_all(&document, &except).await?,
+        })
+    })?;
     Ok(build_report(&summary, ReadTarget::Document(&document)))
 }
 
@@ -59,8 +71,9 @@ pub(crate) fn run_remove_all(
 ) -> anyhow::Result<Report> {
     let group = Identifier::parse_group(&arguments.group)?;
     let except = arguments.exceptions.parse_principals(Principal::parse_account)?;
-    let summary = client
-        .run_operation(async |client| Ok(client.remove_all_members(&group, &except).await?))?;
+    let summary = client.run_operation(async |client| {
+        Ok(arguments.actor.build_client(client)?.remove_all_members(&group, &except).await?)
+    })?;
     Ok(build_report(&summary, ReadTarget::Group(&group)))
 }
 

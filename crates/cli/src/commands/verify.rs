@@ -4,12 +4,12 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use clap::Args;
-use freshledger_protocol::{Nonce, PublicKey};
+use freshledger_protocol::{Nonce, PublicKey, Role};
 use freshledger_verifier::{SavedCheck, VerifiedFile, verify_file};
 use hex::FromHex;
 use serde_json::json;
 
-use super::check::{build_check_json, describe_decision};
+use super::check::{build_check_json, describe_cause, describe_decision};
 use super::history::print_saved_history;
 use crate::client_arguments::ClientArguments;
 use crate::exit::ExitStatus;
@@ -39,10 +39,11 @@ fn parse_hex(text: &str) -> Result<[u8; 32], &'static str> {
 }
 
 fn build_check_report(saved: &SavedCheck) -> Report {
-    let mut json = build_check_json(&saved.document, &saved.principal, &saved.result);
+    let mut json = build_check_json(&saved.document, &saved.principal, &saved.result, Role::Viewer);
     json["valid"] = true.into();
     json["format_version"] = saved.format_version.into();
-    let decision = describe_decision(saved.result.decision);
+    let decision =
+        describe_decision(saved.result.decision, Role::Viewer) + &describe_cause(&saved.result);
     let mut text = format!(
         "valid: {} on {}: {decision}",
         quote_id(&saved.principal),

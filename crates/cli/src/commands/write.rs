@@ -4,13 +4,13 @@ use std::str::FromStr;
 
 use clap::Args;
 use freshledger_client::{Receipt, WriteRequest};
-use freshledger_protocol::{DocumentChange, Principal, Version, WriteBody};
+use freshledger_protocol::{DocumentChange, Identifier, Principal, UnixTime, Version, WriteBody};
 use serde_json::json;
 
-use crate::client_arguments::ClientArguments;
+use crate::client_arguments::{ActorArgument, ClientArguments};
 use crate::output::Report;
 use crate::unknown_target::describe_write_target;
-use crate::values::parse_document;
+use crate::values::{parse_document, parse_expiry};
 
 #[derive(Debug, Args)]
 pub(crate) struct DocumentWriteArguments {
@@ -30,6 +30,17 @@ pub(crate) struct GrantArguments {
     principal: String,
     /// viewer, commenter, editor or owner
     role: String,
+    /// End the grant at an RFC 3339 time, or after a duration such as 30d; by default it has no end
+    #[arg(long, value_name = "WHEN", value_parser = parse_expiry)]
+    expires: Option<UnixTime>,
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct SetParentArguments {
+    #[command(flatten)]
+    write: DocumentWriteArguments,
+    /// The parent's id
+    parent: String,
 }
 
 #[derive(Debug, Args)]
@@ -41,7 +52,7 @@ pub(crate) struct RevokeArguments {
 }
 
 #[derive(Debug, Args)]
-pub(crate) struct DeleteAccountArguments {
+pub(crate) struct AccountWriteArguments {
     /// user:ID or service:ID
     principal: String,
     #[command(flatten)]
@@ -58,6 +69,8 @@ pub(crate) struct WriteCondition {
     /// Narrow an id with outer whitespace or invisible characters even if the ledger does not know it
     #[arg(long)]
     exact_ids: bool,
+    #[command(flatten)]
+    actor: ActorArgument,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -77,7 +90,13 @@ impl FromStr for ExpectedVersion {
 
 pub(crate) fn run_grant(arguments: &GrantArguments) -> anyhow::Result<Report> {
     let principal = Principal::parse_listed(&arguments.principal)?;
-    change_document(&arguments.write, DocumentChange::Grant(principal, arguments.role.parse()?))
+    let change = DocumentChange::for_grant(principal, arguments.role.parse()?, arguments.expires);
+    change_document(&arguments.write, change)
+}
+
+pub(crate) fn run_set_parent(arguments: &SetParentArguments) -> anyhow::Result<Report> {
+    let parent = Identifier::parse("parent", &arguments.parent)?;
+    change_document(&arguments.write, DocumentChange::for_parent(Some(parent)))
 }
 
 pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> {
@@ -85,8 +104,11 @@ pub(crate) fn run_revoke(arguments: &RevokeArguments) -> anyhow::Result<Report> 
     change_document(&arguments.write, DocumentChange::Revoke(principal))
 }
 
-pub(crate) fn run_delete_account(arguments: &DeleteAccountArguments) -> anyhow::Result<Report> {
-    let body = WriteBody::DeleteAccount(Principal::parse_account(&arguments.principal)?);
+pub(crate) fn change_account(
+    arguments: &AccountWriteArguments,
+    build_body: fn(Principal) -> WriteBody,
+) -> anyhow::Result<Report> {
+    let body = build_body(Principal::parse_account(&arguments.principal)?);
     submit_write(&arguments.client, &arguments.condition, body)
 }
 
@@ -110,7 +132,8 @@ pub(crate) fn submit_write(
     }
     let Receipt { shard, leaf_index, size, is_changed, target } =
         client.run_operation(async |client| {
-            let client = if condition.exact_ids { client.with_exact_ids() } else { client.clone() };
+            let client = condition.actor.build_client(client)?;
+            let client = if condition.exact_ids { client.with_exact_ids() } else { client };
             Ok(client.write(request).await?)
         })?;
     let text = if is_changed {

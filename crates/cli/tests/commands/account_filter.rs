@@ -82,8 +82,13 @@ async fn deletion_of_an_older_client_is_refused_with_the_advice_to_upgrade() {
     let (cluster, document) = start_cluster();
     let user = list_users().nth(1).unwrap();
     let body = WriteBody::DeleteAccount(user.clone());
-    let writes =
-        vec![Write { request_id: RequestId([1; 16]), base_size: 0, if_version: None, body }];
+    let writes = vec![Write {
+        request_id: RequestId([1; 16]),
+        base_size: 0,
+        if_version: None,
+        body,
+        actor: None,
+    }];
     let request = build_request(vec![ShardRequest { writes, ..ShardRequest::new(USER_SHARD, 0) }]);
     let response =
         RawConnection::open(&cluster, NodeId(6), "writer").await.run_request(request).await;
@@ -116,8 +121,13 @@ async fn removal_from_a_group_cannot_complete_a_filter_that_lacks_a_deleted_acco
     output.expect_error(2, "reserved");
 
     // An older client does not know that the group is reserved.
-    let writes =
-        vec![Write { request_id: RequestId([1; 16]), base_size: 0, if_version: None, body }];
+    let writes = vec![Write {
+        request_id: RequestId([1; 16]),
+        base_size: 0,
+        if_version: None,
+        body,
+        actor: None,
+    }];
     let shards = vec![ShardRequest { writes, ..ShardRequest::new(DOCUMENT_SHARD, 0) }];
     let mut connection = RawConnection::open(&cluster, NodeId(1), "admin").await;
     let response = connection.run_request(build_request(shards)).await;

@@ -155,7 +155,8 @@ fn forge_answers(
         response.certificate.heads_root = heads_root;
         for signer in &mut response.certificate.signatures {
             let shard_mask = signer.shard_mask;
-            let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+            let statement =
+                RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time: None };
             signer.signature = keys[signer.node.0 as usize - 1].sign(&statement);
         }
     });

@@ -23,6 +23,7 @@ mod proxy;
 mod raw_connection;
 mod reconcile;
 mod reconcile_principals;
+mod records;
 mod replace;
 mod rollback;
 mod slow_node;

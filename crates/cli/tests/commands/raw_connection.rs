@@ -146,8 +146,13 @@ pub(crate) fn build_grants(shard: ShardId, grant_count: usize) -> ShardRequest {
     };
     let changes = (0..grant_count).map(build_grant).collect();
     let body = WriteBody::Document { document: find_document(shard), changes };
-    let write =
-        Write { request_id: RequestId(rand::random()), base_size: 0, if_version: None, body };
+    let write = Write {
+        request_id: RequestId(rand::random()),
+        base_size: 0,
+        if_version: None,
+        body,
+        actor: None,
+    };
     ShardRequest { writes: vec![write], ..ShardRequest::new(shard, 0) }
 }
 

@@ -200,6 +200,8 @@ fn write_fixture(path: &Path) {
     cluster.start_stopped_nodes().unwrap();
     // No checkpoint follows, so only the WAL makes these writes durable.
     cluster.run_script("revoke plan user:alice; delete obsolete; delete-account user:dave");
+    cluster
+        .run_script("suspend-account user:tom; resume-account user:tom; suspend-account user:una");
     cluster.write_file(
         EXPECTATIONS_FILE,
         serde_json::to_vec_pretty(&record_results(&cluster)).unwrap(),
@@ -224,7 +226,12 @@ fn write_records(cluster: &TestCluster) {
          group remove group:staff user:carol; trash plan; untrash plan; untrash plan; trash draft; \
          grant obsolete user:bob owner; import table.csv; credential revoke leaked --dir .",
     );
-    cluster.run_script("delete-account user:oscar");
+    cluster.run_script(
+        "delete-account user:oscar; suspend-account user:sam; set-parent chapter public; \
+         set-parent page chapter --actor user:alice; set-parent loose draft; clear-parent loose; \
+         grant page user:alice owner --expires 2001-01-01T00:00:00Z; grant page group:guests editor; \
+         group add group:guests user:bob --expires 2999-01-01T00:00:00Z",
+    );
     cluster.run_json("trash plan --if-version none").expect_code(1);
     cluster.run_successfully("heads --save cursor.json --config reader.toml");
     cluster.run_successfully("audit --state audit");
@@ -249,6 +256,7 @@ async fn fill_first_segment(cluster: &TestCluster) {
             base_size,
             if_version: None,
             body,
+            actor: None,
         });
         let request = ShardRequest { writes: writes.collect(), ..head_request.clone() };
         base_size = connection.fetch_answer(request).await.head.size;
@@ -265,6 +273,13 @@ fn record_results(cluster: &TestCluster) -> Vec<Expectation> {
         ("check plan user:carol", 1),
         ("check public user:dave", 1),
         ("check public user:oscar", 1),
+        ("check page user:alice --role owner", 1),
+        ("check page user:bob --role editor", 0),
+        ("check page user:sam", 1),
+        ("check page user:tom", 0),
+        ("check page user:una", 1),
+        ("history page", 0),
+        ("history loose", 0),
         ("history plan", 0),
         ("history late", 0),
         ("reconcile documents.txt --since cursor.json", 0),

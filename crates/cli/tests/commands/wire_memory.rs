@@ -35,7 +35,7 @@ async fn write_large_leaves(connection: &mut RawConnection, shard: ShardId, shar
         (0..).find(|index| build_body(*index, 0).compute_shard(shard_count) == shard).unwrap();
     for base_size in 0..4 {
         let (request_id, body) = (RequestId(rand::random()), build_body(index, 1_000));
-        let writes = vec![Write { request_id, base_size, if_version: None, body }];
+        let writes = vec![Write { request_id, base_size, if_version: None, body, actor: None }];
         connection.fetch_answer(ShardRequest { writes, ..ShardRequest::new(shard, 0) }).await;
     }
 }

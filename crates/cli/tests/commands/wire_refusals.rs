@@ -38,7 +38,7 @@ async fn assert_logs_are_empty(connection: &mut RawConnection) {
 
 fn build_write(body: WriteBody) -> ShardRequest {
     let request = build_grants(SHARD, 1);
-    ShardRequest { writes: vec![Write { body, ..request.writes[0] }], ..request }
+    ShardRequest { writes: vec![Write { body, ..request.writes[0].clone() }], ..request }
 }
 
 #[tokio::test]

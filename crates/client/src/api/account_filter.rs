@@ -1,6 +1,6 @@
 //! The writes to the [account filter](freshledger_protocol::account_filter): the marks and permits
-//! that precede a deletion, and the activation. Each step begins after the previous one has succeeded
-//! on every shard.
+//! that precede a deletion or a suspension, and the activation. Each step begins after the previous one
+//! has succeeded on every shard.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use freshledger_protocol::account_filter::{
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{CredentialRole, ObjectKey, Read, ShardId, WriteBody};
+use freshledger_protocol::{CredentialRole, ObjectKey, Read, ShardId};
 use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
 use futures_util::future::{BoxFuture, try_join_all};
 use serde::Serialize;
@@ -23,33 +23,27 @@ use crate::{Client, Error, Unavailable};
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
 #[non_exhaustive]
 pub struct FilterActivation {
-    /// The deleted accounts that the call has marked on every shard.
+    /// The accounts that the call has marked on every shard: those deleted or ever suspended.
     pub deleted_account_count: u64,
 }
 
 impl<'a> WritePipeline<'a> {
-    /// Performs `deletions`, each of which deletes an account. If a mark or a permit fails, all of them
-    /// fail without an effect.
-    pub(super) async fn delete_accounts(self, deletions: Vec<PendingWrite>) -> Vec<IndexedResult> {
-        if deletions.is_empty() {
-            return Vec::new();
+    /// Performs `writes`, each of which changes an account. If a mark or a permit fails, all of them
+    /// fail without an effect. A resumption needs neither, and leaves the marks.
+    pub(super) async fn change_accounts(
+        self,
+        writes: Vec<(ShardId, PendingWrite)>,
+    ) -> Vec<IndexedResult> {
+        let accounts = list_disabled_accounts(writes.iter().map(|(_, write)| write));
+        if !accounts.is_empty()
+            && let Err(error) = self.permit_deletions(&accounts).await
+        {
+            return writes.iter().map(|(_, write)| (write.index(), Err(error.clone()))).collect();
         }
-        let accounts =
-            Vec::from_iter(deletions.iter().map(|write| write.body().compute_object_key()));
-        match self.permit_deletions(&accounts).await {
-            Ok(_) => {
-                let shards = accounts
-                    .iter()
-                    .map(|account| account.compute_shard(self.context.state.shard_count));
-                self.write_to_shards(Vec::from_iter(shards.zip(deletions))).await
-            }
-            Err(error) => {
-                deletions.iter().map(|write| (write.index(), Err(error.clone()))).collect()
-            }
-        }
+        self.write_to_shards(writes).await
     }
 
-    /// A shard may have begun to require permits after [`Self::delete_accounts`] read its stage. So if
+    /// A shard may have begun to require permits after [`Self::change_accounts`] read its stage. So if
     /// `results` lack the leaf of a deletion in `chunk`, this returns a task that obtains any permits
     /// and then sends the same request again.
     pub(super) fn retry_unlogged_deletions(
@@ -59,10 +53,7 @@ impl<'a> WritePipeline<'a> {
         build_request: impl FnOnce() -> ShardRequest,
     ) -> Option<BoxFuture<'a, Result<Option<ShardResults>, Error>>> {
         let unlogged = chunk.iter().zip(&results.writes).filter(|(_, receipt)| receipt.is_none());
-        let deletions = unlogged
-            .map(|(write, _)| write.body())
-            .filter(|body| matches!(body, WriteBody::DeleteAccount(_)));
-        let accounts = Vec::from_iter(deletions.map(WriteBody::compute_object_key));
+        let accounts = list_disabled_accounts(unlogged.map(|(write, _)| write));
         let request = (!accounts.is_empty()).then(build_request)?;
         Some(Box::pin(async move {
             let retry = async {
@@ -75,7 +66,7 @@ impl<'a> WritePipeline<'a> {
         }))
     }
 
-    /// Obtains the permits to delete `accounts`. Returns `false` if their shards require none.
+    /// Obtains the permits to delete or suspend `accounts`. Returns `false` if their shards require none.
     async fn permit_deletions(self, accounts: &[ObjectKey]) -> Result<bool, Error> {
         let (state, mut permits) = (self.context.state, BTreeMap::<_, Vec<_>>::new());
         for account in accounts {
@@ -147,6 +138,13 @@ impl<'a> WritePipeline<'a> {
     }
 }
 
+fn list_disabled_accounts<'a>(writes: impl Iterator<Item = &'a PendingWrite>) -> Vec<ObjectKey> {
+    writes
+        .filter_map(|write| write.body().find_disabled_account())
+        .map(ObjectKey::for_account)
+        .collect()
+}
+
 fn extract_cause(error: Error) -> Error {
     if let Error::OutcomeUnknown(cause) = error { *cause } else { error }
 }
@@ -173,7 +171,7 @@ impl Client {
         Ok(FilterActivation { deleted_account_count })
     }
 
-    /// Marks every deleted account on every shard, and returns their number.
+    /// Marks every account that was ever deleted or suspended on every shard, and returns their number.
     async fn mark_deleted_accounts(&self) -> Result<u64, Error> {
         let (limit, mut total_count) = (SHARD_LIST_ENTRIES_MAX as u32, 0);
         let mut accounts = Vec::new();
@@ -183,7 +181,7 @@ impl Client {
                 let page = self.read(Read::Accounts { object, limit }).await?;
                 start = page.find_next_account();
                 accounts
-                    .extend(page.list_deleted_accounts().filter(|account| Some(*account) != start));
+                    .extend(page.list_changed_accounts().filter(|account| Some(*account) != start));
                 let is_last = start.is_none() && shard.0 + 1 == self.manifest().shard_count;
                 if accounts.len() >= SHARD_LIST_ENTRIES_MAX || is_last {
                     WritePipeline::new(self).mark_accounts(&accounts).await?;

@@ -1,10 +1,11 @@
 //! Access checks. The verifier's [`Check`] decides; this module performs the reads that it asks for.
 //!
-//! A check needs between 1 and about 260 reads, and only its first step tells how many. So a call sends
-//! its reads in bounded rounds. Started checks precede new ones, which bounds the call's memory, and
+//! A check needs up to about 260 reads for each document of its chain, and cannot tell how many in
+//! advance. So a call sends its reads in bounded rounds. Started checks precede new ones, which bounds the call's memory, and
 //! leaves few checks half done at a timeout. `journal/check-rounds.md` has the measurements.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::{Identifier, Principal};
@@ -57,6 +58,7 @@ impl CheckState {
 pub(super) struct CheckCall<'a> {
     pub(super) reads: ReadCall<'a, ReadTag>,
     checks: Vec<CheckState>,
+    started_at: Instant,
     /// The checks at multiples of this index are in the first round.
     sample_stride: usize,
     /// The other checks start in order. Those below this index have started.
@@ -87,6 +89,7 @@ impl<'a> CheckCall<'a> {
         let mut call = Self {
             reads: ReadCall::new(context, FIRST_STEP_READS_MAX * sample_indexes.len()),
             checks,
+            started_at: context.runtime.get_time(),
             sample_stride,
             next_index,
             waiting_indexes: VecDeque::new(),
@@ -194,7 +197,17 @@ impl<'a> CheckCall<'a> {
         let running = self.checks[check_index].unwrap_running();
         let is_first_step = std::mem::take(&mut running.is_first_step);
         self.first_step_count += usize::from(is_first_step);
+        let CallContext { runtime, state, .. } = self.reads.call.context;
+        let now = runtime.get_unix_time();
+        running.check.set_client_time(now);
         if let Some(result) = running.check.handle_reads(reads) {
+            if let Some(signers_time) = result.signers_time {
+                state.clock_alert.compare_clocks(
+                    signers_time,
+                    now,
+                    runtime.get_time() - self.started_at,
+                );
+            }
             self.checks[check_index] = CheckState::Finished(Ok(result));
             return;
         }

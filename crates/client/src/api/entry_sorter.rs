@@ -72,6 +72,8 @@ mod tests {
             principal: format!("user:{number:03}").parse().unwrap(),
             role: None,
             is_deleted: number.is_multiple_of(2),
+            expires_at: None,
+            is_suspended: false,
         };
         let mut sorter = EntrySorter::new(30);
         for page in &(0..100).map(|index| build_entry(index * 37 % 100)).chunks(8) {

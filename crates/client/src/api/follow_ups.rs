@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
 use freshledger_protocol::account_filter::Fingerprint;
-use freshledger_protocol::limits::{GROUP_HINTS_MAX, SHARD_READS_MAX};
+use freshledger_protocol::limits::{ANCESTORS_MAX, GROUP_HINTS_MAX, SHARD_READS_MAX};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Nonce, ObjectKey, ObjectKind, Read, ShardId};
 use freshledger_verifier::{CertifiedState, ProvenRead};
@@ -26,7 +26,8 @@ pub(super) struct FollowUps<'a> {
     states: Vec<Option<CertifiedState>>,
     /// The nonce under which each read was last requested.
     requested_reads: HashMap<Read, Nonce>,
-    results: HashMap<Read, ProvenRead>,
+    /// The reads that have ended, with the result of each that succeeded.
+    results: HashMap<Read, Option<ProvenRead>>,
 }
 
 impl<'a> FollowUps<'a> {
@@ -42,12 +43,31 @@ impl<'a> FollowUps<'a> {
         }
     }
 
-    /// Submits `step`, and requests the reads that its hints name. It waits for all hints, so that
-    /// each cell gets one follow-up. `accounts` are those whose marks the step reads.
+    /// Submits `step`, and requests the reads that its hints name, and then those that the hints for
+    /// any ancestors name. `accounts` are those whose marks the step reads.
     pub(super) async fn submit_with_hints(&mut self, mut step: Step, accounts: &[ObjectKey]) {
+        for _ in 0..=ANCESTORS_MAX {
+            let reads = self.fetch_hints(step, accounts).await;
+            self.add_jobs(reads.iter());
+            step = self.call.take_step();
+            if step.jobs.is_empty() {
+                return;
+            }
+        }
+        self.call.context.runtime.submit_step(step);
+    }
+
+    /// Submits `step`, and waits for all its hints, so that each cell gets one follow-up for them.
+    async fn fetch_hints(&mut self, mut step: Step, accounts: &[ObjectKey]) -> Vec<Read> {
         let ((sender, mut receiver), runtime) =
             (mpsc::unbounded_channel(), self.call.context.runtime);
-        step.jobs.iter_mut().for_each(move |job| job.hint_sender = Some(sender.clone()));
+        let hinted_jobs = step.jobs.iter_mut().filter(|job| match &job.work {
+            Work::FollowUp(_, request, _) => {
+                request.reads.iter().any(|it| matches!(it, Read::Access { .. }))
+            }
+            _ => true,
+        });
+        hinted_jobs.for_each(move |job| job.hint_sender = Some(sender.clone()));
         runtime.submit_step(step);
         let (mut timer, mut hinted_reads) =
             (runtime.sleep_until(self.hold_deadline), BTreeMap::new());
@@ -64,6 +84,9 @@ impl<'a> FollowUps<'a> {
         {
             match *read {
                 Read::Entry { object, .. } if object.kind == ObjectKind::Group => reads.push(*read),
+                Read::Access { object, .. } if object.kind == ObjectKind::Document => {
+                    reads.push(*read)
+                }
                 Read::Mark { fingerprint, .. } => _ = marks.insert(fingerprint),
                 _ => is_filter_incomplete |= read.object().kind == ObjectKind::AccountFilter,
             }
@@ -72,7 +95,7 @@ impl<'a> FollowUps<'a> {
             is_filter_incomplete || marks.contains(&Fingerprint::for_account(account))
         });
         reads.extend(accounts.map(|&object| Read::Header { object }));
-        self.request_reads(reads.iter());
+        reads
     }
 
     /// Takes the `state` at the head that this call has received for `shard`.
@@ -81,7 +104,7 @@ impl<'a> FollowUps<'a> {
         self.states[shard.index()] = state;
     }
 
-    fn request_reads<'b>(&mut self, reads: impl Iterator<Item = &'b Read>) {
+    fn add_jobs<'b>(&mut self, reads: impl Iterator<Item = &'b Read>) {
         let context = self.call.context;
         if context.runtime.get_time() >= self.hold_deadline {
             return;
@@ -102,14 +125,18 @@ impl<'a> FollowUps<'a> {
                 self.call.add_job(shard, tag, |reply| Work::FollowUp(nonce, request, reply));
             }
         }
-        self.call.submit_jobs();
     }
 
     /// Requests those of `reads` that no hint has named, and waits until each has ended.
     pub(super) async fn fetch_reads(&mut self, reads: Vec<Read>) {
-        self.request_reads(reads.iter());
-        let mut awaited_reads: HashSet<_> =
-            reads.into_iter().filter(|read| self.requested_reads.contains_key(read)).collect();
+        self.add_jobs(reads.iter());
+        self.call.submit_jobs();
+        let mut awaited_reads: HashSet<_> = reads
+            .into_iter()
+            .filter(|read| {
+                self.requested_reads.contains_key(read) && !self.results.contains_key(read)
+            })
+            .collect();
         while !awaited_reads.is_empty()
             && let Some(((shard, nonce, reads), proof)) =
                 self.call.receive_result_until(self.hold_deadline).await
@@ -119,15 +146,24 @@ impl<'a> FollowUps<'a> {
                 continue;
             }
             reads.iter().for_each(|read| _ = awaited_reads.remove(read));
-            let (Some(state), Ok(proof)) = (&self.states[shard.index()], proof) else { continue };
-            match state.verify_reads(&reads, &proof) {
-                Ok(results) => self.results.extend(reads.into_iter().zip(results)),
-                Err(reason) => tracing::warn!(%reason, "a node sent an invalid follow-up proof"),
-            }
+            let mut results = self.verify_reads(shard, &reads, proof.ok()).into_iter().flatten();
+            self.results.extend(reads.into_iter().map(|read| (read, results.next())));
         }
     }
 
+    fn verify_reads(
+        &self,
+        shard: ShardId,
+        reads: &[Read],
+        proof: Option<Vec<u8>>,
+    ) -> Option<Vec<ProvenRead>> {
+        let result = self.states[shard.index()].as_ref()?.verify_reads(reads, &proof?);
+        result
+            .inspect_err(|reason| tracing::warn!(%reason, "a node sent an invalid follow-up proof"))
+            .ok()
+    }
+
     pub(super) fn find_result(&self, read: &Read) -> Option<&ProvenRead> {
-        self.results.get(read)
+        self.results.get(read)?.as_ref()
     }
 }

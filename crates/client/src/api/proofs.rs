@@ -10,7 +10,7 @@ use freshledger_verifier::{
 
 use crate::call::{Call, CallContext};
 use crate::job::Work;
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 use freshledger_protocol::schedule::Class;
 
 impl CallContext<'_> {
@@ -45,7 +45,13 @@ impl Client {
         let context = self.begin_call();
         let create_recorder =
             |manifest| CheckRecorder::new(manifest, document.clone(), principal.clone());
-        self.run_recorder(create_recorder, || context).await
+        let started_at = context.runtime.get_unix_time();
+        let saved: SavedCheck = self.run_recorder(create_recorder, || context).await?;
+        // No signature covers the client's clock, so the file cannot decide by it.
+        match saved.result.grant.as_ref().and_then(|grant| grant.expires_at) {
+            Some(expires_at) if expires_at <= started_at => Err(Unavailable::DisputedExpiry.into()),
+            _ => Ok(saved),
+        }
     }
 
     /// Reads every write to `document` and keeps the proofs, which can be verified offline for the

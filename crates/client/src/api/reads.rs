@@ -3,10 +3,9 @@
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
     CredentialId, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, Read,
-    ShardId, Version,
+    ShardId,
 };
 use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
-use serde::Serialize;
 use std::time::Instant;
 
 use super::{unwrap_results, unwrap_single};
@@ -17,19 +16,6 @@ use freshledger_protocol::wire::ShardRequest;
 
 /// Reads wait for a call's earlier reads for at most its remaining time divided by this.
 const HOLD_TIME_DIVISOR: u32 = 4;
-
-/// The result of [`Client::read_summary`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
-pub struct ObjectSummary {
-    /// The object's shard.
-    pub shard: ShardId,
-    /// The size of a fresh head of that shard.
-    pub size: u64,
-    /// The object's status at that head.
-    pub status: ObjectStatus,
-    /// The object's version at that head.
-    pub version: Version,
-}
 
 /// The result of [`Client::read_leaves`].
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -200,18 +186,7 @@ impl Client {
         self.begin_call().read_leaves(shard, read).await
     }
 
-    /// Returns the status and the version of `object`.
-    pub async fn read_summary(&self, object: ObjectKey) -> Result<ObjectSummary, Error> {
-        let read = self.read(Read::Header { object }).await?;
-        Ok(ObjectSummary {
-            shard: read.shard(),
-            size: read.size(),
-            status: read.status(),
-            version: read.version(),
-        })
-    }
-
-    /// Returns whether `document` is active, trashed or deleted.
+    /// Returns whether `document` is active, trashed or deleted, itself or through an ancestor.
     pub async fn get_document_status(&self, document: &Identifier) -> Result<ObjectStatus, Error> {
         unwrap_single(self.get_document_statuses(std::slice::from_ref(document)).await)
     }
@@ -224,7 +199,7 @@ impl Client {
         self.get_statuses(documents, ObjectKey::for_document).await
     }
 
-    /// Returns whether `account` is active or deleted.
+    /// Returns whether `account` is active, suspended or deleted.
     pub async fn get_account_status(&self, account: &Principal) -> Result<ObjectStatus, Error> {
         unwrap_single(self.get_account_statuses(std::slice::from_ref(account)).await)
     }
@@ -247,8 +222,8 @@ impl Client {
         extract_statuses(self.begin_call().read_on_shards(reads).await)
     }
 
-    /// Returns whether `group` listed `principal` while that account was active, at one instant
-    /// during the call.
+    /// Returns whether `group` had `principal` as an unexpired member while that account was active,
+    /// at one instant during the call.
     pub async fn is_member(
         &self,
         group: &Identifier,
@@ -261,6 +236,7 @@ impl Client {
             if let Some(error) = errors.reduce(|first, other| first.keep_more_severe(Some(other))) {
                 return Err(error);
             }
+            check.set_client_time(context.runtime.get_unix_time());
             if let Some(is_member) = check.handle_reads(results.into_iter().flatten().collect()) {
                 return Ok(is_member);
             }
@@ -272,8 +248,8 @@ impl Client {
         ids: &[Id],
         compute_key: fn(&Id) -> ObjectKey,
     ) -> Vec<Result<ObjectStatus, Error>> {
-        let reads: Vec<_> = ids.iter().map(|id| Read::Header { object: compute_key(id) }).collect();
-        extract_statuses(self.read_many(&reads).await)
+        let summaries = self.read_summaries(&Vec::from_iter(ids.iter().map(compute_key))).await;
+        summaries.into_iter().map(|summary| Ok(summary?.status)).collect()
     }
 }
 

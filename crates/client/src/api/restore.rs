@@ -1,6 +1,6 @@
 //! A restore: a head of every shard and a working set of checks, under one certificate for each cell.
 //!
-//! Its reads of groups and marked accounts are [follow-ups](super::follow_ups) of its requests for the heads, and count as a
+//! Its reads of ancestors, groups and marked accounts are [follow-ups](super::follow_ups) of its requests for the heads, and count as a
 //! part of each check's first step. All those nonces are created after the call began, so that step
 //! equals one that asked for the groups at once. A check that it does not decide continues like any
 //! other, under a new nonce.
@@ -73,24 +73,47 @@ impl<'a> Restore<'a> {
         let mut follow_ups = FollowUps::new(self.head_call.context, hold_deadline);
         follow_ups.submit_with_hints(step, accounts).await;
 
-        let incomplete_checks = self.receive_first_reads(hold_deadline).await;
+        let mut incomplete_checks = self.receive_first_reads(hold_deadline).await;
         while let Some(((), result)) = self.head_call.receive_result_until(hold_deadline).await {
             self.heads.push(result.map(|ShardResults { head, state, .. }| {
                 follow_ups.record_state(head.shard, state);
                 head
             }));
         }
-        let dependent_reads =
-            incomplete_checks.iter().flat_map(|check| &check.dependent_reads).copied().collect();
-        follow_ups.fetch_reads(dependent_reads).await;
-        for IncompleteCheck { check_index, mut results, dependent_reads } in incomplete_checks {
-            for result in dependent_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
-                self.checks.get_check(check_index).add_dependent_read(*result.read());
-                results.push(result.clone());
-            }
-            self.checks.finish_step(check_index, &results);
+        while !incomplete_checks.is_empty() {
+            let reads = incomplete_checks.iter().flat_map(|check| &check.dependent_reads);
+            follow_ups.fetch_reads(reads.copied().collect()).await;
+            incomplete_checks.retain_mut(|check| self.extend_first_step(check, &follow_ups));
         }
         self.checks.start_round();
+    }
+
+    /// Adds the results of `follow_ups` that `incomplete` depends on. Returns whether they lead to
+    /// further reads, and otherwise finishes its first step.
+    fn extend_first_step(
+        &mut self,
+        incomplete: &mut IncompleteCheck,
+        follow_ups: &FollowUps<'_>,
+    ) -> bool {
+        let IncompleteCheck { check_index, results, dependent_reads } = incomplete;
+        let (check, first_count) = (self.checks.get_check(*check_index), results.len());
+        let mut has_new_ancestor = true;
+        while std::mem::take(&mut has_new_ancestor) {
+            for result in dependent_reads.iter().filter_map(|read| follow_ups.find_result(read)) {
+                has_new_ancestor |= matches!(result.read(), Read::Access { .. });
+                check.add_dependent_read(*result.read());
+                results.push(result.clone());
+            }
+            dependent_reads.retain(|read| follow_ups.find_result(read).is_none());
+            if has_new_ancestor {
+                *dependent_reads = check.list_dependent_reads(results);
+            }
+        }
+        let is_incomplete = results.len() > first_count && !dependent_reads.is_empty();
+        if !is_incomplete {
+            self.checks.finish_step(*check_index, results);
+        }
+        is_incomplete
     }
 
     /// Finishes the first step of the checks that need no further read, and returns the others.

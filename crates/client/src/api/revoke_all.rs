@@ -32,6 +32,9 @@ pub struct RevocationSummary {
     pub kept: Vec<Principal>,
     /// Whether the ledger knew the document or the group.
     pub target: TargetStatus,
+    /// The parent from which the document still inherits access.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent: Option<Identifier>,
 }
 
 impl Client {
@@ -41,7 +44,19 @@ impl Client {
     /// A call ends when it returns, is canceled or is killed. This call takes at least
     /// [`CANCELED_WRITE_VALIDITY_MAX`], and refuses a timeout that is no longer. It revokes the
     /// present grants at its start. It is not atomic: after [`Error::OutcomeUnknown`], repeat it.
+    ///
+    /// A document with a parent is not private, so the call then ends with [`Error::InheritedAccess`].
     pub async fn revoke_all(
+        &self,
+        document: &Identifier,
+        except: &[Principal],
+    ) -> Result<RevocationSummary, Error> {
+        let summary = self.revoke_own_grants(document, except).await?;
+        summary.parent.clone().map_or(Ok(summary), |parent| Err(Error::InheritedAccess(parent)))
+    }
+
+    /// Like [`Self::revoke_all`], but succeeds even if `document` still inherits access.
+    pub async fn revoke_own_grants(
         &self,
         document: &Identifier,
         except: &[Principal],
@@ -87,8 +102,12 @@ impl Client {
         let except = BTreeSet::from_iter(except);
         let fence = build_body(&[select_fence_principal(&except)]);
         let revocation = Revocation { pipeline, except, fence, build_body };
-        let mut summary =
-            RevocationSummary { revoked_count: 0, kept: Vec::new(), target: TargetStatus::Known };
+        let mut summary = RevocationSummary {
+            revoked_count: 0,
+            kept: Vec::new(),
+            target: TargetStatus::Known,
+            parent: None,
+        };
         if BrokenVariant::UnfencedRevokeAll.is_enabled() {
             return revocation.revoke_listed_entries(&mut summary).await.map(|()| summary);
         }
@@ -154,6 +173,7 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
         while let Some(start) = next_start {
             let page = context.read_one(Read::List { object, start, limit }).await?;
             next_start = page.find_next_start();
+            summary.parent = page.parent().map(|parent| parent.document.clone());
             let principals = page.into_entries().into_iter().map(|entry| entry.principal);
             let (kept, revoked): (Vec<_>, Vec<_>) =
                 principals.partition(|principal| self.except.contains(principal));

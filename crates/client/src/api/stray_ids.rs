@@ -89,7 +89,12 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
             let mut narrowings = changes
                 .iter()
                 .filter(|change| {
-                    !matches!(change, DocumentChange::Grant(..) | DocumentChange::Untrash)
+                    !matches!(
+                        change,
+                        DocumentChange::Grant(..)
+                            | DocumentChange::GrantUntil(..)
+                            | DocumentChange::Untrash
+                    )
                 })
                 .peekable();
             let object = narrowings
@@ -97,6 +102,9 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
                 .and_then(|_| StrayId::for_object("document", document, ObjectKey::for_document));
             let entries = narrowings.filter_map(|change| match change {
                 DocumentChange::Revoke(principal) => find_entry(principal),
+                DocumentChange::SetParent(parent) => {
+                    StrayId::for_object("parent", &parent.document, ObjectKey::for_document)
+                }
                 _ => None,
             });
             object.into_iter().chain(entries).collect()
@@ -106,7 +114,7 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
                 .iter()
                 .filter_map(|change| match change {
                     GroupChange::Remove(member) => Some(member),
-                    GroupChange::Add(_) => None,
+                    GroupChange::Add(_) | GroupChange::AddUntil(..) => None,
                 })
                 .peekable();
             let object = members
@@ -114,8 +122,10 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
                 .and_then(|_| StrayId::for_object("group", group, ObjectKey::for_group));
             object.into_iter().chain(members.filter_map(find_entry)).collect()
         }
-        WriteBody::DeleteAccount(account) => Vec::from_iter(StrayId::for_principal(account, None)),
-        WriteBody::RevokeCredential { .. } => Vec::new(),
+        WriteBody::DeleteAccount(account) | WriteBody::SuspendAccount(account) => {
+            Vec::from_iter(StrayId::for_principal(account, None))
+        }
+        WriteBody::RevokeCredential { .. } | WriteBody::ResumeAccount(_) => Vec::new(),
     }
 }
 

@@ -8,7 +8,9 @@ use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::limits::SHARD_WRITES_MAX;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{FormatVersion, Outcome, RequestId, ShardId, Write, WriteBody};
+use freshledger_protocol::{
+    FormatVersion, Outcome, Principal, RequestId, ShardId, Write, WriteBody,
+};
 use freshledger_verifier::{
     AttemptBase, HistorySearch, PendingWrite, TimeSample, WriteDecision, WriteProof, WriteReceipt,
     WriteRequest,
@@ -17,6 +19,7 @@ use futures_util::future::{join, join_all};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
+use super::parents::find_move;
 use super::stray_ids::{StrayId, list_stray_ids};
 use super::write_conditions::ConditionResults;
 use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
@@ -43,6 +46,7 @@ pub(super) struct WritePipeline<'a> {
     caller_check: Option<&'a CallerCheck>,
     has_first_attempt_expiry: bool,
     has_exact_ids: bool,
+    actor: Option<&'a Principal>,
 }
 
 impl<'a> WritePipeline<'a> {
@@ -52,6 +56,7 @@ impl<'a> WritePipeline<'a> {
             caller_check: client.get_caller_check(),
             has_first_attempt_expiry: client.has_first_attempt_expiry(),
             has_exact_ids: client.has_exact_ids(),
+            actor: client.get_actor(),
         }
     }
 
@@ -60,47 +65,61 @@ impl<'a> WritePipeline<'a> {
         Self { has_exact_ids: true, ..self }
     }
 
-    pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
+    pub(super) async fn write_one(self, mut request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
         if let Some(stray_ids) = self.find_stray_ids(&request) {
             // Boxed, so that this rare path does not enlarge the future of every write.
             Box::pin(self.context.check_stray_ids(stray_ids)).await?;
         }
-        let write = PendingWrite::new(0, request);
-        let results = match write.body() {
-            WriteBody::DeleteAccount(_) => Box::pin(self.delete_accounts(vec![write])).await,
-            _ => self.write_to_shard(shard, [write].into()).await,
+        if find_move(request.body()).is_some()
+            && let Some((_, error)) =
+                Box::pin(self.context.validate_moves(std::slice::from_mut(&mut request)))
+                    .await
+                    .pop()
+        {
+            return Err(error);
+        }
+        let write = self.begin_write(0, request);
+        let results = match is_account_write(write.body()) {
+            true => Box::pin(self.change_accounts(vec![(shard, write)])).await,
+            false => self.write_to_shard(shard, [write].into()).await,
         };
         unwrap_single(results).1
     }
 
     pub(super) async fn write_many(
         self,
-        requests: Vec<WriteRequest>,
+        mut requests: Vec<WriteRequest>,
     ) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
-        let (mut deletions, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
+        let (mut account_writes, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
         let checks = requests.iter().enumerate().filter_map(|(index, request)| {
             let check = self.context.check_stray_ids(self.find_stray_ids(request)?);
             Some(async move { Some((index, check.await.err()?)) })
         });
         let mut errors =
             BTreeMap::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
+        errors.extend(self.context.validate_moves(&mut requests).await);
         for (index, request) in requests.into_iter().enumerate() {
             match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
-                Ok(_) if matches!(request.body(), WriteBody::DeleteAccount(_)) => {
-                    deletions.push(PendingWrite::new(index, request))
+                Ok(shard) if is_account_write(request.body()) => {
+                    account_writes.push((shard, self.begin_write(index, request)))
                 }
-                Ok(shard) => writes.push((shard, PendingWrite::new(index, request))),
+                Ok(shard) => writes.push((shard, self.begin_write(index, request))),
                 Err(error) => results[index] = Some(Err(error)),
             }
         }
-        let (written, deleted) =
-            join(self.write_to_shards(writes), self.delete_accounts(deletions)).await;
-        for (index, result) in written.into_iter().chain(deleted) {
+        let (written, accounts) =
+            join(self.write_to_shards(writes), self.change_accounts(account_writes)).await;
+        for (index, result) in written.into_iter().chain(accounts) {
             results[index] = Some(result);
         }
         unwrap_results(results)
+    }
+
+    pub(super) fn begin_write(self, index: usize, mut request: WriteRequest) -> PendingWrite {
+        self.actor.inspect(|actor| request.set_default_actor(actor));
+        PendingWrite::new(index, request)
     }
 
     pub(super) async fn write_to_shards(
@@ -318,6 +337,10 @@ impl<'a> WritePipeline<'a> {
 fn has_expired(proof: &ProofResult) -> bool {
     matches!(proof, Ok(WriteProof::Logged { receipt, .. })
         if !receipt.is_unexpired())
+}
+
+fn is_account_write(body: &WriteBody) -> bool {
+    matches!(body, WriteBody::ResumeAccount(_)) || body.find_disabled_account().is_some()
 }
 
 fn build_receipt(shard: ShardId, size: u64, receipt: WriteReceipt, body: &WriteBody) -> Receipt {

@@ -1,7 +1,8 @@
 //! The calls that write.
 
 use freshledger_protocol::{
-    CredentialId, DocumentChange, GroupChange, Identifier, Principal, Role, ShardId, WriteBody,
+    CredentialId, DocumentChange, GroupChange, Identifier, Principal, Role, ShardId, UnixTime,
+    WriteBody,
 };
 use freshledger_verifier::WriteRequest;
 use serde::Serialize;
@@ -32,14 +33,14 @@ impl Client {
 
     /// Performs any number of independent writes, and returns a result for each, in order.
     ///
-    /// Writes to one grant, membership or status take effect in the given order, unless they are
+    /// Writes to one grant, membership, parent or status take effect in the given order, unless they are
     /// given as a [`Write`](freshledger_protocol::Write); others in any order. For a bulk load, use [`Self::with_bulk_priority`]
     /// and keep two or more calls of tens of thousands of writes in progress.
     pub async fn write_many(&self, requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
         WritePipeline::new(self).write_many(requests).await
     }
 
-    /// Sets the role of `principal` on `document`, replacing any earlier one.
+    /// Sets the role of `principal` on `document`, replacing any earlier role and expiry.
     pub async fn grant(
         &self,
         document: &Identifier,
@@ -47,6 +48,36 @@ impl Client {
         role: Role,
     ) -> Result<Receipt, Error> {
         self.change_document(document, DocumentChange::Grant(principal.clone(), role)).await
+    }
+
+    /// Like [`Self::grant`], but the grant gives no access from `expires_at` on.
+    pub async fn grant_until(
+        &self,
+        document: &Identifier,
+        principal: &Principal,
+        role: Role,
+        expires_at: UnixTime,
+    ) -> Result<Receipt, Error> {
+        self.change_document(
+            document,
+            DocumentChange::GrantUntil(principal.clone(), role, expires_at),
+        )
+        .await
+    }
+
+    /// Makes `document` inherit the roles, the trash and the deletion of `parent`, instead of any
+    /// earlier parent's. It first reads the new ancestors, and refuses a cycle or more than 16.
+    pub async fn set_parent(
+        &self,
+        document: &Identifier,
+        parent: &Identifier,
+    ) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::for_parent(Some(parent.clone()))).await
+    }
+
+    /// Removes the parent of `document`.
+    pub async fn clear_parent(&self, document: &Identifier) -> Result<Receipt, Error> {
+        self.change_document(document, DocumentChange::ClearParent).await
     }
 
     /// Removes the grant of `principal` on `document`.
@@ -78,6 +109,16 @@ impl Client {
         self.write(WriteBody::DeleteAccount(account.clone())).await
     }
 
+    /// Denies `account` all access until it is resumed. Like a deletion, it needs every cell.
+    pub async fn suspend_account(&self, account: &Principal) -> Result<Receipt, Error> {
+        self.write(WriteBody::SuspendAccount(account.clone())).await
+    }
+
+    /// Ends the suspension of `account`.
+    pub async fn resume_account(&self, account: &Principal) -> Result<Receipt, Error> {
+        self.write(WriteBody::ResumeAccount(account.clone())).await
+    }
+
     /// Adds `member` to `group`, whose id has no `group:` prefix.
     pub async fn add_member(
         &self,
@@ -85,6 +126,16 @@ impl Client {
         member: &Principal,
     ) -> Result<Receipt, Error> {
         self.change_group(group, GroupChange::Add(member.clone())).await
+    }
+
+    /// Like [`Self::add_member`], but the membership gives no access from `expires_at` on.
+    pub async fn add_member_until(
+        &self,
+        group: &Identifier,
+        member: &Principal,
+        expires_at: UnixTime,
+    ) -> Result<Receipt, Error> {
+        self.change_group(group, GroupChange::AddUntil(member.clone(), expires_at)).await
     }
 
     /// Removes `member` from `group`, whose id has no `group:` prefix.

@@ -136,7 +136,9 @@ impl CellClient {
         if is_held
             || routes.is_empty()
             || usage.last_sent_at.is_some_and(|at| {
-                usage.request_count >= 2 && !context.has_reached(Timer::Batch, at + batch_delay)
+                usage.request_count >= 2
+                    && !self.queues[class].is_follow_up_next()
+                    && !context.has_reached(Timer::Batch, at + batch_delay)
             })
         {
             return;

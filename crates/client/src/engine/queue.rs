@@ -49,6 +49,11 @@ impl JobQueue {
         self.jobs.back().map(|job| job.deadline)
     }
 
+    /// Returns whether the oldest job is a follow-up, which no other call's job could join.
+    pub(super) fn is_follow_up_next(&self) -> bool {
+        self.jobs.front().is_some_and(|job| matches!(job.work, Work::FollowUp(..)))
+    }
+
     pub(super) fn push(&mut self, job: Job) {
         self.shards.insert(job.shard);
         self.cost += job.cost;

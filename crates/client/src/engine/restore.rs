@@ -40,8 +40,12 @@ impl GreetingBarrier {
 
 /// Passes the hinted `reads` of `request` to the callers that still wait for hints.
 pub(super) fn deliver_hints(request: &mut SentRequest, reads: Vec<Read>) {
-    let Some(pending) = &request.pending else { return };
-    let hints = Arc::new(GroupHints { nonce: pending.request().nonce, reads });
+    let nonce = match (&request.pending, &request.jobs[0].work) {
+        (Some(pending), _) => pending.request().nonce,
+        (None, Work::FollowUp(nonce, ..)) => *nonce,
+        (None, _) => return,
+    };
+    let hints = Arc::new(GroupHints { nonce, reads });
     for job in &mut request.jobs {
         let Some(sender) = job.hint_sender.take() else { continue };
         let is_head = matches!(&job.work, Work::Certify(request, _) if request.reads.is_empty());

@@ -27,8 +27,17 @@ fn start_restore(harness: &mut Harness) -> CallResult<Restored> {
     let changes = vec![DocumentChange::Grant(Principal::Group(group.clone()), Role::Viewer)];
     harness.ledger.write(WriteBody::Document { document: document.clone(), changes });
     harness.ledger.write(WriteBody::Group { group, changes: vec![GroupChange::Add(find_user())] });
+    start_greeted_restore(harness, document, [vec![1, 0], vec![1]])
+}
+
+/// Passes a greeting with each cell's `sizes`, and starts the restore of `document`.
+fn start_greeted_restore(
+    harness: &mut Harness,
+    document: Identifier,
+    sizes: [Vec<u64>; 2],
+) -> CallResult<Restored> {
     let manifest = harness.client.manifest();
-    for (cell, sizes) in manifest.cells.iter().zip([vec![1, 0], vec![1]]) {
+    for (cell, sizes) in manifest.cells.iter().zip(sizes) {
         let (cluster_id, signer) = (manifest.cluster_id, cell.members[1].id);
         let signed =
             SizeStatement { cluster_id, epoch: cell.epoch, shards: cell.shards, sizes: &sizes };
@@ -78,7 +87,7 @@ fn assert_allowed(
         [counts.request_count, counts.follow_up_count, counts.signature_count],
         expected_counts
     );
-    *checks[0].as_ref().unwrap()
+    checks[0].clone().unwrap()
 }
 
 #[test]
@@ -184,5 +193,46 @@ fn write_to_the_document_after_the_greeting_costs_the_version_but_no_second_nonc
         answer_follow_up(&mut harness, &follow_up);
         requests.iter().for_each(|request| harness.send_answer(request));
         assert_eq!(assert_allowed(&harness, &result, [2, 1, 8]).version, expected_version);
+    }
+}
+
+#[test]
+fn three_folders_and_their_group_are_requested_before_any_certificate_and_need_no_second_nonce() {
+    for has_hints in [true, false] {
+        let mut harness = Harness::new(0);
+        let is_in_second_cell = |id: &_| ObjectKey::for_document(id).compute_shard(3) == ShardId(2);
+        let folders = Vec::from_iter((0..).map(build_id).filter(is_in_second_cell).take(3));
+        let (document, group) =
+            (find_id(0, ObjectKey::for_document), find_id(2, ObjectKey::for_group));
+        let moves = folders.iter().map(|folder| DocumentChange::for_parent(Some(folder.clone())));
+        let changes =
+            moves.chain([DocumentChange::Grant(Principal::Group(group.clone()), Role::Viewer)]);
+        for (id, change) in [&document].into_iter().chain(&folders).zip(changes) {
+            harness
+                .ledger
+                .write(WriteBody::Document { document: id.clone(), changes: vec![change] });
+        }
+        harness
+            .ledger
+            .write(WriteBody::Group { group, changes: vec![GroupChange::Add(find_user())] });
+        let result = start_greeted_restore(&mut harness, document, [vec![1, 0], vec![4]]);
+
+        let position = EntryPosition::for_principal(&find_user());
+        let hints =
+            folders.iter().map(|id| Read::Access { object: ObjectKey::for_document(id), position });
+        let requests = send_hints(&mut harness, hints.filter(|_| has_hints).collect());
+        if has_hints {
+            let (first, hints) =
+                (harness.take_request(), vec![build_membership_read(&find_user())]);
+            harness.send_response(&first, Response::GroupHints(hints), None);
+            let second = harness.take_request();
+            [first, second].iter().for_each(|request| answer_follow_up(&mut harness, request));
+        }
+        requests.iter().for_each(|request| harness.send_answer(request));
+        while !has_hints && let Some(request) = harness.requests.pop_front() {
+            answer_follow_up(&mut harness, &request);
+        }
+        let result = assert_allowed(&harness, &result, [2, if has_hints { 2 } else { 4 }, 8]);
+        assert_eq!(result.grant.unwrap().inherited_from.as_ref(), folders.last());
     }
 }

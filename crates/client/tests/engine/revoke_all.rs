@@ -87,7 +87,10 @@ fn unexpired_grant_that_follows_the_first_pass_is_revoked() {
     harness.ledger.write(build_grant(0, 1));
     answer_passes(&mut harness, |_| {});
     let (kept, target) = (vec![build_user(0)], TargetStatus::Known);
-    assert_eq!(result.take(), Some(Ok(RevocationSummary { revoked_count: 2, kept, target })));
+    assert_eq!(
+        result.take(),
+        Some(Ok(RevocationSummary { revoked_count: 2, kept, target, parent: None }))
+    );
     assert_eq!(list_grantees(&mut harness), [build_user(0)]);
 }
 
@@ -141,7 +144,8 @@ fn excepted_member_is_kept_even_if_it_has_the_name_of_the_fence() {
     let result = harness
         .start_call(async move |client| client.remove_all_members(&build_id(0), &except).await);
     answer_passes(&mut harness, |_| {});
-    let expected = RevocationSummary { revoked_count: 1, kept, target: TargetStatus::Known };
+    let expected =
+        RevocationSummary { revoked_count: 1, kept, target: TargetStatus::Known, parent: None };
     assert_eq!(result.take(), Some(Ok(expected)));
 }
 

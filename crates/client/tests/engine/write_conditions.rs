@@ -121,7 +121,13 @@ fn role_change_with_a_fixed_base_keeps_its_condition() {
     for base_size in [1, 2] {
         let mut harness = start_with_editor(&link);
         let body = build_body(DocumentChange::Grant(grantee.clone(), Role::Viewer));
-        let write = Write { request_id: RequestId([7; 16]), base_size, if_version: None, body };
+        let write = Write {
+            request_id: RequestId([7; 16]),
+            base_size,
+            if_version: None,
+            body,
+            actor: None,
+        };
         let result =
             harness.start_call(async |client| client.write(WriteRequest::from(write)).await);
         let read = harness.take_request();

@@ -86,7 +86,7 @@ impl Ledger {
     pub(crate) fn write(&mut self, body: WriteBody) {
         let shard = &mut self.shards[body.compute_shard(self.manifest.shard_count).index()];
         let (request_id, base_size) = (RequestId(rand::random()), shard.log.size());
-        shard.apply_writes(&[Write { request_id, base_size, if_version: None, body }]);
+        shard.apply_writes(&[Write { request_id, base_size, if_version: None, body, actor: None }]);
     }
 
     /// Replaces the log with `size` unrelated leaves, and returns the previous ledger.
@@ -134,13 +134,15 @@ impl Ledger {
         let heads_tree = Arc::new(build_heads_tree(self.manifest.shard_count, heads));
         let (nonce_root, heads_root) = (nonce_tree.root(), heads_tree.root());
         let cluster_id = self.manifest.cluster_id;
-        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
+        let statement =
+            RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time: None };
         let cell_index = self.manifest.find_shard_cell(request.shards[0].shard).unwrap();
         let signers = &self.manifest.cells[cell_index].members[..3];
         let signatures = signers.iter().map(|member| member.id).map(|node| NodeSignature {
             node,
             shard_mask,
             signature: derive_node_key(node).sign(&statement),
+            time: None,
         });
         let certificate = Certificate { nonce_root, heads_root, signatures: signatures.collect() };
         let round = CertifiedRound { certificate, nonce_tree, heads_tree };

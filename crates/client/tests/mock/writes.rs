@@ -71,7 +71,8 @@ async fn stale_base_is_reissued_unless_the_caller_chose_the_base() {
     assert_eq!(check_access(&client).await, Ok(Decision::Allowed(Role::Viewer)));
     client.write(build_revocation()).await.unwrap();
     let request_id = RequestId([7; 16]);
-    let write = Write { request_id, base_size: 0, if_version: None, body: build_grant(0, 0) };
+    let write =
+        Write { request_id, base_size: 0, if_version: None, body: build_grant(0, 0), actor: None };
     assert_eq!(client.write(write).await, Err(Error::Rejected(Rejection::StaleBase)));
 }
 
@@ -299,6 +300,7 @@ async fn write_with_a_reissue_id_is_reissued_once_with_the_same_base() {
         base_size: 0,
         if_version: None,
         body: build_grant(0, 0),
+        actor: None,
     };
     let request = WriteRequest::from(write).with_reissue_id(RequestId([8; 16]));
     let run_node = async {

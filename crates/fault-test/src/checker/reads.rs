@@ -88,6 +88,7 @@ impl ReadContext<'_> {
                 _ if status != self.state.status => false,
                 ObjectStatus::Active => self.is_role_valid(slot, role),
                 ObjectStatus::Trashed | ObjectStatus::Deleted => role.is_none(),
+                ObjectStatus::Suspended => false,
             },
             (Call::Check(_, slot), ReadValue::UnversionedAllow(role)) => {
                 self.state.status == ObjectStatus::Active && self.is_role_valid(slot, Some(role))

@@ -199,9 +199,14 @@ impl RecordingClient {
 fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> WriteRequest {
     let body = namespace.build_body(id, call);
     match (call.base_size, call.if_version) {
-        (Some(base_size), if_version) => {
-            Write { request_id: namespace.build_request_id(id), base_size, if_version, body }.into()
+        (Some(base_size), if_version) => Write {
+            request_id: namespace.build_request_id(id),
+            base_size,
+            if_version,
+            body,
+            actor: None,
         }
+        .into(),
         (None, Some(version)) => WriteRequest::from(body).if_version(version),
         (None, None) => body.into(),
     }

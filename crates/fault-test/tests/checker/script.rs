@@ -119,7 +119,7 @@ impl Script {
         let previous_index = leaf_objects.iter().rposition(|object| *object == Some(call.object));
         let content = LeafContent::Write {
             credential: CredentialId(1),
-            write: Write { request_id, base_size, if_version: call.if_version, body },
+            write: Write { request_id, base_size, if_version: call.if_version, body, actor: None },
             outcome,
             previous_leaf_index: previous_index.map(|index| index as u64),
         };

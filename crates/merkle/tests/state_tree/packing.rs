@@ -60,12 +60,12 @@ fn generate_record() -> impl Strategy<Value = (Key, Vec<u8>)> {
     prop_oneof![
         (0..20_u32, status, generate_index(), generate_option()).prop_map(
             |(document, status, last_leaf_index, version)| {
-                make_header(document, &Header { status, last_leaf_index, version })
+                make_header(document, &Header { status, last_leaf_index, version, parent: None })
             }
         ),
         (0..20_u32, generate_principal(), role, generate_option()).prop_map(
             |(document, principal, role, added_index)| {
-                make_entry(document, &Entry { principal, role, added_index })
+                make_entry(document, &Entry { principal, role, added_index, expires_at: None })
             }
         ),
     ]
@@ -114,7 +114,7 @@ fn make_ledger(format_id: fn(&str) -> String) -> Model {
     let mut model = Model::new();
     for document in 0..2000 {
         let (status, version) = (ObjectStatus::Active, Some(u64::from(document) << 20));
-        let header = Header { status, last_leaf_index: version.unwrap(), version };
+        let header = Header { status, last_leaf_index: version.unwrap(), version, parent: None };
         model.extend([make_header(document, &header)]);
         model.extend((0..4).map(|index| {
             let digest = Sha256::digest((4 * document + index).to_le_bytes());
@@ -122,7 +122,12 @@ fn make_ledger(format_id: fn(&str) -> String) -> Model {
             let principal = Principal::User(make_id(format_id(&digits)));
             make_entry(
                 document,
-                &Entry { principal, role: Some(Role::Editor), added_index: version },
+                &Entry {
+                    principal,
+                    role: Some(Role::Editor),
+                    added_index: version,
+                    expires_at: None,
+                },
             )
         }));
     }

@@ -13,7 +13,7 @@ use super::primitives::Reader;
 use super::state_proof::read_state_proof;
 use super::{
     ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, Dictionary, HeadEncoding,
-    OMITTED_ROOT, PreviousHead, RELATIVE_TAG,
+    OMITTED_ROOT, PreviousHead, RELATIVE_TAG, TIMED_COUNT_OFFSET,
 };
 use crate::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
 use crate::wire::{
@@ -127,11 +127,18 @@ impl ResponseDecoder {
         reader: &mut Reader,
         (nonce_root, heads_root): (Hash, Hash),
     ) -> Result<Certificate, DecodeError> {
-        let signatures = (0..reader.read_varint::<u8>()?).map(|_| {
+        let descriptor: u64 = reader.read_varint()?;
+        let timed_count = descriptor.checked_sub(TIMED_COUNT_OFFSET);
+        let count = u8::try_from(timed_count.unwrap_or(descriptor)).map_err(DecodeError::new)?;
+        let signatures = (0..count).map(|_| {
             let node = NodeId(reader.read_varint()?);
             self.state.shard_mask.0 ^= reader.read_varint::<u64>()?;
-            let shard_mask = self.state.shard_mask;
-            Ok(NodeSignature { node, shard_mask, signature: reader.read_value()? })
+            let (shard_mask, signature) = (self.state.shard_mask, reader.read_value()?);
+            if timed_count.is_some() {
+                self.state.time.0 ^= reader.read_varint::<u64>()?;
+            }
+            let time = timed_count.map(|_| self.state.time);
+            Ok(NodeSignature { node, shard_mask, time, signature })
         });
         Ok(Certificate {
             nonce_root,

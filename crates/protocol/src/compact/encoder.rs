@@ -12,7 +12,7 @@ use super::primitives::Writer;
 use super::state_proof::write_state_proof;
 use super::{
     ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, OMITTED_ROOT,
-    PreviousHead, RELATIVE_TAG,
+    PreviousHead, RELATIVE_TAG, TIMED_COUNT_OFFSET,
 };
 use crate::wire::{ACCOUNT_FILTER_WIRE_VERSION, Response, ResponseFrame, ShardAnswer};
 use crate::{Certificate, Head, ShardId, encode};
@@ -78,12 +78,17 @@ impl ResponseEncoder {
         if !self.is_relative {
             writer.write_value(&(certificate.nonce_root, certificate.heads_root));
         }
-        writer.write_varint(certificate.signatures.len() as u64);
+        let has_times = certificate.find_latest_time().is_some();
+        let count = certificate.signatures.len() as u64;
+        writer.write_varint(if has_times { count + TIMED_COUNT_OFFSET } else { count });
         for signer in &certificate.signatures {
             writer.write_varint(signer.node.0);
             writer.write_varint(signer.shard_mask.0 ^ self.state.shard_mask.0);
             writer.write_value(&signer.signature);
             self.state.shard_mask = signer.shard_mask;
+            if let Some(time) = signer.time.filter(|_| has_times) {
+                writer.write_varint(time.0 ^ std::mem::replace(&mut self.state.time, time).0);
+            }
         }
     }
 

@@ -26,12 +26,14 @@ pub use self::dictionary::{Declaration, Dictionary, Frontiers};
 pub use self::encoder::ResponseEncoder;
 pub use self::leaves::{WriteLocation, locate_writes};
 use crate::limits::SHARD_COUNT_MAX;
-use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask};
+use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask, UnixTime};
 
 /// Stands where the Borsh encoding of a frame has the tag of its response.
 const COMPACT_TAG: u8 = u8::MAX;
 /// Like [`COMPACT_TAG`], for a frame without the roots and the writes that follow from its request.
 const RELATIVE_TAG: u8 = u8::MAX - 1;
+/// Is added to the number of a certificate's signatures if each has a time.
+const TIMED_COUNT_OFFSET: u64 = 256;
 
 const OMITTED_ROOT: Hash = [u8::MAX; _];
 
@@ -92,6 +94,8 @@ struct PreviousHead {
 struct ConnectionState {
     /// The `shard_mask` of the previous signature.
     shard_mask: ShardMask,
+    /// The time of the previous signature that had one.
+    time: UnixTime,
     /// In ascending order of shard.
     heads: Vec<PreviousHead>,
 }

@@ -28,7 +28,12 @@ pub(super) fn read_header(reader: &mut Reader) -> Result<Header, DecodeError> {
     let (status, last_leaf_index): (u8, u64) = (reader.read_value()?, reader.read_varint()?);
     let is_newest = status & NEWEST_VERSION_BIT != 0;
     let version = if is_newest { Some(last_leaf_index) } else { reader.read_optional_varint()? };
-    Ok(Header { status: decode(&[status & !NEWEST_VERSION_BIT])?, last_leaf_index, version })
+    Ok(Header {
+        status: decode(&[status & !NEWEST_VERSION_BIT])?,
+        last_leaf_index,
+        version,
+        parent: None,
+    })
 }
 
 /// Writes `entry`, and the number of trailing bytes of its principal's digest that precede it.
@@ -50,7 +55,10 @@ pub(super) fn read_entry(reader: &mut Reader) -> Result<(Entry, usize), DecodeEr
         return Err(DecodeError::new(format!("digest_bytes {digest_bytes} exceeds a digest")));
     }
     let added_index = reader.read_optional_varint()?;
-    Ok((Entry { principal: read_principal(reader)?, role, added_index }, digest_bytes))
+    Ok((
+        Entry { principal: read_principal(reader)?, role, added_index, expires_at: None },
+        digest_bytes,
+    ))
 }
 
 fn parse_uuid(principal: &Principal) -> Option<(u8, uuid::Bytes)> {

@@ -7,7 +7,7 @@ use freshledger_proof::state::ProofPart;
 use super::cache::{ReceivedCache, SentCache};
 use super::primitives::{Reader, Writer};
 use super::record::{read_entry, read_header, write_entry, write_header};
-use crate::{DecodeError, Entry, decode};
+use crate::{DecodeError, Entry, Header, decode};
 
 const KIND_BITS: u32 = 3;
 const KIND_END: u64 = 0;
@@ -111,12 +111,12 @@ fn write_value(
 /// Writes nothing unless `value` is a header or an entry.
 fn write_record(writer: &mut Writer, literal: &[u8], value: &[u8]) -> Option<()> {
     if value.len() <= HEADER_BYTES_MAX
-        && let Ok(header) = decode(value)
+        && let Ok(header @ Header { parent: None, .. }) = decode(value)
     {
         write_literal(writer, literal, KIND_HEADER);
         write_header(writer, &header);
     } else {
-        let entry: Entry = decode(value).ok()?;
+        let entry = decode(value).ok().filter(|entry: &Entry| entry.expires_at.is_none())?;
         // A key that the queries do not predict precedes its value, and ends with this digest.
         let digest = entry.principal.compute_digest();
         let pairs = literal.iter().rev().zip(digest.iter().rev());

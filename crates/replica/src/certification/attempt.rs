@@ -8,7 +8,7 @@ use freshledger_protocol::{Certificate, Hash, NodeSignature, ShardId, ShardMask}
 use super::context::{Context, RaftAccess};
 use super::fast_peers::Recipients;
 use super::floors::PEER_QUORUM;
-use super::message::{CertificationMessage, CommittedHead, Proposal};
+use super::message::{CertificationMessage, CommittedHead, Proposal, ProposalSignature};
 use crate::{CertifiedRound, ShardVersion};
 
 pub(super) struct Attempt {
@@ -157,8 +157,9 @@ impl Attempt {
         self.own_signature.take_if(|own| !(shards - own.shard_mask).is_empty());
         let own_signature = *self.own_signature.get_or_insert_with(|| {
             let shard_mask = self.applied_shards - raft.find_inactive_shards(self.applied_shards);
-            let signature = context.sign_proposal(&self.proposal, heads_root, shard_mask);
-            NodeSignature { node: context.identity.node, shard_mask, signature }
+            let ProposalSignature { signature, time, .. } =
+                context.sign_proposal(&self.proposal, heads_root, shard_mask);
+            NodeSignature { node: context.identity.node, shard_mask, time, signature }
         });
         let certified_shards = own_signature.shard_mask & self.peer_signed_shards;
         let mut signatures = select_signatures(certified_shards, &self.signatures);

@@ -6,16 +6,16 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, Signature, SigningKey,
+    Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, SigningKey, UnixTime,
 };
 
 use super::fast_peers::FastPeers;
 use super::floors::PEER_QUORUM;
 use super::heads_tree_cache::HeadsTreeCache;
 use super::history::History;
-use super::message::{CommittedHead, Proposal};
+use super::message::{CommittedHead, Proposal, ProposalKind, ProposalSignature};
 use super::{CertificationMessage, CertificationTuning};
-use crate::{BrokenVariant, Output, RaftPosition, RequestHandle, ShardVersion};
+use crate::{BrokenVariant, Output, RaftPosition, RequestHandle, ShardVersion, Time};
 
 /// What certification needs from the node's Raft groups.
 pub(crate) trait RaftAccess {
@@ -31,7 +31,7 @@ pub(crate) trait RaftAccess {
     fn find_sole_pair(&self) -> Option<[NodeId; PEER_QUORUM]>;
     /// Returns a peer that is far slower than the others, if two others answer.
     fn find_dispensable_slow_peer(&self) -> Option<NodeId>;
-    /// Returns whether all peers can decode a paired proposal.
+    /// Returns whether all peers can decode a paired proposal and a timed one.
     fn can_exchange_floors(&self) -> bool;
 
     /// Returns the round trip to a delayed member that every quorum needs, or else zero.
@@ -83,6 +83,8 @@ pub(super) struct Context {
     pub(super) identity: Identity,
     pub(super) tuning: CertificationTuning,
     pub(super) now: Duration,
+    /// The node's own clock, read after the inputs of this batch arrived.
+    pub(super) unix_time: UnixTime,
     pub(super) metrics: CertificationMetrics,
     /// The shards that applied an entry since the last flush.
     pub(super) advanced_shards: ShardMask,
@@ -101,7 +103,7 @@ impl Context {
     pub(super) fn new(
         identity: Identity,
         tuning: CertificationTuning,
-        now: Duration,
+        now: Time,
         versions: &[Arc<ShardVersion>],
     ) -> Self {
         let mut histories: Vec<_> = (0..identity.shard_count).map(|_| None).collect();
@@ -115,7 +117,8 @@ impl Context {
             heads_tree_cache: HeadsTreeCache::new(identity.shard_count),
             identity,
             tuning,
-            now,
+            now: now.monotonic,
+            unix_time: UnixTime(now.unix_ms),
             metrics: CertificationMetrics::default(),
             advanced_shards: ShardMask::EMPTY,
             outputs: Vec::new(),
@@ -171,7 +174,7 @@ impl Context {
         proposal: &Proposal,
         heads_root: Hash,
         shard_mask: ShardMask,
-    ) -> Signature {
+    ) -> ProposalSignature {
         let Proposal { nonce_root, ref heads, .. } = *proposal;
         if BrokenVariant::SignedFloors.is_enabled() {
             for signed in heads.iter().filter(|proposed| shard_mask.contains(proposed.head.shard)) {
@@ -181,8 +184,10 @@ impl Context {
         }
         self.metrics.signature_count += 1;
         let cluster_id = self.identity.cluster_id;
-        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
-        self.identity.signing_key.sign(&statement)
+        let time = (proposal.kind == ProposalKind::Timed).then_some(self.unix_time);
+        let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
+        let signature = self.identity.signing_key.sign(&statement);
+        ProposalSignature { heads_root, shard_mask, signature, time }
     }
 
     pub(super) fn emit_refusal(

@@ -8,7 +8,7 @@ use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
 
 use super::context::{Context, RaftAccess};
-use super::message::{CommittedHead, Reply};
+use super::message::{CommittedHead, ProposalKind, Reply};
 use super::requests::{QueuedRequest, Requests};
 use super::round::Round;
 
@@ -152,12 +152,20 @@ impl Coordinator {
         if batch.is_empty() {
             return;
         }
-        context.metrics.round_count += 1;
         context.metrics.nonce_count += batch.len() as u64;
         self.started_at = context.now;
         self.spacing = compute_spacing(context, &batch, self.trip_count);
-        let salt = hash_leaf(&encode(&("round salt", self.seed, context.metrics.round_count)));
-        self.rounds.push(Round::start(context, raft, batch, salt));
+        // An older client cannot verify a timed certificate, so each kind gets its own round.
+        let is_timed = |request: &mut QueuedRequest| request.is_timed && raft.can_exchange_floors();
+        let timed_batch = batch.extract_if(.., is_timed).collect();
+        for (batch, kind) in [(batch, ProposalKind::Plain), (timed_batch, ProposalKind::Timed)] {
+            if !batch.is_empty() {
+                context.metrics.round_count += 1;
+                let salt =
+                    hash_leaf(&encode(&("round salt", self.seed, context.metrics.round_count)));
+                self.rounds.push(Round::start(context, raft, batch, kind, salt));
+            }
+        }
     }
 }
 

@@ -1,8 +1,10 @@
 //! Messages between a round's coordinator and its peers.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Hash, Head, NodeId, ShardId, ShardMask, Signature};
+use freshledger_protocol::{Hash, Head, NodeId, ShardId, ShardMask, Signature, UnixTime};
 
 use crate::{RaftPosition, ShardVersion};
 
@@ -53,11 +55,21 @@ impl From<&ShardVersion> for CommittedHead {
 pub struct Proposal {
     /// The root of the round's nonce tree.
     pub nonce_root: Hash,
-    /// Kept for the frame format. This node sends `None`, and ignores what it receives: an older
-    /// coordinator names three nodes here to ask them for lower floors.
-    pub closed_quorum: Option<[NodeId; QUORUM]>,
+    /// What the signers state besides the heads.
+    pub kind: ProposalKind,
     /// In strictly ascending order of shard.
     pub heads: Vec<CommittedHead>,
+}
+
+/// The kind of a round.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ProposalKind {
+    /// The signers state no time.
+    Plain,
+    /// Treated like [`Self::Plain`]. An older coordinator names three nodes to ask them for lower floors.
+    Closed([NodeId; QUORUM]),
+    /// Each signer states its clock. It needs format version 3.
+    Timed,
 }
 
 /// Answers a [`Proposal`]. A peer that must first apply entries replies more than once.
@@ -72,17 +84,44 @@ pub struct Reply {
     /// The shards whose proposed head the sender does not expect to sign soon.
     pub(super) stalled_shards: ShardMask,
     /// `None` if the sender has no further shard to sign.
+    #[borsh(serialize_with = "serialize_signature", deserialize_with = "deserialize_signature")]
     pub signature: Option<ProposalSignature>,
 }
 
 /// A signature with the fields of its statement that the enclosing [`Reply`] does not imply.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct ProposalSignature {
     /// The root of the tree of the proposal's heads.
     pub heads_root: Hash,
     /// The signed shards.
     pub shard_mask: ShardMask,
     pub(super) signature: Signature,
+    pub(super) time: Option<UnixTime>,
+}
+
+/// Extends the tags of an `Option`: a signature that is followed by its time.
+const TIMED_SIGNATURE_TAG: u8 = 2;
+
+fn serialize_signature(
+    value: &Option<ProposalSignature>,
+    writer: &mut impl io::Write,
+) -> io::Result<()> {
+    let fields = value.map(|it| (it.heads_root, it.shard_mask, it.signature));
+    match fields.zip(value.and_then(|it| it.time)) {
+        Some(timed_fields) => (TIMED_SIGNATURE_TAG, timed_fields).serialize(writer),
+        None => fields.serialize(writer),
+    }
+}
+
+fn deserialize_signature(reader: &mut impl io::Read) -> io::Result<Option<ProposalSignature>> {
+    let is_timed = match u8::deserialize_reader(reader)? {
+        0 => return Ok(None),
+        tag @ ..=TIMED_SIGNATURE_TAG => tag == TIMED_SIGNATURE_TAG,
+        tag => return Err(io::Error::other(format!("unknown signature tag {tag}"))),
+    };
+    let (heads_root, shard_mask, signature) = BorshDeserialize::deserialize_reader(reader)?;
+    let time = is_timed.then(|| UnixTime::deserialize_reader(reader)).transpose()?;
+    Ok(Some(ProposalSignature { heads_root, shard_mask, signature, time }))
 }
 
 /// Returns the head of `shard` in `heads`, which are in ascending order of shard.

@@ -32,15 +32,17 @@ use std::time::Duration;
 pub use context::CertificationMetrics;
 pub(crate) use context::{Identity, RaftAccess};
 pub use exchange::raise_heads;
-use freshledger_protocol::NodeId;
-pub use message::{CertificationMessage, CommittedHead, Proposal, ProposalSignature, Reply};
+use freshledger_protocol::{NodeId, UnixTime};
+pub use message::{
+    CertificationMessage, CommittedHead, Proposal, ProposalKind, ProposalSignature, Reply,
+};
 pub use tuning::CertificationTuning;
 
 use self::context::Context;
 use self::coordinator::Coordinator;
 use self::requests::Requests;
 use self::signer::Signer;
-use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion};
+use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Time};
 
 /// One node's part in certification, as a coordinator and as a signer.
 pub(crate) struct Certification {
@@ -56,7 +58,7 @@ impl Certification {
         identity: Identity,
         tuning: CertificationTuning,
         seed: [u8; 32],
-        now: Duration,
+        now: Time,
         versions: &[Arc<ShardVersion>],
     ) -> Self {
         Self {
@@ -67,8 +69,8 @@ impl Certification {
         }
     }
 
-    pub(crate) fn handle_time(&mut self, now: Duration) {
-        self.context.now = now;
+    pub(crate) fn handle_time(&mut self, now: Time) {
+        (self.context.now, self.context.unix_time) = (now.monotonic, UnixTime(now.unix_ms));
     }
 
     pub(crate) fn handle_request(

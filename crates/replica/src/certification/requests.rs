@@ -22,6 +22,7 @@ pub(super) struct QueuedRequest {
     pub(super) handle: RequestHandle,
     pub(super) connection_id: u64,
     pub(super) nonce: Nonce,
+    pub(super) is_timed: bool,
     pub(super) shards: ShardMask,
     pub(super) admitted_at: Duration,
     pub(super) queued_at: Duration,
@@ -284,8 +285,8 @@ impl Requests {
         self.has_queued_read = false;
         let queued = std::mem::take(&mut self.queue).into_iter().map(|(handle, shards)| {
             let LiveRequest { ref request, admitted_at, queued_at, .. } = *self.live[&handle];
-            let ClientRequest { connection_id, nonce, .. } = *request;
-            QueuedRequest { handle, connection_id, nonce, shards, admitted_at, queued_at }
+            let ClientRequest { connection_id, nonce, is_timed, .. } = *request;
+            QueuedRequest { handle, connection_id, nonce, is_timed, shards, admitted_at, queued_at }
         });
         queued.collect()
     }

@@ -12,7 +12,7 @@ use super::attempt::Attempt;
 use super::context::{Context, RaftAccess};
 use super::fast_peers::Recipients;
 use super::floors::PeerFloors;
-use super::message::{CommittedHead, Proposal, ProposalSignature, Reply};
+use super::message::{CommittedHead, Proposal, ProposalKind, ProposalSignature, Reply};
 use super::requests::{QueuedRequest, Requests};
 use crate::{CertifiedShards, CoreTimes, Output};
 
@@ -21,6 +21,7 @@ const ATTEMPT_COUNT_MAX: usize = 8;
 
 pub(super) struct Round {
     pub(super) nonce_root: Hash,
+    kind: ProposalKind,
     nonce_tree: Arc<MemoryTree>,
     /// The unanswered part of each request with its nonce index, ordered by connection.
     waiters: Vec<(QueuedRequest, u32)>,
@@ -57,6 +58,7 @@ impl Round {
         context: &mut Context,
         raft: &mut impl RaftAccess,
         mut batch: Vec<QueuedRequest>,
+        kind: ProposalKind,
         salt: Hash,
     ) -> Self {
         batch.sort_by_key(|request| request.connection_id);
@@ -65,6 +67,7 @@ impl Round {
         let proposal_deadline = context.now + context.compute_proposal_timeout(Duration::ZERO);
         let mut round = Self {
             nonce_root: nonce_tree.root(),
+            kind,
             nonce_tree: Arc::new(nonce_tree),
             waiters: batch.into_iter().zip(0..).collect(),
             pending_shards: ShardMask::EMPTY,
@@ -133,8 +136,9 @@ impl Round {
         if !(self.pending_shards - signed_shards).is_empty() {
             self.hedge_deadline = self.hedge_deadline.and(Some(context.now));
         }
-        if let Some(ProposalSignature { heads_root, shard_mask, signature }) = reply.signature {
-            let signature = NodeSignature { node: from, shard_mask, signature };
+        if let Some(ProposalSignature { heads_root, shard_mask, signature, time }) = reply.signature
+        {
+            let signature = NodeSignature { node: from, shard_mask, time, signature };
             for attempt in self.attempts.iter_mut().filter(|a| a.heads_root == heads_root) {
                 attempt.add_signature(signature);
             }
@@ -220,7 +224,7 @@ impl Round {
         heads: Vec<CommittedHead>,
         recipients: Recipients,
     ) {
-        let proposal = Proposal { nonce_root: self.nonce_root, closed_quorum: None, heads };
+        let proposal = Proposal { nonce_root: self.nonce_root, kind: self.kind, heads };
         let mut attempt = Attempt::new(context, Arc::clone(&self.nonce_tree), proposal);
         for (heads_root, signature) in self.last_signatures.values() {
             if *heads_root == attempt.heads_root {

@@ -1,13 +1,15 @@
-//! Predicts the reads of memberships and accounts that checks will need. A wrong prediction costs only time.
+//! Predicts the reads of ancestors, memberships and accounts that checks will need. A wrong prediction
+//! costs only time.
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
 use freshledger_protocol::account_filter::{Bucket, FilterStage};
 use freshledger_protocol::limits::GROUP_HINTS_MAX;
-use freshledger_protocol::{Entry, ObjectKey, Principal, Read, decode};
+use freshledger_protocol::{
+    Entry, EntryPosition, Header, ObjectKey, ObjectKind, Principal, Read, decode,
+};
 
-/// Appends to `hints` a membership read for each group that would raise the role of a
-/// [`Read::Access`] among `reads`, and the hints for each [`Read::Mark`], up to [`GROUP_HINTS_MAX`].
-/// It skips the records whose pages are not cached.
+/// Appends to `hints` the reads that depend on each [`Read::Access`] among `reads`, and the hints for
+/// each [`Read::Mark`], up to [`GROUP_HINTS_MAX`]. It skips the records whose pages are not cached.
 pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut Vec<Read>) {
     _ = append_mark_hints(reads, state, hints);
     let mut queries = Vec::new();
@@ -16,27 +18,56 @@ pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut Vec<Read>) {
             break;
         }
         let Read::Access { object, position } = *read else { continue };
-        let (header_key, mut base_role, mut groups) = (object.to_header_key(), None, Vec::new());
-        let mut visit_record =
-            |key: &Key, value: &[u8]| match (*key != header_key).then(|| decode(value)) {
-                Some(Ok(Entry { principal: Principal::Group(group), role, .. })) => {
-                    groups.push((group, role));
-                }
-                Some(Ok(Entry { role, .. })) => base_role = base_role.max(role),
-                _ => {}
-            };
+        queries.clear();
         read.append_queries(&mut queries);
-        let result: Result<(), PageError> = queries.drain(..).try_for_each(|query| {
-            let (limit, access) = (query.limit as usize, PageAccess::CachedOnly);
-            state.visit_range(&query.first, &query.last, limit, access, &mut visit_record)
-        });
-        let raising_groups = groups.iter().filter(|(_, role)| result.is_ok() && *role > base_role);
-        hints.extend(
-            raising_groups
-                .map(|(group, _)| Read::Entry { object: ObjectKey::for_group(group), position }),
-        );
+        _ = append_access_hints(&object, position, &queries, state, hints);
     }
     hints.truncate(GROUP_HINTS_MAX);
+}
+
+/// Appends a read of each group that would raise the role on `document` of the principal at
+/// `position`, and of each of the document's ancestors. `queries` are those of its [`Read::Access`].
+fn append_access_hints(
+    document: &ObjectKey,
+    position: EntryPosition,
+    queries: &[Query],
+    state: &StateTree,
+    hints: &mut Vec<Read>,
+) -> Result<(), PageError> {
+    let (header_key, access) = (document.to_header_key(), PageAccess::CachedOnly);
+    let (mut parent, mut base_role, mut groups) = (None, None, Vec::new());
+    let mut visit_record = |key: &Key, value: &[u8]| {
+        if *key == header_key {
+            parent = decode::<Header>(value).ok().and_then(|header| header.parent);
+            return;
+        }
+        match decode(value) {
+            Ok(Entry { principal: Principal::Group(group), role, .. }) => {
+                groups.push((group, role))
+            }
+            Ok(Entry { role, expires_at: None, .. }) => base_role = base_role.max(role),
+            _ => {}
+        }
+    };
+    for Query { first, last, limit } in queries {
+        state.visit_range(first, last, *limit as usize, access, &mut visit_record)?;
+    }
+    let raising_groups = groups.iter().filter(|(_, role)| *role > base_role);
+    hints.extend(
+        raising_groups
+            .map(|(group, _)| Read::Entry { object: ObjectKey::for_group(group), position }),
+    );
+    let Some(parent) = parent else { return Ok(()) };
+    hints.push(Read::Access { object: ObjectKey::for_document(&parent.document), position });
+    let digests =
+        state.get_with_access(&document.to_entry_key(&EntryPosition::ANCESTOR_HINTS), access)?;
+    for &digest in digests.as_deref().unwrap_or_default().as_chunks().0 {
+        hints.push(Read::Access {
+            object: ObjectKey { kind: ObjectKind::Document, digest },
+            position,
+        });
+    }
+    Ok(())
 }
 
 /// Appends each [`Read::Mark`] of `reads` that is marked, or one hint that the filter is incomplete.

@@ -118,6 +118,7 @@ mod tests {
                     base_size: 0,
                     if_version: None,
                     body,
+                    actor: None,
                 },
                 outcome: Outcome::Unchanged,
                 previous_leaf_index: start.checked_sub(self.stride),

@@ -5,15 +5,16 @@
 
 mod hints;
 mod leaves;
+mod older_clients;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError};
 use freshledger_protocol::compact::{EncodingHints, locate_writes};
-use freshledger_protocol::wire::{CertifiedResponse, Refusal, ShardAnswer, ShardRequest};
+use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
 pub use self::hints::append_hints;
 pub(crate) use self::hints::has_complete_filter;
-use crate::state_machine::lacks_permit;
+pub use self::older_clients::find_upgrade_refusal;
 use crate::{CertifiedRound, ShardVersion};
 
 /// Why an answer cannot be built.
@@ -78,26 +79,6 @@ pub fn prove_shard(
             write_locations,
         },
     })
-}
-
-/// Returns the refusal of `request` if one of its writes has no leaf at `version` because it deletes
-/// an account without a permit. The answer could not tell the client why.
-pub fn find_permit_refusal(
-    request: &ShardRequest,
-    version: &ShardVersion,
-    write_leaf_indexes: &[Option<u64>],
-    access: PageAccess,
-) -> Result<Option<Refusal>, PageError> {
-    for (write, _) in
-        request.writes.iter().zip(write_leaf_indexes).filter(|(_, index)| index.is_none())
-    {
-        if lacks_permit(&write.body, |key| version.state.get_with_access(key, access))? {
-            let reason = "the account was not deleted, because the cluster's account filter is active; \
-                upgrade the client to the nodes' release, and repeat the deletion";
-            return Ok(Some(Refusal::Invalid(reason.to_owned())));
-        }
-    }
-    Ok(None)
 }
 
 /// Adds the certificate and the proofs of the nonce and the heads to `answers`.

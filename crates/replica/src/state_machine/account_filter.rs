@@ -1,38 +1,39 @@
-//! Stores a shard's [account filter](freshledger_protocol::account_filter), and admits deletions.
+//! Stores a shard's [account filter](freshledger_protocol::account_filter), and admits deletions
+//! and suspensions.
 
 use bytes::Bytes;
 use freshledger_merkle::state::{Key, PageError, Query};
 use freshledger_protocol::account_filter::{
     Bucket, FilterChange, FilterStage, Fingerprint, compute_permit_key,
 };
-use freshledger_protocol::{FormatVersion, Header, ObjectKey, ObjectStatus, WriteBody, decode};
+use freshledger_protocol::{FormatVersion, Header, ObjectKey, WriteBody, decode};
 
 use super::Batch;
 use super::plan::{read_record, write_record};
 use crate::BrokenVariant;
 
-/// Returns whether `body` would delete an account without the permit that the state requires.
-/// `get_value` reads that state.
+/// Returns whether `body` would delete or suspend an account without the permit that the state
+/// requires. `get_value` reads that state. An account with a version needs none: its first change
+/// had a permit, or the activation marks it.
 pub(crate) fn lacks_permit(
     body: &WriteBody,
     get_value: impl Fn(&Key) -> Result<Option<Bytes>, PageError>,
 ) -> Result<bool, PageError> {
-    let WriteBody::DeleteAccount(account) = body else { return Ok(false) };
+    let Some(account) = body.find_disabled_account() else { return Ok(false) };
     let account = ObjectKey::for_account(account);
     let stage = FilterStage::from_record(get_value(&FilterStage::compute_key())?.as_deref());
-    let is_deleted = |bytes: Bytes| {
-        decode::<Header>(&bytes).is_ok_and(|header| header.status == ObjectStatus::Deleted)
-    };
+    let has_version =
+        |bytes: Bytes| decode::<Header>(&bytes).is_ok_and(|header| header.version.is_some());
     Ok(stage.expect("the state machine wrote the stage") >= FilterStage::Required
         && !BrokenVariant::DeletionWithoutPermit.is_enabled()
         && get_value(&compute_permit_key(account.digest))?.is_none()
-        && !get_value(&account.to_header_key())?.is_some_and(is_deleted))
+        && !get_value(&account.to_header_key())?.is_some_and(has_version))
 }
 
 impl Batch {
     /// Applies the effect on the filter of `body`, a write that was not rejected.
     pub(super) fn update_filter(&mut self, body: &WriteBody) -> Result<(), PageError> {
-        if let WriteBody::DeleteAccount(account) = body {
+        if let Some(account) = body.find_disabled_account() {
             self.editor.remove(&compute_permit_key(ObjectKey::for_account(account).digest))?;
         }
         let mut marks = Vec::new();

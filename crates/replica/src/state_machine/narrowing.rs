@@ -1,7 +1,7 @@
 //! Decides whether a widening write may follow its object's narrowings since its base.
 //!
-//! A revocation, a removal or a trash is evident from its leaf, so the window remembers it. A leaf
-//! does not show whether a grant lowered a role, so the state holds the index of the last such leaf.
+//! A revocation, a removal, a trash or a move is evident from its leaf, so the window remembers it. A
+//! leaf does not show whether it lowered a role or an expiry, so the state holds the last such index.
 
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::limits::CLOCK_ERROR_MAX;
@@ -62,12 +62,12 @@ impl StateMachine {
 }
 
 impl Batch {
-    /// Updates the record of the object's last lowered role for `plan`, the write at `leaf_index`.
+    /// Updates the record of the object's last lowered access for `plan`, the write at `leaf_index`.
     pub(super) fn store_lowering(&mut self, plan: &Plan, leaf_index: u64) -> Result<(), PageError> {
         let key = plan.object.to_entry_key(&NARROWING_POSITION);
         if plan.new_status == ObjectStatus::Deleted {
             self.editor.remove(&key)?;
-        } else if self.format_version >= FormatVersion::V2 && plan.lowers_role() {
+        } else if self.format_version >= FormatVersion::V2 && plan.lowers_access() {
             write_record(&mut self.editor, key, &leaf_index)?;
         }
         Ok(())

@@ -9,12 +9,12 @@ use freshledger_protocol::limits::{
     DOCUMENT_GROUPS_MAX, IDENTIFIER_BYTES_MAX, INDIRECT_GRANTS_MAX,
 };
 use freshledger_protocol::{
-    DocumentChange, Entry, EntryPosition, FormatVersion, GroupChange, ObjectKey, ObjectStatus,
-    Principal, Role, WriteBody, decode,
+    Access, Assignment, Entry, EntryPosition, FormatVersion, Header, Identifier, NewParent,
+    ObjectKey, ObjectStatus, Parent, Principal, UntrashRecord, WriteBody, decode,
 };
 use smallvec::SmallVec;
 
-/// An identifier, and space for the fixed fields of an [`Entry`].
+/// An identifier, and space for the fixed fields of a [`Header`] or an [`Entry`].
 const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
 
 /// The position that stands for an object's narrowings, in the window and in the state. No read
@@ -22,54 +22,41 @@ const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
 pub(super) const NARROWING_POSITION: EntryPosition =
     EntryPosition { section: u8::MAX, digest: [0xff; 32] };
 
-/// What an entry gives its principal. A greater value is wider access.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Access {
-    Absent,
-    /// A grant with its role, or a membership.
-    Present(Option<Role>),
-}
+/// The position that stands for a document's parent in the window. The header holds its value.
+const PARENT_POSITION: EntryPosition = EntryPosition { section: 0, digest: [2; 32] };
 
 struct EntryAssignment<'a> {
     position: EntryPosition,
     principal: &'a Principal,
-    access: Access,
+    access: Option<Access>,
+}
+
+/// Returns whether `access` gives more than `other` at any time.
+fn exceeds_access(access: Option<Access>, other: Option<Access>) -> bool {
+    access.is_some_and(|access| other.is_none_or(|other| access.exceeds(other)))
 }
 
 /// The final value that a write gives each key it names.
 pub(super) struct Assignments<'a> {
     status: Option<ObjectStatus>,
+    parent: Option<Option<&'a NewParent>>,
     entries: SmallVec<[EntryAssignment<'a>; 4]>,
 }
 
 impl<'a> Assignments<'a> {
     pub(super) fn new(body: &'a WriteBody) -> Self {
-        let (mut status, mut entries) = (None, SmallVec::new());
-        let mut assign_entry = |principal, access| {
-            let position = EntryPosition::for_principal(principal);
-            entries.push(EntryAssignment { position, principal, access });
-        };
-        match body {
-            WriteBody::Document { changes, .. } => changes.iter().for_each(|change| match change {
-                DocumentChange::Grant(grantee, role) => {
-                    assign_entry(grantee, Access::Present(Some(*role)));
+        let mut assignments = Self { status: None, parent: None, entries: SmallVec::new() };
+        for assignment in body.list_assignments().rev() {
+            match assignment {
+                Assignment::Entry(principal, access) => {
+                    let position = EntryPosition::for_principal(principal);
+                    assignments.entries.push(EntryAssignment { position, principal, access });
                 }
-                DocumentChange::Revoke(grantee) => assign_entry(grantee, Access::Absent),
-                DocumentChange::Trash => status = Some(ObjectStatus::Trashed),
-                DocumentChange::Untrash => status = Some(ObjectStatus::Active),
-                DocumentChange::Delete => status = Some(ObjectStatus::Deleted),
-            }),
-            WriteBody::Group { changes, .. } => changes.iter().for_each(|change| match change {
-                GroupChange::Add(member) => assign_entry(member, Access::Present(None)),
-                GroupChange::Remove(member) => assign_entry(member, Access::Absent),
-            }),
-            WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => {
-                status = Some(ObjectStatus::Deleted);
+                Assignment::Status(status) => _ = assignments.status.get_or_insert(status),
+                Assignment::Parent(parent) => _ = assignments.parent.get_or_insert(parent),
             }
         }
-        let mut assignments = Self { status, entries };
         // The sort is stable, so the last change to a position comes first and is kept.
-        assignments.entries.reverse();
         assignments.entries.sort_by_key(|entry| entry.position);
         assignments.entries.dedup_by_key(|entry| entry.position);
         assignments
@@ -81,15 +68,35 @@ impl<'a> Assignments<'a> {
         version: FormatVersion,
     ) -> impl Iterator<Item = &EntryPosition> {
         let header = self.status.map(|_| &EntryPosition::HEADER);
+        let parent = self.parent.map(|_| &PARENT_POSITION);
+        let entries = self.entries.iter().map(|entry| &entry.position);
         let narrowing =
             (version >= FormatVersion::V2 && self.has_removal()).then_some(&NARROWING_POSITION);
-        header.into_iter().chain(self.entries.iter().map(|entry| &entry.position)).chain(narrowing)
+        header.into_iter().chain(parent).chain(entries).chain(narrowing)
     }
 
-    /// Returns whether the write revokes a grant, removes a member or trashes the document.
+    /// Returns whether the write revokes a grant, removes a member, or trashes or moves the document.
+    /// The shard cannot tell what either parent gives, so every move both narrows and widens.
     fn has_removal(&self) -> bool {
         self.status == Some(ObjectStatus::Trashed)
-            || self.entries.iter().any(|entry| entry.access == Access::Absent)
+            || self.parent.is_some()
+            || self.entries.iter().any(|entry| entry.access.is_none())
+    }
+
+    /// Replaces the hints of `object`, even if its parent stays the same, because an ancestor may
+    /// have moved.
+    pub(super) fn store_ancestor_hints(
+        &self,
+        editor: &mut Editor,
+        object: &ObjectKey,
+    ) -> Result<(), PageError> {
+        let is_deleted = self.status == Some(ObjectStatus::Deleted);
+        let Some(parent) = is_deleted.then_some(None).or(self.parent) else { return Ok(()) };
+        let key = object.to_entry_key(&EntryPosition::ANCESTOR_HINTS);
+        match parent.filter(|parent| !parent.ancestor_hints.is_empty()) {
+            Some(parent) => editor.insert(key, parent.ancestor_hints.as_flattened()),
+            None => editor.remove(&key).map(drop),
+        }
     }
 }
 
@@ -98,61 +105,82 @@ pub(super) struct Plan<'a> {
     pub(super) object: ObjectKey,
     old_status: ObjectStatus,
     pub(super) new_status: ObjectStatus,
+    /// The parent after the write, if that differs from the one before.
+    new_parent: Option<Option<&'a Identifier>>,
     /// Each changed entry with its current value.
-    changes: SmallVec<[(&'a EntryAssignment<'a>, Access); 4]>,
+    changes: SmallVec<[(&'a EntryAssignment<'a>, Option<Access>); 4]>,
 }
 
 impl<'a> Plan<'a> {
     pub(super) fn new(
         editor: &Editor,
         object: ObjectKey,
-        old_status: ObjectStatus,
+        header: &Header,
         assignments: &'a Assignments,
     ) -> Result<Self, PageError> {
-        let new_status = assignments.status.unwrap_or(old_status);
+        let (old_status, new_status) = (header.status, assignments.status.unwrap_or(header.status));
+        let old_parent = header.parent.as_ref().map(|parent| &parent.document);
+        let new_parent = assignments.parent.map(|parent| Some(&parent?.document));
+        let new_parent = new_parent.filter(|parent| *parent != old_parent);
         let mut changes = SmallVec::new();
         if new_status != ObjectStatus::Deleted {
             for assignment in assignments.entries.iter() {
                 let entry = read_record(editor, &object.to_entry_key(&assignment.position))?;
-                let old_access =
-                    entry.map_or(Access::Absent, |entry: Entry| Access::Present(entry.role));
+                let old_access = entry.as_ref().map(Entry::to_access);
                 if old_access != assignment.access {
                     changes.push((assignment, old_access));
                 }
             }
         }
-        Ok(Self { object, old_status, new_status, changes })
+        Ok(Self { object, old_status, new_status, new_parent, changes })
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.old_status == self.new_status && self.changes.is_empty()
+        self.old_status == self.new_status && self.new_parent.is_none() && self.changes.is_empty()
     }
 
-    /// Lists the positions through which access widens: a higher role, a new member, or an untrash.
+    /// Lists the positions through which access may widen: a higher role, a later expiry, a new
+    /// member, an untrash, a resumption or a move.
     pub(super) fn list_widened_positions(&self) -> impl Iterator<Item = &EntryPosition> {
-        let widened = self.changes.iter().filter(|(entry, old_access)| entry.access > *old_access);
+        let widened = self.changes.iter().filter(|(entry, old)| exceeds_access(entry.access, *old));
         widened
             .map(|(entry, _)| &entry.position)
-            .chain(self.is_untrash().then_some(&EntryPosition::HEADER))
+            .chain(self.is_reactivation().then_some(&EntryPosition::HEADER))
+            .chain(self.new_parent.map(|_| &PARENT_POSITION))
     }
 
+    fn is_reactivation(&self) -> bool {
+        self.old_status != ObjectStatus::Active && self.new_status == ObjectStatus::Active
+    }
+
+    /// Returns whether the document leaves the trash, or a parent that may be there.
     fn is_untrash(&self) -> bool {
-        (self.old_status, self.new_status) == (ObjectStatus::Trashed, ObjectStatus::Active)
+        (self.is_reactivation() && self.old_status == ObjectStatus::Trashed)
+            || self.new_parent == Some(None)
     }
 
-    /// Returns whether a grant replaces a higher role.
-    pub(super) fn lowers_role(&self) -> bool {
-        self.changes
-            .iter()
-            .any(|(entry, old_access)| Access::Absent < entry.access && entry.access < *old_access)
+    /// Returns whether an entry replaces a higher role or a later expiry.
+    pub(super) fn lowers_access(&self) -> bool {
+        let mut changes = self.changes.iter();
+        changes.any(|(entry, old)| entry.access.is_some() && exceeds_access(*old, entry.access))
+    }
+
+    /// Applies the write at `leaf_index` to `header`.
+    pub(super) fn update_header(&self, header: &mut Header, leaf_index: u64) {
+        (header.status, header.version) = (self.new_status, Some(leaf_index));
+        if self.new_status == ObjectStatus::Deleted {
+            header.parent = None;
+        } else if let Some(parent) = self.new_parent {
+            let build_parent = |document| Box::new(Parent { document, added_index: leaf_index });
+            header.parent = parent.cloned().map(build_parent);
+        }
     }
 
     pub(super) fn exceeds_group_limit(&self, editor: &Editor) -> Result<bool, PageError> {
         let groups =
             self.changes.iter().filter(|(entry, _)| matches!(entry.principal, Principal::Group(_)));
-        let added_count =
-            groups.clone().filter(|(_, old_access)| *old_access == Access::Absent).count();
-        let removed_count = groups.filter(|(entry, _)| entry.access == Access::Absent).count();
+        let added_count = groups.clone().filter(|(_, old_access)| old_access.is_none()).count();
+        let removed_count = groups.filter(|(entry, _)| entry.access.is_none()).count();
         if added_count <= removed_count {
             return Ok(false);
         }
@@ -172,9 +200,8 @@ impl<'a> Plan<'a> {
             .map(|position| self.object.to_entry_key(&position));
         let old_count = editor.scan(&first_key, &last_key, INDIRECT_GRANTS_MAX)?.len();
         let changes = self.list_indirect_changes();
-        let added_count =
-            changes.clone().filter(|(_, old_access)| *old_access == Access::Absent).count();
-        let removed_count = changes.filter(|(entry, _)| entry.access == Access::Absent).count();
+        let added_count = changes.clone().filter(|(_, old_access)| old_access.is_none()).count();
+        let removed_count = changes.filter(|(entry, _)| entry.access.is_none()).count();
         let new_count = old_count + added_count - removed_count;
         Ok((old_count == INDIRECT_GRANTS_MAX, new_count == INDIRECT_GRANTS_MAX))
     }
@@ -182,7 +209,7 @@ impl<'a> Plan<'a> {
     /// Lists the changes to the grants of `anyone` and of groups.
     fn list_indirect_changes(
         &self,
-    ) -> impl Iterator<Item = &(&'a EntryAssignment<'a>, Access)> + Clone {
+    ) -> impl Iterator<Item = &(&'a EntryAssignment<'a>, Option<Access>)> + Clone {
         self.changes.iter().filter(|(entry, _)| entry.position <= EntryPosition::LAST_INDIRECT)
     }
 
@@ -199,7 +226,7 @@ impl<'a> Plan<'a> {
         if is_at_limit {
             editor.remove(&key)?;
         } else if was_at_limit || self.is_untrash() {
-            write_record(editor, key, &Entry::for_untrash(leaf_index))?;
+            write_record(editor, key, &UntrashRecord { leaf_index })?;
         }
         Ok(())
     }
@@ -222,9 +249,10 @@ impl<'a> Plan<'a> {
             self.update_untrash_record(editor, leaf_index)?;
         }
         for (EntryAssignment { position, principal, access }, _) in &self.changes {
-            if let Access::Present(role) = *access {
+            if let Some(Access { role, expires_at }) = *access {
                 let added_index = (has_start_indexes || role.is_none()).then_some(leaf_index);
-                let entry = Entry { principal: Principal::clone(principal), role, added_index };
+                let entry =
+                    Entry { principal: Principal::clone(principal), role, added_index, expires_at };
                 write_record(editor, build_key(position), &entry)?;
             } else {
                 editor.remove(&build_key(position))?;

@@ -53,7 +53,7 @@ impl Batch {
         }
         self.is_index_complete = next_key.is_none();
         let new_header = principal_index::build_header(next_key.map_or(0, |_| first_version));
-        if header != Some(new_header) {
+        if header.as_ref() != Some(&new_header) {
             write_record(&mut self.editor, header_key, &new_header)?;
             self.editor.remove(&migration_key)?;
         }

@@ -2,8 +2,8 @@
 
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::{
-    CredentialId, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Rejection,
-    Write, WriteBody,
+    CredentialId, FormatVersion, Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome,
+    Rejection, Write, WriteBody,
 };
 
 use super::plan::{Assignments, Plan, read_record, write_record};
@@ -24,7 +24,10 @@ impl StateMachine {
             WriteBody::RevokeCredential { shard, .. } => shard,
             _ => object.compute_shard(self.config.shard_count),
         };
-        if shard != self.config.shard || write.body.validate().is_err() {
+        if shard != self.config.shard || write.body.validate().is_err()
+            // A replica of an earlier release skips such a write, which it cannot decode.
+            || (batch.format_version < FormatVersion::NEWEST && batch.format_version < write.required_version())
+        {
             return Ok(None);
         }
         let (request_id, size) = (write.request_id, self.frontier.size());
@@ -41,13 +44,11 @@ impl StateMachine {
 
         let editor = &batch.editor;
         let old_header: Option<Header> = read_record(editor, &object.to_header_key())?;
-        let mut header = Header {
-            status: old_header.map(|header| header.status).unwrap_or_default(),
-            last_leaf_index: size,
-            version: old_header.and_then(|header| header.version),
-        };
+        let previous_leaf_index = old_header.as_ref().map(|header| header.last_leaf_index);
+        let mut header = old_header.unwrap_or_default();
         let assignments = Assignments::new(&write.body);
-        let plan = Plan::new(editor, object, header.status, &assignments)?;
+        let plan = Plan::new(editor, object, &header, &assignments)?;
+        let old_header = previous_leaf_index.map(|_| &header);
         let rejection =
             self.find_rejection(batch, credential, &write, old_header, &plan, timestamp_ms)?;
         let outcome = match rejection {
@@ -57,43 +58,47 @@ impl StateMachine {
                 plan.store_entries(&mut batch.editor, size, batch.format_version)?;
                 batch.store_lowering(&plan, size)?;
                 batch.index_change(&write.body, header.version, size)?;
-                (header.status, header.version) = (plan.new_status, Some(size));
+                plan.update_header(&mut header, size);
                 Outcome::Changed
             }
         };
+        header.last_leaf_index = size;
         write_record(&mut batch.editor, object.to_header_key(), &header)?;
         batch.migrate_principals(size)?;
         if rejection.is_none() {
+            assignments.store_ancestor_hints(&mut batch.editor, &object)?;
             batch.update_filter(&write.body)?;
         }
         let positions = assignments.list_positions(batch.format_version);
         self.window.record_write(size, request_id, outcome, &object, positions);
-        let previous_leaf_index = old_header.map(|header| header.last_leaf_index);
         drop(plan);
         drop(assignments);
         Ok(Some(LeafContent::Write { credential, write, outcome, previous_leaf_index }))
     }
 
-    /// Returns the first reason, in the order of [`Rejection`]'s variants, to reject `write`.
+    /// Returns the first reason to reject `write`.
     fn find_rejection(
         &self,
         batch: &Batch,
         credential: CredentialId,
         write: &Write,
-        header: Option<Header>,
+        header: Option<&Header>,
         plan: &Plan,
         timestamp_ms: u64,
     ) -> Result<Option<Rejection>, PageError> {
         let editor = &batch.editor;
-        let is_deleted = |header: Option<Header>| {
+        let is_deleted = |header: Option<&Header>| {
             header.is_some_and(|header| header.status == ObjectStatus::Deleted)
         };
         let credential_key = ObjectKey::for_credential(credential).to_header_key();
-        if is_deleted(read_record(editor, &credential_key)?) {
+        if is_deleted(read_record(editor, &credential_key)?.as_ref()) {
             return Ok(Some(Rejection::CredentialRevoked));
         }
         if plan.object.kind == ObjectKind::Document && is_deleted(header) {
             return Ok(Some(Rejection::DocumentDeleted));
+        }
+        if is_deleted(header) && plan.new_status != ObjectStatus::Deleted {
+            return Ok(Some(Rejection::AccountDeleted));
         }
         let version = header.and_then(|header| header.version);
         if write.if_version.is_some_and(|expected| expected != version) {

@@ -3,6 +3,7 @@
 mod expiry;
 mod model;
 mod principal_index;
+mod records;
 mod recovery;
 mod rules;
 mod send_times;

@@ -6,7 +6,7 @@ use freshledger_merkle::state::{KEY_MAX, KEY_MIN, Key};
 use freshledger_protocol::{
     Command, CredentialId, DocumentChange, Entry, EntryPosition, FormatVersion, GroupChange,
     Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Principal, Rejection, Role,
-    ShardId, Version, Write, WriteBody, encode,
+    ShardId, UntrashRecord, Version, Write, WriteBody, encode,
 };
 use freshledger_replica::state_machine::StateMachine;
 use proptest::collection::vec;
@@ -42,6 +42,7 @@ impl Object {
                 Vec::from_iter(changes.iter().cloned().map(|change| match change {
                     GroupChange::Add(member) => DocumentChange::Grant(member, Role::Viewer),
                     GroupChange::Remove(member) => DocumentChange::Revoke(member),
+                    GroupChange::AddUntil(..) => unreachable!("the generator has no expiry"),
                 }))
             }
             _ => vec![DocumentChange::Delete],
@@ -61,7 +62,7 @@ impl Object {
                         Some(old_entry) if old_entry.role == role => old_entry.added_index,
                         _ => (is_upgraded || role.is_none()).then_some(leaf_index),
                     };
-                    let entry = Entry { principal, role, added_index };
+                    let entry = Entry { principal, role, added_index, expires_at: None };
                     next.entries.insert(entry.principal.clone(), entry);
                 }
                 DocumentChange::Revoke(principal) => drop(next.entries.remove(&principal)),
@@ -70,6 +71,7 @@ impl Object {
                 DocumentChange::Delete => {
                     (next.status, next.entries) = (ObjectStatus::Deleted, BTreeMap::new())
                 }
+                _ => unreachable!("the generator has no expiry or move"),
             }
         }
         if is_upgraded && next.is_wider_than(self, &None) {
@@ -173,14 +175,15 @@ impl Model {
             let Object { status, last_leaf_index, version, lowering_index, untrash_index, entries } =
                 object;
             if let Some(index) = untrash_index.filter(|_| status != ObjectStatus::Deleted) {
-                let value = encode(&Entry::for_untrash(index));
+                let value = encode(&UntrashRecord { leaf_index: index });
                 records.insert(key.to_entry_key(&EntryPosition::UNTRASH), value);
             }
             if let Some(index) = lowering_index.filter(|_| status != ObjectStatus::Deleted) {
                 let position = EntryPosition { section: 0xff, digest: [0xff; 32] };
                 records.insert(key.to_entry_key(&position), encode(&index));
             }
-            let header = Header { status, last_leaf_index: last_leaf_index.unwrap(), version };
+            let header =
+                Header { status, last_leaf_index: last_leaf_index.unwrap(), version, parent: None };
             records.insert(key.to_header_key(), encode(&header));
             for (principal, entry) in entries {
                 records.insert(

@@ -43,7 +43,7 @@ impl TestShard {
     pub(crate) fn build_write(&mut self, body: WriteBody) -> Write {
         self.request_count += 1;
         let request_id = RequestId(self.request_count.to_le_bytes());
-        Write { request_id, base_size: self.log.size(), if_version: None, body }
+        Write { request_id, base_size: self.log.size(), if_version: None, body, actor: None }
     }
 
     /// Applies one entry with `data`, and returns the leaf index of each result.

@@ -9,11 +9,11 @@ use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{ACCOUNT_FILTER_WIRE_VERSION, Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    Credential, CredentialRole, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
+    Credential, CredentialRole, FormatVersion, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
 };
 use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
-use freshledger_replica::prover::{ProveError, find_permit_refusal, prove_shard};
+use freshledger_replica::prover::{ProveError, find_upgrade_refusal, prove_shard};
 use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
@@ -51,6 +51,13 @@ impl Backend for NodeBackend {
     }
 
     fn check_write(&self, write: &Write) -> Result<(), Refusal> {
+        if !self.context.shards.has_format_version_3()
+            && write.required_version() >= FormatVersion::V3
+        {
+            let reason = "a parent, an expiry, a suspension or an actor needs format version 3; \
+                upgrade all nodes of the cell";
+            return Err(Refusal::Invalid(reason.to_owned()));
+        }
         if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
             return Ok(());
         }
@@ -140,19 +147,17 @@ impl NodeBackend {
         )? {
             return Ok(Err(refusal));
         }
-        // A newer client obtains the permit, and sends its write again.
-        if self.wire_version < ACCOUNT_FILTER_WIRE_VERSION
-            && let Some(refusal) =
-                find_permit_refusal(request, version, write_leaf_indexes, access)?
-        {
-            return Ok(Err(refusal));
-        }
         let log = self.context.shards.get_log(request.shard);
         let reader = match access {
             PageAccess::CachedOnly => log.cached_reader(),
             PageAccess::Load => log.blocking_reader().with_cancellation(is_cancelled),
         };
-        prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access).map(Ok)
+        let answer =
+            prove_shard(request, version, write_leaf_indexes, *linked_size, &reader, access)?;
+        if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
+            return Ok(Ok(answer));
+        }
+        Ok(find_upgrade_refusal(request, &answer, &version.state, access)?.map_or(Ok(answer), Err))
     }
 
     /// A failed task or channel means that the process is stopping.

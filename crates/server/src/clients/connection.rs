@@ -234,7 +234,8 @@ impl Connection {
                 Arc::clone(&context.service),
                 sender.clone(),
                 credential,
-            ),
+            )
+            .with_wire_version(hello.wire_version),
             backend: Arc::new(NodeBackend::new(
                 Arc::clone(context),
                 sender,

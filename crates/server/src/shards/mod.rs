@@ -285,6 +285,10 @@ impl Shards {
         self.context.may_pack_hashes.store(version >= FormatVersion::V3, Relaxed);
     }
 
+    pub(crate) fn has_format_version_3(&self) -> bool {
+        self.context.may_pack_hashes.load(Relaxed)
+    }
+
     /// Starts a checkpoint of every shard that has changed, so that the WAL can be truncated.
     pub(crate) fn request_checkpoints(&self) {
         self.context.is_checkpoint_requested.store(true, Relaxed);

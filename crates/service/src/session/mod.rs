@@ -7,13 +7,15 @@ mod watch;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::{Class, FIRST_FRAME_DELAY, PerClass, REQUEST_COST, Schedule};
 use freshledger_protocol::wire::{
-    Refusal, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
+    ACCOUNT_FILTER_WIRE_VERSION, Refusal, Request, RequestFrame, Response, ResponseFrame,
+    ShardRequest,
 };
-use freshledger_protocol::{Credential, CredentialRole, ShardId, ShardMask, Write};
+use freshledger_protocol::{Credential, CredentialRole, Read, ShardId, ShardMask, Write};
 use freshledger_replica::{ClientRequest, CoreTimes, RequestHandle, ShardVersion};
 
 pub use self::completion::Completion;
@@ -24,7 +26,7 @@ use crate::answer_queue::{Answer, AnswerJob, AnswerQueue, BatchId};
 use crate::budget::Reservation;
 use crate::fair_queue::WaitingRequest;
 use crate::member_watch::MemberHealth;
-use crate::request::{Query, Work, build_client_request};
+use crate::request::{Query, UncertifiedShard, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::stages::StageTimes;
 use crate::tuning::{
@@ -132,6 +134,8 @@ pub struct Session<Address: Clone> {
     address: Address,
     credential: Credential,
     connection_id: u64,
+    /// Whether the client knows timed certificates, and hints for a follow-up.
+    is_client_current: bool,
     requests: BTreeMap<RequestHandle, LiveRequest>,
     classes: PerClass<ClassState>,
     answers: AnswerQueue,
@@ -173,6 +177,7 @@ impl<Address: Clone> Session<Address> {
             address,
             credential,
             connection_id: service.generate_id(),
+            is_client_current: true,
             requests: BTreeMap::new(),
             classes: PerClass::default(),
             answers: AnswerQueue::new(service.config.shard_count),
@@ -333,7 +338,9 @@ impl<Address: Clone> Session<Address> {
         (request.stage, request.admitted_at) = (Stage::Admitted { window }, now);
         if matches!(request.work, Work::Certified { .. }) {
             backend.read_ahead(request.class, request.work.list_shard_requests());
-            self.unhinted_handles.extend((request.class == Class::Restore).then_some(handle));
+        }
+        if request.class == Class::Restore && request.work.has_hints(self.is_client_current) {
+            self.unhinted_handles.push_back(handle);
         }
         self.submit_work(handle);
     }
@@ -344,9 +351,33 @@ impl<Address: Clone> Session<Address> {
             Work::Query(query) => Action::Query(handle, query.clone()),
             Work::Certified { nonce, shards, .. } => Action::Certify(
                 handle,
-                build_client_request(self.connection_id, self.credential, *nonce, shards),
+                build_client_request(
+                    self.connection_id,
+                    self.credential,
+                    *nonce,
+                    self.is_timed(shards),
+                    shards,
+                ),
             ),
         });
+    }
+
+    /// Returns whether a request for `shards` joins a timed round. After one request has needed that,
+    /// all get it: it costs a response about 8 bytes, and spares each check of an expiry a step.
+    fn is_timed(&self, shards: &[UncertifiedShard]) -> bool {
+        let is_expected = &self.service.is_time_expected;
+        let mut reads = shards.iter().flat_map(|shard| &shard.request.reads);
+        if reads.any(|read| matches!(read, Read::Time { .. })) {
+            is_expected.store(true, Ordering::Relaxed);
+        }
+        self.is_client_current && is_expected.load(Ordering::Relaxed)
+    }
+
+    /// Adapts the session to a client of `wire_version`. The default is the newest version.
+    #[must_use]
+    pub fn with_wire_version(mut self, wire_version: u16) -> Self {
+        self.is_client_current = wire_version >= ACCOUNT_FILTER_WIRE_VERSION;
+        self
     }
 
     /// Takes an output of [`Service::poll_notification`] for this session.

@@ -42,6 +42,7 @@ pub(crate) fn build_writes(changes: &[DocumentChange]) -> ShardRequest {
         base_size: 0,
         if_version: None,
         body: WriteBody::Document { document: document.clone(), changes: vec![change.clone()] },
+        actor: None,
     });
     ShardRequest { writes: writes.collect(), ..build_reads(0, 0) }
 }

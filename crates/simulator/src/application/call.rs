@@ -206,7 +206,7 @@ impl LiveCall {
             let (heads, shard) = (client.trusted_heads(), body.compute_shard(config.shard_count));
             let base_size = heads.get_head(shard).map_or(0, |head| head.size);
             let request_id = RequestId(random.random()).with_expiry(expiry_ms);
-            let write = Write { request_id, base_size, if_version: None, body };
+            let write = Write { request_id, base_size, if_version: None, body, actor: None };
             observer.record_write(self.process_id, &write, start..end, false);
             write.into()
         };

@@ -6,7 +6,9 @@
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Hash, NodeId};
-use freshledger_replica::certification::{CertificationMessage, CommittedHead, Proposal, Reply};
+use freshledger_replica::certification::{
+    CertificationMessage, CommittedHead, Proposal, ProposalKind, Reply,
+};
 use freshledger_replica::consensus::{build_certification_frame, list_certification_messages};
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -67,7 +69,8 @@ impl FaultyCoordinator {
         members[..QUORUM].sort_unstable();
         let is_closed = self.fault != CoordinatorFault::Lying || environment.random.random();
         let closed_quorum = members.first_chunk().copied().filter(|_| is_closed);
-        let message = CertificationMessage::Proposal(Proposal { nonce_root, closed_quorum, heads });
+        let kind = closed_quorum.map_or(ProposalKind::Plain, ProposalKind::Closed);
+        let message = CertificationMessage::Proposal(Proposal { nonce_root, kind, heads });
         for peer in members.into_iter().filter(|node| *node != self.node) {
             self.send_message(environment, peer, message.clone());
         }
@@ -83,7 +86,7 @@ impl FaultyCoordinator {
         for (peer, partner) in peers.into_iter().zip(partners) {
             let heads = self.choose_heads(environment);
             self.rounds[round_index].add_proposal(&heads);
-            let proposal = Proposal { nonce_root, closed_quorum: None, heads };
+            let proposal = Proposal { nonce_root, kind: ProposalKind::Plain, heads };
             let message = CertificationMessage::PairedProposal(proposal, partner);
             self.send_message(environment, peer, message);
             if partner == self.node {

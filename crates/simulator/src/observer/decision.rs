@@ -34,7 +34,8 @@ impl Observer {
                 match (state.status, result.decision) {
                     (ObjectStatus::Deleted, decision) => decision == Decision::Deleted,
                     (ObjectStatus::Trashed, decision) => decision == Decision::Trashed,
-                    (ObjectStatus::Active, Decision::Deleted | Decision::Trashed) => false,
+                    (ObjectStatus::Suspended, _)
+                    | (ObjectStatus::Active, Decision::Deleted | Decision::Trashed) => false,
                     (ObjectStatus::Active, decision) => {
                         let times = match result.version {
                             Some(_) => (start, end),

@@ -72,6 +72,8 @@ impl Object {
             WriteBody::DeleteAccount(_) | WriteBody::RevokeCredential { .. } => {
                 object.set_status(ObjectStatus::Deleted)
             }
+            WriteBody::SuspendAccount(_) => object.set_status(ObjectStatus::Suspended),
+            WriteBody::ResumeAccount(_) => object.set_status(ObjectStatus::Active),
         };
         let [old_role, new_role] =
             [self, &object].map(|it| it.entries.get(&position).map(|(_, role)| *role));

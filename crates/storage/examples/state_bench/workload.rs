@@ -100,7 +100,12 @@ impl Dataset {
             let age = if self.is_aged { draw_leaf_index(user) % (leaf_index + 1) } else { 0 };
             let (principal, role) = (self.make_user(user), Role::ALL[user as usize % 4]);
             let key = object.to_entry_key(&EntryPosition::for_principal(&principal));
-            let entry = Entry { principal, role: Some(role), added_index: Some(leaf_index - age) };
+            let entry = Entry {
+                principal,
+                role: Some(role),
+                added_index: Some(leaf_index - age),
+                expires_at: None,
+            };
             (key, encode(&entry))
         });
         let header = (object.to_header_key(), encode_header(ObjectStatus::Active, leaf_index));
@@ -136,7 +141,7 @@ fn make_object(kind: ObjectKind, identifier: u64) -> ObjectKey {
 }
 
 fn encode_header(status: ObjectStatus, leaf_index: u64) -> Vec<u8> {
-    encode(&Header { status, last_leaf_index: leaf_index, version: Some(leaf_index) })
+    encode(&Header { status, last_leaf_index: leaf_index, version: Some(leaf_index), parent: None })
 }
 
 fn draw_leaf_index(seed: u64) -> u64 {

@@ -6,16 +6,21 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
-use freshledger_protocol::{Identifier, Nonce, Principal, PublicKey, Read, SignedManifest};
+use freshledger_protocol::{
+    Identifier, Nonce, ObjectKey, Principal, PublicKey, Read, SignedManifest,
+};
 use serde::{Deserialize, Serialize};
 
 use super::check_v1::CheckV1;
 use super::transcript::{RecordedStep, Recorder, Transcript, replay_steps};
 use super::{Encoded, FileError, format_versioned_file};
+use crate::conclusion::Goals;
 use crate::{Check, CheckResult, InvalidProof, ProvenRead, TrustedManifest, VerifyError};
 
 pub(super) const FORMAT: &str = "freshledger-check";
-pub(super) const FORMAT_VERSION: u32 = 2;
+/// Version 3 has the rules of version 2. It marks a file with a record or a certificate that an older
+/// program cannot decode.
+pub(super) const FORMAT_VERSIONS: &[u32] = &[1, 2, 3];
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -60,13 +65,6 @@ enum VersionedCheck {
 }
 
 impl VersionedCheck {
-    fn format_version(&self) -> u32 {
-        match self {
-            Self::V1(_) => 1,
-            Self::V2(_) => FORMAT_VERSION,
-        }
-    }
-
     fn reads(&self) -> &[Read] {
         match self {
             Self::V1(check) => check.reads(),
@@ -92,14 +90,25 @@ pub struct CheckRecorder {
     document: Identifier,
     principal: Principal,
     check: VersionedCheck,
+    format_version: u32,
     transcript: Transcript,
 }
 
 impl CheckRecorder {
     /// Starts a check of `principal`'s access to `document`.
     pub fn new(manifest: TrustedManifest, document: Identifier, principal: Principal) -> Self {
-        let check = VersionedCheck::V2(Check::new(&document, principal.clone()));
-        Self { document, principal, check, transcript: Transcript::new(manifest) }
+        let check = VersionedCheck::V2(Check::with_goals(
+            ObjectKey::for_document(&document),
+            principal.clone(),
+            Goals::SAVED,
+        ));
+        Self {
+            document,
+            principal,
+            check,
+            format_version: 2,
+            transcript: Transcript::new(manifest),
+        }
     }
 }
 
@@ -135,6 +144,9 @@ impl Recorder for CheckRecorder {
             let reads = shards.map(|shard| shard_reads.get_mut(&shard)?.next());
             reads.collect::<Option<Vec<_>>>().ok_or(InvalidProof::FieldMismatch("responses"))
         })?;
+        if reads.iter().any(ProvenRead::needs_version_3) {
+            self.format_version = 3;
+        }
         let Some((result, is_account_unvalidated)) = self.check.handle_reads(&reads)? else {
             return Ok(None);
         };
@@ -147,7 +159,7 @@ impl Recorder for CheckRecorder {
             manifest: Encoded(self.transcript.manifest().signed().clone()),
             steps: self.transcript.steps().to_vec(),
         };
-        let format_version = self.check.format_version();
+        let format_version = self.format_version;
         Ok(Some(SavedCheck {
             document,
             principal,
@@ -173,11 +185,12 @@ pub(super) fn verify_check(
     );
     if format_version == 1 {
         let check = CheckV1::new(&recorder.document, recorder.principal.clone());
-        recorder.check = VersionedCheck::V1(check);
+        (recorder.check, recorder.format_version) = (VersionedCheck::V1(check), 1);
     }
     let saved = replay_steps(recorder, &file.steps, nonce)?;
     let expected = &saved.file;
     let comparisons = [
+        ("format_version", saved.format_version == format_version),
         ("principal", expected.principal == file.principal),
         ("decision", expected.decision == file.decision),
         ("role", expected.role == file.role),

@@ -3,9 +3,10 @@
 //! Only the first step reads the account. Each later step reads the document, and the raising groups
 //! of the document's previous read, on which it then decides.
 
-use freshledger_protocol::{EntryPosition, Identifier, Nonce, Principal, Read};
+use freshledger_protocol::{EntryPosition, Identifier, Nonce, Principal, Read, UnixTime};
 
 use crate::access_records::AccessRecords;
+use crate::conclusion::{Conclusion, Goals};
 use crate::{Check, CheckResult, Decision, InvalidProof, ProvenRead};
 
 #[derive(Debug)]
@@ -32,42 +33,58 @@ impl CheckV1 {
         &mut self,
         results: &[ProvenRead],
     ) -> Result<Option<(CheckResult, bool)>, InvalidProof> {
-        let records = AccessRecords::new(&self.principal, &self.earlier_records, results);
-        let nonce = *self.first_nonce.get_or_insert(records.document.nonce());
-        if let Some(decision) = records.decide_by_status() {
-            return Ok(Some((CheckResult::new(decision, records.document, nonce), false)));
+        if results.iter().any(ProvenRead::needs_version_3) {
+            return Err(InvalidProof::FieldMismatch("format_version"));
         }
+        let records = AccessRecords::new(
+            &self.principal,
+            UnixTime::default(),
+            &self.earlier_records,
+            results,
+        );
+        let nonce = *self.first_nonce.get_or_insert(records.chain.document.nonce());
         let position = EntryPosition::for_principal(&self.principal);
-        let groups = records.list_raising_groups(records.document);
+        let current = Conclusion::new(records, position, Goals::SAVED);
+        if !current.has_role {
+            return Ok(Some((current.to_result(nonce), false)));
+        }
+        let groups = current.records.list_raising_groups();
         self.reads.splice(1.., groups.map(|(object, _)| Read::Entry { object, position }));
-        let (decision, proving_read) = records.decide_by_grants();
-        let document = if self.reads.len() == 1 {
-            records.document
-        } else if let Some(previous) = records.replaced_document
-            && let Some(previous_decision) = decide_on_previous(&records, previous)
+        let result = if self.reads.len() == 1 {
+            current.to_result(nonce)
+        } else if let Some(previous) = current.records.to_replaced()
+            && let Some(decision) = decide_on_previous(current.records.chain.document, &previous)
         {
-            if previous_decision != decision {
+            if decision != current.to_decision() {
                 return Err(InvalidProof::ContradictedDecision);
             }
-            previous
+            let version = previous.chain.document.version();
+            CheckResult {
+                version,
+                ..Conclusion::new(previous, position, Goals::SAVED).to_result(nonce)
+            }
         } else {
-            self.earlier_records = records.clone_reads();
+            self.earlier_records = current.records.clone_reads();
             return Ok(None);
         };
-        Ok(Some((CheckResult::new(decision, document, nonce), proving_read.is_none())))
+        // These rules do not read a group that only the newest state names.
+        let mut current = current;
+        current.missing_reads.clear();
+        let is_proven = current.is_proven() || current.find_proven_predecessor(position).is_some();
+        Ok(Some((result, !is_proven)))
     }
 }
 
-/// Decides on the document's state `previous`. Returns `None` if no membership that gives the highest
-/// role is proven to have held together with it.
-fn decide_on_previous(records: &AccessRecords<'_>, previous: &ProvenRead) -> Option<Decision> {
-    let is_unchanged = records.document.version() == previous.version();
-    let last_read = if is_unchanged { records.document } else { previous };
+/// Decides on `records`, whose document `current` has replaced. Returns `None` if no membership that
+/// gives the highest role is proven to have held together with that document.
+fn decide_on_previous(current: &ProvenRead, records: &AccessRecords<'_>) -> Option<Decision> {
+    let previous = records.chain.document;
+    let last_read = if current.version() == previous.version() { current } else { previous };
     let is_validated = |membership: &ProvenRead| {
         let known_size = last_read.get_known_size(membership.shard());
         membership.entries()[0].added_index.is_some_and(|added_index| added_index < known_size)
     };
-    let grants = records.list_grants(previous);
+    let grants = records.list_grants();
     match grants.map(|grant| (grant.role, grant.membership.is_none_or(is_validated))).max() {
         None => Some(Decision::Denied),
         Some((role, is_validated)) => is_validated.then_some(Decision::Allowed(role)),

@@ -8,7 +8,7 @@ use freshledger_protocol::{Certificate, Head, PublicKey, ShardId, SignedManifest
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use super::{Encoded, Envelope, FileError, format_file};
+use super::{Encoded, Envelope, FileError, format_file, format_versioned_file};
 use crate::certified_head::Certification;
 use crate::trusted_head::PinnedHead;
 use crate::{
@@ -16,6 +16,8 @@ use crate::{
 };
 
 const FORMAT: &str = "freshledger-heads";
+/// Version 2 marks a file with a timed certificate, which an older program cannot decode.
+const FORMAT_VERSIONS: &[u32] = &[1, 2];
 
 /// A manifest and at most one certified head for each shard.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -73,7 +75,12 @@ impl SavedHeads {
     /// Returns the file's text.
     pub fn to_json(&self) -> String {
         let heads: Vec<_> = self.heads.iter().cloned().map(TrustedHead::from).collect();
-        format_file(FORMAT, &HeadTable::new(&self.manifest, &heads))
+        let is_timed = self.heads.iter().any(|head| head.certification().certificate.has_times());
+        format_versioned_file(
+            FORMAT,
+            1 + u32::from(is_timed),
+            &HeadTable::new(&self.manifest, &heads),
+        )
     }
 
     /// Returns the text of a head store that pins `heads`, which the caller trusts out of band. It
@@ -86,7 +93,8 @@ impl SavedHeads {
 
     /// Parses a file from any source, and verifies every certificate in it.
     pub fn from_json(text: &str, root_key: &PublicKey) -> Result<Self, FileError> {
-        let table: HeadTable = Envelope::parse(text)?.into_body(FORMAT)?;
+        let table: HeadTable =
+            Envelope::parse(text)?.into_versioned_body(FORMAT, FORMAT_VERSIONS)?;
         let (manifest, heads) = table.verify_heads(root_key)?;
         Ok(Self::new(manifest, heads))
     }
@@ -94,7 +102,8 @@ impl SavedHeads {
     /// Parses the client's own head store. It verifies the checksum and the manifests, but not the
     /// certificates again, which would cost a starting client up to 192 signature checks.
     pub fn from_trusted_json(text: &str, root_key: &PublicKey) -> Result<Self, FileError> {
-        let table: HeadTable = Envelope::parse(text)?.into_body(FORMAT)?;
+        let table: HeadTable =
+            Envelope::parse(text)?.into_versioned_body(FORMAT, FORMAT_VERSIONS)?;
         let (manifest, heads) = table.load_heads(root_key, |certification, manifest| {
             Ok(certification.assume_verified(manifest))
         })?;

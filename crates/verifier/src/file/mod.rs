@@ -22,7 +22,7 @@ pub use transcript::Recorder;
 
 use crate::{ForkEvidence, ForkKind, InvalidProof, VerifyError};
 
-/// The version of every format except that of saved checks.
+/// The version of every format except those of saved checks and heads.
 const FORMAT_VERSION: u32 = 1;
 
 /// Why a file is not accepted.
@@ -91,7 +91,7 @@ pub fn verify_file(
         return Ok(VerifiedFile::History(Box::new(saved)));
     }
     let format_version = envelope.format_version;
-    let file = envelope.into_versioned_body(check::FORMAT, &[1, check::FORMAT_VERSION])?;
+    let file = envelope.into_versioned_body(check::FORMAT, check::FORMAT_VERSIONS)?;
     let nonce = nonce.ok_or(FileError::MissingNonce)?;
     let saved = check::verify_check(&file, format_version, root_key, nonce)?;
     Ok(VerifiedFile::Check(Box::new(saved)))

@@ -134,7 +134,7 @@ fn pages_of_accounts_list_each_deleted_one() {
     let mut start = Some(ObjectKey::for_first_account(SHARD));
     while let Some(object) = start {
         let page = ledger.run_read(&mut tracker, Read::Accounts { object, limit: 4 });
-        accounts.extend(page.list_deleted_accounts());
+        accounts.extend(page.list_changed_accounts());
         start = page.find_next_account();
     }
     assert_eq!(accounts, (0..10).map(|index| ObjectKey::for_account(&build_user(index))).collect());

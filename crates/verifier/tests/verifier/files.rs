@@ -28,6 +28,7 @@ fn answer_step(
         }
         let answer = ledger.prove_request(&request, 1);
         let mut response = ledger.certify_answers(nonce, vec![answer]);
+        ledger.add_times(&request, &mut response.certificate);
         response.certificate.signatures.push(sign_round(&response.certificate, 99, SHARD.into()));
         response
     };
@@ -310,4 +311,25 @@ fn files_of_format_version_1_still_verify() {
     assert_eq!(verify_file(text, &get_root_key(), Some(NONCE)), Ok(expected));
     let text = include_str!("../fixtures/heads-v1.json");
     assert_eq!(SavedHeads::from_json(text, &get_root_key()).unwrap().to_json(), text);
+}
+
+#[test]
+fn saved_check_of_a_new_record_has_version_3_and_cannot_pass_for_an_older_one() {
+    for (script, expected) in [
+        ("set-parent d f; grant f group:g editor; add g user:u", Decision::Allowed(Role::Editor)),
+        ("grant d anyone viewer; set-parent d f; trash f", Decision::Trashed),
+        ("grant d anyone viewer 1", Decision::Allowed(Role::Viewer)),
+        ("grant d anyone viewer 0", Decision::Denied),
+        ("grant d anyone viewer; suspend user:u", Decision::Denied),
+    ] {
+        let text = record_check(script, "user:u").to_json();
+        let saved = verify_check(&text).unwrap();
+        assert_eq!((saved.result.decision, saved.format_version), (expected, 3), "{script}");
+        for version in [1, 2] {
+            let mut file: Value = serde_json::from_str(&text).unwrap();
+            file["format_version"] = json!(version);
+            let expected_error = InvalidProof::FieldMismatch("format_version").into();
+            assert_eq!(verify_check(&file.to_string()), Err(expected_error), "{script}");
+        }
+    }
 }

@@ -168,8 +168,19 @@ impl History {
             ledgers.push(ledger);
             states.push(state.clone());
         }
+        Self::from_ledgers(ids, states, ledgers)
+    }
+
+    /// Applies one of `scripts` for each time. The caller keeps the model of the states.
+    pub(crate) fn from_scripts(ids: Ids, scripts: &[String]) -> Self {
+        let build_ledger = |time| TestLedger::new(SHARD_COUNT as u8, &scripts[..=time].join(";"));
+        let ledgers = (0..scripts.len()).map(build_ledger).collect();
+        Self::from_ledgers(ids, vec![State::default(); scripts.len()], ledgers)
+    }
+
+    fn from_ledgers(ids: Ids, states: Vec<State>, ledgers: Vec<TestLedger>) -> Self {
         let (head_responses, signatures, proven_reads) = Default::default();
-        let initial_tracker = HeadTracker::new(manifest);
+        let initial_tracker = ledgers[0].create_tracker();
         Self { ids, states, ledgers, initial_tracker, head_responses, signatures, proven_reads }
     }
 

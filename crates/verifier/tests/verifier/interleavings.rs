@@ -19,7 +19,7 @@ use crate::ledger::build_id;
 
 /// Which heads the client holds, apart from those of the check's own reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum HeadSource {
+pub(crate) enum HeadSource {
     None,
     /// All heads as of the start of the check, from a head store.
     Saved,
@@ -41,20 +41,20 @@ const HEAD_SOURCES: [HeadSource; 5] = [
 
 /// The steps of one interleaving so far.
 #[derive(Debug, Clone)]
-struct Schedule {
+pub(crate) struct Schedule {
     head_source: HeadSource,
     head_times: HeadTimes,
     /// The time of each object's newest read.
     read_times: BTreeMap<ObjectKey, usize>,
-    end_time: usize,
-    step_count: usize,
-    is_restore: bool,
+    pub(crate) end_time: usize,
+    pub(crate) step_count: usize,
+    pub(crate) is_restore: bool,
     /// The reads after the first step that found the account marked. Each may add a step.
     late_mark_count: usize,
 }
 
 impl Schedule {
-    fn new(head_source: HeadSource) -> Self {
+    pub(crate) fn new(head_source: HeadSource) -> Self {
         let has_heads = matches!(head_source, HeadSource::Saved | HeadSource::BeforeCheck);
         let head_times = [has_heads.then_some(0); _];
         let read_times = BTreeMap::new();
@@ -70,7 +70,11 @@ impl Schedule {
     }
 
     /// Performs the next step's `reads` at every combination of the remaining times.
-    fn list_steps(&self, history: &mut History, reads: &[Read]) -> Vec<(Self, Vec<ProvenRead>)> {
+    pub(crate) fn list_steps(
+        &self,
+        history: &mut History,
+        reads: &[Read],
+    ) -> Vec<(Self, Vec<ProvenRead>)> {
         assert!(self.step_count < 20, "the check does not end: {self:?}");
         let times = Vec::from_iter(self.end_time..history.states.len());
         let run_step = |times: Vec<usize>| {
@@ -115,7 +119,7 @@ impl Schedule {
 }
 
 /// Lists all sequences of `length` elements of `values`.
-fn list_sequences<T: Copy>(values: &[T], length: usize) -> Vec<Vec<T>> {
+pub(crate) fn list_sequences<T: Copy>(values: &[T], length: usize) -> Vec<Vec<T>> {
     (0..length).fold(vec![Vec::new()], |prefixes, _| {
         let extend_prefix =
             |prefix: Vec<T>| values.iter().map(move |value| [&prefix[..], &[*value]].concat());

@@ -68,10 +68,24 @@ pub(crate) fn sign_round(
     node: u32,
     shard_mask: ShardMask,
 ) -> NodeSignature {
+    sign_timed_round(certificate, node, shard_mask, None)
+}
+
+fn sign_timed_round(
+    certificate: &Certificate,
+    node: u32,
+    shard_mask: ShardMask,
+    time: Option<UnixTime>,
+) -> NodeSignature {
     let Certificate { nonce_root, heads_root, .. } = *certificate;
     let cluster_id = get_root_key().to_cluster_id();
-    let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask };
-    NodeSignature { node: NodeId(node), shard_mask, signature: build_key(node).sign(&statement) }
+    let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
+    NodeSignature {
+        node: NodeId(node),
+        shard_mask,
+        time,
+        signature: build_key(node).sign(&statement),
+    }
 }
 
 /// Builds a greeting for `cell` in which its node and `signer` both state `sizes`.
@@ -90,19 +104,29 @@ pub(crate) fn build_id(text: &str) -> Identifier {
     Identifier::parse("id", text).unwrap()
 }
 
-/// Parses a write such as `grant DOCUMENT PRINCIPAL ROLE` or `add GROUP PRINCIPAL`.
+/// Parses a write such as `grant DOCUMENT PRINCIPAL ROLE [EXPIRY_MS]` or `add GROUP PRINCIPAL`.
 pub(crate) fn parse_body(text: &str) -> WriteBody {
     let words: Vec<&str> = text.split_whitespace().collect();
     let parse_principal = || words[2].parse().unwrap();
+    let parse_expiry = |index: usize| words.get(index).map(|word| UnixTime(word.parse().unwrap()));
     let build_group_body =
         |change| WriteBody::Group { group: build_id(words[1]), changes: vec![change] };
     let change = match words[0] {
-        "grant" => DocumentChange::Grant(parse_principal(), words[3].parse().unwrap()),
+        "grant" => {
+            DocumentChange::for_grant(parse_principal(), words[3].parse().unwrap(), parse_expiry(4))
+        }
+        "set-parent" | "clear-parent" => {
+            DocumentChange::for_parent(words.get(2).copied().map(build_id))
+        }
+        "suspend" => return WriteBody::SuspendAccount(words[1].parse().unwrap()),
+        "resume" => return WriteBody::ResumeAccount(words[1].parse().unwrap()),
         "revoke" => DocumentChange::Revoke(parse_principal()),
         "trash" => DocumentChange::Trash,
         "untrash" => DocumentChange::Untrash,
         "delete" => DocumentChange::Delete,
-        "add" => return build_group_body(GroupChange::Add(parse_principal())),
+        "add" => {
+            return build_group_body(GroupChange::for_member(parse_principal(), parse_expiry(3)));
+        }
         "remove" => return build_group_body(GroupChange::Remove(parse_principal())),
         "delete-account" => return WriteBody::DeleteAccount(words[1].parse().unwrap()),
         verb => panic!("unknown write {verb:?}"),
@@ -119,6 +143,10 @@ pub(crate) struct TestLedger {
     pub(crate) shards: Vec<(StateMachine, MemoryLog)>,
     /// The format version of the next leaves.
     pub(crate) format_version: FormatVersion,
+    /// The Unix milliseconds of each cell's three signers.
+    pub(crate) signer_clocks: [u64; 3],
+    /// Whether they state them even for a request without a [`Read::Time`].
+    pub(crate) is_always_timed: bool,
 }
 
 impl TestLedger {
@@ -136,7 +164,13 @@ impl TestLedger {
             let config = StateMachineConfig { root_key, shard, shard_count, window };
             (StateMachine::new(config), MemoryLog::default())
         });
-        Self { shards: shards.collect(), manifest, format_version: FormatVersion::NEWEST }
+        Self {
+            shards: shards.collect(),
+            manifest,
+            format_version: FormatVersion::NEWEST,
+            signer_clocks: [0; _],
+            is_always_timed: false,
+        }
     }
 
     /// Creates a ledger in which document `d`, group `g` and account `user:u` are on three shards.
@@ -193,7 +227,7 @@ impl TestLedger {
         let base_size = self.shards[body.compute_shard(self.manifest.shard_count).index()].1.size();
         let request_id =
             RequestId(*log::hash_leaf(&encode(&(base_size, &body))).first_chunk().unwrap());
-        Write { request_id, base_size, if_version: None, body }
+        Write { request_id, base_size, if_version: None, actor: None, body }
     }
 
     pub(crate) fn apply_write(&mut self, write: &Write) -> Option<u64> {
@@ -244,7 +278,21 @@ impl TestLedger {
             .iter()
             .map(|shard| self.prove_request(shard, shard.known_size))
             .collect();
-        self.certify_answers(request.nonce, answers)
+        let mut response = self.certify_answers(request.nonce, answers);
+        request.shards.iter().for_each(|shard| self.add_times(shard, &mut response.certificate));
+        response
+    }
+
+    /// Makes `certificate` a timed one, if `request` needs that.
+    pub(crate) fn add_times(&self, request: &ShardRequest, certificate: &mut Certificate) {
+        if self.is_always_timed
+            || request.reads.iter().any(|read| matches!(read, Read::Time { .. }))
+        {
+            let signers = certificate.signatures.iter().zip(self.signer_clocks.map(UnixTime));
+            certificate.signatures = Vec::from_iter(signers.map(|(it, time)| {
+                sign_timed_round(certificate, it.node.0, it.shard_mask, Some(time))
+            }));
+        }
     }
 
     pub(crate) fn prove_consistency(&self, request: Request) -> Vec<Hash> {

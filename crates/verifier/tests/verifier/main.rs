@@ -1,6 +1,7 @@
 //! Tests of the verifier against responses from the real state machine and prover.
 
 mod account_filter;
+mod chain_interleavings;
 mod checks;
 mod compact;
 mod declarations;
@@ -13,6 +14,7 @@ mod interleavings;
 mod ledger;
 mod listings;
 mod quorum;
+mod records;
 mod responses;
 mod sequencer;
 mod tampering;

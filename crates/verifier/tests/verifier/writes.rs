@@ -102,6 +102,7 @@ fn build_fixed_write() -> Write {
         base_size: 0,
         if_version: None,
         body: parse_body(GRANT),
+        actor: None,
     }
 }
 

@@ -6,7 +6,9 @@ use freshledger_protocol::NodeId;
 
 use super::harness::{ROUND_TRIP, TICK, TestCell, build_version};
 use super::{SHARD_0, SHARDS_0_AND_1, set_sizes_of_shard_0};
-use crate::certification::{CertificationMessage, CertificationTuning, CommittedHead, Proposal};
+use crate::certification::{
+    CertificationMessage, CertificationTuning, CommittedHead, Proposal, ProposalKind,
+};
 
 /// Runs `round_count` rounds in which node 1 is ahead. Returns the last size.
 fn run_raised_rounds(cell: &mut TestCell, round_count: u64) -> u64 {
@@ -68,7 +70,7 @@ fn partner_that_hides_its_floors_cannot_lower_those_of_a_signer() {
     let mut cell = TestCell::with_zone_down();
     set_sizes_of_shard_0(&mut cell, [0, 7, 0, 0, 0]);
     let get_heads = |size| vec![CommittedHead::from(&*build_version(0, size))];
-    let proposal = Proposal { nonce_root: [1; 32], closed_quorum: None, heads: get_heads(3) };
+    let proposal = Proposal { nonce_root: [1; 32], kind: ProposalKind::Plain, heads: get_heads(3) };
     let expected_root = {
         let head = get_heads(7)[0].head;
         freshledger_protocol::build_heads_tree(super::SHARD_COUNT, [&head]).root()

@@ -9,7 +9,7 @@ use freshledger_protocol::{NodeId, ShardId, ShardMask};
 use super::harness::{ROUND_TRIP, TICK, TestCell, build_version};
 use super::{SHARD_0, set_sizes_of_shard_0};
 use crate::certification::CertificationMessage;
-use crate::certification::message::{CommittedHead, Proposal};
+use crate::certification::message::{CommittedHead, Proposal, ProposalKind};
 use crate::certification::signer::ROUND_COUNT_MAX;
 
 /// Builds a proposal of the round `round_index`, from pairs of a shard and a size.
@@ -17,7 +17,7 @@ fn build_proposal(round_index: usize, heads: &[(u8, u64)]) -> Proposal {
     let heads =
         heads.iter().map(|&(shard, size)| CommittedHead::from(&*build_version(shard, size)));
     let nonce_root = hash_leaf(&round_index.to_le_bytes());
-    Proposal { nonce_root, closed_quorum: None, heads: heads.collect() }
+    Proposal { nonce_root, kind: ProposalKind::Plain, heads: heads.collect() }
 }
 
 /// Sends `proposal` from the paused node 4 to node 1, and returns the shards that node 1 signs.
@@ -71,9 +71,9 @@ fn a_rolled_back_coordinator_refuses_until_it_has_caught_up_with_its_peers() {
 #[test]
 fn a_closed_quorum_in_a_proposal_does_not_lower_the_floor() {
     let mut cell = create_cell_with_unsigned_writes();
-    let closed_quorum = Some([1, 2, 4].map(NodeId));
+    let kind = ProposalKind::Closed([1, 2, 4].map(NodeId));
     for (round_index, size, expected) in [(0, 5, SHARD_0.into()), (1, 4, ShardMask::EMPTY)] {
-        let proposal = Proposal { closed_quorum, ..build_proposal(round_index, &[(0, size)]) };
+        let proposal = Proposal { kind, ..build_proposal(round_index, &[(0, size)]) };
         assert_eq!(request_signature(&mut cell, proposal), expected);
     }
 }
@@ -111,8 +111,11 @@ fn an_evicted_round_gets_the_current_commit_position_as_its_floor() {
 #[test]
 fn a_proposal_keeps_its_encoding_with_and_without_a_closed_quorum() {
     let quorum_bytes = [1, 1, 0, 0, 0, 2, 0, 0, 0, 4, 0, 0, 0];
-    for (closed_quorum, field) in [(None, &[0][..]), (Some([1, 2, 4].map(NodeId)), &quorum_bytes)] {
-        let proposal = Proposal { nonce_root: [7; 32], closed_quorum, heads: Vec::new() };
+    for (kind, field) in [
+        (ProposalKind::Plain, &[0][..]),
+        (ProposalKind::Closed([1, 2, 4].map(NodeId)), &quorum_bytes),
+    ] {
+        let proposal = Proposal { nonce_root: [7; 32], kind, heads: Vec::new() };
         let bytes = [&[0][..], &[7; 32], field, &[0; 4]].concat();
         assert_eq!(
             freshledger_protocol::decode(&bytes),

@@ -41,7 +41,7 @@ fn order_write(
         document: Identifier::parse("document", "plan").unwrap(),
         changes: vec![change],
     };
-    let write = Write { request_id, base_size: 0, if_version: None, body };
+    let write = Write { request_id, base_size: 0, if_version: None, body, actor: None };
     let command = encode(&Command::Write(CredentialId(1), write));
     cluster.driver_mut(1).propose(SHARD, command.clone());
     cluster.run_for_ms(50);

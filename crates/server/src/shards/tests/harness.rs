@@ -211,6 +211,7 @@ pub(super) fn make_entry(index: u64) -> CommittedEntry {
             base_size,
             if_version: None,
             body,
+            actor: None,
         };
         encode(&Command::Write(CredentialId(1), write))
     };

@@ -164,7 +164,7 @@ fn make_large_entry(index: u64, request_number: u64, base_size: u64) -> Committe
         changes: (0..1000).map(|number| DocumentChange::Grant(build_user(number), role)).collect(),
     };
     let request_id = RequestId(u128::from(request_number).to_le_bytes());
-    let write = Write { request_id, base_size, if_version: None, body };
+    let write = Write { request_id, base_size, if_version: None, body, actor: None };
     let commands = vec![encode(&Command::Write(CredentialId(1), write))];
     let data = encode(&freshledger_replica::EntryData { timestamp_ms: index, commands }).into();
     CommittedEntry { position: RaftPosition { term: 1, index: RaftIndex(index) }, data }

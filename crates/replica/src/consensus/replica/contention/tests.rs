@@ -12,7 +12,7 @@ fn build_command(id: u16, change: DocumentChange, base_size: u64, expiry_ms: u64
     let document = Identifier::parse("document", "plan").unwrap();
     let body = WriteBody::Document { document, changes: vec![change] };
     let request_id = RequestId(u128::from(id).to_le_bytes()).with_expiry(expiry_ms);
-    let write = Write { request_id, base_size, if_version: None, body };
+    let write = Write { request_id, base_size, if_version: None, body, actor: None };
     encode(&Command::Write(CredentialId(1), write))
 }
 

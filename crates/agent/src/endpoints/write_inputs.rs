@@ -1,0 +1,188 @@
+//! The requests of the write endpoints, and the write that each stands for.
+
+use freshledger_client::WriteRequest;
+use freshledger_protocol::{DocumentChange, GroupChange, WriteBody};
+use serde::Deserialize;
+
+use crate::deadline::Deadline;
+use crate::input::{Account, Batch, Document, Expiry, Grantee, Group, IfVersion, Parent, RoleName};
+use crate::json_types::{Optional, StringObject};
+
+/// The fields that every write has.
+pub(crate) struct WriteOptions {
+    if_version: IfVersion,
+    actor: Optional<Grantee>,
+    pub(super) deadline_ms: Deadline,
+}
+
+impl WriteOptions {
+    pub(super) fn build_request(self, body: WriteBody) -> WriteRequest {
+        let mut request = WriteRequest::from(body);
+        if let Some(version) = self.if_version.0 {
+            request = request.if_version(version);
+        }
+        match self.actor.0 {
+            Some(actor) => request.with_actor(actor.0),
+            None => request,
+        }
+    }
+}
+
+/// Defines a request with the given fields and those of [`WriteOptions`], which Serde cannot flatten
+/// into a structure that denies unknown fields. Its `into_parts` returns both.
+macro_rules! define_input {
+    ($name:ident { $($(#[$attribute:meta])* $field:ident: $type:ty),* }) => {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub(crate) struct $name {
+            $($(#[$attribute])* $field: $type,)*
+            #[serde(default)]
+            if_version: IfVersion,
+            #[serde(default)]
+            actor: Optional<Grantee>,
+            #[serde(default)]
+            deadline_ms: Deadline,
+        }
+
+        impl $name {
+            pub(super) fn into_parts(self) -> ($($type,)* WriteOptions) {
+                let Self { $($field,)* if_version, actor, deadline_ms } = self;
+                ($($field,)* WriteOptions { if_version, actor, deadline_ms })
+            }
+        }
+    };
+}
+
+define_input!(GrantInput {
+    document: Document,
+    principal: Grantee,
+    role: RoleName,
+    #[serde(default)]
+    expires_at: Optional<Expiry>
+});
+define_input!(RevokeInput { document: Document, principal: Grantee });
+define_input!(ParentInput { document: Document, parent: Parent });
+define_input!(DocumentInput { document: Document });
+define_input!(AccountInput {
+    principal: Account,
+    #[serde(default)]
+    exact_ids: bool
+});
+define_input!(AdditionInput {
+    group: Group,
+    principal: Account,
+    #[serde(default)]
+    expires_at: Optional<Expiry>
+});
+define_input!(RemovalInput { group: Group, principal: Account });
+define_input!(DocumentWrite { document: Document, changes: Vec<StringObject<DocumentAction>> });
+define_input!(GroupWrite { group: Group, changes: Vec<StringObject<GroupAction>> });
+define_input!(AccountWrite { account: Account });
+
+/// One atomic write, in the form in which the change feed reports it.
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub(crate) enum WriteInput {
+    Document(DocumentWrite),
+    Group(GroupWrite),
+    DeleteAccount(AccountWrite),
+    SuspendAccount(AccountWrite),
+    ResumeAccount(AccountWrite),
+}
+
+/// Variants without fields have braces, because Serde ignores unknown fields of unit variants. A
+/// `delete` with a `principal` is a mistaken revocation, and must not delete the document.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, tag = "action", rename_all = "snake_case")]
+pub(crate) enum DocumentAction {
+    Grant {
+        principal: Grantee,
+        role: RoleName,
+        #[serde(default)]
+        expires_at: Optional<Expiry>,
+    },
+    Revoke {
+        principal: Grantee,
+    },
+    Trash {},
+    Untrash {},
+    Delete {},
+    SetParent {
+        parent: Parent,
+    },
+    ClearParent {},
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, tag = "action", rename_all = "snake_case")]
+pub(crate) enum GroupAction {
+    Add {
+        principal: Account,
+        #[serde(default)]
+        expires_at: Optional<Expiry>,
+    },
+    Remove {
+        principal: Account,
+    },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct WritesInput {
+    pub(super) writes: Batch<WriteInput>,
+    #[serde(default)]
+    pub(super) exact_ids: bool,
+    #[serde(default)]
+    pub(super) actor: Optional<Grantee>,
+    #[serde(default)]
+    pub(super) deadline_ms: Deadline,
+}
+
+impl From<DocumentAction> for DocumentChange {
+    fn from(action: DocumentAction) -> Self {
+        match action {
+            DocumentAction::Grant { principal, role, expires_at } => {
+                Self::for_grant(principal.0, role.0, expires_at.0.map(|time| time.0))
+            }
+            DocumentAction::Revoke { principal } => Self::Revoke(principal.0),
+            DocumentAction::Trash {} => Self::Trash,
+            DocumentAction::Untrash {} => Self::Untrash,
+            DocumentAction::Delete {} => Self::Delete,
+            DocumentAction::SetParent { parent } => Self::for_parent(Some(parent.0)),
+            DocumentAction::ClearParent {} => Self::ClearParent,
+        }
+    }
+}
+
+impl From<GroupAction> for GroupChange {
+    fn from(action: GroupAction) -> Self {
+        match action {
+            GroupAction::Add { principal, expires_at } => {
+                Self::for_member(principal.0, expires_at.0.map(|time| time.0))
+            }
+            GroupAction::Remove { principal } => Self::Remove(principal.0),
+        }
+    }
+}
+
+impl WriteInput {
+    pub(super) fn into_parts(self) -> (WriteBody, WriteOptions) {
+        let (build_body, write): (fn(_) -> _, _) = match self {
+            Self::Document(write) => {
+                let (Document(document), actions, options) = write.into_parts();
+                let changes = actions.into_iter().map(|action| action.0.into()).collect();
+                return (WriteBody::Document { document, changes }, options);
+            }
+            Self::Group(write) => {
+                let (Group(group), actions, options) = write.into_parts();
+                let changes = actions.into_iter().map(|action| action.0.into()).collect();
+                return (WriteBody::Group { group, changes }, options);
+            }
+            Self::DeleteAccount(write) => (WriteBody::DeleteAccount, write),
+            Self::SuspendAccount(write) => (WriteBody::SuspendAccount, write),
+            Self::ResumeAccount(write) => (WriteBody::ResumeAccount, write),
+        };
+        let (Account(account), options) = write.into_parts();
+        (build_body(account), options)
+    }
+}

@@ -1,0 +1,63 @@
+//! Tells a client of wire version 1 or 2 to upgrade, in place of an answer that it could not use.
+//!
+//! No safety rule depends on this module. Such a client rejects those answers as malformed.
+
+use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
+use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
+use freshledger_protocol::{
+    Entry, FormatVersion, Header, Leaf, LeafContent, ObjectStatus, Read, decode,
+};
+
+use crate::state_machine::lacks_permit;
+
+/// Returns the refusal that an older client gets instead of `answer`, which was built from `state`.
+pub fn find_upgrade_refusal(
+    request: &ShardRequest,
+    answer: &ShardAnswer,
+    state: &StateTree,
+    access: PageAccess,
+) -> Result<Option<Refusal>, PageError> {
+    let writes = request.writes.iter().zip(&answer.write_leaf_indexes);
+    for (write, _) in writes.filter(|(_, index)| index.is_none()) {
+        if lacks_permit(&write.body, |key| state.get_with_access(key, access))? {
+            let reason = "the account was not deleted, because the cluster's account filter is active; \
+                upgrade the client to the nodes' release, and repeat the deletion";
+            return Ok(Some(Refusal::Invalid(reason.to_owned())));
+        }
+    }
+    let is_unreadable = answer.leaves.iter().any(|(_, leaf)| is_newer_leaf(leaf))
+        || has_newer_record(&request.reads, state, access)?;
+    let reason = "the answer holds a parent, an expiry, a suspension or an actor; \
+        upgrade the client to the nodes' release";
+    Ok(is_unreadable.then(|| Refusal::Invalid(reason.to_owned())))
+}
+
+fn is_newer_leaf(bytes: &[u8]) -> bool {
+    let Ok(Leaf { content: LeafContent::Write { write, .. }, .. }) = decode(bytes) else {
+        return false;
+    };
+    write.required_version() >= FormatVersion::V3
+}
+
+fn has_newer_record(
+    reads: &[Read],
+    state: &StateTree,
+    access: PageAccess,
+) -> Result<bool, PageError> {
+    let (mut queries, mut is_found) = (Vec::new(), false);
+    for read in reads {
+        let header_key = read.object().to_header_key();
+        let mut visit_record = |key: &Key, value: &[u8]| {
+            is_found |= match *key == header_key {
+                true => decode::<Header>(value)
+                    .is_ok_and(|it| it.parent.is_some() || it.status == ObjectStatus::Suspended),
+                false => decode::<Entry>(value).is_ok_and(|entry| entry.expires_at.is_some()),
+            };
+        };
+        read.append_queries(&mut queries);
+        for Query { first, last, limit } in queries.drain(..) {
+            state.visit_range(&first, &last, limit as usize, access, &mut visit_record)?;
+        }
+    }
+    Ok(is_found)
+}

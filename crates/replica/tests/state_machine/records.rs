@@ -1,0 +1,206 @@
+//! Moves, expiries, suspensions and actors: their format version, and which late writes they reject.
+
+use freshledger_protocol::DocumentChange::{self, ClearParent, Grant, GrantUntil, Revoke};
+use freshledger_protocol::Outcome::{self, Changed, Rejected, Unchanged};
+use freshledger_protocol::Rejection::{AccountDeleted, StaleBase};
+use freshledger_protocol::Role::{Editor, Owner, Viewer};
+use freshledger_protocol::WriteBody::{self, DeleteAccount, ResumeAccount, SuspendAccount};
+use freshledger_protocol::account_filter::{FilterChange, FilterStage};
+use freshledger_protocol::{
+    Command, EntryPosition, FormatVersion, GroupChange, NewParent, ObjectKey, Principal, Read,
+    ShardId, UnixTime, Write,
+};
+use freshledger_replica::prover::append_hints;
+use freshledger_replica::state_machine::StateMachine;
+
+use crate::shard::{TestShard, WRITER, build_body, build_id, build_user};
+
+fn build_change(change: DocumentChange) -> WriteBody {
+    build_body("d", [change])
+}
+
+fn build_move(parent: &str) -> WriteBody {
+    build_change(DocumentChange::for_parent(Some(build_id(parent))))
+}
+
+/// Returns the outcome of `late`, whose base follows `initial` and precedes `overtaking`. It must be
+/// the same after a restart, and a replay must reproduce it.
+fn apply_late_write(initial: &WriteBody, overtaking: &WriteBody, late: &WriteBody) -> Outcome {
+    let [outcome, restored_outcome] = [false, true].map(|is_restored| {
+        let mut shard = TestShard::new(100);
+        shard.apply_body(initial.clone());
+        let write = shard.build_write(late.clone());
+        shard.apply_body(overtaking.clone());
+        if is_restored {
+            shard.restore_machine();
+        }
+        let outcome = shard.apply_write(&write).unwrap();
+        StateMachine::new(shard.config.clone()).replay_leaves(shard.log.leaves()).unwrap();
+        outcome
+    });
+    assert_eq!(outcome, restored_outcome);
+    outcome
+}
+
+#[test]
+fn move_both_widens_and_narrows() {
+    let (publication, clearing) =
+        (build_change(Grant(Principal::Anyone, Viewer)), build_change(ClearParent));
+    let revocation = build_change(Revoke(build_user("u")));
+    for (overtaking, late, expected) in [
+        (&build_move("private"), &build_move("public"), Rejected(StaleBase)),
+        (&build_move("old"), &build_move("public"), Rejected(StaleBase)),
+        (&build_move("trash"), &clearing, Rejected(StaleBase)),
+        (&clearing, &build_move("old"), Rejected(StaleBase)),
+        (&revocation, &build_move("public"), Rejected(StaleBase)),
+        (&build_move("private"), &publication, Rejected(StaleBase)),
+        (&clearing, &publication, Rejected(StaleBase)),
+        (&publication, &build_move("public"), Changed),
+        (&revocation, &build_move("old"), Unchanged),
+    ] {
+        assert_eq!(
+            apply_late_write(&build_move("old"), overtaking, late),
+            expected,
+            "{overtaking:?}, {late:?}"
+        );
+    }
+}
+
+#[test]
+fn unexpired_move_does_not_overwrite_another_move() {
+    let mut shard = TestShard::new(100);
+    let mut write = shard.build_write(build_move("public"));
+    write.request_id = write.request_id.with_expiry(shard.timestamp_ms + 1);
+    shard.apply_body(build_move("private"));
+    assert_eq!(shard.apply_write(&write), Some(Rejected(StaleBase)));
+}
+
+#[test]
+fn later_expiry_widens_and_earlier_expiry_narrows() {
+    let build_grant =
+        |role, time_ms| build_change(GrantUntil(build_user("u"), role, UnixTime(time_ms)));
+    let publication = build_change(Grant(Principal::Anyone, Viewer));
+    for (overtaking, late, expected) in [
+        (build_grant(Editor, 10), &build_grant(Editor, 20), Rejected(StaleBase)),
+        (build_grant(Editor, 10), &build_grant(Viewer, 20), Rejected(StaleBase)),
+        (
+            build_grant(Editor, 10),
+            &build_change(Grant(build_user("u"), Editor)),
+            Rejected(StaleBase),
+        ),
+        (build_grant(Editor, 10), &build_grant(Editor, 5), Changed),
+        (build_grant(Editor, 10), &publication, Rejected(StaleBase)),
+        (build_grant(Owner, 10), &publication, Rejected(StaleBase)),
+        (build_grant(Editor, 30), &publication, Changed),
+    ] {
+        assert_eq!(
+            apply_late_write(&build_grant(Editor, 20), &overtaking, late),
+            expected,
+            "{overtaking:?}, {late:?}"
+        );
+    }
+    let build_member = |id, time_ms: Option<u64>| WriteBody::Group {
+        group: build_id("g"),
+        changes: vec![GroupChange::for_member(build_user(id), time_ms.map(UnixTime))],
+    };
+    let outcome = apply_late_write(
+        &build_member("u", None),
+        &build_member("u", Some(10)),
+        &build_member("v", None),
+    );
+    assert_eq!(outcome, Rejected(StaleBase));
+}
+
+#[test]
+fn resumption_undoes_neither_a_later_suspension_nor_a_deletion() {
+    let [suspension, resumption, deletion] =
+        [SuspendAccount, ResumeAccount, DeleteAccount].map(|it| it(build_user("u")));
+    assert_eq!(apply_late_write(&suspension, &suspension, &resumption), Rejected(StaleBase));
+    assert_eq!(apply_late_write(&suspension, &resumption, &suspension), Changed);
+    assert_eq!(apply_late_write(&suspension, &build_move("f"), &resumption), Changed);
+    for late in [&suspension, &resumption] {
+        assert_eq!(apply_late_write(&deletion, &build_move("f"), late), Rejected(AccountDeleted));
+    }
+}
+
+#[test]
+fn only_a_suspension_counts_as_a_pure_narrowing() {
+    assert!(SuspendAccount(build_user("u")).is_only_narrowing());
+    let expiring = build_change(GrantUntil(Principal::Anyone, Viewer, UnixTime(0)));
+    for body in
+        [ResumeAccount(build_user("u")), build_move("f"), build_change(ClearParent), expiring]
+    {
+        assert!(!body.is_only_narrowing(), "{body:?}");
+    }
+}
+
+#[test]
+fn first_suspension_needs_a_permit() {
+    let mut shard = TestShard::new(100);
+    let build_filter_write = |change| FilterChange::build_write(ShardId(0), 1, &[change]);
+    shard.apply_body(build_filter_write(FilterChange::Raise(FilterStage::Required)));
+    assert_eq!(shard.apply_body(ResumeAccount(build_user("u"))), Unchanged);
+    let suspension = shard.build_write(SuspendAccount(build_user("u")));
+    assert_eq!(shard.apply_write(&suspension), None);
+    shard.apply_body(build_filter_write(FilterChange::Permit(
+        ObjectKey::for_account(&build_user("u")).digest,
+    )));
+    assert_eq!(shard.apply_write(&suspension), Some(Changed));
+    assert_eq!(shard.apply_body(DeleteAccount(build_user("u"))), Changed);
+}
+
+#[test]
+fn new_writes_add_no_leaf_before_format_version_3() {
+    let mut shard = TestShard::new(100);
+    let mut writes = Vec::from(
+        [
+            build_move("f"),
+            build_body("other", [ClearParent]),
+            build_body("link", [GrantUntil(Principal::Anyone, Viewer, UnixTime(1))]),
+            WriteBody::Group {
+                group: build_id("g"),
+                changes: vec![GroupChange::AddUntil(build_user("u"), UnixTime(1))],
+            },
+            SuspendAccount(build_user("u")),
+            ResumeAccount(build_user("v")),
+        ]
+        .map(|body| shard.build_write(body)),
+    );
+    writes.push(Write {
+        actor: Some(build_user("u").into()),
+        ..shard.build_write(DeleteAccount(build_user("w")))
+    });
+    for version in [FormatVersion::V1, FormatVersion::V2, FormatVersion::V3] {
+        shard.leader_version = version;
+        for write in &writes {
+            assert_eq!(
+                !shard.apply_commands(&[Command::Write(WRITER, write.clone())]).is_empty(),
+                version == FormatVersion::V3,
+                "{write:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn hints_name_the_ancestors_that_the_last_move_stated() {
+    let mut shard = TestShard::new(100);
+    let position = EntryPosition::for_principal(&build_user("u"));
+    let [document, parent, first, second] = ["d", "f", "1", "2"]
+        .map(|id| Read::Access { object: ObjectKey::for_document(&build_id(id)), position });
+    let build_hinted_move = |ancestors: &[Read]| {
+        let ancestor_hints = ancestors.iter().map(|read| read.object().digest).collect();
+        DocumentChange::SetParent(NewParent { document: build_id("f"), ancestor_hints }.into())
+    };
+    for (change, expected) in [
+        (build_hinted_move(&[first, second]), vec![parent, first, second]),
+        (build_hinted_move(&[second]), vec![parent, second]),
+        (build_hinted_move(&[]), vec![parent]),
+        (ClearParent, vec![]),
+    ] {
+        shard.apply_body(build_change(change));
+        let mut hints = Vec::new();
+        append_hints(&[document], &shard.machine.version().state, &mut hints);
+        assert_eq!(hints, expected);
+    }
+}

@@ -1,0 +1,147 @@
+//! The result of a check.
+
+use freshledger_protocol::{Identifier, Nonce, Principal, Role, ShardId, UnixTime, Version};
+use serde::Serialize;
+
+/// Whether a principal may access a document.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Decision {
+    /// The principal's highest role from a direct, `anyone` or group grant, on the document or an
+    /// ancestor.
+    Allowed(Role),
+    /// The principal has no access, for some [`DenialReason`].
+    Denied,
+    /// The document or an ancestor is in the trash.
+    Trashed,
+    /// The document or an ancestor is deleted.
+    Deleted,
+}
+
+impl Decision {
+    /// Returns `allowed`, `denied`, `trashed` or `deleted`.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Allowed(_) => "allowed",
+            Self::Denied => "denied",
+            Self::Trashed => "trashed",
+            Self::Deleted => "deleted",
+        }
+    }
+
+    /// Returns the role, if access is allowed.
+    pub fn role(self) -> Option<Role> {
+        if let Self::Allowed(role) = self { Some(role) } else { None }
+    }
+
+    /// Returns the decision for an action that needs at least `required_role`.
+    #[must_use]
+    pub fn require_role(self, required_role: Role) -> Self {
+        match self {
+            Self::Allowed(role) if role < required_role => Self::Denied,
+            decision => decision,
+        }
+    }
+}
+
+/// A decision, and the state of the document that it rests on.
+#[derive(Debug, Clone, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct CheckResult {
+    /// The decision.
+    pub decision: Decision,
+    /// The grant that allows. For a trashed document, the one that would, except in a saved check or
+    /// a restore.
+    pub grant: Option<Box<DecidingGrant>>,
+    /// The reason of a denial.
+    pub reason: Option<DenialReason>,
+    /// The ancestor from which the document inherits its trash or deletion.
+    pub ancestor: Option<Identifier>,
+    /// The document's shard.
+    pub shard: ShardId,
+    /// The size of that shard's head.
+    pub size: u64,
+    /// The document's version at that head. For an allow, this version is active. It has the parent
+    /// of an inherited grant, or else has the grant while any membership held.
+    /// The account was active during the call, perhaps before it.
+    ///
+    /// A restore's allow has `None` if it has not proven that of the membership. The document then has
+    /// a version, so a write with this one as its `if_version` is rejected.
+    pub version: Version,
+    /// The nonce of the check's first read of the document.
+    pub nonce: Nonce,
+    /// The latest clock that a signer has stated. Every check that meets an expiry has one.
+    pub signers_time: Option<UnixTime>,
+}
+
+impl CheckResult {
+    /// Returns the JSON fields that explain the decision for an action that needs `required_role`.
+    pub fn to_explanation(&self, required_role: Role) -> Explanation {
+        let is_too_low = self.decision.require_role(required_role) != self.decision;
+        Explanation {
+            grant: self.grant.clone(),
+            role_if_untrashed: self.get_role_if_untrashed(),
+            reason: self.reason.or(is_too_low.then_some(DenialReason::RoleTooLow)),
+            ancestor: self.ancestor.clone(),
+        }
+    }
+
+    /// For a trashed document, returns the role that the principal would have outside the trash.
+    pub fn get_role_if_untrashed(&self) -> Option<Role> {
+        Some(self.grant.as_ref().filter(|_| self.decision == Decision::Trashed)?.role)
+    }
+}
+
+/// The result of [`CheckResult::to_explanation`]. Its JSON omits each field that does not apply.
+#[derive(Debug, Clone, Serialize)]
+pub struct Explanation {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    grant: Option<Box<DecidingGrant>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    role_if_untrashed: Option<Role>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<DenialReason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ancestor: Option<Identifier>,
+}
+
+/// A grant that gives a principal its highest role.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[non_exhaustive]
+pub struct DecidingGrant {
+    /// The grantee: the principal itself, `anyone` or a group.
+    pub principal: Principal,
+    /// The granted role.
+    pub role: Role,
+    /// The ancestor that holds the grant, unless the document itself does.
+    pub inherited_from: Option<Identifier>,
+    /// The earlier expiry of the grant and of any membership. Another grant may last longer.
+    pub expires_at: Option<UnixTime>,
+}
+
+/// Why a check denies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, thiserror::Error)]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum DenialReason {
+    /// No other reason applies. The account may be deleted or suspended as well.
+    #[error("no grant applies")]
+    NoGrant,
+    /// The action needs a higher role. Only an [`Explanation`] has this reason.
+    #[error("the role is too low")]
+    RoleTooLow,
+    /// A membership, or a grant to the principal or to `anyone`, has expired.
+    #[error("a grant or membership has expired")]
+    Expired,
+    /// The principal's account is deleted.
+    #[error("the account is deleted")]
+    AccountDeleted,
+    /// The principal's account is suspended.
+    #[error("the account is suspended")]
+    AccountSuspended,
+    /// Concurrent moves have made a document in the chain its own ancestor.
+    #[error("the document's parents form a cycle")]
+    ParentCycle,
+    /// The document has too many ancestors.
+    #[error("the document has more than {} ancestors", freshledger_protocol::limits::ANCESTORS_MAX)]
+    ChainTooLong,
+}

@@ -1,0 +1,67 @@
+"""Parents, expiries, suspensions and actors through the agent."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from local_agent import Agent, build_grant, build_write, start_agent
+from local_cluster import start_cluster
+
+
+@pytest.fixture(scope="module")
+def agent() -> Iterator[Agent]:
+    """Run on a separate cluster, because an expiry makes all later certificates timed."""
+    with start_cluster() as cluster, start_agent(cluster.config_path) as started:
+        yield started
+
+
+def test_document_inherits_from_its_folder(agent: Agent, document: str) -> None:
+    folder, access = f"{document}-folder", {"document": document, "principal": "user:ann"}
+    agent.post("/v1/grant", document=folder, principal="anyone", role="editor")
+    agent.post("/v1/set-parent", document=document, parent=folder)
+    assert agent.post("/v1/check", **access)["grant"]["inherited_from"] == folder
+    assert agent.post("/v1/check", **access, role="owner")["reason"] == "role_too_low"
+    assert "cycle" in agent.post("/v1/set-parent", 400, document=folder, parent=document)["message"]
+    assert agent.post("/v1/revoke-all", 409, document=document)["error"] == "inherited_access"
+    assert agent.post("/v1/revoke-all", document=document, keep_inherited=True)["parent"] == folder
+    assert agent.post("/v1/acl", document=document)["parent"] == folder
+    agent.post("/v1/trash", document=folder)
+    result = agent.post("/v1/check", **access)
+    assert (result["decision"], result["role"]) == ("trashed", None)
+    assert (result["role_if_untrashed"], result["ancestor"]) == ("editor", folder)
+    assert agent.post("/v1/document-status", document=document)["status"] == "trashed"
+    agent.post("/v1/clear-parent", document=document)
+    assert agent.post("/v1/check", **access)["reason"] == "no_grant"
+
+
+def test_expiry_and_suspension_deny(agent: Agent, document: str) -> None:
+    group, user = f"group:{document}", f"user:{document}"
+    access, member = {"document": document, "principal": user}, {"group": group, "principal": user}
+    agent.post("/v1/grant", document=document, principal=group, role="viewer", expires_at="30d")
+    agent.post("/v1/group/add", **member, expires_at="2001-01-01T01:00:00+01:00")
+    assert agent.post("/v1/check", **access)["reason"] == "expired"
+    (entry,) = agent.post("/v1/group/list", group=group)["entries"]
+    assert entry["expires_at"] == "2001-01-01T00:00:00Z"
+    for invalid in (None, 30, "soon"):
+        agent.post("/v1/group/add", 400, **member, expires_at=invalid)
+    agent.post("/v1/group/remove", 400, **member, expires_at="30d")
+    agent.post("/v1/group/add", **member)
+    agent.post("/v1/suspend-account", principal=user)
+    assert agent.post("/v1/check", **access)["reason"] == "account_suspended"
+    agent.post("/v1/resume-account", principal=user)
+    assert agent.get_decision(**access) == "allowed"
+
+
+def test_history_shows_each_write_as_it_was_sent(agent: Agent, document: str) -> None:
+    changes = [
+        build_grant("anyone") | {"expires_at": "2999-01-01T00:00:00Z"},
+        {"action": "clear_parent"},
+        {"action": "set_parent", "parent": f"{document}-folder"},
+    ]
+    account = f"user:{document}"
+    suspension = {"kind": "suspend_account", "account": account, "actor": "service:hr"}
+    agent.post("/v1/writes", writes=[build_write(document, *changes), suspension], actor="user:ann")
+    (entry,) = agent.post("/v1/history", document=document)["entries"]
+    assert (entry["changes"], entry["actor"]) == (changes, "user:ann")
+    (entry,) = agent.post("/v1/history", account=account)["entries"]
+    assert entry == entry | suspension
