@@ -40,6 +40,10 @@ archived below the mount point and removed their copies.
 A node must be able to replace a lost watermark segment, but that upload would make an outdated copy pass for every replica that
 shares it. So it waits until no other segment of the shard is missing.
 
+A model that did not write `6222d62`, which archives four shards at once, reviewed it. An unmount still cannot make a node remove a segment that the current volume lacks,
+because each check and the raise of its watermark are serial. A mount could: one thread uploads to the old directory and is delayed, another archives to the new volume, and the first
+passes its check there. Each volume then lacks a removed segment, where a single thread left the old one complete. A thread now also looks up its own segment under the lock, which is one more request.
+
 The check of `/etc/fstab` stays, because a node that has archived nothing has no watermark. systemd's `ReadWritePaths` binds a directory onto
 itself, which made an unmounted mount point look mounted. The check now reads `mountinfo` and ignores such binds.
 

@@ -153,7 +153,7 @@ impl Archive {
 
     /// Orders the removals of local files across shards, so that the check before each one covers
     /// the watermark that the previous one raised.
-    pub(crate) fn lock_removals(&self) -> MutexGuard<'_, ()> {
+    pub fn lock_removals(&self) -> MutexGuard<'_, ()> {
         self.resources.removal_lock.lock()
     }
 

@@ -70,6 +70,11 @@ impl Log {
             result => result?,
         }
         let removal_guard = self.shared.archive.lock_removals();
+        // Meanwhile a mount may have hidden the copy, and another shard may rely on the new volume.
+        // The next call uploads the segment again.
+        if self.shared.archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none() {
+            return Ok(false);
+        }
         self.shared.archive.check_current()?;
         // The file is removed even if this write fails, because that may be for lack of space.
         let result = self.shared.archive.raise_watermark(segment, None);

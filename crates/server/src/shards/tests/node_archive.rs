@@ -15,6 +15,11 @@ use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
 use crate::ArchiveSettings;
 
 const LOCAL_IDENTITY_FILE: &str = "../../archive-identity";
+const NO_LOCAL_FILES: Retention = Retention {
+    local_leaves_bytes_max: 0,
+    first_required_index: u64::MAX,
+    horizon_unix_seconds: u64::MAX,
+};
 
 struct Volume(tempfile::TempDir);
 
@@ -65,12 +70,7 @@ fn append_segments(node: &TestNode, segment_count: u64) {
 }
 
 fn apply_retention(node: &TestNode) -> Result<u64, StorageError> {
-    let retention = Retention {
-        local_leaves_bytes_max: 0,
-        first_required_index: u64::MAX,
-        horizon_unix_seconds: u64::MAX,
-    };
-    node.shards.get_log(SHARD).apply_retention(&retention)
+    node.shards.get_log(SHARD).apply_retention(&NO_LOCAL_FILES)
 }
 
 #[test]
@@ -145,6 +145,31 @@ fn outdated_copy_is_refused_for_a_shard_that_archived_nothing() {
     fs::create_dir(&shard_directory).unwrap();
     fs::write(shard_directory.join("000000000000.leaves"), "").unwrap();
     assert_eq!(apply_retention(&node).unwrap(), 2);
+}
+
+#[test]
+fn segment_stays_local_if_a_mount_hides_its_copy_while_another_shard_removes_a_file() {
+    let volume = Volume::create_mounted();
+    let disk = volume.create_disk("");
+    let node = disk.start_node(0);
+    append_segments(&node, 1);
+    let shard_directory = volume.get_identity_path().with_file_name("00");
+    let archived_path = shard_directory.join("000000000000.leaves");
+    wait_until(|| volume.get_identity_path().exists());
+    fs::create_dir_all(&shard_directory).unwrap();
+    node.shards.get_log(SHARD).sync().unwrap();
+    fs::copy(disk.get_path(FIRST_LEAVES_FILE), &archived_path).unwrap();
+    std::thread::scope(|scope| {
+        let removal_guard = node.shards.context.archive.objects.lock_removals();
+        let log = node.shards.get_log(SHARD);
+        let retention = scope.spawn(move || log.apply_retention(&NO_LOCAL_FILES));
+        // The index is stored after the copy has been verified.
+        wait_until(|| shard_directory.join("index").exists());
+        fs::remove_file(&archived_path).unwrap();
+        drop(removal_guard);
+        assert_eq!(retention.join().unwrap().ok(), Some(0));
+    });
+    assert!(disk.get_path(FIRST_LEAVES_FILE).exists());
 }
 
 #[test]
