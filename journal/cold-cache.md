@@ -61,6 +61,6 @@ so the runs show no ratio. No call failed.
 
 ## Limits
 
-- The warm-up's 128 MiB/s and the scrubs' quarter rate while clients wait are estimates, and have no test. A warm-up of 5 million pages can then take 150 s instead of 33.
+- The warm-up's 128 MiB/s and the scrubs' quarter rate while clients wait are estimates. A warm-up of 5 million pages can then take 150 s instead of 33.
 - The hashes of a cold log are not read ahead. A document that is not cached gives no group hint, so its group costs the restore another trip.
 - No read is saved. If 40% of a node's 40,000 checks, 10,000 writes and 11,000 restore reads a second miss, they need 24,000 of its disk's 30,000 reads. Beyond that, checks wait.

@@ -222,3 +222,19 @@ fn hashes_are_packed_only_once_the_node_cannot_be_rolled_back() {
     wait_until(|| read_hashes() != plain);
     assert!(node.is_log_complete());
 }
+
+#[test]
+fn warmup_and_scrubs_slow_down_only_while_clients_wait() {
+    for (are_clients_waiting, expected_hours) in [(false, [0, 18]), (true, [2, 72])] {
+        let disk = Disk::new();
+        let node = disk.start_node(0);
+        let context = &node.shards.context;
+        node.shards.set_clients_waiting(are_clients_waiting);
+        // After the shutdown the bytes still count, but the calls do not sleep.
+        context.shutdown.cancel();
+        _ = (context.throttle_warmup(1 << 40), context.throttle_scrub(1 << 40));
+        let delays = [&context.contended_limit, &context.scrub_limit]
+            .map(|limit| limit.record_bytes(0, std::time::Instant::now()));
+        assert_eq!(delays.map(|delay| delay.as_secs() / 3_600), expected_hours);
+    }
+}
