@@ -128,6 +128,14 @@ A model that wrote neither commit read their tests and the checks that those use
 | `d1b67a1`: three unit tests of the quorum delay and the window | New. The commit removes or changes no assertion, workload or seed. |
 | `d1b67a1`: `checks_revocations_and_restores_complete_with_a_delayed_node_while_a_zone_is_down` | New, for a case that no fleet test covered, but **looser than the test of the other slowdowns**. It lets 2% of the grants fail where that allows none; 0.6% do. Its limit of twice the p99 holds for its own seed, while [seeds 1 to 6](slow-nodes.md#a-zone-down-and-300-ms-of-delay) reach 2.1. |
 
-That model then made one change itself, which no other has reviewed. At a load average above 400 on 32 cores, `late-widening` and `revoke-all-race` waited 120 s for the leaf of their
+That model then made one change itself, `2a47fc9`. At a load average above 400 on 32 cores, `late-widening` and `revoke-all-race` waited 120 s for the leaf of their
 late write. Its request stated a timeout, so a node could send `Pending` first or refuse it after a pause, and the test took both for a refusal. The logs do not show which occurred.
 The request now has no schedule, so only the log's rules can reject the write. No assertion or limit changed.
+
+## A review of `2a47fc9`
+
+A model that did not write the commit read the three scenarios that hold a write. It ran no mutation.
+
+They are as strict as before. Each already repeated its request until it had a leaf, so a refusal never counted as a pass, and the checks of that leaf are unchanged.
+The write keeps its base, its expiry and its request id, and the schedule never reaches the log. Without a schedule, the node's own guards against late writes do not apply, so R7 alone must reject it.
+They no longer send a late write *with* a schedule. `pause_coordinator_with_grant` still does, both for the node's refusal and for the log's rejection.
