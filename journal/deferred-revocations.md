@@ -28,7 +28,7 @@ These are single runs of `slow-node-zone-down --slowdown delay --scale 32 --warm
 | **that, and deferrals without a quorum delay (kept)** | 0 | 1 | 2,103, 3,093 |
 
 With the last row, no call failed in short runs of seeds 1 to 8, or in long runs of seeds 2 to 4. The slowest grant of those took 4.7 of its 5 s, so the margin is small.
-The rejected routing of writes raised the retries of the short runs to between 5 and 6.9%.
+The rejected [routing of writes](../experiments/write-routing.patch) raised the retries of the short runs to between 5 and 6.9%.
 
 On five local processes, four clients each revoked 1,000 times a second, and a fifth made 40 grants with a timeout of 200 ms. In three alternating runs on a busy machine,
 3, 0 and 1 succeeded without the deferral, and all 40 with it, in 45 to 51 requests.
