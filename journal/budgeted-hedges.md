@@ -26,12 +26,14 @@ In a network namespace with five local nodes, a routing rule dropped all packets
 | an idle client | at most 20 ms | 28 to 44 ms, five trials |
 | a client with 50 calls a second | at most 20 ms | 33 to 97 ms, five trials |
 
-A client that is not idle and has under 50 answers in reserve still waits up to 1.6 s. A write on a busy connection waits 0.2 s, as in `3582383`.
+A client that is not idle and gets at most 10 answers a second from the cell, or has spent its budget, still waits up to 1.6 s. A write on a busy connection waits 0.2 s, as in `3582383`.
 
 In `slow-node` and `slow-cell` with stops, also with a zone down and with a warm-up of 20 s, the simulated fleet's retries rose from 0 to at most 0.09%. With a zone down and 300 ms of delay they are at most 0.3%.
 
 ## Failures
 
+- **At first the budget did not decay, and that was a storm.** After `--warmup 60s`, every light client had saved up. With a zone down and 300 ms of delay, retries reached 16.9% and 357 calls failed.
+  The tests' warm-up of 6 s had hidden it. With a decay of 10 answers a second, that run has 0.03% and no failure, and 0.8% with `--clients 3000`.
 - A new client could hedge after one overtaking answer. At the start of a delay, that made up to 3% of the requests retries. Its first hedge needs 16 again.
 - A busy client took 2.5 and 2.9 s after a drop. It had probably just probed its spare, which then owed no acknowledgement. A hedge now renews the spare's watch, which demands one.
 - Hedging a retry left two copies of a request in a silent cell. Only a first attempt is hedged.

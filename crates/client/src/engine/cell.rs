@@ -48,7 +48,7 @@ impl CellClient {
             requests: SentRequests::default(),
             credits: PerClass([INITIAL_CREDIT; _]),
             waiting_since: None,
-            hedges: HedgePolicy::new(),
+            hedges: HedgePolicy::new(now),
             probes: Probes::default(),
             queues: PerClass::default(),
             delayed: Vec::new(),
@@ -183,7 +183,7 @@ impl CellClient {
             connection.record_latency(now, id, sent_at);
         }
         if !is_refused && self.requests.find_class(node, id).is_none() {
-            self.hedges.record_answer(class, now - sent_at);
+            self.hedges.record_answer(now, class, now - sent_at);
             self.probes.record_answer(id, now - sent_at);
         }
     }

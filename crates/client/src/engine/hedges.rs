@@ -13,8 +13,8 @@ use super::connection::{Connection, DueFrame};
 use super::context::Context;
 use super::timers::Timer;
 use super::tuning::{
-    HEDGE_BUDGET_MAX, HEDGE_COST, HEDGE_DELAY_MIN, HEDGE_DELAY_PER_KIB, HEDGE_LATENCY_FACTOR,
-    HEDGE_RESERVE, OVERTAKING_REQUEST_COUNT, WRITE_HEDGE_DELAY_MIN,
+    HEDGE_BUDGET_MAX, HEDGE_COST, HEDGE_DECAY_INTERVAL, HEDGE_DELAY_MIN, HEDGE_DELAY_PER_KIB,
+    HEDGE_LATENCY_FACTOR, HEDGE_RESERVE, OVERTAKING_REQUEST_COUNT, WRITE_HEDGE_DELAY_MIN,
 };
 use crate::Unavailable;
 
@@ -22,6 +22,8 @@ use crate::Unavailable;
 pub(super) struct HedgePolicy {
     /// Counted in answers.
     budget: u32,
+    /// Until when the budget has decayed.
+    decayed_at: Instant,
     /// What leaving the last unresponsive connection has cost.
     refundable_cost: u32,
     /// The longest recent latency, which each answer reduces by a sixteenth.
@@ -29,11 +31,19 @@ pub(super) struct HedgePolicy {
 }
 
 impl HedgePolicy {
-    pub(super) fn new() -> Self {
-        Self { budget: HEDGE_COST, refundable_cost: 0, peak_latencies: PerClass::default() }
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            budget: HEDGE_COST,
+            decayed_at: now,
+            refundable_cost: 0,
+            peak_latencies: PerClass::default(),
+        }
     }
 
-    pub(super) fn record_answer(&mut self, class: Class, latency: Duration) {
+    pub(super) fn record_answer(&mut self, now: Instant, class: Class, latency: Duration) {
+        let decay = (now - self.decayed_at).div_duration_f64(HEDGE_DECAY_INTERVAL) as u32;
+        self.decayed_at += HEDGE_DECAY_INTERVAL * decay;
+        self.budget -= decay.min(self.budget.saturating_sub(HEDGE_COST));
         self.add_budget(1);
         let peak = &mut self.peak_latencies[class];
         *peak = latency.max(*peak - *peak / 16);

@@ -53,6 +53,9 @@ pub(super) const HEDGE_COST: u32 = 100;
 pub(super) const HEDGE_RESERVE: u32 = 50;
 /// A read may spend the reserve after the suspicion delay, if a request this much newer has its answer.
 pub(super) const OVERTAKING_REQUEST_COUNT: u64 = 16;
+/// A budget above [`HEDGE_COST`] loses one answer in this time. Otherwise a large fleet of light clients
+/// saves up, and all of them hedge at once.
+pub(super) const HEDGE_DECAY_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds a burst of hedges.
 pub(super) const HEDGE_BUDGET_MAX: u32 = 3 * HEDGE_COST;
 

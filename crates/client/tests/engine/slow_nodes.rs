@@ -111,6 +111,17 @@ fn late_answers_cause_at_most_one_hedge_in_100_requests_and_no_handshake() {
     );
 }
 
+#[test]
+fn light_client_saves_no_budget_for_a_hedge() {
+    let (mut harness, ..) = Harness::with_spare(0);
+    for _ in 0..300 {
+        harness.advance_ms(100);
+        harness.run_head_call();
+    }
+    let (_result, _request) = (harness.start_head_call(0), harness.take_request());
+    assert!(harness.wait_for_request() >= 1_000);
+}
+
 const CLIENT_COUNT: usize = 300;
 
 fn create_client(seed: usize, shares: &[(u32, u8)]) -> Harness {
