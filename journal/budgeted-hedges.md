@@ -30,6 +30,9 @@ A client that is not idle and gets at most 10 answers a second from the cell, or
 
 In `slow-node` and `slow-cell` with stops, also with a zone down and with a warm-up of 20 s, the simulated fleet's retries rose from 0 to at most 0.09%. With a zone down and 300 ms of delay they are at most 0.3%.
 
+**Fewer and busier clients miss the limit of 5%** in that last case. With `--warmup 20s` and `--clients` 1500 and 750, retries are 5.9 and 5.7%, against 3.1 and 5.0% before.
+No call fails. A budget of three hedges in place of two gave 10.1% with 750 clients.
+
 ## Failures
 
 - **At first the budget did not decay, and that was a storm.** After `--warmup 60s`, every light client had saved up. With a zone down and 300 ms of delay, retries reached 16.9% and 357 calls failed.

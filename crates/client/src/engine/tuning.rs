@@ -57,7 +57,7 @@ pub(super) const OVERTAKING_REQUEST_COUNT: u64 = 16;
 /// saves up, and all of them hedge at once.
 pub(super) const HEDGE_DECAY_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds a burst of hedges.
-pub(super) const HEDGE_BUDGET_MAX: u32 = 3 * HEDGE_COST;
+pub(super) const HEDGE_BUDGET_MAX: u32 = 2 * HEDGE_COST;
 
 /// The read requests between two pairs of probes, which therefore add 0.5%.
 pub(super) const PROBE_REQUEST_COUNT: u64 = 400;
