@@ -14,8 +14,19 @@ use crate::state::{KEY_BYTES, Key, Prefix};
 const UNFINISHED_ITEMS_MAX: usize = 192;
 const UNFINISHED_BYTES_MAX: usize = 48 << 10;
 
-/// Spare capacity of a copy, so that unpacking one block does not reallocate.
-const SPARE_BYTES: usize = BLOCK_WEIGHT_MAX * (KEY_BYTES + 2 * HASH_BYTES + 64);
+/// Spare capacity of a copy, so that unpacking the blocks of a header and an entry does not reallocate.
+const SPARE_ITEM_COUNT: usize = 2 * BLOCK_WEIGHT_MAX;
+const SPARE_BYTES: usize = SPARE_ITEM_COUNT * (KEY_BYTES + 2 * HASH_BYTES + 64);
+
+/// Moves the elements after `range`, so that it has `length` elements with arbitrary values.
+fn resize_range<T: Copy + Default>(vector: &mut Vec<T>, range: Range<usize>, length: usize) {
+    let (old_length, new_length) = (vector.len(), vector.len() - range.len() + length);
+    if new_length != old_length {
+        vector.resize(old_length.max(new_length), T::default());
+        vector.copy_within(range.end..old_length, range.start + length);
+        vector.truncate(new_length);
+    }
+}
 
 impl<D: Deref<Target = [u8]>> Page<D> {
     pub(in crate::state) fn copy_for_edit(&self) -> Page {
@@ -27,7 +38,7 @@ impl<D: Deref<Target = [u8]>> Page<D> {
 
     fn allocate_copy(&self) -> Page {
         Page {
-            entries: Vec::with_capacity(self.entries.len() + BLOCK_WEIGHT_MAX),
+            entries: Vec::with_capacity(self.entries.len() + SPARE_ITEM_COUNT),
             data: Vec::with_capacity(self.data.len() + SPARE_BYTES),
             root_middle: None,
         }
@@ -79,34 +90,40 @@ impl Page {
         list_records: impl Fn() -> R,
     ) {
         const VALUE_OFFSET: usize = KEY_BYTES + 2 * HASH_BYTES;
-        let (start, old_end) = (self.get_offset(indexes.start), self.get_offset(indexes.end));
-        let (count, new_end) =
-            list_records().into_iter().fold((0, start), |(count, end), record| {
-                (count + 1, end + VALUE_OFFSET + record.1.len())
+        let (count, byte_count) =
+            list_records().into_iter().fold((0, 0), |(count, bytes), record| {
+                (count + 1, bytes + VALUE_OFFSET + record.1.len())
             });
-        if new_end != old_end {
-            let old_length = self.data.len();
-            let new_length = old_length - old_end + new_end;
-            self.data.resize(old_length.max(new_length), 0);
-            self.data.copy_within(old_end..old_length, new_end);
-            self.data.truncate(new_length);
-            for entry in &mut self.entries[indexes.end..] {
-                entry.offset = (usize::from(entry.offset) - old_end + new_end) as u16;
-            }
-        }
-        let (first_index, mut offset) = (indexes.start, start);
-        self.entries.splice(indexes, std::iter::repeat_n(Entry::default(), count));
+        let (first_index, mut offset) = (indexes.start, self.get_offset(indexes.start));
+        self.resize_items(indexes, count, byte_count);
         for ((key, value), entry) in
             list_records().into_iter().zip(&mut self.entries[first_index..])
         {
             self.data[offset..][..KEY_BYTES].copy_from_slice(key);
             self.data[offset + VALUE_OFFSET..][..value.len()].copy_from_slice(value);
-            (entry.offset, entry.bit_count, entry.is_stale) = (offset as u16, KEY_BITS, true);
-            (entry.record_count, entry.weight) = (1, compute_weight(value));
+            *entry = Entry {
+                offset: offset as u16,
+                bit_count: KEY_BITS,
+                record_count: 1,
+                weight: compute_weight(value),
+                is_stale: true,
+                ..Entry::default()
+            };
             offset += VALUE_OFFSET + value.len();
         }
         (first_index..self.item_count().min(first_index + count + 1))
             .for_each(|index| self.update_common_bit_count(index));
+    }
+
+    /// Replaces the items at `indexes` by space for `count` items of `byte_count` bytes.
+    fn resize_items(&mut self, indexes: Range<usize>, count: usize, byte_count: usize) {
+        let old_bytes = self.get_offset(indexes.start)..self.get_offset(indexes.end);
+        let shift = byte_count.wrapping_sub(old_bytes.len()) as u16;
+        for entry in &mut self.entries[indexes.end..] {
+            entry.offset = entry.offset.wrapping_add(shift);
+        }
+        resize_range(&mut self.data, old_bytes, byte_count);
+        resize_range(&mut self.entries, indexes, count);
         self.root_middle = None;
     }
 
