@@ -139,10 +139,15 @@ impl Block {
         (0..self.record_count).map(|index| self.get_record(index))
     }
 
-    /// Like [`find_branch`], for the records at `indexes`.
+    /// For the subtree of the two or more records at `indexes`, returns the first index of the right
+    /// child and the length of the branch's prefix.
     #[inline]
     pub(super) fn find_branch(&self, indexes: Range<usize>) -> (usize, u16) {
-        find_branch(indexes.start, self.common_bit_counts[indexes].iter().copied())
+        // Packing the index below the length makes the search a branch-free minimum.
+        let counts = self.common_bit_counts[indexes.clone()].iter().zip(0_u32..);
+        let packed = counts.map(|(&count, index)| u32::from(count) << 16 | index);
+        let minimum = packed.skip(1).fold(u32::MAX, u32::min);
+        (indexes.start + (minimum & 0xffff) as usize, (minimum >> 16) as u16)
     }
 
     /// Returns the hash of the subtree that consists of the records at `indexes`.
@@ -168,19 +173,4 @@ impl Block {
         visitor(middle, children);
         hash_branch(&Prefix::new(key, bit_count), &children)
     }
-}
-
-/// For a subtree of two or more nodes from index `start` on, each of which shares
-/// `common_bit_counts` with its predecessor, returns the first index of the right child and the
-/// length of the branch's prefix.
-#[inline]
-pub(super) fn find_branch(
-    start: usize,
-    common_bit_counts: impl Iterator<Item = u16>,
-) -> (usize, u16) {
-    // Packing the index below the length makes the search a branch-free minimum.
-    let packed =
-        common_bit_counts.zip(0_u32..).map(|(count, index)| u32::from(count) << 16 | index);
-    let minimum = packed.skip(1).fold(u32::MAX, u32::min);
-    (start + (minimum & 0xffff) as usize, (minimum >> 16) as u16)
 }

@@ -4,7 +4,7 @@ use std::ops::{Deref, Range};
 
 use super::{Entry, HASH_BYTES, ItemKind, Page, Subtree};
 use crate::Hash;
-use crate::state::block::{BLOCK_WEIGHT_MAX, RecordCodec, compute_weight, find_branch};
+use crate::state::block::{BLOCK_WEIGHT_MAX, RecordCodec, compute_weight};
 use crate::state::hashing::{hash_branch, hash_leaf};
 use crate::state::prefix::{KEY_BITS, count_common_bits};
 use crate::state::{KEY_BYTES, Key, Prefix};
@@ -168,40 +168,49 @@ impl Page {
     /// depends only on the records. The page must not be empty.
     pub(in crate::state) fn finish(&mut self) -> Hash {
         if self.root_middle.is_none() {
-            let root = self.update_subtree(0..self.item_count());
+            self.hash_stale_records();
+            let root = self.update_branches();
             *self = self.pack_subtree(root);
         }
         *self.get_hash(self.get_root())
     }
 
-    /// Recomputes the stale hashes and child distances of the subtree at `indexes`.
-    fn update_subtree(&mut self, indexes: Range<usize>) -> Subtree {
-        let Range { start, end } = indexes;
-        let entries = &self.entries[indexes];
-        let (middle, bit_count) = match entries {
-            [_] => (start, KEY_BITS),
-            _ => find_branch(start, entries.iter().map(|entry| entry.common_bit_count)),
-        };
-        let subtree = Subtree { start, middle, end };
-        if !entries.iter().any(|entry| entry.is_stale) {
-            return subtree;
-        }
-        let hash = if subtree.is_item() {
-            self.entries[start].is_stale = false;
-            if self.entries[start].is_block() {
-                return subtree;
+    /// In a loop of their own, the CPU overlaps these hashes.
+    fn hash_stale_records(&mut self) {
+        for index in 0..self.item_count() {
+            let entry = self.entries[index];
+            if entry.is_stale && !entry.is_block() {
+                let hash = hash_leaf(self.get_key(index), self.get_payload(index));
+                self.data[entry.get_hash_offset()..][..HASH_BYTES].copy_from_slice(&hash);
             }
-            hash_leaf(self.get_key(start), self.get_payload(start))
-        } else {
-            let (left, right) =
-                (self.update_subtree(start..middle), self.update_subtree(middle..end));
-            self.link_children(left, right);
-            let prefix = Prefix::new(self.get_key(middle), bit_count);
-            hash_branch(&prefix, &[*self.get_hash(left), *self.get_hash(right)])
-        };
-        let offset = self.get_hash_offset(subtree);
-        self.data[offset..offset + HASH_BYTES].copy_from_slice(&hash);
-        subtree
+        }
+    }
+
+    /// Recomputes the hashes and child distances of the stale branches in one pass, and returns the root.
+    fn update_branches(&mut self) -> Subtree {
+        // The left children on the path to the current item, each with whether it was stale.
+        let mut stack: Vec<(Subtree, bool)> = Vec::with_capacity(self.item_count());
+        for index in 0..self.item_count() {
+            let mut right = Subtree { start: index, middle: index, end: index + 1 };
+            let mut is_stale = std::mem::take(&mut self.entries[index].is_stale);
+            let next_bit_count = self.entries.get(index + 1).map(|next| next.common_bit_count);
+            while let bit_count = self.entries[right.start].common_bit_count
+                && let Some((left, is_left_stale)) =
+                    stack.pop_if(|_| Some(bit_count) > next_bit_count)
+            {
+                let parent = self.link_children(left, right);
+                is_stale |= is_left_stale;
+                if is_stale {
+                    let prefix = Prefix::new(self.get_key(parent.middle), bit_count);
+                    let hash = hash_branch(&prefix, &[*self.get_hash(left), *self.get_hash(right)]);
+                    let offset = self.get_hash_offset(parent);
+                    self.data[offset..][..HASH_BYTES].copy_from_slice(&hash);
+                }
+                right = parent;
+            }
+            stack.push((right, is_stale));
+        }
+        stack[0].0
     }
 
     fn link_children(&mut self, left: Subtree, right: Subtree) -> Subtree {
