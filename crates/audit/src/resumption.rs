@@ -38,6 +38,8 @@ pub(crate) async fn read_with_resumption(
 ) -> Result<Vec<ProvenRead>, Error> {
     let mut results = vec![None; reads.len()];
     let mut unanswered = Vec::from_iter(0..reads.len());
+    // If a shard's reads take several requests, each proves its own key range, so no hash repeats.
+    unanswered.sort_unstable_by_key(|&index| (reads[index].0, reads[index].1.object()));
     while !unanswered.is_empty() {
         let (attempt, mut last_error) = (std::mem::take(&mut unanswered), None);
         let answers = client.read_on_shards(attempt.iter().map(|&it| reads[it]).collect()).await?;
