@@ -22,7 +22,10 @@ pub(crate) async fn fetch_heads_with_resumption(
     for _ in 1..TIMEOUT_FACTOR {
         match client.fetch_heads_since(cursor).await {
             Err(Error::Unavailable(
-                Unavailable::Timeout(_) | Unavailable::Refused(_, Refusal::Overloaded { .. }),
+                Unavailable::Timeout(_)
+                | Unavailable::NotSent(_)
+                | Unavailable::SilentNode(_)
+                | Unavailable::Refused(_, Refusal::Overloaded { .. }),
             )) => {}
             result => return result,
         }
