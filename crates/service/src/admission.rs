@@ -10,6 +10,7 @@ use freshledger_replica::RequestHandle;
 use parking_lot::Mutex;
 
 use crate::budget::{Budget, Reservation};
+use crate::bulk_window::BulkWindow;
 use crate::disk_limit::DiskLimit;
 use crate::fair_queue::{FairQueue, WaitingRequest};
 use crate::tuning::{
@@ -53,10 +54,12 @@ pub(crate) struct Admission<Address> {
     /// One for each connection with an unanswered request.
     pub(crate) connections: Budget,
     window: Mutex<Window>,
+    bulk_window: Mutex<BulkWindow>,
     disk_limits: Mutex<PerClass<DiskLimit>>,
     state: Mutex<State<Address>>,
     /// Copies that a request reads without a lock.
     window_size: AtomicUsize,
+    bulk_window_size: AtomicUsize,
     disk_limit_sizes: PerClass<AtomicUsize>,
     waiting_count: AtomicUsize,
     /// See [`Self::set_quorum_delay`].
@@ -74,6 +77,8 @@ impl<Address> Admission<Address> {
             connections: Budget::default(),
             window_size: AtomicUsize::new(window.size()),
             window: Mutex::new(window),
+            bulk_window: Mutex::new(BulkWindow::new()),
+            bulk_window_size: AtomicUsize::new(usize::MAX),
             disk_limits: Mutex::default(),
             disk_limit_sizes: PerClass(Class::ALL.map(|_| AtomicUsize::new(usize::MAX))),
             state: Mutex::new(State { queues: PerClass::default(), was_full: false }),
@@ -111,6 +116,9 @@ impl<Address> Admission<Address> {
         self.in_progress.has_capacity(class, self.get_window_size())
             && self.in_progress.get_usage(class) < self.get_disk_limit(class)
             && self.response_bytes.has_capacity(class, MEMORY_BYTES_MAX)
+            && (class != Class::Bulk
+                || self.in_progress.get_usage(class)
+                    < self.bulk_window_size.load(Ordering::Relaxed))
     }
 
     /// The working set of one restore may exceed the window, and must not stop the rest of a herd.
@@ -196,10 +204,20 @@ impl<Address> Admission<Address> {
         }
     }
 
+    /// Records the time from the admission of a request of `class` until its last answer.
+    pub(crate) fn record_service_time(&self, class: Class, service_time: Duration) {
+        if matches!(class, Class::Restore | Class::Read) {
+            self.bulk_window.lock().record_latency(service_time);
+        }
+    }
+
     pub(crate) fn handle_tick(&self, segments: SegmentCounts, round_trip: Duration) {
         self.adapt_disk_limits();
         let is_full = self.waiting_count.load(Ordering::SeqCst) > 0;
         let was_full = std::mem::replace(&mut self.state.lock().was_full, is_full);
+        let is_bulk_full = !self.state.lock().queues[Class::Bulk].is_empty();
+        let bulk_size = self.bulk_window.lock().adapt_size(is_bulk_full);
+        self.bulk_window_size.store(bulk_size.unwrap_or(usize::MAX), Ordering::Relaxed);
         let mut window = self.window.lock();
         let has_loss = window.detect_loss(segments);
         // On the delayed member itself, even the fastest round trip includes the delay.
@@ -263,6 +281,21 @@ mod tests {
         let others = [Class::Read, Class::Restore, Class::Write, Class::Narrowing]
             .map(|class| harness.add_requests(class, 1_000, 1_000));
         assert_eq!((bulk.len(), others.each_ref().map(Vec::len)), (320, [70, 120, 60, 60]));
+    }
+
+    #[test]
+    fn bulk_work_has_a_smaller_window_only_beside_reads() {
+        let mut harness = Harness::new();
+        for (read_count, expected_count) in
+            [(100, crate::tuning::WINDOW_MIN.div_ceil(COST)), (0, 320)]
+        {
+            for _ in 0..read_count {
+                harness.admission.record_service_time(Class::Read, Duration::ZERO);
+            }
+            harness.admission.handle_tick(SegmentCounts::default(), Duration::ZERO);
+            assert_eq!(harness.add_requests(Class::Bulk, 1_000, 0).len(), expected_count);
+            while harness.admission.poll_decision(harness.now + Duration::from_secs(1)).is_some() {}
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@
 mod admission;
 mod answer_queue;
 mod budget;
+mod bulk_window;
 mod delay_probe;
 mod disk_limit;
 mod disk_queue;

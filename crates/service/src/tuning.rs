@@ -27,6 +27,12 @@ pub(crate) const QUEUE_DELAY_WITH_LOSS_MAX: Duration = Duration::from_millis(20)
 /// The wait for a disk reader above which a class is limited. It is below the 40 ms after which an
 /// answer can be overtaken, and must then be certified again.
 pub(crate) const DISK_QUEUE_DELAY_MAX: Duration = Duration::from_millis(30);
+/// Bulk work may raise the 90th percentile of the reads' latency by half, and by this much more.
+pub(crate) const BULK_LATENCY_MARGIN: Duration = Duration::from_millis(2);
+/// With fewer reads in a tick, only the node's window limits bulk work.
+pub(crate) const BULK_SAMPLE_COUNT_MIN: usize = 10;
+/// The reads' latency without bulk work is averaged over about this many ticks.
+pub(crate) const BULK_BASELINE_TICK_COUNT: u32 = 32;
 /// A link counts as losing packets if more than one segment in this many is a retransmission.
 pub(crate) const LOSS_SEGMENT_COUNT: u64 = 100;
 /// The estimate of the latency without a queue rises by at most this in one tick.

@@ -193,6 +193,9 @@ impl<Address: Clone> Session<Address> {
             }
         }
         if self.release_shards(handle, shards) {
+            if core_times.is_some() {
+                self.service.admission.record_service_time(class, now - admitted_at);
+            }
             let instants = [received_at, admitted_at, certified_at, now];
             let stages = core_times.map(|times| StageTimes::new(instants, times));
             backend.record_latency(class, now - received_at, stages);
