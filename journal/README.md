@@ -49,6 +49,8 @@ An entry whose decision was replaced says so below its title.
 - [archive-reads](archive-reads.md): reading archived leaves by block, without the disk.
 - [startup-file-scrub](startup-file-scrub.md): scrubbing every file that a start needs.
 - [restart-time](restart-time.md): bounding the replay after a restart.
+- [page-heap](page-heap.md): a coalescing heap for cached pages, and what else writes add to the resident size.
+- [page-relocation](page-relocation.md): extents of two slots, pages that leave sparse extents, and shorter ids.
 - [node-memory](node-memory.md): the memory beyond the cache, and the default cache size.
 - [full-disk](full-disk.md): who refuses growth, snapshots that fit, and a restart on a full disk.
 - [rebuild](rebuild.md): copying a verified replica from peers.

@@ -1,5 +1,7 @@
 # Compact state
 
+Its sizes and limits are replaced: see [page-heap](page-heap.md) and [page-relocation](page-relocation.md).
+
 ## Problem
 A node's share of a billion records is 333 million grants, on 32 GiB. A cached grant took 251 bytes in pages and 291 resident, so
 a node cached a fifth of its data. It took 198 bytes on disk, and each write rewrote a 4 KiB page. The limits were 64 cached bytes

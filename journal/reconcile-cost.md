@@ -91,3 +91,25 @@ The fleet's latency beside a reconciliation was not measured here.
 A model that did not write the principal index found no fault in it. An entry only moves toward the index's end, and the reader stops only at a short page. The header's first
 version only falls, so a later page never needs the log. The reader changes its position only after a read has returned, so a canceled call leaves no gap.
 On real processes, cursors from releases of format versions 1 and 2 listed the group and the account that each stage of a [rolling upgrade](rolling-upgrade.md#to-format-version-3) had changed.
+
+## Measured again, and beside checks
+
+Five local nodes held 16 million records in 21 shards, with 1 million writes after the cursor. A document took 467 bytes when the list had one in 12,000 of the ledger's, and
+325 at one in 600. The 13.6 hashes of the first case are 434 bytes, so no encoding can save much. An answer of 11,000 groups and accounts took 272 KB.
+The nodes spent 7 to 9 µs on a document, everything included. The target is thus 116 GB and a computed 20 s of the nodes' cores, and 180 s need 43 MB/s of each link.
+
+A shard's reads may take several requests, which repeated each other's hashes. Sorting them by key saved 1% of all bytes at 300 documents a shard, 12% at 950 and 17% at 1,560.
+
+Bulk work filled the node's window, so every trip of a check waited in the link's queue. A second window now limits it: it grows while the 90th percentile of the reads'
+latency is within 1.5 times its baseline plus 2 ms. Each node's link was limited to 40 MB/s, and 600 servers reconciled 6,400 documents each beside 3,000 checks/s. These are three
+alternating runs on a machine with a load average of 60 to 150.
+
+| Bulk window | Check p99 alone, ms | Beside, p50 | Beside, p99 | All servers, s |
+| --- | --- | --- | --- | --- |
+| none | 42, 9, 2 | 187, 123, 241 | 1,958, 1,450, 709 | 21, 14, 10 |
+| **by the reads' latency** | 33, 8, 3 | 20, 11, 24 | 196, 71, 150 | 10, 12, 14 |
+
+The p99 is still far more than doubled here. The likely cause is that even the smallest window admits one request of 1,024 reads, which occupies such a link for 8 ms, and that
+a response leaves the window once the socket has taken it. Smaller requests or a rate would be the next step.
+
+In one earlier run, 8 of 1,000 servers failed at their first heads, because an overloaded node seemed silent. That error is now retried too.
