@@ -294,6 +294,7 @@ def test_reconcile_reports_what_the_cursor_missed(agent, document):
     assert agent.post("/v1/reconcile", **request, documents_only=True) == expected
     result = agent.post("/v1/reconcile", **request)
     new_cursor = result.pop("cursor")
+    expected |= {"suspended_accounts": [], "resumed_accounts": []}
     assert result == expected | {"changed_groups": [group], "deleted_accounts": [user]}
     result = agent.post("/v1/reconcile", documents=documents, since=new_cursor)
     assert (result["deleted"], result["changed"], result["changed_groups"]) == ([deleted], [], [])

@@ -65,3 +65,17 @@ def test_history_shows_each_write_as_it_was_sent(agent: Agent, document: str) ->
     assert (entry["changes"], entry["actor"]) == (changes, "user:ann")
     (entry,) = agent.post("/v1/history", account=account)["entries"]
     assert entry == entry | suspension
+
+
+def test_reconcile_reports_ancestors_and_suspensions(agent: Agent, document: str) -> None:
+    parent, suspended, resumed = f"{document}-folder", f"user:{document}", f"service:{document}"
+    agent.post("/v1/set-parent", document=document, parent=parent)
+    agent.post("/v1/suspend-account", principal=resumed)
+    cursor = agent.post("/v1/heads")["cursor"]
+    agent.post("/v1/grant", document=parent, principal="anyone", role="viewer")
+    agent.post("/v1/trash", document=parent)
+    agent.post("/v1/suspend-account", principal=suspended)
+    agent.post("/v1/resume-account", principal=resumed)
+    result = agent.post("/v1/reconcile", documents=[document], since=cursor)
+    assert (result["trashed"], result["changed"]) == ([document], [document])
+    assert (result["suspended_accounts"], result["resumed_accounts"]) == ([suspended], [resumed])

@@ -3,6 +3,7 @@
 //! Every record and leaf comes from a [`Client`](freshledger_client::Client), which has verified
 //! it. This crate decides what to read so that a result is complete. `docs/audit.md` is its manual.
 
+mod ancestors;
 mod change;
 mod consistency;
 mod feed;

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use freshledger_client::{Client, Error, ProvenRead, SavedHeads};
 use freshledger_protocol::{
-    InputError, ObjectKey, ObjectKind, ObjectStatus, Principal, ShardId, principal_index,
+    InputError, ObjectKey, ObjectStatus, Principal, ShardId, principal_index,
 };
 use serde::Serialize;
 
@@ -30,6 +30,30 @@ pub struct PrincipalChanges {
     pub changed_groups: Vec<Principal>,
     /// Accounts that were deleted.
     pub deleted_accounts: Vec<Principal>,
+    /// Accounts that were suspended, and still are.
+    pub suspended_accounts: Vec<Principal>,
+    /// Accounts that were resumed, and are still active.
+    pub resumed_accounts: Vec<Principal>,
+}
+
+impl PrincipalChanges {
+    /// Appends each list of `page`.
+    pub fn append_page(&mut self, page: Self) {
+        self.changed_groups.extend(page.changed_groups);
+        self.deleted_accounts.extend(page.deleted_accounts);
+        self.suspended_accounts.extend(page.suspended_accounts);
+        self.resumed_accounts.extend(page.resumed_accounts);
+    }
+
+    fn add_principal(&mut self, principal: Principal, status: ObjectStatus) {
+        let list = match status {
+            _ if !principal.is_account() => &mut self.changed_groups,
+            ObjectStatus::Deleted => &mut self.deleted_accounts,
+            ObjectStatus::Active => &mut self.resumed_accounts,
+            ObjectStatus::Suspended | ObjectStatus::Trashed => &mut self.suspended_accounts,
+        };
+        list.push(principal);
+    }
 }
 
 /// After an error or a cancellation, its next call continues without a gap.
@@ -90,16 +114,19 @@ impl PrincipalReader {
         } else {
             return Ok(None);
         };
-        let is_new = |it: &Principal| find_object(it).is_some_and(|key| self.reported.insert(key));
-        let (deleted_accounts, changed_groups) =
-            principals.into_iter().filter(is_new).partition(Principal::is_account);
-        Ok(Some(PrincipalChanges { changed_groups, deleted_accounts }))
+        let mut changes = PrincipalChanges::default();
+        for (principal, status) in principals {
+            if find_object(&principal).is_some_and(|key| self.reported.insert(key)) {
+                changes.add_principal(principal, status);
+            }
+        }
+        Ok(Some(changes))
     }
 
-    /// Returns the groups among `principals`. Only its header tells whether an account is deleted.
-    fn defer_accounts(&mut self, mut principals: Vec<Principal>) -> Vec<Principal> {
+    /// Returns the groups among `principals`. Only its header tells an account's status.
+    fn defer_accounts(&mut self, mut principals: Vec<Principal>) -> Vec<(Principal, ObjectStatus)> {
         self.listed.extend(principals.extract_if(.., |principal| principal.is_account()));
-        principals
+        principals.into_iter().map(|group| (group, ObjectStatus::Active)).collect()
     }
 
     async fn read_leaves(&mut self) -> Result<Option<Vec<Principal>>, Error> {
@@ -158,17 +185,17 @@ impl PrincipalReader {
         }
     }
 
-    async fn read_listed(&mut self) -> Result<Vec<Principal>, Error> {
+    async fn read_listed(&mut self) -> Result<Vec<(Principal, ObjectStatus)>, Error> {
         let start = self.listed.len().saturating_sub(Reconciliation::BATCH_DOCUMENT_COUNT);
         let objects = Vec::from_iter(self.listed[start..].iter().filter_map(find_object));
         let headers = read_headers(&self.client, &objects).await?;
-        let is_changed = |read: &ProvenRead| {
-            read.version() >= Some(get_cursor_size(&self.cursor, read.shard()))
-                && (read.read().object().kind == ObjectKind::Group
-                    || read.status() == ObjectStatus::Deleted)
-        };
+        let is_changed =
+            |read: &ProvenRead| read.version() >= Some(get_cursor_size(&self.cursor, read.shard()));
         let batch = self.listed.split_off(start).into_iter().zip(&headers).rev();
-        Ok(batch.filter(|(_, read)| is_changed(read)).map(|(principal, _)| principal).collect())
+        Ok(batch
+            .filter(|(_, read)| is_changed(read))
+            .map(|(it, read)| (it, read.status()))
+            .collect())
     }
 }
 

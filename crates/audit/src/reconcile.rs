@@ -1,7 +1,8 @@
 //! What a restored backup has missed.
 //!
 //! A node is never asked for a list of results, from which it could omit one. The client proves the
-//! header of every document, and a range of the principal index for groups and accounts.
+//! header of every document and of its ancestors, and a range of the principal index for groups and
+//! accounts. A move changes a version, so a chain without a newer version is the cursor's chain.
 
 use std::collections::HashSet;
 
@@ -13,6 +14,7 @@ use freshledger_protocol::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
+use crate::ancestors::Ancestors;
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
 use crate::resumption::{build_bulk_client, fetch_heads_with_resumption, read_headers};
@@ -23,11 +25,12 @@ const CONCURRENT_HISTORIES_MAX: usize = 256;
 /// The documents on which a restored application must act, in the order of the input.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct DocumentChanges {
-    /// Documents that are now deleted.
+    /// Documents that are now deleted, or have a deleted ancestor.
     pub deleted: Vec<Identifier>,
-    /// Documents that are now in the trash.
+    /// Documents that are now in the trash, or have an ancestor there.
     pub trashed: Vec<Identifier>,
     /// Active documents that changed in any way after the cursor, and trashed ones whose ACL did.
+    /// A move counts as a change of the ACL, and an ancestor's change counts for its descendants.
     /// It is `None` without a cursor.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changed: Option<Vec<Identifier>>,
@@ -125,39 +128,51 @@ impl Reconciliation {
         self.unreported_documents.extend(&objects);
         let batches = documents.chunks(Self::BATCH_DOCUMENT_COUNT);
         for (batch, objects) in batches.zip(objects.chunks(Self::BATCH_DOCUMENT_COUNT)) {
-            let mut comparisons = Vec::new();
-            for (document, read) in batch.iter().zip(self.read_headers(objects).await?) {
-                if read.parent().is_some() {
-                    let reason = format!(
-                        "{:?} has a parent, which reconcile does not follow",
-                        document.as_str()
-                    );
-                    return Err(InputError::new("documents", reason).into());
-                }
-                changes.unknown_count += u64::from(read.header().is_none());
-                let cursor_size = get_cursor_size(&self.start, read.shard());
-                let is_after_cursor = |index| self.has_cursor && index >= cursor_size;
-                if read.header().is_some_and(|header| is_after_cursor(header.last_leaf_index)) {
-                    self.list.written_documents.insert(*read.read().object());
-                }
-                match read.status() {
-                    ObjectStatus::Deleted => {
-                        changes.deleted.push(document.clone());
-                        continue;
-                    }
-                    ObjectStatus::Trashed => changes.trashed.push(document.clone()),
-                    ObjectStatus::Active | ObjectStatus::Suspended => {}
-                }
-                if read.version().is_some_and(is_after_cursor) {
-                    comparisons.push((document, read, cursor_size));
-                }
-            }
-            changed.extend(select_changed_documents(&self.client, comparisons).await?);
+            changed.extend(self.reconcile_batch(batch, objects, &mut changes).await?);
         }
         objects.iter().for_each(|object| _ = self.unreported_documents.remove(object));
         self.list.document_count += documents.len() as u64;
         self.list.unknown_count += changes.unknown_count;
         Ok(DocumentChanges { changed: self.has_cursor.then_some(changed), ..changes })
+    }
+
+    /// Adds the deleted, trashed and unknown `documents` to `changes`, and returns the changed ones.
+    async fn reconcile_batch(
+        &mut self,
+        documents: &[Identifier],
+        objects: &[ObjectKey],
+        changes: &mut DocumentChanges,
+    ) -> Result<Vec<Identifier>, Error> {
+        let reads = self.read_headers(objects).await?;
+        let ancestors = Ancestors::read_all(&self.client, &reads).await?;
+        let statuses = ancestors.resolve_statuses(&self.client, &reads, &self.target).await?;
+        let newer_reads = reads.iter().chain(ancestors.list_headers()).filter(|read| {
+            read.status() != ObjectStatus::Deleted && self.is_after_cursor(read, read.version())
+        });
+        let newer_reads = Vec::from_iter(newer_reads);
+        let changed_objects =
+            select_changed_objects(&self.client, &self.start, newer_reads).await?;
+        let is_changed = |read: &ProvenRead| changed_objects.contains(read.read().object());
+        let mut changed = Vec::new();
+        for ((document, read), status) in documents.iter().zip(&reads).zip(statuses) {
+            changes.unknown_count += u64::from(read.header().is_none());
+            if self.is_after_cursor(read, read.header().map(|header| header.last_leaf_index)) {
+                self.list.written_documents.insert(*read.read().object());
+            }
+            match status {
+                ObjectStatus::Deleted => changes.deleted.push(document.clone()),
+                ObjectStatus::Trashed => changes.trashed.push(document.clone()),
+                ObjectStatus::Active | ObjectStatus::Suspended => {}
+            }
+            if status != ObjectStatus::Deleted && ancestors.list_chain(read).any(is_changed) {
+                changed.push(document.clone());
+            }
+        }
+        Ok(changed)
+    }
+
+    fn is_after_cursor(&self, read: &ProvenRead, leaf_index: Option<u64>) -> bool {
+        self.has_cursor && leaf_index >= Some(get_cursor_size(&self.start, read.shard()))
     }
 
     /// Returns further groups and accounts, or `None` after the last. Call it after the last
@@ -175,33 +190,30 @@ impl Reconciliation {
     }
 }
 
-/// Applies [`select_changed`] to all `comparisons`, and returns the documents in their order.
-async fn select_changed_documents(
+/// Applies [`select_changed`] to all `reads`.
+async fn select_changed_objects(
     client: &Client,
-    comparisons: Vec<(&Identifier, ProvenRead, u64)>,
-) -> Result<Vec<Identifier>, Error> {
-    let futures = Vec::from_iter(comparisons.into_iter().enumerate().map(
-        |(index, (document, read, cursor_size))| async move {
-            let selected = select_changed(client, document, read, cursor_size).await?;
-            Ok::<_, Error>(selected.map(|document| (index, document)))
-        },
-    ));
+    cursor: &SavedHeads,
+    reads: Vec<&ProvenRead>,
+) -> Result<HashSet<ObjectKey>, Error> {
+    let futures = Vec::from_iter(
+        reads.into_iter().map(|it| select_changed(client, it, get_cursor_size(cursor, it.shard()))),
+    );
     // In order, the many active documents would keep the few trashed ones' requests sequential.
-    let mut selected: Vec<_> =
+    let selected: Vec<_> =
         stream::iter(futures).buffer_unordered(CONCURRENT_HISTORIES_MAX).try_collect().await?;
-    selected.sort_unstable();
-    Ok(selected.into_iter().flatten().map(|(_, document)| document).collect())
+    Ok(selected.into_iter().flatten().collect())
 }
 
-/// Returns `document`, whose version is at least `cursor_size`, unless it only moved to the trash.
+/// Returns the object of `read`, whose version is at least `cursor_size`, unless it was only trashed.
 async fn select_changed(
     client: &Client,
-    document: &Identifier,
-    read: ProvenRead,
+    read: &ProvenRead,
     cursor_size: u64,
-) -> Result<Option<Identifier>, Error> {
+) -> Result<Option<ObjectKey>, Error> {
+    let object = *read.read().object();
     if read.status() == ObjectStatus::Active {
-        return Ok(Some(document.clone()));
+        return Ok(Some(object));
     }
     // Pages start at one leaf, because leaves before the cursor may be in the archive.
     let (mut next_index, mut count) = (read.version(), 1);
@@ -210,7 +222,7 @@ async fn select_changed(
         let page = client.read_leaves(shard, leaf_read).await?;
         let page = Change::decode_all(shard, &page.leaves)?;
         if page.iter().any(|change| change.index >= cursor_size && is_acl_change(change)) {
-            return Ok(Some(document.clone()));
+            return Ok(Some(object));
         }
         next_index = page.last().and_then(|oldest| oldest.leaf.previous_leaf_index());
         count = LEAF_READ_COUNT_MAX.min(2 * count);

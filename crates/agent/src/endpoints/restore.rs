@@ -75,8 +75,7 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
     if since.is_some() && !input.documents_only {
         let principals = output.principals.insert(PrincipalChanges::default());
         while let Some(page) = reconciliation.read_principal_changes().await? {
-            principals.changed_groups.extend(page.changed_groups);
-            principals.deleted_accounts.extend(page.deleted_accounts);
+            principals.append_page(page);
         }
         output.cursor = Some(reconciliation.cursor().into());
         output.cursor_not_advanced =

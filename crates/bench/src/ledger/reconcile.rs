@@ -235,7 +235,13 @@ impl Scenario {
         let mut principals: Vec<Principal> = Vec::new();
         let mut is_partitioned = true;
         while let Some(page) = reconciliation.read_principal_changes().await? {
-            let PrincipalChanges { changed_groups, deleted_accounts } = page;
+            let PrincipalChanges {
+                changed_groups,
+                deleted_accounts,
+                suspended_accounts,
+                resumed_accounts,
+            } = page;
+            is_partitioned &= suspended_accounts.is_empty() && resumed_accounts.is_empty();
             is_partitioned &= deleted_accounts.iter().all(Principal::is_account)
                 && !changed_groups.iter().any(Principal::is_account);
             principals.extend(changed_groups.into_iter().chain(deleted_accounts));

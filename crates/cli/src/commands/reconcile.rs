@@ -20,7 +20,7 @@ use crate::quoting::quote_ambiguous_id;
 pub(crate) struct ReconcileArguments {
     /// The backup's documents, one id on each line; - is standard input
     file: PathBuf,
-    /// The backup's cursor; also lists changed documents and groups, and deleted accounts
+    /// The backup's cursor; also lists changed documents, groups and accounts
     #[arg(long, value_name = "CURSOR")]
     since: Option<PathBuf>,
     /// Report only these groups and accounts: one group:ID, user:ID or service:ID on each line
@@ -57,6 +57,8 @@ pub(crate) fn run_reconcile(
         {
             output.append_ids("changed_groups", &changes.changed_groups)?;
             output.append_ids("deleted_accounts", &changes.deleted_accounts)?;
+            output.append_ids("suspended_accounts", &changes.suspended_accounts)?;
+            output.append_ids("resumed_accounts", &changes.resumed_accounts)?;
         }
         Ok(reconciliation)
     })?;
@@ -121,9 +123,15 @@ impl Output {
         let names: &[_] = match (is_json, has_cursor) {
             (false, _) => &[],
             (true, false) => &["deleted", "trashed"],
-            (true, true) => {
-                &["deleted", "trashed", "changed", "changed_groups", "deleted_accounts"]
-            }
+            (true, true) => &[
+                "deleted",
+                "trashed",
+                "changed",
+                "changed_groups",
+                "deleted_accounts",
+                "suspended_accounts",
+                "resumed_accounts",
+            ],
         };
         let json_lists = names.iter().map(|name| {
             let elements = BufWriter::new(SpooledTempFile::new(SPOOL_MEMORY_BYTES_MAX));

@@ -7,8 +7,8 @@ use freshledger_cluster::InitOptions;
 use freshledger_merkle::log::{MemoryTree, hash_leaf};
 use freshledger_protocol::wire::ShardAnswer;
 use freshledger_protocol::{
-    Leaf, LeafContent, LeafRead, NodeId, Outcome, RoundStatement, ShardId, build_heads_tree,
-    decode, encode,
+    DocumentChange, GroupChange, Identifier, Leaf, LeafContent, LeafRead, NodeId, Outcome,
+    RoundStatement, ShardId, UnixTime, WriteBody, build_heads_tree, decode, encode,
 };
 use freshledger_transport::{PrivateKey, TextFile};
 use serde_json::{Value, json};
@@ -163,32 +163,75 @@ fn forge_answers(
     fs::remove_file(cluster.load_client_config().head_file).unwrap();
 }
 
-#[test]
-fn audit_exposes_a_quorum_that_certifies_a_wrong_state_or_outcome() {
-    let cluster = TestCluster::start_one_shard();
-    cluster.run_script("grant a user:a editor; revoke a user:a; trash a");
+fn read_log(cluster: &TestCluster) -> Vec<Vec<u8>> {
     let page = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let read = LeafRead::Range { start: 0, count: 3 };
+        let read = LeafRead::Range { start: 0, count: 100 };
         cluster.open_client().await.read_leaves(ShardId(0), read).await.unwrap()
     });
-    let proxy = Proxy::start(&cluster);
+    page.leaves.into_iter().map(|leaf| leaf.bytes).collect()
+}
 
-    forge_answers(&cluster, &proxy, |answer| answer.head.state_root[0] ^= 1);
-    assert_eq!(expect_finding(cluster.run_json("audit --node 1")), json!(["invalid_head", 0, 3]));
-
-    let mut leaves = Vec::from_iter(page.leaves.into_iter().map(|leaf| leaf.bytes));
-    let mut revocation: Leaf = decode(&leaves[1]).unwrap();
-    let LeafContent::Write { outcome, .. } = &mut revocation.content else { panic!("not a write") };
-    *outcome = Outcome::Unchanged;
-    leaves[1] = encode(&revocation);
+/// Makes the proxy certify `leaves` as the log, beside the real state root.
+fn forge_log(cluster: &TestCluster, proxy: &Proxy, leaves: Vec<Vec<u8>>) {
     let root = MemoryTree::from_leaf_hashes(leaves.iter().map(|it| hash_leaf(it)).collect()).root();
-    forge_answers(&cluster, &proxy, move |answer| {
+    forge_answers(cluster, proxy, move |answer| {
         answer.head.log_root = root;
         answer
             .leaves
             .iter_mut()
             .for_each(|(index, leaf)| leaf.clone_from(&leaves[*index as usize]));
     });
+}
+
+#[test]
+fn audit_exposes_a_state_that_lacks_a_move_an_expiry_or_a_suspension() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(
+        "set-parent a public --actor user:a; grant b anyone viewer --expires 1d; \
+         group add group:g user:a --expires 1d; audit --state state; delete-account user:a; \
+         set-parent c a; clear-parent c; suspend-account user:b; resume-account user:b",
+    );
+    assert_eq!(count_audited_leaves(&cluster, "audit --state state"), [5, 0]);
+    let (leaves, proxy) = (read_log(&cluster), Proxy::start(&cluster));
+    for index in 0..4 {
+        let mut leaf: Leaf = decode(&leaves[index]).unwrap();
+        let LeafContent::Write { write, .. } = &mut leaf.content else { panic!("not a write") };
+        match &mut write.body {
+            WriteBody::Document { changes, .. } => match &mut changes[0] {
+                DocumentChange::GrantUntil(.., expires_at) => expires_at.0 -= 1,
+                change => {
+                    *change =
+                        DocumentChange::for_parent(Identifier::parse("parent", "private").ok())
+                }
+            },
+            WriteBody::Group { changes, .. } => {
+                changes[0] = GroupChange::AddUntil("user:a".parse().unwrap(), UnixTime(1));
+            }
+            body => *body = WriteBody::SuspendAccount("user:a".parse().unwrap()),
+        }
+        let mut forged = leaves.clone();
+        forged[index] = encode(&leaf);
+        forge_log(&cluster, &proxy, forged);
+        let finding = expect_finding(cluster.run_json("audit --node 1"));
+        assert_eq!(finding, json!(["invalid_head", 0, 8]), "leaf {index}");
+    }
+}
+
+#[test]
+fn audit_exposes_a_quorum_that_certifies_a_wrong_state_or_outcome() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant a user:a editor; revoke a user:a; trash a");
+    let mut leaves = read_log(&cluster);
+    let proxy = Proxy::start(&cluster);
+
+    forge_answers(&cluster, &proxy, |answer| answer.head.state_root[0] ^= 1);
+    assert_eq!(expect_finding(cluster.run_json("audit --node 1")), json!(["invalid_head", 0, 3]));
+
+    let mut revocation: Leaf = decode(&leaves[1]).unwrap();
+    let LeafContent::Write { outcome, .. } = &mut revocation.content else { panic!("not a write") };
+    *outcome = Outcome::Unchanged;
+    leaves[1] = encode(&revocation);
+    forge_log(&cluster, &proxy, leaves);
     assert_eq!(expect_finding(cluster.run_json("audit --node 1")), json!(["invalid_leaf", 0, 1]));
 }
 

@@ -23,6 +23,7 @@ mod proxy;
 mod raw_connection;
 mod reconcile;
 mod reconcile_principals;
+mod reconcile_records;
 mod records;
 mod replace;
 mod rollback;

@@ -35,6 +35,8 @@ fn reconcile_reports_exactly_what_the_backup_missed() {
     expected["changed"] = json!(["revoked", "both", "untrashed"]);
     expected["changed_groups"] = json!(["group:late"]);
     expected["deleted_accounts"] = json!(["user:new"]);
+    expected["suspended_accounts"] = json!([]);
+    expected["resumed_accounts"] = json!([]);
     assert_eq!(cluster.run_successfully("reconcile ids --since cursor --save next"), expected);
     for list in ["changed", "changed_groups", "deleted_accounts"] {
         expected[list] = json!([]);
