@@ -48,6 +48,8 @@ pub struct ClientRequest {
     pub nonce: Nonce,
     /// Whether the signers are to state their clocks.
     pub is_timed: bool,
+    /// Whether its round starts regardless of the rounds that hold no restore.
+    pub is_restore: bool,
     /// The shards to certify: not empty, and all in this node's cell.
     pub shards: ShardMask,
     /// Writes to those shards, in the request's order.

@@ -1,14 +1,12 @@
 //! The loop that feeds events to the deterministic [`Node`] and carries out its outputs.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, NodeStatus, ReplicaState, ShardMask};
-use freshledger_replica::{Node, Output, RequestHandle, Time};
+use freshledger_protocol::{NodeId, NodeStatus, ReplicaState};
+use freshledger_replica::{Node, Output, Time};
 use freshledger_service::Completion;
 use procfs::FromRead;
 use procfs::process::Schedstat;
@@ -17,7 +15,8 @@ use tokio::time::Instant;
 
 use crate::NodeError;
 use crate::context::NodeContext;
-use crate::events::{CompletionSender, CoreStatus, Event};
+use crate::core_requests::CoreRequests;
+use crate::events::{CoreStatus, Event};
 use crate::peers::PeerChannels;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;
@@ -54,8 +53,7 @@ pub(crate) struct CoreLoop {
     context: Arc<NodeContext>,
     channels: PeerChannels,
     wal: std::sync::mpsc::Sender<WalCommand>,
-    /// For each request, its unanswered shards and its connection.
-    requests: HashMap<RequestHandle, (ShardMask, CompletionSender)>,
+    requests: CoreRequests,
     /// As last reported to the service.
     silent_peers: Vec<NodeId>,
     /// As of the last heartbeat.
@@ -77,7 +75,7 @@ impl CoreLoop {
             context,
             channels,
             wal,
-            requests: HashMap::new(),
+            requests: CoreRequests::default(),
             silent_peers: Vec::new(),
             run_queue_time: None,
             stop_deadline: None,
@@ -174,7 +172,7 @@ impl CoreLoop {
             Event::Shard(event) => self.handle_shard_event(event)?,
             Event::Request(handle, request, deadline, connection) => {
                 let shards = request.shards;
-                self.requests.insert(handle, (shards, connection));
+                self.requests.add_request(handle, &request, connection);
                 // The process may have been paused since a session admitted the request.
                 let is_late = deadline.is_some_and(|deadline| Instant::now() >= deadline.into());
                 let refusal = (self.stop_deadline.map(|_| Refusal::NotActive))
@@ -187,7 +185,7 @@ impl CoreLoop {
                 }
             }
             Event::Cancel(handle) => {
-                self.requests.remove(&handle);
+                self.requests.remove_request(handle);
                 self.node.cancel_request(handle);
             }
             Event::GetStatus(reply) => drop(reply.send(CoreStatus {
@@ -239,6 +237,7 @@ impl CoreLoop {
     fn execute_outputs(&mut self, outputs: &mut Vec<Output>) {
         let has_entries = outputs.iter().any(|output| matches!(output, Output::Apply { .. }));
         let _deferral = has_entries.then(|| self.context.shards.defer_wakeup());
+        self.requests.prioritize_restores(outputs);
         outputs.drain(..).for_each(|output| self.execute_output(output));
     }
 
@@ -259,30 +258,19 @@ impl CoreLoop {
             Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();
-                self.complete_shards(
+                self.requests.complete_shards(
                     certified.handle,
                     shards,
                     Completion::Certified(certified, Instant::now().into()),
                 );
             }
             Output::Refused { handle, shards, refusal } => {
-                self.complete_shards(handle, shards, Completion::Refused(handle, shards, refusal));
+                self.requests.complete_shards(
+                    handle,
+                    shards,
+                    Completion::Refused(handle, shards, refusal),
+                );
             }
-        }
-    }
-
-    fn complete_shards(
-        &mut self,
-        handle: RequestHandle,
-        shards: ShardMask,
-        completion: Completion,
-    ) {
-        let Entry::Occupied(mut entry) = self.requests.entry(handle) else { return };
-        let (unanswered, connection) = entry.get_mut();
-        drop(connection.send(completion));
-        *unanswered = *unanswered - shards;
-        if unanswered.is_empty() {
-            entry.remove();
         }
     }
 }

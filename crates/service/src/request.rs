@@ -170,6 +170,7 @@ pub(crate) fn build_client_request(
     credential: Credential,
     nonce: Nonce,
     is_timed: bool,
+    class: Class,
     shards: &[UncertifiedShard],
 ) -> ClientRequest {
     let undecided = shards.iter().filter(|shard| shard.write_leaf_indexes.is_empty());
@@ -181,5 +182,6 @@ pub(crate) fn build_client_request(
         })
     });
     let shards = shards.iter().map(|shard| shard.request.shard).collect();
-    ClientRequest { connection_id, nonce, is_timed, shards, writes: writes.collect() }
+    let is_restore = class == Class::Restore;
+    ClientRequest { connection_id, nonce, is_timed, is_restore, shards, writes: writes.collect() }
 }

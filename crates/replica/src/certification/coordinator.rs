@@ -17,15 +17,21 @@ const ROUND_SPACING_MIN: Duration = Duration::from_millis(1);
 /// The rounds that start, evenly spaced, within one round trip to a delayed member.
 const DELAYED_PIPELINE_DEPTH: u32 = 12;
 
+/// When a round started, and the least time from then to the next one.
+#[derive(Clone, Copy, Default)]
+struct RoundStart {
+    started_at: Duration,
+    spacing: Duration,
+}
+
 pub(super) struct Coordinator {
     /// The secret from which the salts derive.
     seed: [u8; 32],
     /// The unfinished rounds, oldest first.
     rounds: Vec<Round>,
-    /// When the last round started.
-    started_at: Duration,
-    /// The least time from `started_at` to the next round.
-    spacing: Duration,
+    last_start: RoundStart,
+    /// That of the last round with a restore. Only its restores count for its spacing.
+    last_restore_start: RoundStart,
     /// The round trips that the last finished round took.
     trip_count: u32,
     /// The last result of [`RaftAccess::get_quorum_delay`].
@@ -39,8 +45,8 @@ impl Coordinator {
         Self {
             seed,
             rounds: Vec::new(),
-            started_at: Duration::ZERO,
-            spacing: Duration::ZERO,
+            last_start: RoundStart::default(),
+            last_restore_start: RoundStart::default(),
             trip_count: 1,
             quorum_delay: Duration::ZERO,
             overdue_floors: BTreeMap::new(),
@@ -113,20 +119,39 @@ impl Coordinator {
 
     /// Returns when the next round may start; `None` if no nonce waits or the pipeline is full.
     ///
-    /// A round leaves the pipeline when a quorum has replied, so a stalled shard never fills it.
+    /// A restore waits no longer than it would without the other requests.
     fn find_start_time(&self, context: &Context, requests: &Requests) -> Option<Duration> {
         if !requests.has_queued_request() {
             return None;
         }
-        let spacing = match self.rounds.iter().filter(|r| r.is_awaiting_replies()).count() {
-            0 => self.spacing,
+        let pipeline = self.rounds.iter().filter(|round| round.is_awaiting_replies());
+        let restore_limit = requests.has_queued_restore().then(|| {
+            (self.last_restore_start, pipeline.clone().filter(|round| round.has_restore).count())
+        });
+        (restore_limit.into_iter().chain([(self.last_start, pipeline.count())]))
+            .filter_map(|(last, count)| self.find_next_start(context, requests, last, count))
+            .min()
+    }
+
+    /// Returns when a round may follow `last` while `pipelined_count` rounds are in the pipeline.
+    ///
+    /// A round leaves the pipeline when a quorum has replied, so a stalled shard never fills it.
+    fn find_next_start(
+        &self,
+        context: &Context,
+        requests: &Requests,
+        last: RoundStart,
+        pipelined_count: usize,
+    ) -> Option<Duration> {
+        let spacing = match pipelined_count {
+            0 => last.spacing,
             // `pipeline_depth` rounds would start together, and later nonces wait a whole trip.
             _ if !self.quorum_delay.is_zero() => self.quorum_delay / DELAYED_PIPELINE_DEPTH,
             count if count >= context.tuning.pipeline_depth => return None,
-            _ if requests.has_queued_read() => self.spacing.max(context.tuning.pipeline_spacing),
-            _ => self.spacing.max(context.tuning.write_pipeline_spacing),
+            _ if requests.has_queued_read() => last.spacing.max(context.tuning.pipeline_spacing),
+            _ => last.spacing.max(context.tuning.write_pipeline_spacing),
         };
-        Some(self.started_at + spacing)
+        Some(last.started_at + spacing)
     }
 
     fn start_round(
@@ -153,8 +178,18 @@ impl Coordinator {
             return;
         }
         context.metrics.nonce_count += batch.len() as u64;
-        self.started_at = context.now;
-        self.spacing = compute_spacing(context, &batch, self.trip_count);
+        let (started_at, restores) =
+            (context.now, batch.iter().filter(|request| request.is_restore));
+        self.last_start = RoundStart {
+            started_at,
+            spacing: compute_spacing(context, batch.iter(), self.trip_count),
+        };
+        if restores.clone().next().is_some() {
+            self.last_restore_start = RoundStart {
+                started_at,
+                spacing: compute_spacing(context, restores, self.trip_count),
+            };
+        }
         // An older client cannot verify a timed certificate, so each kind gets its own round.
         let is_timed = |request: &mut QueuedRequest| request.is_timed && raft.can_exchange_floors();
         let timed_batch = batch.extract_if(.., is_timed).collect();
@@ -170,13 +205,17 @@ impl Coordinator {
 }
 
 /// Returns the least time from the round of `batch` to the next. One client never waits for it.
-fn compute_spacing(context: &Context, batch: &[QueuedRequest], trip_count: u32) -> Duration {
-    let answer_count: usize = batch.iter().map(|request| request.shards.len()).sum();
+fn compute_spacing<'a>(
+    context: &Context,
+    batch: impl Iterator<Item = &'a QueuedRequest> + Clone,
+    trip_count: u32,
+) -> Duration {
+    let answer_count: usize = batch.clone().map(|request| request.shards.len()).sum();
     let spacing = context.tuning.round_spacing_unit * answer_count.isqrt() as u32;
     // A spacing longer than a round would dominate the latency, and leave cores idle under
     // closed-loop clients.
     let spacing = spacing.min(context.reply_delay() * trip_count);
-    if batch.len() == 1 || spacing < ROUND_SPACING_MIN {
+    if batch.count() == 1 || spacing < ROUND_SPACING_MIN {
         return Duration::ZERO;
     }
     spacing.min(context.tuning.round_spacing_max)

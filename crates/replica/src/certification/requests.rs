@@ -23,6 +23,7 @@ pub(super) struct QueuedRequest {
     pub(super) connection_id: u64,
     pub(super) nonce: Nonce,
     pub(super) is_timed: bool,
+    pub(super) is_restore: bool,
     pub(super) shards: ShardMask,
     pub(super) admitted_at: Duration,
     pub(super) queued_at: Duration,
@@ -61,6 +62,8 @@ pub(super) struct Requests {
     queue: BTreeMap<RequestHandle, ShardMask>,
     /// Whether a request without writes has joined `queue` since it was last taken.
     has_queued_read: bool,
+    /// The same for a restore.
+    has_queued_restore: bool,
     /// One deadline for each live request.
     timers: BTreeSet<(Duration, RequestHandle)>,
     /// Indexed by shard.
@@ -73,6 +76,7 @@ impl Requests {
             live: BTreeMap::new(),
             queue: BTreeMap::new(),
             has_queued_read: false,
+            has_queued_restore: false,
             timers: BTreeSet::new(),
             shard_writes: (0..SHARD_COUNT_MAX).map(|_| ShardWrites::default()).collect(),
         }
@@ -92,6 +96,10 @@ impl Requests {
 
     pub(super) fn has_queued_read(&self) -> bool {
         self.has_queued_read
+    }
+
+    pub(super) fn has_queued_restore(&self) -> bool {
+        self.has_queued_restore
     }
 
     pub(super) fn next_deadline(&self) -> Option<Duration> {
@@ -276,17 +284,27 @@ impl Requests {
             && let Some(live) = self.live.get(&handle)
         {
             self.has_queued_read |= live.request.writes.is_empty();
+            self.has_queued_restore |= live.request.is_restore;
             let queued_shards = self.queue.entry(handle).or_default();
             *queued_shards = *queued_shards | shards;
         }
     }
 
     pub(super) fn take_queue(&mut self) -> Vec<QueuedRequest> {
-        self.has_queued_read = false;
+        (self.has_queued_read, self.has_queued_restore) = (false, false);
         let queued = std::mem::take(&mut self.queue).into_iter().map(|(handle, shards)| {
             let LiveRequest { ref request, admitted_at, queued_at, .. } = *self.live[&handle];
-            let ClientRequest { connection_id, nonce, is_timed, .. } = *request;
-            QueuedRequest { handle, connection_id, nonce, is_timed, shards, admitted_at, queued_at }
+            let ClientRequest { connection_id, nonce, is_timed, is_restore, .. } = *request;
+            QueuedRequest {
+                handle,
+                connection_id,
+                nonce,
+                is_timed,
+                is_restore,
+                shards,
+                admitted_at,
+                queued_at,
+            }
         });
         queued.collect()
     }

@@ -21,6 +21,7 @@ const ATTEMPT_COUNT_MAX: usize = 8;
 
 pub(super) struct Round {
     pub(super) nonce_root: Hash,
+    pub(super) has_restore: bool,
     kind: ProposalKind,
     nonce_tree: Arc<MemoryTree>,
     /// The unanswered part of each request with its nonce index, ordered by connection.
@@ -67,6 +68,7 @@ impl Round {
         let proposal_deadline = context.now + context.compute_proposal_timeout(Duration::ZERO);
         let mut round = Self {
             nonce_root: nonce_tree.root(),
+            has_restore: batch.iter().any(|request| request.is_restore),
             kind,
             nonce_tree: Arc::new(nonce_tree),
             waiters: batch.into_iter().zip(0..).collect(),

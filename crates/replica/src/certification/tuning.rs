@@ -15,7 +15,7 @@ pub struct CertificationTuning {
     /// Replaces `pipeline_spacing` while only writes are queued, whose latency matters less.
     pub write_pipeline_spacing: Duration,
     /// Rounds that may wait for their first replies at one time. Later nonces accumulate and then
-    /// share one round.
+    /// share one round. For a restore, only the rounds with a restore count.
     pub pipeline_depth: usize,
     /// Bounds how long a request's applied writes wait for its other writes, to share their round.
     /// Within the bounds, they wait four times as long as the first of them took.

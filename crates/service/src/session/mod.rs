@@ -356,6 +356,7 @@ impl<Address: Clone> Session<Address> {
                     self.credential,
                     *nonce,
                     self.is_timed(shards),
+                    self.requests[&handle].class,
                     shards,
                 ),
             ),
