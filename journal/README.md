@@ -131,5 +131,6 @@ The earlier designs:
 - [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
 - [roofline](roofline.md): the least work of a restore, a check and a write.
 - [restore-waits](restore-waits.md): where a restore's time goes beside the fleet.
+- [fleet-packets](fleet-packets.md): the fleet's packets and wake-ups; a restore's round and proofs go first.
 - [loopback-tail](loopback-tail.md): a load process shared its CPU with the disk's interrupts.
 - [benchmark-method](benchmark-method.md): avoiding bias in the load generator.
