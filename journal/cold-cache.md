@@ -57,7 +57,27 @@ so the runs show no ratio. No call failed.
 | Build | Herd p99, ms | Check p99, ms | CPU seconds of the nodes |
 | --- | --- | --- | --- |
 | `9914ad1` | 22; 1,761; 1,393 | 11; 4,620; 1,294 | 38, 19, 19 |
-| With all changes | 76; 533; 21 | 49; 426; 8 | 30, 19, 34 |
+| `2aaede2` | 76; 533; 21 | 49; 426; 8 | 30, 19, 34 |
+
+## An overload of the CPUs
+
+The model has no CPU, and `2aaede2` made the herd slower where misses exhaust the CPUs before the disk. It allowed 50 ms for a CPU, 30 ms for a reader and then a second wait
+for a CPU, where the earlier window allowed 50 ms in all. Reads and bulk work are now limited once their proofs take 30 ms and their misses wait 5 ms for either.
+
+These runs add `--check-rate 90000 --zipf 0 --timeout 4s --clients 600 --arrival-window 6s --warmup 3s --processes 4`, and evict five times a second. They are in order, and stages are means on one node, in ms.
+
+| Build | Runnable threads on 32 cores | Herd p50, p99 | A restore's queue, proof | Failed check calls |
+| --- | --- | --- | --- | --- |
+| `2aaede2` | 134 | 836, 2,785 | 11, 155 | 47% |
+| `9914ad1` | 167 | 414, 1,204 | 42, 61 | 43% |
+| **now** | 136 | 259, 721 | 0, 45 | 65% |
+| `9914ad1` | 262 | 479, 1,319 | 379, 89 | 78% |
+| **now** | 153 | 220, 631 | 6, 38 | 52% |
+| `9914ad1` | 195 | 391, 1,647 | 32, 60 | 61% |
+| **now** | 163 | 230, 750 | 0, 48 | 0.3% |
+
+The machine was busier in each run of `9914ad1`, so the gain is overstated. In three earlier pairs with a timeout of 10 s, the herd's p99 was 9.5, 0.9 and 0.7 s
+for `9914ad1`, and a timeout, 3.1 and 3.2 s for `2aaede2`.
 
 ## Limits
 

@@ -190,6 +190,12 @@ impl<Address> Admission<Address> {
         self.disk_limits.lock()[class].record_latency(latency);
     }
 
+    /// Like [`Self::record_latency`], for a request of `class` that then needs a disk reader.
+    pub(crate) fn record_miss(&self, class: Class, thread_wait: Duration) {
+        self.record_latency(thread_wait);
+        self.disk_limits.lock()[class].record_miss(thread_wait);
+    }
+
     pub(crate) fn set_disk_delays(&self, delays: PerClass<Duration>) {
         let mut limits = self.disk_limits.lock();
         Class::ALL.into_iter().for_each(|class| limits[class].queue_delay = delays[class]);
@@ -199,7 +205,8 @@ impl<Address> Admission<Address> {
         let (size_min, window_size) = (WINDOW_MIN / self.window_divisor, self.get_window_size());
         for class in Class::ALL {
             let usage = self.in_progress.get_usage(class);
-            let size = self.disk_limits.lock()[class].adapt_size(usage, size_min, window_size);
+            let size =
+                self.disk_limits.lock()[class].adapt_size(class, usage, size_min, window_size);
             self.disk_limit_sizes[class].store(size.unwrap_or(usize::MAX), Ordering::Relaxed);
         }
     }

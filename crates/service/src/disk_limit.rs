@@ -4,7 +4,11 @@
 
 use std::time::Duration;
 
-use crate::tuning::{DISK_QUEUE_DELAY_MAX, WINDOW_STEP_DIVISOR};
+use freshledger_protocol::schedule::Class;
+
+use crate::tuning::{
+    DEFERRABLE_QUEUE_DELAY_MAX, DISK_QUEUE_DELAY_MAX, RESPONSES_PER_MISS_MAX, WINDOW_STEP_DIVISOR,
+};
 use crate::window::take_median;
 
 #[derive(Default)]
@@ -13,6 +17,8 @@ pub(crate) struct DiskLimit {
     size: Option<usize>,
     /// The waits of the class for proofs since the last tick.
     latencies: Vec<Duration>,
+    /// The waits for a client thread, since the last tick, of its requests that needed a disk reader.
+    thread_waits: Vec<Duration>,
     /// How long its oldest task has waited in a [`DiskQueue`](crate::DiskQueue).
     pub(crate) queue_delay: Duration,
 }
@@ -22,18 +28,20 @@ impl DiskLimit {
         self.latencies.push(latency);
     }
 
-    /// Returns the limit after a tick at whose end the class has a cost of `usage` in progress. It
+    pub(crate) fn record_miss(&mut self, thread_wait: Duration) {
+        self.thread_waits.push(thread_wait);
+    }
+
+    /// Returns the limit after a tick at whose end `class` has a cost of `usage` in progress. It
     /// is at least `size_min`, and ends when it reaches `window_size`.
     pub(crate) fn adapt_size(
         &mut self,
+        class: Class,
         usage: usize,
         size_min: usize,
         window_size: usize,
     ) -> Option<usize> {
-        // Fewer requests do not shorten a slow read without a queue. A queue that delays few
-        // responses, as that of a hung disk does, must not stop those that are cached.
-        let delay = take_median(&mut self.latencies).unwrap_or_default().min(self.queue_delay);
-        self.size = if delay > DISK_QUEUE_DELAY_MAX {
+        self.size = if self.detect_overload(class) {
             let size = self.size.unwrap_or(usage).min(usage);
             Some(size_min.max(size - 2 * (size / WINDOW_STEP_DIVISOR)))
         } else {
@@ -42,11 +50,37 @@ impl DiskLimit {
         };
         self.size
     }
+
+    /// Fewer requests do not shorten a slow read without a queue. A queue that delays few responses,
+    /// as that of a hung disk does, must not stop those that are cached.
+    fn detect_overload(&mut self, class: Class) -> bool {
+        let has_misses = self.thread_waits.len() * RESPONSES_PER_MISS_MAX >= self.latencies.len();
+        let thread_wait = take_median(&mut self.thread_waits).filter(|_| has_misses);
+        let has_queue = match class {
+            Class::Read | Class::Bulk => {
+                self.queue_delay + thread_wait.unwrap_or_default() > DEFERRABLE_QUEUE_DELAY_MAX
+            }
+            _ => self.queue_delay > DISK_QUEUE_DELAY_MAX,
+        };
+        take_median(&mut self.latencies) > Some(DISK_QUEUE_DELAY_MAX) && has_queue
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn frequent_misses_that_wait_for_a_cpu_limit_reads_but_no_restores() {
+        for (class, miss_count, expected) in
+            [(Class::Read, 50, Some(6_000)), (Class::Read, 1, None), (Class::Restore, 50, None)]
+        {
+            let mut limit = DiskLimit::default();
+            (0..100).for_each(|_| limit.record_latency(Duration::from_millis(40)));
+            (0..miss_count).for_each(|_| limit.record_miss(Duration::from_millis(10)));
+            assert_eq!(limit.adapt_size(class, 8_000, 1_000, 10_000), expected);
+        }
+    }
 
     #[test]
     fn only_a_queue_that_delays_most_responses_limits_the_class_and_the_limit_ends() {
@@ -58,8 +92,8 @@ mod tests {
             let queue_delay = Duration::from_millis(queue_delay_ms);
             let mut limit = DiskLimit { queue_delay, ..DiskLimit::default() };
             limit.latencies.extend(latencies_ms.map(Duration::from_millis));
-            assert_eq!(limit.adapt_size(8_000, 1_000, 10_000), expected);
-            assert!((0..5).any(|_| limit.adapt_size(8_000, 1_000, 10_000).is_none()));
+            assert_eq!(limit.adapt_size(Class::Read, 8_000, 1_000, 10_000), expected);
+            assert!((0..5).any(|_| limit.adapt_size(Class::Read, 8_000, 1_000, 10_000).is_none()));
         }
     }
 }

@@ -33,6 +33,11 @@ pub(crate) const BULK_LATENCY_MARGIN: Duration = Duration::from_millis(2);
 pub(crate) const BULK_SAMPLE_COUNT_MIN: usize = 10;
 /// The reads' latency without bulk work is averaged over about this many ticks.
 pub(crate) const BULK_BASELINE_TICK_COUNT: u32 = 32;
+/// While their proofs take [`DISK_QUEUE_DELAY_MAX`], this wait for a thread limits reads and bulk work.
+/// Their misses also cost CPU time, of which classes have no shares.
+pub(crate) const DEFERRABLE_QUEUE_DELAY_MAX: Duration = Duration::from_millis(5);
+/// The misses of a class count if at least one in this many of its responses has one.
+pub(crate) const RESPONSES_PER_MISS_MAX: usize = 16;
 /// A link counts as losing packets if more than one segment in this many is a retransmission.
 pub(crate) const LOSS_SEGMENT_COUNT: u64 = 100;
 /// The estimate of the latency without a queue rises by at most this in one tick.

@@ -239,7 +239,7 @@ impl<Address: Clone> Session<Address> {
                     let LiveRequest { class, certified_at, deadline, .. } = self.requests[&handle];
                     // Its wait for a CPU ends here.
                     if self.disk_busy_at.replace(now).is_none_or(|busy_at| busy_at < certified_at) {
-                        self.service.admission.record_latency(now - certified_at);
+                        self.service.admission.record_miss(class, now - certified_at);
                     }
                     self.disk_job_count += 1;
                     self.actions.push_back(Action::ReadDisk(batch, job.clone(), deadline, class));
