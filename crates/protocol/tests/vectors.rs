@@ -395,3 +395,65 @@ fn expiry_and_upgrade_command_have_fixed_bytes() {
     assert_hex(encode(&Command::IgnoreSendTimes), "04");
     assert_hex(encode(&Command::Upgrade(FormatVersion::V2)), "0302");
 }
+
+#[test]
+fn records_and_writes_of_format_version_3() {
+    let parent = Some(Box::new(Parent { document: build_id("f"), added_index: 4 }));
+    let header =
+        Header { status: ObjectStatus::Active, last_leaf_index: 6, version: Some(5), parent };
+    assert_hex(encode(&header), "00060000000000000001050000000000000001000000660400000000000000");
+    assert_hex(encode(&ObjectStatus::Suspended), "03");
+    let entry = Entry {
+        principal: build_user(),
+        role: None,
+        added_index: Some(5),
+        expires_at: Some(UnixTime(9)),
+    };
+    assert_hex(encode(&entry), "0105000000616c696365000105000000000000000900000000000000");
+    let changes = vec![
+        DocumentChange::GrantUntil(Principal::Anyone, Role::Editor, UnixTime(9)),
+        DocumentChange::SetParent(
+            NewParent { document: build_id("f"), ancestor_hints: vec![[7; 32]] }.into(),
+        ),
+        DocumentChange::ClearParent,
+    ];
+    let body = WriteBody::Document { document: build_id("d"), changes };
+    let write = Write { actor: Some(build_user().into()), body, ..build_write() };
+    assert_hex(
+        encode(&write),
+        "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa050000000000000001010400000000000000800105000000616c6963\
+         6500010000006403000000050002090000000000000006010000006601000000070707070707070707070707\
+         070707070707070707070707070707070707070707",
+    );
+    assert_eq!(decode(&encode(&write)), Ok(write));
+    assert_hex(
+        encode(&GroupChange::AddUntil(build_user(), UnixTime(9))),
+        "020105000000616c6963650900000000000000",
+    );
+    assert_hex(encode(&WriteBody::SuspendAccount(build_user())), "040105000000616c696365");
+    assert_hex(encode(&WriteBody::ResumeAccount(build_user())), "050105000000616c696365");
+}
+
+#[test]
+fn timed_statement_and_certificate() {
+    let (nonce_root, heads_root, shard_mask, time) =
+        ([2; 32], [3; 32], ShardMask(5), Some(UnixTime(9)));
+    let statement =
+        RoundStatement { cluster_id: ClusterId([1; 32]), nonce_root, heads_root, shard_mask, time };
+    assert_hex(
+        statement.to_message(),
+        "66726573686c65646765722f76332f74696d65642d726f756e64000101010101010101010101010101010101\
+         0101010101010101010101010101010202020202020202020202020202020202020202020202020202020202\
+         0202020303030303030303030303030303030303030303030303030303030303030303050000000000000009\
+         00000000000000",
+    );
+    let signatures =
+        vec![NodeSignature { node: NodeId(4), shard_mask, time, signature: Signature([6; 64]) }];
+    assert_hex(
+        encode(&Certificate { nonce_root, heads_root, signatures }),
+        "0202020202020202020202020202020202020202020202020202020202020202030303030303030303030303\
+         0303030303030303030303030303030303030303010001000400000005000000000000000606060606060606\
+         0606060606060606060606060606060606060606060606060606060606060606060606060606060606060606\
+         0606060606060606060606060900000000000000",
+    );
+}

@@ -99,7 +99,11 @@ impl<'a> WritePipeline<'a> {
         });
         let mut errors =
             BTreeMap::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
-        errors.extend(self.context.validate_moves(&mut requests).await);
+        // An unavailable parent must leave time for the writes that do not need it.
+        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
+        let context =
+            CallContext { deadline: self.context.deadline - half_timeout, ..self.context };
+        errors.extend(context.validate_moves(&mut requests).await);
         for (index, request) in requests.into_iter().enumerate() {
             match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
                 Ok(shard) if is_account_write(request.body()) => {

@@ -121,7 +121,8 @@ impl<'a> Plan<'a> {
         let (old_status, new_status) = (header.status, assignments.status.unwrap_or(header.status));
         let old_parent = header.parent.as_ref().map(|parent| &parent.document);
         let new_parent = assignments.parent.map(|parent| Some(&parent?.document));
-        let new_parent = new_parent.filter(|parent| *parent != old_parent);
+        let new_parent = new_parent
+            .filter(|parent| *parent != old_parent && new_status != ObjectStatus::Deleted);
         let mut changes = SmallVec::new();
         if new_status != ObjectStatus::Deleted {
             for assignment in assignments.entries.iter() {

@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use freshledger_merkle::state::{KEY_MAX, KEY_MIN, Key};
 use freshledger_protocol::{
     Command, CredentialId, DocumentChange, Entry, EntryPosition, FormatVersion, GroupChange,
-    Header, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Principal, Rejection, Role,
-    ShardId, UntrashRecord, Version, Write, WriteBody, encode,
+    Header, Identifier, LeafContent, ObjectKey, ObjectKind, ObjectStatus, Outcome, Parent,
+    Principal, Rejection, Role, ShardId, UnixTime, UntrashRecord, Version, Write, WriteBody,
+    encode, principal_index,
 };
 use freshledger_replica::state_machine::StateMachine;
 use proptest::collection::vec;
@@ -22,11 +23,17 @@ struct Object {
     version: Version,
     lowering_index: Option<u64>,
     untrash_index: Option<u64>,
+    parent: Option<Identifier>,
+    move_index: u64,
     entries: BTreeMap<Principal, Entry>,
 }
 
-/// A principal's entry, or `None` for the status.
-type WrittenKey = Option<Principal>;
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum WrittenKey {
+    Status,
+    Parent,
+    Entry(Principal),
+}
 
 impl Object {
     /// Returns the object after the write at `leaf_index`, and the keys that `body` names.
@@ -36,61 +43,106 @@ impl Object {
         leaf_index: u64,
         is_upgraded: bool,
     ) -> (Self, Vec<WrittenKey>) {
+        let set_status = |status| (Self { status, ..self.clone() }, vec![WrittenKey::Status]);
         let changes = match body {
             WriteBody::Document { changes, .. } => changes.clone(),
             WriteBody::Group { changes, .. } => {
-                Vec::from_iter(changes.iter().cloned().map(|change| match change {
-                    GroupChange::Add(member) => DocumentChange::Grant(member, Role::Viewer),
-                    GroupChange::Remove(member) => DocumentChange::Revoke(member),
-                    GroupChange::AddUntil(..) => unreachable!("the generator has no expiry"),
-                }))
+                changes.iter().cloned().map(convert_change).collect()
             }
-            _ => vec![DocumentChange::Delete],
+            WriteBody::SuspendAccount(_) => return set_status(ObjectStatus::Suspended),
+            WriteBody::ResumeAccount(_) => return set_status(ObjectStatus::Active),
+            _ => return set_status(ObjectStatus::Deleted),
         };
-        let (mut next, mut keys) = (self.clone(), Vec::new());
-        for change in changes {
-            keys.push(match &change {
-                DocumentChange::Grant(principal, _) | DocumentChange::Revoke(principal) => {
-                    Some(principal.clone())
+        let mut next = self.clone();
+        let keys = changes.into_iter().map(|change| next.apply_change(change)).collect();
+        for entry in next.entries.values_mut() {
+            entry.role = entry.role.filter(|_| matches!(body, WriteBody::Document { .. }));
+            entry.added_index = match self.entries.get(&entry.principal) {
+                Some(old) if (old.role, old.expires_at) == (entry.role, entry.expires_at) => {
+                    old.added_index
                 }
-                _ => None,
-            });
-            match change {
-                DocumentChange::Grant(principal, role) => {
-                    let role = matches!(body, WriteBody::Document { .. }).then_some(role);
-                    let added_index = match self.entries.get(&principal) {
-                        Some(old_entry) if old_entry.role == role => old_entry.added_index,
-                        _ => (is_upgraded || role.is_none()).then_some(leaf_index),
-                    };
-                    let entry = Entry { principal, role, added_index, expires_at: None };
-                    next.entries.insert(entry.principal.clone(), entry);
-                }
-                DocumentChange::Revoke(principal) => drop(next.entries.remove(&principal)),
-                DocumentChange::Trash => next.status = ObjectStatus::Trashed,
-                DocumentChange::Untrash => next.status = ObjectStatus::Active,
-                DocumentChange::Delete => {
-                    (next.status, next.entries) = (ObjectStatus::Deleted, BTreeMap::new())
-                }
-                _ => unreachable!("the generator has no expiry or move"),
-            }
+                _ => (is_upgraded || entry.role.is_none()).then_some(leaf_index),
+            };
         }
-        if is_upgraded && next.is_wider_than(self, &None) {
+        if next.parent != self.parent {
+            next.move_index = leaf_index;
+        }
+        let is_cleared = self.parent.is_some() && next.parent.is_none();
+        if is_upgraded && (is_cleared || next.is_wider_than(self, &WrittenKey::Status)) {
             next.untrash_index = Some(leaf_index);
         }
         (next, keys)
     }
 
-    fn is_wider_than(&self, old: &Self, key: &WrittenKey) -> bool {
-        let Some(principal) = key else {
-            return self.status == ObjectStatus::Active && old.status != ObjectStatus::Active;
+    fn apply_change(&mut self, change: DocumentChange) -> WrittenKey {
+        let (principal, access) = match change {
+            DocumentChange::Grant(principal, role) => (principal, Some((Some(role), None))),
+            DocumentChange::GrantUntil(principal, role, time) => {
+                (principal, Some((Some(role), Some(time))))
+            }
+            DocumentChange::Revoke(principal) => (principal, None),
+            DocumentChange::Trash => return self.set_status(ObjectStatus::Trashed),
+            DocumentChange::Untrash => return self.set_status(ObjectStatus::Active),
+            DocumentChange::Delete => {
+                (self.parent, self.entries) = Default::default();
+                return self.set_status(ObjectStatus::Deleted);
+            }
+            DocumentChange::SetParent(parent) => return self.set_parent(Some(parent.document)),
+            DocumentChange::ClearParent => return self.set_parent(None),
         };
-        let get_role = |object: &Self| object.entries.get(principal).map(|entry| entry.role);
-        get_role(self) > get_role(old)
+        self.entries.remove(&principal);
+        self.entries.extend(access.map(|(role, expires_at)| {
+            (
+                principal.clone(),
+                Entry { principal: principal.clone(), role, added_index: None, expires_at },
+            )
+        }));
+        WrittenKey::Entry(principal)
+    }
+
+    fn set_status(&mut self, status: ObjectStatus) -> WrittenKey {
+        self.status = status;
+        WrittenKey::Status
+    }
+
+    fn set_parent(&mut self, parent: Option<Identifier>) -> WrittenKey {
+        self.parent = parent;
+        WrittenKey::Parent
+    }
+
+    fn is_wider_than(&self, old: &Self, key: &WrittenKey) -> bool {
+        match key {
+            WrittenKey::Status => {
+                self.status == ObjectStatus::Active && old.status != ObjectStatus::Active
+            }
+            WrittenKey::Parent => self.status != ObjectStatus::Deleted && self.parent != old.parent,
+            WrittenKey::Entry(principal) => {
+                let get_role =
+                    |object: &Self| object.entries.get(principal).map(|entry| entry.role);
+                let get_end = |object: &Self| {
+                    Some(object.entries.get(principal)?.expires_at.unwrap_or(UnixTime::MAX))
+                };
+                get_role(self) > get_role(old) || get_end(self) > get_end(old)
+            }
+        }
     }
 
     fn is_removed(&self, key: &WrittenKey) -> bool {
-        key.as_ref()
-            .map_or(self.status == ObjectStatus::Trashed, |it| !self.entries.contains_key(it))
+        match key {
+            WrittenKey::Status => self.status == ObjectStatus::Trashed,
+            WrittenKey::Parent => true,
+            WrittenKey::Entry(principal) => !self.entries.contains_key(principal),
+        }
+    }
+}
+
+fn convert_change(change: GroupChange) -> DocumentChange {
+    match change {
+        GroupChange::Add(member) => DocumentChange::Grant(member, Role::Viewer),
+        GroupChange::AddUntil(member, time) => {
+            DocumentChange::GrantUntil(member, Role::Viewer, time)
+        }
+        GroupChange::Remove(member) => DocumentChange::Revoke(member),
     }
 }
 
@@ -127,9 +179,9 @@ impl Model {
         let is_narrowed = self.is_upgraded
             && !write.request_id.is_unexpired_at(TIMESTAMP_MS)
             && narrowing_index >= Some(write.base_size);
-        let is_lowering = keys
-            .iter()
-            .any(|key| key.is_some() && !next.is_removed(key) && object.is_wider_than(&next, key));
+        let is_lowering = keys.iter().any(|key| {
+            *key != WrittenKey::Status && !next.is_removed(key) && object.is_wider_than(&next, key)
+        });
         let is_stale = |key: &WrittenKey| {
             is_narrowed
                 || self.last_written.get(&(object_key, key.clone())) >= Some(&write.base_size)
@@ -141,6 +193,8 @@ impl Model {
         } else if (object_key.kind, object.status) == (ObjectKind::Document, ObjectStatus::Deleted)
         {
             Outcome::Rejected(Rejection::DocumentDeleted)
+        } else if object.status == ObjectStatus::Deleted && next.status != object.status {
+            Outcome::Rejected(Rejection::AccountDeleted)
         } else if write.if_version.is_some_and(|version| version != object.version) {
             Outcome::Rejected(Rejection::VersionMismatch)
         } else if keys.iter().any(|key| next.is_wider_than(&object, key) && is_stale(key)) {
@@ -172,8 +226,16 @@ impl Model {
     fn list_records(&self) -> BTreeMap<Key, Vec<u8>> {
         let mut records = BTreeMap::new();
         for (key, object) in self.objects.clone() {
-            let Object { status, last_leaf_index, version, lowering_index, untrash_index, entries } =
-                object;
+            let Object {
+                status,
+                last_leaf_index,
+                version,
+                lowering_index,
+                untrash_index,
+                parent,
+                move_index,
+                entries,
+            } = object;
             if let Some(index) = untrash_index.filter(|_| status != ObjectStatus::Deleted) {
                 let value = encode(&UntrashRecord { leaf_index: index });
                 records.insert(key.to_entry_key(&EntryPosition::UNTRASH), value);
@@ -182,8 +244,9 @@ impl Model {
                 let position = EntryPosition { section: 0xff, digest: [0xff; 32] };
                 records.insert(key.to_entry_key(&position), encode(&index));
             }
+            let parent = parent.map(|document| Parent { document, added_index: move_index }.into());
             let header =
-                Header { status, last_leaf_index: last_leaf_index.unwrap(), version, parent: None };
+                Header { status, last_leaf_index: last_leaf_index.unwrap(), version, parent };
             records.insert(key.to_header_key(), encode(&header));
             for (principal, entry) in entries {
                 records.insert(
@@ -235,8 +298,27 @@ fn generate_body() -> impl Strategy<Value = WriteBody> {
     ]
 }
 
-fn generate_operation() -> impl Strategy<Value = Operation> {
-    let write = (0..4u32, -1..8i64, prop::option::weighted(0.2, any::<bool>()), generate_body());
+fn generate_version_3_body() -> impl Strategy<Value = WriteBody> {
+    let expiry = prop::option::weighted(0.7, (1..4u64).prop_map(UnixTime));
+    let document_change = prop_oneof![
+        20 => (select(&Role::ALL[..2]), expiry.clone()).prop_map(|(role, time)| DocumentChange::for_grant(build_user(0), role, time)),
+        20 => prop::option::of((2..4).prop_map(build_id)).prop_map(DocumentChange::for_parent),
+        1 => Just(DocumentChange::Delete),
+    ];
+    let build_addition = |time| WriteBody::Group {
+        group: build_id(0),
+        changes: vec![GroupChange::for_member(build_user(0), time)],
+    };
+    prop_oneof![
+        4 => generate_body(),
+        3 => vec(document_change, 1..4).prop_map(|changes| build_body(0, changes)),
+        1 => expiry.prop_map(build_addition),
+        1 => select(vec![WriteBody::SuspendAccount(build_user(0)), WriteBody::ResumeAccount(build_user(0))]),
+    ]
+}
+
+fn generate_operation(body: impl Strategy<Value = WriteBody>) -> impl Strategy<Value = Operation> {
+    let write = (0..4u32, -1..8i64, prop::option::weighted(0.2, any::<bool>()), body);
     prop_oneof![
         5 => (write, any::<bool>()).prop_map(|((credential, base_age, if_version, body), is_expired)| {
             Operation::Write { credential, base_age, if_version, body, is_expired }
@@ -246,18 +328,18 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
 }
 
 /// Each element of `entries` holds an entry's operations, and whether a restart follows it.
-/// The first `old_entry_count` entries have version 1.
+/// The first `old_entry_count` entries have version 1, and the others `new_version`.
 fn compare_with_model(
     window: u64,
     entries: Vec<(Vec<Operation>, bool)>,
     chunk_size: usize,
     old_entry_count: usize,
+    new_version: FormatVersion,
 ) {
     let (mut shard, mut model, mut sent) = (TestShard::new(window), Model::default(), Vec::new());
     for (index, (operations, is_restarted)) in entries.into_iter().enumerate() {
         model.is_upgraded = index >= old_entry_count;
-        shard.leader_version =
-            if model.is_upgraded { FormatVersion::V2 } else { FormatVersion::V1 };
+        shard.leader_version = if model.is_upgraded { new_version } else { FormatVersion::V1 };
         let (mut commands, mut expected_indexes) = (Vec::new(), Vec::new());
         for operation in operations {
             let mut age = 0;
@@ -282,7 +364,15 @@ fn compare_with_model(
         }
         assert_eq!(shard.apply_commands(&commands), expected_indexes);
         let records = shard.machine.version().state.scan(&KEY_MIN, &KEY_MAX, usize::MAX).unwrap();
-        let records = records.into_iter().map(|(key, value)| (key, value.to_vec()));
+        // The principal index has its own model.
+        let index_prefix =
+            (new_version == FormatVersion::V3).then(|| encode(&principal_index::OBJECT));
+        let is_modeled =
+            |key: &Key| index_prefix.as_ref().is_none_or(|prefix| !key.starts_with(prefix));
+        let records = records
+            .into_iter()
+            .filter(|(key, _)| is_modeled(key))
+            .map(|(key, value)| (key, value.to_vec()));
         assert_eq!(BTreeMap::from_iter(records), model.list_records());
         if is_restarted {
             shard.restore_machine();
@@ -300,10 +390,19 @@ proptest! {
     #[test]
     fn apply_restore_and_replay_agree_with_the_model(
         window in 1..12u64,
-        entries in vec((vec(generate_operation(), 0..6), prop::bool::weighted(0.2)), 1..40),
+        entries in vec((vec(generate_operation(generate_body()), 0..6), prop::bool::weighted(0.2)), 1..40),
         chunk_size in 1..20usize,
         old_entry_count in 0..20usize,
     ) {
-        compare_with_model(window, entries, chunk_size, old_entry_count);
+        compare_with_model(window, entries, chunk_size, old_entry_count, FormatVersion::V2);
+    }
+
+    #[test]
+    fn moves_expiries_and_suspensions_agree_with_the_model(
+        window in 1..12u64,
+        entries in vec((vec(generate_operation(generate_version_3_body()), 0..6), prop::bool::weighted(0.2)), 1..40),
+        chunk_size in 1..20usize,
+    ) {
+        compare_with_model(window, entries, chunk_size, 0, FormatVersion::V3);
     }
 }

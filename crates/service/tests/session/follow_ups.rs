@@ -2,7 +2,7 @@
 
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::{FollowUpRequest, Refusal, Request, Response};
-use freshledger_protocol::{Nonce, ShardId, ShardMask};
+use freshledger_protocol::{EntryPosition, Nonce, Read, ShardId, ShardMask};
 use freshledger_service::Action;
 
 use crate::harness::*;
@@ -140,4 +140,16 @@ fn late_follow_up_needs_a_lease_and_the_timeout_ends_the_retention() {
     assert!(harness.service.get_load().request_bytes > 0);
     harness.advance_ms(4_750);
     harness.assert_idle();
+}
+
+#[test]
+fn follow_up_for_an_ancestor_gets_hints_before_the_certificate() {
+    let mut harness = start_restore();
+    let read = Read::Access {
+        object: *build_reads(0, 1).reads[0].object(),
+        position: EntryPosition::LAST,
+    };
+    let request = FollowUpRequest { nonce: Nonce([1; 32]), reads: vec![(ShardId(0), vec![read])] };
+    let id = harness.send_request(0, Request::FollowUp(request), build_schedule(Class::Restore));
+    assert_eq!(harness.take_responses(0), [(id, Response::GroupHints(Vec::new()))]);
 }

@@ -8,4 +8,5 @@ mod fairness;
 mod follow_ups;
 mod harness;
 mod random;
+mod timed_rounds;
 mod watch;
