@@ -12,8 +12,12 @@ from local_cluster import start_cluster
 
 CHECK_COUNT = 256
 # The name, the number of separate chains above half of the documents, and the groups' expiry.
-CASES = [("flat", 0, {}), ("shared", 8, {}), ("separate", 128, {})]
-CASES += [("expiring", 0, {"expires_at": "30d"})]
+CASES: list[tuple[str, int, dict[str, str]]] = [
+    ("flat", 0, {}),
+    ("shared", 8, {}),
+    ("separate", 128, {}),
+    ("expiring", 0, {"expires_at": "30d"}),
+]
 
 
 def write_documents(agent: Agent, name: str, chain_count: int, expiry: dict[str, str]) -> None:
@@ -33,7 +37,8 @@ with start_cluster(15) as cluster, start_agent(cluster.config_path) as writer:
         writer.post("/v1/group/add", group=f"group:{user // 2 % 8}", principal=f"user:{user}")
     for case in CASES:
         write_documents(writer, *case)
-        time.sleep(1)
+    time.sleep(1)
+    for case in CASES:
         checks = [
             {"document": f"{case[0]}-{user}", "principal": f"user:{user}"}
             for user in range(CHECK_COUNT)

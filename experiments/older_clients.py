@@ -31,6 +31,7 @@ REFUSALS = """acl direct; acl trashed; group list group:staff; document-status d
 account-status user:sam; history noted; changes"""
 SUCCESSES = """check plain user:ann; check plain user:bob --role editor; check plain user:tom
 check former user:ann; acl plain; history plain; heads; revoke trashed user:ann; trash bin"""
+SUCCESSES += "".join(f"; check plain user:active-{number}" for number in range(20))
 
 
 def split_commands(script: str) -> list[list[str]]:
@@ -51,6 +52,9 @@ def check_old_program(program: str, config_path: Path) -> None:
 with start_cluster() as cluster:
     for write in split_commands(WRITES):
         cluster.run_client(*write)
+    # Proofs of other accounts' absence then hold a suspended neighbor.
+    for number in range(200):
+        cluster.run_client("suspend-account", f"user:neighbor-{number}")
     # Every node then times its rounds.
     for node in range(1, 6):
         for denial in split_commands(DENIALS):

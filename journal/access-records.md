@@ -36,12 +36,31 @@ leaf, or every untrashed document, unreadable to both released clients.
 
 Only the model that wrote this argument has checked it. The verifier's tests run every interleaving of three writes with a check over three documents, and five broken variants each fail them.
 
+## Measurements
+[A new agent's first 256 checks](../experiments/folder_restore.py), each allowed through a group, on 15 loopback nodes with about 1,500 documents. The figures are medians of three or more runs.
+The host was overloaded, so there are no times, and the herd's p99 was not measured.
+
+| Documents | Nonces | Follow-ups | Signatures | Response, KB |
+| --- | --- | --- | --- | --- |
+| without folders | 3 | 3 | 9 | 52.7 |
+| half of them three folders deep, in 8 chains | 3 | 6 | 9 | 88.2 |
+| the same in 128 chains | 3 | 6, once 9 | 9 | 134.4 |
+| every grant expires | 3 | 3 | 9 | 55.9 |
+| the same, if a node has not been asked for the time yet | 6 | 3 | 18 | 57.3 |
+
+A hint takes 67 bytes, so the hints for ancestors are 26 KB of that. Naming each folder and principal once would save most of it, and is not built.
+
+[Both released programs](../experiments/older_clients.py) are told to upgrade for 9 checks that a new record denies, and for 7 other reads, while 29 commands on other records work.
+Against nodes without that refusal, they report the same 16 answers as malformed, and allow nothing.
+
 ## Failures and wrong guesses
 - A folder may be in a cell of format version 1, whose untrash has no record. Its link now starts at the lowest index of an entry, or else at its version.
 - The first restore also proved the role of each trashed document, and then omitted the version as it does for an allow. The fault test reported that in 29 of 59 scenarios. A restore now proves no such role.
 - The second follow-up waited 2 ms in the client for other calls to join it, which none can. Follow-ups are now exempt.
 - The general check compared some intervals sooner than the old one, and so verified a greeting's signature that it did not need. That moved one simulated restore past a test's limit.
   Without those comparisons, the fleet simulator's whole output equals the old check's on eight of eight seeds.
+- A proof of absence holds a neighboring record, which an older client never decodes. But the compact encoding did, so a suspended neighbor failed an unrelated check of a
+  client of format version 2. Only the run with the released program showed it. Such clients now get those records literally.
 - Hints for a follow-up first went to clients of wire version 2 as well, which may not expect them.
 
 ## Costs elsewhere

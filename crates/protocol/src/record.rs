@@ -151,6 +151,13 @@ pub struct Header {
     pub parent: Option<Box<Parent>>,
 }
 
+impl Header {
+    /// Returns whether a client of format version 1 or 2 cannot decode this.
+    pub fn needs_version_3(&self) -> bool {
+        self.parent.is_some() || self.status == ObjectStatus::Suspended
+    }
+}
+
 /// The document from which another inherits roles and status.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Parent {

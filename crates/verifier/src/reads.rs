@@ -78,8 +78,7 @@ impl ProvenRead {
     /// Returns whether a client of format version 2 could not verify this result.
     pub(crate) fn needs_version_3(&self) -> bool {
         self.signers_time.is_some()
-            || self.parent().is_some()
-            || self.status() == ObjectStatus::Suspended
+            || self.header().is_some_and(Header::needs_version_3)
             || self.entries().iter().any(|entry| entry.expires_at.is_some())
     }
 

@@ -4,36 +4,58 @@ use freshledger_proof::Hash;
 use uuid::Uuid;
 
 use super::primitives::{Reader, Writer};
-use crate::{DecodeError, Entry, Header, Identifier, Principal, Role, decode};
+use crate::{DecodeError, Entry, Header, Identifier, Parent, Principal, Role, UnixTime, decode};
 
 /// The number of values of `Option<Role>`.
 const ROLE_CODE_COUNT: usize = Role::ALL.len() + 1;
 /// Set in a header's status if its `version` is its `last_leaf_index`.
 const NEWEST_VERSION_BIT: u8 = 0x80;
+/// Set in a header's status if it has a parent, and if that is a lower-case hyphenated UUID.
+const PARENT_BIT: u8 = 0x40;
+const PARENT_UUID_BIT: u8 = 0x20;
 // The tags of `Principal`, with the highest bit set for an id that is a lower-case hyphenated UUID.
 const USER_UUID_TAG: u8 = 0x81;
 const SERVICE_UUID_TAG: u8 = 0x82;
 const GROUP_UUID_TAG: u8 = 0x84;
+/// Precedes an entry's expiry, which precedes its principal.
+const EXPIRY_TAG: u8 = 0x40;
 
 pub(super) fn write_header(writer: &mut Writer, header: &Header) {
     let is_newest = header.version == Some(header.last_leaf_index);
-    writer.0.push(header.status as u8 | if is_newest { NEWEST_VERSION_BIT } else { 0 });
+    let parent = header.parent.as_ref().map(|parent| (parent, parse_uuid(&parent.document)));
+    let parent_bits =
+        parent.map_or(0, |(_, uuid)| PARENT_BIT | uuid.map_or(0, |_| PARENT_UUID_BIT));
+    writer
+        .0
+        .push(header.status as u8 | parent_bits | if is_newest { NEWEST_VERSION_BIT } else { 0 });
     writer.write_varint(header.last_leaf_index);
     if !is_newest {
         writer.write_optional_varint(header.version);
     }
+    let Some((parent, uuid)) = parent else { return };
+    match uuid {
+        Some(bytes) => writer.write_value(&bytes),
+        None => writer.write_value(&parent.document),
+    }
+    writer.write_varint(parent.added_index);
 }
 
 pub(super) fn read_header(reader: &mut Reader) -> Result<Header, DecodeError> {
-    let (status, last_leaf_index): (u8, u64) = (reader.read_value()?, reader.read_varint()?);
-    let is_newest = status & NEWEST_VERSION_BIT != 0;
+    let (mut status, last_leaf_index): (u8, u64) = (reader.read_value()?, reader.read_varint()?);
+    let mut take_bit = |bit: u8| {
+        let is_set = status & bit != 0;
+        status &= !bit;
+        is_set
+    };
+    let is_newest = take_bit(NEWEST_VERSION_BIT);
     let version = if is_newest { Some(last_leaf_index) } else { reader.read_optional_varint()? };
-    Ok(Header {
-        status: decode(&[status & !NEWEST_VERSION_BIT])?,
-        last_leaf_index,
-        version,
-        parent: None,
-    })
+    let mut parent = None;
+    if take_bit(PARENT_BIT) {
+        let document =
+            if take_bit(PARENT_UUID_BIT) { read_uuid(reader)? } else { reader.read_value()? };
+        parent = Some(Box::new(Parent { document, added_index: reader.read_varint()? }));
+    }
+    Ok(Header { status: decode(&[status])?, last_leaf_index, version, parent })
 }
 
 /// Writes `entry`, and the number of trailing bytes of its principal's digest that precede it.
@@ -41,7 +63,11 @@ pub(super) fn write_entry(writer: &mut Writer, entry: &Entry, digest_bytes: usiz
     let role_code = entry.role.map_or(0, |role| role as usize + 1);
     writer.0.push((digest_bytes * ROLE_CODE_COUNT + role_code) as u8);
     writer.write_optional_varint(entry.added_index);
-    match parse_uuid(&entry.principal) {
+    if let Some(time) = entry.expires_at {
+        writer.0.push(EXPIRY_TAG);
+        writer.write_varint(time.0);
+    }
+    match parse_tagged_uuid(&entry.principal) {
         Some(tagged_uuid) => writer.write_value(&tagged_uuid),
         None => writer.write_value(&entry.principal),
     }
@@ -55,22 +81,33 @@ pub(super) fn read_entry(reader: &mut Reader) -> Result<(Entry, usize), DecodeEr
         return Err(DecodeError::new(format!("digest_bytes {digest_bytes} exceeds a digest")));
     }
     let added_index = reader.read_optional_varint()?;
-    Ok((
-        Entry { principal: read_principal(reader)?, role, added_index, expires_at: None },
-        digest_bytes,
-    ))
+    let mut expires_at = None;
+    if let Some(rest) = reader.0.strip_prefix(&[EXPIRY_TAG]) {
+        reader.0 = rest;
+        expires_at = Some(UnixTime(reader.read_varint()?));
+    }
+    Ok((Entry { principal: read_principal(reader)?, role, added_index, expires_at }, digest_bytes))
 }
 
-fn parse_uuid(principal: &Principal) -> Option<(u8, uuid::Bytes)> {
-    let (tag, id) = match principal {
-        Principal::User(id) => (USER_UUID_TAG, id.as_str()),
-        Principal::Service(id) => (SERVICE_UUID_TAG, id.as_str()),
-        Principal::Group(id) => (GROUP_UUID_TAG, id.as_str()),
-        Principal::Anyone | Principal::Link(_) => return None,
-    };
-    let uuid = Uuid::try_parse(id).ok()?;
-    (uuid.hyphenated().encode_lower(&mut Uuid::encode_buffer()) == id)
-        .then(|| (tag, uuid.into_bytes()))
+fn parse_tagged_uuid(principal: &Principal) -> Option<(u8, uuid::Bytes)> {
+    match principal {
+        Principal::User(id) => Some((USER_UUID_TAG, parse_uuid(id)?)),
+        Principal::Service(id) => Some((SERVICE_UUID_TAG, parse_uuid(id)?)),
+        Principal::Group(id) => Some((GROUP_UUID_TAG, parse_uuid(id)?)),
+        Principal::Anyone | Principal::Link(_) => None,
+    }
+}
+
+fn parse_uuid(id: &Identifier) -> Option<uuid::Bytes> {
+    let uuid = Uuid::try_parse(id.as_str()).ok()?;
+    (uuid.hyphenated().encode_lower(&mut Uuid::encode_buffer()) == id.as_str())
+        .then(|| uuid.into_bytes())
+}
+
+fn read_uuid(reader: &mut Reader) -> Result<Identifier, DecodeError> {
+    let mut buffer = Uuid::encode_buffer();
+    let text = Uuid::from_bytes(reader.read_value()?).hyphenated().encode_lower(&mut buffer);
+    Identifier::parse("id", text).map_err(DecodeError::new)
 }
 
 fn read_principal(reader: &mut Reader) -> Result<Principal, DecodeError> {
@@ -80,8 +117,6 @@ fn read_principal(reader: &mut Reader) -> Result<Principal, DecodeError> {
         Some(&GROUP_UUID_TAG) => Principal::Group,
         _ => return reader.read_value(),
     };
-    let (_, bytes): (u8, _) = reader.read_value()?;
-    let mut buffer = Uuid::encode_buffer();
-    let text = Uuid::from_bytes(bytes).hyphenated().encode_lower(&mut buffer);
-    Identifier::parse("principal", text).map(build_principal).map_err(DecodeError::new)
+    reader.read_value::<u8>()?;
+    read_uuid(reader).map(build_principal)
 }

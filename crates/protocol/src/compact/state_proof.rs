@@ -20,8 +20,8 @@ const KIND_NEW: u64 = 5;
 const KIND_NEW_HASH: u64 = 6;
 const KIND_DECLARED: u64 = 7;
 
-/// The length of a header with a version. It spares longer values a failed decoding.
-const HEADER_BYTES_MAX: usize = 18;
+/// The length of a header with a version and no parent.
+const HEADER_BYTES: usize = 18;
 /// Holds the proof of one check.
 const PROOF_CAPACITY_BYTES: usize = 1_024;
 /// A shorter value is cheaper than a reference to it.
@@ -102,21 +102,40 @@ fn write_value(
     if value.len() < CACHED_VALUE_BYTES_MIN {
         return None;
     }
-    match write_record(writer, literal, value) {
+    match write_record(writer, literal, value, cache.is_some()) {
         Some(()) => Some(bytes.len()),
         None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
     }
 }
 
-/// Writes nothing unless `value` is a header or an entry.
-fn write_record(writer: &mut Writer, literal: &[u8], value: &[u8]) -> Option<()> {
-    if value.len() <= HEADER_BYTES_MAX
-        && let Ok(header @ Header { parent: None, .. }) = decode(value)
+/// Compares the length of `value` with that of any parent's id, which spares entries a failed decoding.
+fn may_be_header(value: &[u8]) -> bool {
+    match value.get(HEADER_BYTES..).and_then(|parent| parent.split_first_chunk()) {
+        Some((length, rest)) => {
+            u32::from_le_bytes(*length) as usize + size_of::<u64>() == rest.len()
+        }
+        None => value.len() <= HEADER_BYTES,
+    }
+}
+
+/// Writes nothing unless `value` is a header or an entry. An older client, which has no cache, gets
+/// a record of version 3 literally: a proof of absence may hold one that the client never decodes.
+fn write_record(
+    writer: &mut Writer,
+    literal: &[u8],
+    value: &[u8],
+    is_client_current: bool,
+) -> Option<()> {
+    if may_be_header(value)
+        && let Ok(header) = decode::<Header>(value)
+        && (is_client_current || !header.needs_version_3())
     {
         write_literal(writer, literal, KIND_HEADER);
         write_header(writer, &header);
     } else {
-        let entry = decode(value).ok().filter(|entry: &Entry| entry.expires_at.is_none())?;
+        let entry = decode::<Entry>(value)
+            .ok()
+            .filter(|it| is_client_current || it.expires_at.is_none())?;
         // A key that the queries do not predict precedes its value, and ends with this digest.
         let digest = entry.principal.compute_digest();
         let pairs = literal.iter().rev().zip(digest.iter().rev());

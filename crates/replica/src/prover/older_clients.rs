@@ -4,9 +4,7 @@
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
 use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
-use freshledger_protocol::{
-    Entry, FormatVersion, Header, Leaf, LeafContent, ObjectStatus, Read, decode,
-};
+use freshledger_protocol::{Entry, FormatVersion, Header, Leaf, LeafContent, Read, decode};
 
 use crate::state_machine::lacks_permit;
 
@@ -49,8 +47,7 @@ fn has_newer_record(
         let header_key = read.object().to_header_key();
         let mut visit_record = |key: &Key, value: &[u8]| {
             is_found |= match *key == header_key {
-                true => decode::<Header>(value)
-                    .is_ok_and(|it| it.parent.is_some() || it.status == ObjectStatus::Suspended),
+                true => decode::<Header>(value).is_ok_and(|it| it.needs_version_3()),
                 false => decode::<Entry>(value).is_ok_and(|entry| entry.expires_at.is_some()),
             };
         };

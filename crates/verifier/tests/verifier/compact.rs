@@ -3,8 +3,8 @@
 use freshledger_protocol::compact::ResponseEncoder;
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
-use freshledger_protocol::{EntryPosition, ObjectKey, Read, encode};
-use freshledger_verifier::ForkKind;
+use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, encode};
+use freshledger_verifier::{Check, ForkKind};
 
 use crate::heads::{build_fork, build_ledger, build_tracker, expect_fork};
 use crate::ledger::*;
@@ -99,6 +99,9 @@ fn every_kind_of_record_is_decoded_exactly() {
         format!("untrash d; add g user:{UUID}; {} trash d; trash d", String::from_iter(grants));
     let position = EntryPosition::for_principal(&format!("user:{UUID}").parse().unwrap());
     let (mut connection, mut ledger) = (TestConnection::default(), TestLedger::new(1, ""));
+    let script = format!(
+        "{script}; set-parent d {UUID}; set-parent d f; add g user:{UUID} 9; grant d anyone owner 0"
+    );
     for write in script.split(';').chain(["delete d"]) {
         ledger.apply_script(write);
         let payload = connection.send_response(&build_response(&mut ledger, &request));
@@ -151,4 +154,27 @@ fn answers_of_a_frame_share_the_response_limit() {
         let payload = [start, &[5, 32], &[0; 32], end].concat();
         assert_eq!(connection.decode_response(&payload).is_some(), is_valid);
     }
+}
+
+#[test]
+fn client_of_wire_version_2_gets_no_short_form_that_it_lacks() {
+    let mut ledger = TestLedger::new(
+        1,
+        &format!("set-parent d {UUID}; grant d group:{UUID} owner 9; suspend user:u"),
+    );
+    let reads = Check::new(&build_id("d"), "user:u".parse().unwrap()).reads().to_vec();
+    let suspension = encode(&Header {
+        status: ObjectStatus::Suspended,
+        last_leaf_index: 2,
+        version: Some(2),
+        parent: None,
+    });
+    let response =
+        build_response(&mut ledger, &ShardRequest { reads, ..ShardRequest::new(SHARD, 0) });
+    let frame = ResponseFrame { id: 1, response: Response::Certified(response), credit: Some(1) };
+    let count_literals = |wire_version| {
+        let payload = ResponseEncoder::new(wire_version).encode_frame(&frame);
+        [UUID.as_bytes(), &suspension].map(|bytes| count_occurrences(&payload, bytes))
+    };
+    assert_eq!([2, 3].map(count_literals), [[2, 1], [0, 0]]);
 }
