@@ -5,6 +5,9 @@ use freshledger_protocol::{DocumentChange, GroupChange, Identifier, Principal, R
 use freshledger_verifier::Decision;
 use serde::{Deserialize, Serialize};
 
+use crate::folders::FolderTree;
+use crate::parsers::parse_number;
+
 /// Upper limit of the long tail. A whole ACL or group then fits in one write.
 const TAIL_COUNT_MAX: u64 = 900;
 /// Gives the truncated Pareto distribution a mean of 3.9; group grants add 0.1 to that.
@@ -26,11 +29,15 @@ pub(crate) struct DatasetOptions {
     /// Determines the data set, the keys and the arrival times
     #[arg(long, default_value_t = 1)]
     pub(crate) seed: u64,
+    /// Share of the documents that are three folders deep; the folders' grants add to --records
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, value_parser = parse_number::<1>)]
+    #[serde(default)]
+    pub(crate) folder_share: f64,
 }
 
 impl DatasetOptions {
     pub(crate) fn to_dataset(self) -> Dataset {
-        Dataset::new(self.seed, self.record_count)
+        Dataset::new(self.seed, self.record_count).with_folders(self.folder_share)
     }
 }
 
@@ -47,6 +54,7 @@ enum Domain {
     MemberCount,
     FirstMember,
     AccountStatus,
+    Parent,
 }
 
 /// The finalizer of SplitMix64, a bijection.
@@ -76,14 +84,16 @@ impl UserRange {
     }
 }
 
-/// One document's records.
+/// The own records of a document or a folder.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Document {
     pub(crate) grantees: UserRange,
     /// The group that has the commenter role, if any.
     pub(crate) group: Option<u64>,
-    /// `Trashed` or `Deleted`, if that is the decision for every user.
+    /// `Trashed` or `Deleted`, unless the document's own status is active.
     pub(crate) removal: Option<Decision>,
+    /// The index of the folder that contains the document.
+    pub(crate) parent: Option<u64>,
 }
 
 impl Document {
@@ -108,6 +118,7 @@ pub(crate) struct Dataset {
     pub(crate) document_count: u64,
     pub(crate) user_count: u64,
     pub(crate) group_count: u64,
+    pub(crate) folders: FolderTree,
 }
 
 impl Dataset {
@@ -122,7 +133,12 @@ impl Dataset {
                 .max(4 * TAIL_COUNT_MAX)
                 .next_multiple_of(DELETED_ACCOUNT_PERIOD),
             group_count: (membership_count / GROUP_MEMBERS_MEAN).max(1),
+            folders: FolderTree::default(),
         }
+    }
+
+    pub(crate) fn with_folders(self, folder_share: f64) -> Self {
+        Self { folders: FolderTree::new(self.document_count, folder_share), ..self }
     }
 
     fn hash_index(&self, domain: Domain, index: u64) -> u64 {
@@ -139,7 +155,9 @@ impl Dataset {
     }
 
     pub(crate) fn format_document(&self, document: u64) -> Identifier {
-        self.format_uuid(Domain::DocumentId, document)
+        // A folder's id depends on the share, so that a run detects a load with another one.
+        let salt = if document < self.document_count { 0 } else { self.folders.hash_share() };
+        self.format_uuid(Domain::DocumentId, document ^ salt)
     }
 
     pub(crate) fn format_group(&self, group: u64) -> Identifier {
@@ -169,11 +187,24 @@ impl Dataset {
             removal: match self.hash_index(Domain::Status, index) % 100 {
                 // The most popular documents stay active, or the seed would decide the mix of answers.
                 _ if index < GROUP_DOCUMENT_PERIOD => None,
+                _ if self.folders.is_always_active(index) => None,
                 0 => Some(Decision::Trashed),
                 1 => Some(Decision::Deleted),
                 _ => None,
             },
+            parent: self.folders.find_parent(index, self.hash_index(Domain::Parent, index)),
         }
+    }
+
+    /// Lists `document` and its ancestors, nearest first.
+    pub(crate) fn list_chain(&self, document: &Document) -> impl Iterator<Item = Document> {
+        std::iter::successors(Some(*document), |child| Some(self.get_document(child.parent?)))
+    }
+
+    /// Returns `Trashed` or `Deleted`, if that is the decision on `document` for every user.
+    pub(crate) fn find_removal(&self, document: &Document) -> Option<Decision> {
+        let removals = self.list_chain(document).filter_map(|level| level.removal);
+        removals.max_by_key(|removal| *removal == Decision::Deleted)
     }
 
     pub(crate) fn get_members(&self, group: u64) -> UserRange {
@@ -189,18 +220,21 @@ impl Dataset {
 
     /// The model that every answer is compared with. It shares no code with the verifier.
     pub(crate) fn compute_decision(&self, document: &Document, user: u64) -> Decision {
-        if let Some(removal) = document.removal {
+        if let Some(removal) = self.find_removal(document) {
             return removal;
         }
         if user == self.get_deleted_user(user / DELETED_ACCOUNT_PERIOD) {
             return Decision::Denied;
         }
-        let membership = document.group.and_then(|group| self.get_members(group).find_offset(user));
-        let role = document.find_direct_role(user).max(membership.map(|_| Role::Commenter));
-        role.map_or(Decision::Denied, Decision::Allowed)
+        let roles = self.list_chain(document).filter_map(|level| {
+            let membership =
+                level.group.and_then(|group| self.get_members(group).find_offset(user));
+            level.find_direct_role(user).max(membership.map(|_| Role::Commenter))
+        });
+        roles.max().map_or(Decision::Denied, Decision::Allowed)
     }
 
-    /// Returns the number of writes that load the data set.
+    /// Returns the number of writes that load the data set, apart from its folders.
     pub(crate) fn count_objects(&self) -> u64 {
         self.count_principal_objects() + self.document_count
     }
@@ -224,6 +258,11 @@ impl Dataset {
         let Some(index) = index.checked_sub(self.user_count / DELETED_ACCOUNT_PERIOD) else {
             return WriteBody::DeleteAccount(self.format_user(self.get_deleted_user(index)));
         };
+        self.build_document_write(index)
+    }
+
+    /// Returns the write that creates the document or folder at `index`.
+    pub(crate) fn build_document_write(&self, index: u64) -> WriteBody {
         let document = self.get_document(index);
         let build_grant = |(user, role)| DocumentChange::Grant(self.format_user(user), role);
         let mut changes: Vec<_> = document.list_grants().map(build_grant).collect();
@@ -231,6 +270,8 @@ impl Dataset {
             let group = Principal::Group(self.format_group(group));
             DocumentChange::Grant(group, Role::Commenter)
         }));
+        let build_move = |parent| DocumentChange::for_parent(Some(self.format_document(parent)));
+        changes.extend(document.parent.map(build_move));
         changes.extend(document.removal.map(|removal| match removal {
             Decision::Trashed => DocumentChange::Trash,
             _ => DocumentChange::Delete,
@@ -257,6 +298,17 @@ mod tests {
         assert!((390..410).contains(&(100 * grant_count / dataset.document_count)));
         assert_eq!(group_grant_count * 10, dataset.document_count);
         assert_eq!(documents.iter().map(|d| d.grantees.count).max(), Some(TAIL_COUNT_MAX));
+    }
+
+    #[test]
+    fn folder_share_of_the_documents_has_three_ancestors() {
+        for (folder_share, expected) in [(0.0, 0..=0), (0.5, 499..=501), (1.0, 1_000..=1_000)] {
+            let dataset = Dataset::new(1, 400_000).with_folders(folder_share);
+            let count_levels = |index| dataset.list_chain(&dataset.get_document(index)).count();
+            let level_counts = Vec::from_iter((0..1_000).map(count_levels));
+            assert!(level_counts.iter().all(|count| [1, 4].contains(count)));
+            assert!(expected.contains(&level_counts.iter().filter(|count| **count == 4).count()));
+        }
     }
 
     #[test]

@@ -8,6 +8,7 @@ mod dataset;
 mod deployment;
 mod etcd;
 mod fault;
+mod folders;
 mod generator;
 mod interfaces;
 mod latencies;

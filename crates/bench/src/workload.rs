@@ -13,9 +13,12 @@ use rand::seq::IndexedRandom;
 use rand_distr::Zipf;
 
 use crate::dataset::{Dataset, GROUP_DOCUMENT_PERIOD};
+use crate::folders::FOLDER_DEPTH;
 use crate::plan::KeyOptions;
 
 const DENIAL_SHARE: f64 = 0.2;
+/// Share of the checks of a document in a folder whose user is chosen from an ancestor's grants.
+const INHERITED_SHARE: f64 = 0.5;
 /// Acknowledged grants that a process keeps before it revokes the oldest.
 const LIVE_GRANT_COUNT: usize = 64;
 /// A freshness probe targets one of this many most recently acknowledged writes.
@@ -130,15 +133,20 @@ impl Workload {
             index = (index + 1).next_multiple_of(GROUP_DOCUMENT_PERIOD) - 1;
         }
         let document = self.dataset.get_document(index);
+        let is_inherited =
+            document.parent.is_some() && !is_group_forced && rng.random_bool(INHERITED_SHARE);
+        let depth = if is_inherited { rng.random_range(1..=FOLDER_DEPTH) } else { 0 };
+        let source =
+            self.dataset.list_chain(&document).nth(depth).expect("every chain is complete");
         let grant_offset =
-            rng.random_range(0..document.grantees.count + u64::from(document.group.is_some()));
-        let user = match document.group {
+            rng.random_range(0..source.grantees.count + u64::from(source.group.is_some()));
+        let user = match source.group {
             _ if rng.random_bool(DENIAL_SHARE) => rng.random_range(0..self.dataset.user_count),
-            Some(group) if is_group_forced || grant_offset == document.grantees.count => {
+            Some(group) if is_group_forced || grant_offset == source.grantees.count => {
                 let members = self.dataset.get_members(group);
                 members.get_user(rng.random_range(0..members.count))
             }
-            _ => document.grantees.get_user(grant_offset),
+            _ => source.grantees.get_user(grant_offset),
         };
         let expected = match self.scope {
             CheckScope::Decision => self.dataset.compute_decision(&document, user),
@@ -175,7 +183,7 @@ impl Workload {
                 Some(index) if rng.random_bool(self.options.hot_shard_share) => *index,
                 _ => self.sample_document(rng),
             };
-            if self.dataset.get_document(index).removal.is_none() {
+            if self.dataset.find_removal(&self.dataset.get_document(index)).is_none() {
                 break index;
             }
         };
@@ -250,6 +258,21 @@ mod tests {
             check.expected.role() > document.find_direct_role(check.user)
         });
         assert!((72..=80).contains(&percentage), "{percentage}");
+    }
+
+    #[test]
+    fn grants_on_folders_decide_a_fifth_of_the_checks_at_a_folder_share_of_one_half() {
+        let dataset = Dataset::new(1, 400_000).with_folders(0.5);
+        let workload = Workload::new(dataset, OPTIONS, CheckScope::Decision, 64);
+        let mut rng = SmallRng::seed_from_u64(1);
+        let inherited_checks =
+            (0..10_000).map(|_| workload.sample_check(&mut rng)).filter(|check| {
+                check.expected.role()
+                    > dataset.get_document(check.document).find_direct_role(check.user)
+                    && dataset.get_document(check.document).group.is_none()
+            });
+        let inherited_count = inherited_checks.count();
+        assert!((1_600..=2_200).contains(&inherited_count), "{inherited_count}");
     }
 
     #[test]

@@ -178,6 +178,23 @@ fn running_cluster_is_loaded_once() {
 }
 
 #[test]
+fn folders_load_in_parts_and_decide_checks() {
+    let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+    let config = format!("--config {} --json", cluster.client_config_path().display());
+    for part in ["1/2", "0/2"] {
+        let arguments = format!("load {config} --records 5000 --folder-share 0.5 --part {part}");
+        parse_report(build_command(&directory, &arguments).output().unwrap());
+    }
+    let herd = format!("herd {config} {SMALL_RUN} --clients 3 --arrival-window 0s --write-rate 50");
+    let output = build_command(&directory, &format!("{herd} --folder-share 0.5")).output();
+    assert_all_completed(&parse_report(output.unwrap()), 3);
+    for folder_share in [0.0, 0.4] {
+        let error = get_error(&directory, &format!("{herd} --folder-share {folder_share}"));
+        assert!(error.contains("does not hold this data set"), "{error}");
+    }
+}
+
+#[test]
 fn parts_load_run_and_merge() {
     let cluster = start_cluster();
     let directory = TempDir::new().unwrap();

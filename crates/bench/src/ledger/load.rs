@@ -1,12 +1,13 @@
 //! Writes the data set through the certified write path.
 
 use std::fmt;
+use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use freshledger_client::{Client, ClientOptions, ClientParts, Error};
-use freshledger_protocol::{DocumentChange, ObjectKey, Rejection, WriteBody};
+use freshledger_protocol::{DocumentChange, ObjectKey, Principal, Rejection, WriteBody};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::task::JoinSet;
@@ -51,19 +52,23 @@ pub(crate) fn ensure_dataset(
     // Another seed changes every id, and another size changes who owns a document.
     let document = dataset.get_document(0);
     let owner = document.grantees.get_user(0);
-    let result = tokio::runtime::Runtime::new()?.block_on(async {
+    let (result, parent) = tokio::runtime::Runtime::new()?.block_on(async {
         let (id, principal) = (dataset.format_document(0), dataset.format_user(owner));
-        create_client(parts)?.check(&id, &principal).await
+        let client = create_client(parts)?;
+        let parent = client.list_acl(&id).await?.parent;
+        anyhow::Ok((client.check(&id, &principal).await?, parent))
     })?;
-    let DatasetOptions { record_count, seed, .. } = options;
+    let DatasetOptions { record_count, seed, folder_share } = options;
     if result.version.is_none() && part.count == 1 {
         eprintln!("  loading {record_count} records");
         return load_part(config_path, options, part).map(drop);
     }
     ensure!(
-        result.version.is_some() && result.decision == dataset.compute_decision(&document, owner),
+        result.version.is_some()
+            && result.decision == dataset.compute_decision(&document, owner)
+            && parent == document.parent.map(|index| dataset.format_document(index)),
         "the cluster does not hold this data set; \
-         run `load --records {record_count} --seed {seed}` on a new cluster"
+         run `load --records {record_count} --seed {seed} --folder-share {folder_share}` on a new cluster"
     );
     Ok(())
 }
@@ -84,7 +89,9 @@ pub(crate) fn load_part(
         activate_account_filter(config_path)?;
     }
     let start = Instant::now();
-    let record_count = tokio::runtime::Runtime::new()?.block_on(async {
+    let runtime = tokio::runtime::Runtime::new()?;
+    runtime.block_on(load_folders(&parts, dataset, part)).context("cannot load the folders")?;
+    let record_count = runtime.block_on(async {
         let mut loaders = JoinSet::new();
         for part in part.split_into(CLIENT_COUNT) {
             loaders.spawn(run_loader(create_client(parts.clone())?, dataset, part));
@@ -117,6 +124,46 @@ fn activate_account_filter(config_path: &Path) -> Result<()> {
         None => eprintln!("  checks read two shards until `cluster activate-filter` has run"),
     }
     Ok(())
+}
+
+/// Creates every missing folder from the top level down, because a move records the ancestors that
+/// its client finds. So no part waits for another, and concurrent parts begin at different folders.
+async fn load_folders(parts: &ClientParts, dataset: Dataset, part: Part) -> Result<()> {
+    for level in dataset.folders.list_levels().rev().filter(|level| !level.is_empty()) {
+        let Range { start, end } = level;
+        let first = start + (end - start) * part.index / part.count;
+        let mut loaders = JoinSet::new();
+        for client_index in 0..CLIENT_COUNT as usize {
+            let client = create_client(parts.clone())?;
+            let indexes = (first..end).chain(start..first).skip(client_index);
+            loaders.spawn(async move {
+                stream::iter(indexes.step_by(CLIENT_COUNT as usize))
+                    .chunks(WRITES_PER_BATCH)
+                    .map(|indexes| write_missing_folders(&client, dataset, indexes))
+                    .buffer_unordered(BATCHES_PER_CLIENT)
+                    .try_collect::<()>()
+                    .await
+            });
+        }
+        loaders.join_all().await.into_iter().collect::<Result<(), _>>()?;
+    }
+    Ok(())
+}
+
+async fn write_missing_folders(
+    client: &Client,
+    dataset: Dataset,
+    indexes: Vec<u64>,
+) -> Result<(), Error> {
+    let build_check = |index: &u64| (dataset.format_document(*index), Principal::Anyone);
+    let results = client.check_many(&Vec::from_iter(indexes.iter().map(build_check))).await;
+    let mut bodies = Vec::new();
+    for (index, result) in indexes.into_iter().zip(results) {
+        if result?.version.is_none() {
+            bodies.push(dataset.build_document_write(index));
+        }
+    }
+    write_batch(client, bodies).await.map(drop)
 }
 
 /// Returns the number of records written.
