@@ -154,3 +154,34 @@ fn frame_verifies_only_for_its_request_and_is_decoded_without_one() {
         assert_eq!(verify_single(pending, response).is_ok(), is_valid);
     }
 }
+
+#[test]
+fn altered_frame_with_omitted_roots_verifies_only_with_the_original_answers() {
+    let (mut ledger, mut tracker) = (build_ledger(7), build_tracker(7));
+    let mut connection = Connection::new(&build_dictionary(&ledger));
+    let read = Read::Header { object: ObjectKey::for_document(&build_id("document")) };
+    // The first head extends a declared frontier, and the second one lacks its state root.
+    for body in ["trash document", "untrash document"] {
+        let writes = vec![ledger.build_write(parse_body(body))];
+        let request = ShardRequest { writes, ..build_read_request(SHARD, read) };
+        let pending = tracker.begin_request(generate_nonce(), false, vec![request]);
+        let declaration = connection.decoder.build_declaration(pending.request());
+        connection.encoder.record_declaration(&declaration.unwrap_or_default());
+        let original = ledger.answer_request(pending.request());
+        let frame = build_frame(Response::Certified(original.clone()));
+        let payload = connection.encoder.encode_frame(&frame);
+        for (index, mask) in (0..payload.len()).flat_map(|index| [(index, 1), (index, 4)]) {
+            let mut altered = payload.clone();
+            altered[index] ^= mask;
+            if let Ok(ResponseFrame { response: Response::Certified(response), .. }) =
+                connection.decoder.clone().decode_frame(&altered, |_| Some(pending.request()))
+                && response.answers != original.answers
+            {
+                assert!(verify_single(&pending, response).is_err(), "byte {index} of {body}");
+            }
+        }
+        let decoded = connection.decoder.decode_frame(&payload, |_| Some(pending.request()));
+        assert_eq!(decoded, Ok(frame));
+        expect_delivery(tracker.accept_answer(verify_single(&pending, original).unwrap()).unwrap());
+    }
+}
