@@ -74,3 +74,20 @@ These gains are computed.
 ## A wrong guess
 The first checksum of a frontier was the XOR of 8 bytes of each hash. Frontiers enter the dictionary before their response is verified, so a lying node could have planted one that
 made honest nodes' answers invalid. It is now a hash of all bytes. A test fails if the node does not compare it.
+
+## Review
+
+A model that did not write them reviewed four commits against P1 to P5 and R1 to R7, by reading the code. It found no counterexample, and ran no model check.
+
+| Commit | Why it holds |
+| --- | --- |
+| `a3b112a`, a mark at another head | Leaf hashes cover whole keys, so equal subtrees have the same stage and bucket. The account was then active until the latest instant of all reads with that hash, and the pairwise rule holds with that instant. A marked or incomplete filter never enters the rule. |
+| The same, with suspensions | A resumption leaves the mark. A later suspension needs no permit, so **the activation must mark every account that has a version**, even an active one. The reviewed draft does. |
+| `fe856ef` and `f91c78a`, omitted data | The decoder rebuilds a whole response, and the verifier then checks it as before. A derived root still needs three signatures, and an inserted write its inclusion proof. A wrong frontier or bucket can only cost bytes or invalidate a proof. An abandoned request changes no shared state. |
+| `0f4807a`, omitted versions | It drops only the rule for the reported version, and then reports none. The rule for R4 is unchanged. |
+
+- The client drops a declared frontier when a larger head arrives. That is right only because a connection never links below its last head.
+- Checksums of buckets have 64 bits. A lying node that found a second preimage could invalidate that client's proofs from honest nodes too, but not cause a wrong answer.
+- Expecting three signatures instead of four is as strict as before. The OpenAPI schema became looser: a result without `version` has no types for its fields. A test still requires the version by default.
+- The Python test of the second nonce repeats until it sees the expected count, so it shows only that this count can occur.
+- The deterministic simulator and the forging proxy encode neither declarations nor relative frames. The review added a test that alters every byte of two such frames.

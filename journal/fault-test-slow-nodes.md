@@ -22,4 +22,4 @@ Its 2.2 million operations broke no promise. About half of the checks had timed 
 
 In the last 90 s of that herd, the client pinned to the slow node got 52 to 89% of its checks answered in each 10 s. Those pinned to the other nodes mostly got less than 20%.
 At the end, the slow node's share was 100% all the same, for the cause `disk_sync`. So reads may avoid the only node with spare capacity because of a delay that
-mainly concerns writes. That explanation has not been tested.
+mainly concerns writes. [The fleet simulator shows that effect](slow-nodes-in-overload.md).

@@ -74,7 +74,7 @@ The CPU time of wakeups had no clear effect on the row with one core: a herd p50
 ## Tests
 
 The calibrated model has faster links and shorter idle paths, so the existing tests keep the default one. A new test checks the rise of the bare trip, and fails without the hosts' delay.
-We ran the 25 existing scenario tests once on the calibrated model, and four failed. Their causes were not traced.
+We ran the 25 existing scenario tests once on the calibrated model, and four failed. [The last three were traced later](slow-nodes-in-overload.md).
 
 | Test | Result |
 | --- | --- |
