@@ -39,9 +39,12 @@ pub(crate) struct ActorArgument {
 impl ActorArgument {
     /// Returns a clone of `client` that records the actor, if there is one.
     pub(crate) fn build_client(&self, client: &Client) -> Result<Client, InputError> {
+        Ok(self.parse_actor()?.map_or_else(|| client.clone(), |actor| client.with_actor(actor)))
+    }
+
+    pub(crate) fn parse_actor(&self) -> Result<Option<Principal>, InputError> {
         let actor = self.actor.as_deref().map(Principal::parse_listed).transpose();
-        let actor = actor.map_err(|error| InputError { field: "actor", ..error })?;
-        Ok(actor.map_or_else(|| client.clone(), |actor| client.with_actor(actor)))
+        actor.map_err(|error| InputError { field: "actor", ..error })
     }
 }
 

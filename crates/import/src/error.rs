@@ -20,7 +20,8 @@ pub enum ImportError {
     /// A row has values that the import does not understand, and nothing was written.
     #[error(
         "line {line_number}: unknown columns or keys hold a value: {names:?}; a value may revoke, \
-         expire or restrict its row, so remove such rows, then pass --ignore-column NAME for each"
+         expire or restrict its row, so remove such rows, then pass --ignore-column NAME for each, \
+         or --map-column for one that the import has under another name"
     )]
     UnknownColumns {
         /// The line, from 1.
@@ -37,7 +38,7 @@ pub enum ImportError {
     DamagedId {
         /// The line, from 1.
         line_number: u64,
-        /// `document` or `principal`.
+        /// The column, such as `document`.
         field: &'static str,
         /// The id, unless it may be a link's token or the damage is that of the whole column.
         id: Option<Identifier>,
@@ -49,6 +50,14 @@ pub enum ImportError {
     RequiredColumnIgnored {
         /// The column.
         name: &'static str,
+    },
+    /// The caller has mapped one column twice, or has both mapped and ignored it.
+    #[error("--map-column and --ignore-column name {name} or {column:?} more than once")]
+    ConflictingMapping {
+        /// The import's name of the column.
+        name: &'static str,
+        /// The file's name of the column.
+        column: String,
     },
     /// The caller's column names lack or repeat a required one.
     #[error("--columns has {0}")]

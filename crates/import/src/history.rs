@@ -1,4 +1,4 @@
-//! Reads the leaves of given documents, so that a small import need not scan a long log.
+//! Reads the leaves of given objects, so that a small import need not scan a long log.
 
 use std::ops::Range;
 

@@ -1,11 +1,13 @@
-//! Loads a table of grants from CSV, `COPY` text or JSON Lines through the certified write path.
+//! Loads grants, memberships, parents and statuses from CSV, `COPY` text or JSON Lines through the
+//! certified write path.
 //!
 //! [`prepare_import`] validates and sorts the whole file. [`PreparedImport::write_rows`] then writes
 //! each row, unless the ledger's proven history shows a change that the row would undo. No local
 //! state is involved, so neither the machine nor the file's name or other rows matter.
-//! Memory is bounded: rows and log changes spill to temporary files under `TMPDIR`.
+//! Memory holds only the parents: rows and log changes spill to temporary files under `TMPDIR`.
 
 mod error;
+mod hierarchy;
 mod history;
 mod input;
 mod progress;
@@ -19,16 +21,17 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use freshledger_client::{Client, SavedHeads};
-use freshledger_protocol::ShardId;
+use freshledger_protocol::{Principal, ShardId};
 use tokio::task::{JoinSet, spawn_blocking};
 
 pub use crate::error::ImportError;
+use crate::hierarchy::Hierarchy;
 pub use crate::input::{
-    IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,
+    ColumnMapping, IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,
 };
 pub use crate::progress::{Progress, Summary};
 pub use crate::shard::ShardClient;
-use crate::shard::ShardImport;
+use crate::shard::{ImportContext, ShardImport};
 use crate::spill_queue::Run;
 pub use crate::validate::ConflictPolicy;
 use crate::validate::validate_file;
@@ -40,7 +43,7 @@ pub struct ImportOptions {
     pub path: PathBuf,
     /// Which ambiguous columns and ids are accepted.
     pub rules: InputRules,
-    /// What to do with rows that give one principal different roles on one document.
+    /// What to do with rows that give one grant, membership, parent or status different values.
     pub conflict_policy: ConflictPolicy,
     /// Heads that the file is known to reflect. Its rows overwrite the changes before them.
     pub since: Option<SavedHeads>,
@@ -51,8 +54,7 @@ pub struct ImportOptions {
 pub struct PreparedImport {
     /// Each shard's rows, with the indexes of the existing leaves whose changes are preserved.
     shards: Vec<(Run, Range<u64>)>,
-    window: u64,
-    progress: Arc<Progress>,
+    context: ImportContext,
 }
 
 /// Validates the file, and proves that the ledger extends `options.since`.
@@ -64,15 +66,21 @@ pub async fn prepare_import(
     let manifest = client.manifest();
     let since = options.since.clone().unwrap_or_else(|| SavedHeads::new(manifest.clone(), []));
     let fetch_heads = async { Ok(client.fetch_heads_since(&since).await?) };
-    let (heads, shard_rows) =
+    let (heads, (shard_rows, mut hierarchy)) =
         tokio::try_join!(fetch_heads, spawn_validation(client, options, progress))?;
+    hierarchy.extend_from_ledger(&client.with_bulk_priority()).await?;
     let get_size = |heads: &SavedHeads, shard| heads.get_head(shard).map_or(0, |head| head.size);
     let leaf_ranges =
         manifest.shards().iter().map(|shard| get_size(&since, shard)..get_size(&heads, shard));
     Ok(PreparedImport {
         shards: shard_rows.into_iter().zip(leaf_ranges).collect(),
-        window: manifest.window,
-        progress: Arc::clone(progress),
+        context: ImportContext {
+            window: manifest.window,
+            progress: Arc::clone(progress),
+            hierarchy,
+            actor: None,
+            is_dry_run: false,
+        },
     })
 }
 
@@ -80,7 +88,7 @@ async fn spawn_validation(
     client: &Client,
     options: &ImportOptions,
     progress: &Arc<Progress>,
-) -> Result<Vec<Run>, ImportError> {
+) -> Result<(Vec<Run>, Hierarchy), ImportError> {
     let options = options.clone();
     let (shard_count, progress) = (client.manifest().shard_count, Arc::clone(progress));
     let task = spawn_blocking(move || validate_file(&options, shard_count, &progress));
@@ -88,12 +96,24 @@ async fn spawn_validation(
 }
 
 impl PreparedImport {
+    /// Records in each leaf on whose behalf it is written.
+    #[must_use]
+    pub fn with_actor(mut self, actor: Option<Principal>) -> Self {
+        self.context.actor = actor.map(Box::new);
+        self
+    }
+
+    /// Writes nothing, and returns the summary of [`Self::write_rows`] if no write were rejected.
+    pub async fn preview_rows(mut self, client: &Client) -> Result<Summary, ImportError> {
+        self.context.is_dry_run = true;
+        self.write_rows(client).await
+    }
+
     /// Writes all shards concurrently. A shard that fails does not stop the others.
     pub async fn write_rows(self, client: &impl ShardClient) -> Result<Summary, ImportError> {
-        let mut tasks = JoinSet::new();
+        let (mut tasks, context) = (JoinSet::new(), Arc::new(self.context));
         for (shard, (rows, leaf_range)) in (0..).map(ShardId).zip(self.shards) {
-            let progress = Arc::clone(&self.progress);
-            let import = ShardImport::new(client.clone(), shard, self.window, leaf_range, progress);
+            let import = ShardImport::new(client.clone(), shard, leaf_range, Arc::clone(&context));
             tasks.spawn(import.write_rows(rows));
         }
         let mut results = tasks.join_all().await;

@@ -18,18 +18,18 @@ pub struct Progress {
     pub finished_row_count: AtomicU64,
 }
 
-/// What happened to the distinct rows of a file.
+/// What happened to the distinct rows of a file. A row with a parent and a status counts twice.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct Summary {
     /// Rows that this run wrote.
     pub imported_count: u64,
     /// Rows that an earlier import wrote.
     pub already_imported_count: u64,
-    /// Rows skipped because their grant was revoked, set by another writer or imported with a lower role.
+    /// Rows skipped because their value was removed or set by another writer, or may widen an imported one.
     pub superseded_count: u64,
     /// Rows skipped because their document is deleted.
     pub deleted_document_count: u64,
-    /// Rows that the ledger rejected because their document would have too many group grants.
+    /// Rows whose write would give a document too many group grants or ancestors, or form a cycle.
     pub rejected_count: u64,
     /// The line numbers of the first superseded rows.
     pub superseded_lines: Vec<u64>,

@@ -1,22 +1,118 @@
-//! The sortable form of a file's row, and of a change in the log.
+//! The sortable form of a value in the file, and of a change in the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Identifier, ObjectKey, Principal, Role, decode};
+use freshledger_protocol::{
+    Access, Assignment, DocumentChange, GroupChange, Identifier, NewParent, ObjectKey,
+    ObjectStatus, Principal, Role, UnixTime, WriteBody, decode,
+};
 
-/// A grant's document and principal, in one allocation.
+use crate::hierarchy::Hierarchy;
+
+/// What a write changes. Every variant is encoded as a tag and an id.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Object {
+    Document(Identifier),
+    Group(Identifier),
+    User(Identifier),
+    Service(Identifier),
+}
+
+impl Object {
+    /// Returns `None` unless `principal` is a group or an account.
+    pub(crate) fn from_principal(principal: Principal) -> Option<Self> {
+        match principal {
+            Principal::Group(id) => Some(Self::Group(id)),
+            Principal::User(id) => Some(Self::User(id)),
+            Principal::Service(id) => Some(Self::Service(id)),
+            Principal::Anyone | Principal::Link(_) => None,
+        }
+    }
+
+    pub(crate) fn from_body(body: &WriteBody) -> Option<Self> {
+        match body {
+            WriteBody::Document { document, .. } => Some(Self::Document(document.clone())),
+            _ => Self::from_principal(body.to_principal()?),
+        }
+    }
+
+    pub(crate) fn compute_key(&self) -> ObjectKey {
+        match self {
+            Self::Document(id) => ObjectKey::for_document(id),
+            Self::Group(id) => ObjectKey::for_group(id),
+            Self::User(id) => ObjectKey::for_account(&Principal::User(id.clone())),
+            Self::Service(id) => ObjectKey::for_account(&Principal::Service(id.clone())),
+        }
+    }
+}
+
+/// A part of an object. The status and the parent sort first, so no grant is written before them.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Attribute {
+    Status,
+    Parent,
+    Entry(Principal),
+}
+
+/// The value of an [`Attribute`].
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Value {
+    Active,
+    /// A document is in the trash, or an account is suspended.
+    Disabled,
+    Deleted,
+    Parent(Option<Box<Identifier>>),
+    /// The role, which a member lacks, and the expiry.
+    Entry(Option<Role>, Option<UnixTime>),
+}
+
+impl Value {
+    /// Returns whether every object has this value until it is written. An import never writes it.
+    pub(crate) fn is_default(&self) -> bool {
+        matches!(*self, Self::Active | Self::Parent(None))
+    }
+
+    /// Returns whether replacing `earlier` with this value may give more access, as any move may.
+    pub(crate) fn may_widen(&self, earlier: &Self) -> bool {
+        match (self, earlier) {
+            (&Self::Entry(role, expires_at), &Self::Entry(earlier_role, earlier_expiry)) => {
+                let earlier = Access { role: earlier_role, expires_at: earlier_expiry };
+                Access { role, expires_at }.exceeds(earlier)
+            }
+            _ => self != earlier && *self != Self::Deleted,
+        }
+    }
+}
+
+/// Returns what `assignment` writes. A revocation or a removal has no value.
+pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option<Value>) {
+    match assignment {
+        Assignment::Status(ObjectStatus::Active) => (Attribute::Status, Some(Value::Active)),
+        Assignment::Status(ObjectStatus::Deleted) => (Attribute::Status, Some(Value::Deleted)),
+        Assignment::Status(_) => (Attribute::Status, Some(Value::Disabled)),
+        Assignment::Parent(parent) => {
+            (Attribute::Parent, Some(Value::Parent(parent.map(|it| it.document.clone().into()))))
+        }
+        Assignment::Entry(principal, access) => {
+            let value = access.map(|access| Value::Entry(access.role, access.expires_at));
+            (Attribute::Entry(principal.clone()), value)
+        }
+    }
+}
+
+/// An [`Object`] and an [`Attribute`], in one allocation.
 ///
-/// Keys sort by the document's digest, as the state tree does. So one document's rows are adjacent
+/// Keys sort by the object's digest, as the state tree does. So one object's rows are adjacent
 /// and share a write, and a node visits each state page once, however small its cache is.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub(crate) struct GrantKey {
+pub(crate) struct RecordKey {
     digest_prefix: u64,
     encoding: Box<[u8]>,
 }
 
-impl GrantKey {
-    pub(crate) fn new(object: &ObjectKey, document: &Identifier, principal: &Principal) -> Self {
-        let prefix = object.digest.first_chunk().expect("a digest has at least 8 bytes");
-        let fields = (document, principal);
+impl RecordKey {
+    pub(crate) fn new(object_key: &ObjectKey, object: &Object, attribute: &Attribute) -> Self {
+        let prefix = object_key.digest.first_chunk().expect("a digest has at least 8 bytes");
+        let fields = (object, attribute);
         let mut encoding =
             Vec::with_capacity(borsh::object_length(&fields).expect("ids are short"));
         fields.serialize(&mut encoding).expect("writing to memory cannot fail");
@@ -27,23 +123,92 @@ impl GrantKey {
         &self.encoding
     }
 
-    pub(crate) fn decode_fields(&self) -> (Identifier, Principal) {
+    pub(crate) fn decode_fields(&self) -> (Object, Attribute) {
         decode(&self.encoding).expect("this process encoded the key")
     }
 
-    pub(crate) fn has_same_document(&self, other: &Self) -> bool {
-        let length = self.encoding.first_chunk().expect("the encoding starts with a length");
-        let document_bytes = length.len() + u32::from_le_bytes(*length) as usize;
-        other.encoding.starts_with(&self.encoding[..document_bytes])
+    pub(crate) fn has_same_object(&self, other: &Self) -> bool {
+        let prefix: [u8; 5] =
+            *self.encoding.first_chunk().expect("an object has a tag and a length");
+        let [_tag, length @ ..] = prefix;
+        let object_bytes = prefix.len() + u32::from_le_bytes(length) as usize;
+        other.encoding.starts_with(&self.encoding[..object_bytes])
     }
 }
 
-/// A row of the file, or a grant or revocation in the log.
+/// A value in the file, or a change in the log.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Record {
-    pub(crate) key: GrantKey,
+    pub(crate) key: RecordKey,
     /// A row's line number, or a change's leaf index.
     pub(crate) position: u64,
-    /// The role that a row gives, or that an import granted. `None` is any other change.
-    pub(crate) role: Option<Role>,
+    /// `None` is a change in the log that no import may overwrite.
+    pub(crate) value: Option<Value>,
+}
+
+impl Record {
+    pub(crate) fn is_deletion(&self) -> bool {
+        self.value == Some(Value::Deleted)
+    }
+
+    pub(crate) fn find_parent(&self) -> Option<&Identifier> {
+        let Some(Value::Parent(parent)) = &self.value else { return None };
+        parent.as_deref()
+    }
+
+    fn decode_principal(&self) -> Principal {
+        match self.key.decode_fields().1 {
+            Attribute::Entry(Principal::Link(link)) => Principal::Link(link.assume_validated()),
+            Attribute::Entry(principal) => principal,
+            attribute => unreachable!("{attribute:?} has no principal"),
+        }
+    }
+
+    fn to_document_change(&self, hierarchy: &Hierarchy) -> DocumentChange {
+        match self.value {
+            Some(Value::Entry(Some(role), expires_at)) => {
+                DocumentChange::for_grant(self.decode_principal(), role, expires_at)
+            }
+            Some(Value::Parent(Some(ref parent))) => {
+                let (document, ancestor_hints) = (*parent.clone(), hierarchy.list_hints(parent));
+                DocumentChange::SetParent(Box::new(NewParent { document, ancestor_hints }))
+            }
+            Some(Value::Disabled) => DocumentChange::Trash,
+            Some(Value::Deleted) => DocumentChange::Delete,
+            _ => unreachable!("a document's row has the value {:?}", self.value),
+        }
+    }
+
+    fn to_group_change(&self) -> GroupChange {
+        let Some(Value::Entry(None, expires_at)) = self.value else {
+            unreachable!("a group's row has the value {:?}", self.value)
+        };
+        GroupChange::for_member(self.decode_principal(), expires_at)
+    }
+
+    fn to_account_body(&self, account: Principal) -> WriteBody {
+        match self.is_deletion() {
+            true => WriteBody::DeleteAccount(account),
+            false => WriteBody::SuspendAccount(account),
+        }
+    }
+}
+
+/// Returns the write of `rows`, which have one object and no default value.
+pub(crate) fn build_body<'a>(
+    rows: impl Iterator<Item = &'a Record> + Clone,
+    hierarchy: &Hierarchy,
+) -> WriteBody {
+    let first = rows.clone().next().expect("a write has a row");
+    match first.key.decode_fields().0 {
+        Object::Document(document) => {
+            let changes = rows.map(|row| row.to_document_change(hierarchy)).collect();
+            WriteBody::Document { document, changes }
+        }
+        Object::Group(group) => {
+            WriteBody::Group { group, changes: rows.map(Record::to_group_change).collect() }
+        }
+        Object::User(id) => first.to_account_body(Principal::User(id)),
+        Object::Service(id) => first.to_account_body(Principal::Service(id)),
+    }
 }

@@ -1,9 +1,10 @@
 //! Writes one shard's rows without undoing any logged change.
 //!
-//! Every write has `base_size = checked_size`, and the import has seen every leaf of its document
+//! Every write has `base_size = checked_size`, and the import has seen every leaf of its object
 //! below that size. So a revocation below `checked_size` is in `changes`, and its row is skipped.
 //! For a revocation at or above it, the state machine rejects the write, however late that arrives;
-//! the import then reads the log further and finds the revocation.
+//! the import then reads the log further and finds the revocation. The same holds for a member's
+//! removal, a shortened expiry and a move. No import writes an untrash or a resumption.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,14 +13,15 @@ use std::sync::atomic::Ordering;
 use freshledger_client::{Client, Error as ClientError, ProvenLeaf, Receipt, WriteRequest};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::{
-    DocumentChange, LeafContent, LeafRead, ObjectKey, Outcome, Principal, Read, Rejection,
-    RequestId, Role, ShardId, Write, WriteBody, encode,
+    LeafContent, LeafRead, ObjectKind, ObjectStatus, Outcome, Principal, Read, Rejection,
+    RequestId, ShardId, Write, encode,
 };
 use sha2::{Digest, Sha256};
 
+use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
-use crate::record::{GrantKey, Record};
+use crate::record::{Object, Record, RecordKey, Value, build_body, split_assignment};
 use crate::spill_queue::{Run, SpillQueue};
 use crate::{ImportError, Progress, Summary};
 
@@ -62,12 +64,22 @@ impl ShardClient for Client {
 /// A row of the current batch, with what the log says about its key.
 struct PendingRow {
     row: Record,
-    /// The leaf index and the role of the latest grant by any import.
-    imported_grant: Option<(u64, Role)>,
+    /// The leaf index and the value of the latest change that an import may narrow.
+    imported_value: Option<(u64, Value)>,
     is_history_read: bool,
     is_superseded: bool,
     is_sent: bool,
     outcome: Option<RowOutcome>,
+}
+
+/// What the imports of all shards share.
+#[derive(Debug)]
+pub(crate) struct ImportContext {
+    pub(crate) window: u64,
+    pub(crate) progress: Arc<Progress>,
+    pub(crate) hierarchy: Hierarchy,
+    pub(crate) actor: Option<Box<Principal>>,
+    pub(crate) is_dry_run: bool,
 }
 
 pub(crate) struct ShardImport<C> {
@@ -83,20 +95,21 @@ pub(crate) struct ShardImport<C> {
     changes: SpillQueue,
     /// In ascending order of key.
     batch: Vec<PendingRow>,
+    /// The latest row that deletes its object, whose other rows follow it and are not written.
+    deletion_key: Option<RecordKey>,
     summary: Summary,
-    progress: Arc<Progress>,
+    context: Arc<ImportContext>,
 }
 
 impl<C: ShardClient> ShardImport<C> {
     pub(crate) fn new(
         client: C,
         shard: ShardId,
-        window: u64,
         leaf_range: Range<u64>,
-        progress: Arc<Progress>,
+        context: Arc<ImportContext>,
     ) -> Self {
         // The rest of the window is left for other writers.
-        let window_share = (window / 4).clamp(1, SHARD_WRITES_MAX as u64);
+        let window_share = (context.window / 4).clamp(1, SHARD_WRITES_MAX as u64);
         Self {
             client,
             shard,
@@ -107,7 +120,8 @@ impl<C: ShardClient> ShardImport<C> {
             changes: SpillQueue::default(),
             batch: Vec::new(),
             summary: Summary::default(),
-            progress,
+            deletion_key: None,
+            context,
         }
     }
 
@@ -137,22 +151,28 @@ impl<C: ShardClient> ShardImport<C> {
         next_row: &mut Option<Record>,
         rows: &mut Run,
     ) -> Result<(), ImportError> {
-        let mut document_count = split_writes(&mut self.batch).count();
-        let mut batch_bytes: usize = self.batch.iter().map(|it| it.row.key.as_bytes().len()).sum();
+        let mut object_count = split_writes(&mut self.batch).count();
+        let count_bytes = |row: &Record| estimate_bytes(row, &self.context.hierarchy);
+        let mut batch_bytes: usize = self.batch.iter().map(|it| count_bytes(&it.row)).sum();
         while let Some(row) = next_row.take_if(|row| {
             let is_new =
-                self.batch.last().is_none_or(|last| !last.row.key.has_same_document(&row.key));
-            document_count += usize::from(is_new);
-            batch_bytes += row.key.as_bytes().len();
-            document_count <= self.batch_writes_max && batch_bytes <= BATCH_BYTES_MAX
+                self.batch.last().is_none_or(|last| !last.row.key.has_same_object(&row.key));
+            object_count += usize::from(is_new);
+            batch_bytes += count_bytes(row);
+            object_count <= self.batch_writes_max && batch_bytes <= BATCH_BYTES_MAX
         }) {
+            let is_deleted =
+                self.deletion_key.as_ref().is_some_and(|it| it.has_same_object(&row.key));
+            if row.is_deletion() {
+                self.deletion_key = Some(row.key.clone());
+            }
             self.batch.push(PendingRow {
                 row,
-                imported_grant: None,
+                imported_value: None,
                 is_history_read: self.unscanned_range.is_empty(),
                 is_superseded: false,
                 is_sent: false,
-                outcome: None,
+                outcome: is_deleted.then_some(RowOutcome::DocumentDeleted),
             });
             *next_row = rows.read_record()?;
         }
@@ -172,15 +192,17 @@ impl<C: ShardClient> ShardImport<C> {
         }
         self.apply_changes()?;
         self.remove_finished_rows();
-        let result = self.submit_batch().await;
+        let result = match self.context.is_dry_run {
+            true => self.preview_batch(&reader).await,
+            false => self.submit_batch().await,
+        };
         self.remove_finished_rows();
         result
     }
 
     async fn read_histories(&mut self, reader: &Client) -> Result<(), ImportError> {
         let unread = self.batch.iter().filter(|pending| !pending.is_history_read);
-        let objects = unread.map(|it| ObjectKey::for_document(&it.row.key.decode_fields().0));
-        let mut reads: Vec<_> = objects.map(|object| Read::Header { object }).collect();
+        let mut reads: Vec<_> = unread.map(build_header_read).collect();
         reads.dedup();
         // The reads may outlast the window of a busy shard, so the base is refreshed after them.
         self.is_log_checked &= reads.is_empty();
@@ -201,24 +223,14 @@ impl<C: ShardClient> ShardImport<C> {
         let id_prefix = &write.request_id.0[..REQUEST_ID_PREFIX.len()];
         let is_import =
             id_prefix == REQUEST_ID_PREFIX || compute_reissue_id(&write).0.starts_with(id_prefix);
-        let WriteBody::Document { document, changes } = write.body else { return Ok(()) };
-        let object = ObjectKey::for_document(&document);
-        for change in changes {
-            let (principal, role) = match change {
-                DocumentChange::Grant(principal, role) => (principal, is_import.then_some(role)),
-                DocumentChange::Revoke(principal) | DocumentChange::GrantUntil(principal, ..) => {
-                    (principal, None)
-                }
-                DocumentChange::Trash
-                | DocumentChange::Untrash
-                | DocumentChange::Delete
-                | DocumentChange::SetParent(_)
-                | DocumentChange::ClearParent => {
-                    continue;
-                }
-            };
-            let key = GrantKey::new(&object, &document, &principal);
-            self.changes.push(Record { key, position: leaf.index, role })?;
+        let Some(object) = Object::from_body(&write.body) else { return Ok(()) };
+        let object_key = object.compute_key();
+        for (attribute, value) in write.body.list_assignments().map(split_assignment) {
+            // Another writer's trash or suspension is no reason to skip a deletion.
+            let value =
+                value.filter(|it| is_import || matches!(it, Value::Disabled | Value::Deleted));
+            let key = RecordKey::new(&object_key, &object, &attribute);
+            self.changes.push(Record { key, position: leaf.index, value })?;
         }
         Ok(())
     }
@@ -228,18 +240,19 @@ impl<C: ShardClient> ShardImport<C> {
         while let Some(change) = self.changes.pop_if(|change| change.key <= last_key)? {
             if let Ok(index) = self.batch.binary_search_by(|it| it.row.key.cmp(&change.key)) {
                 let pending = &mut self.batch[index];
-                let grant = change.role.map(|role| (change.position, role));
-                pending.imported_grant = pending.imported_grant.max(grant);
-                pending.is_superseded |= grant.is_none();
+                pending.is_superseded |= change.value.is_none();
+                let value = change.value.map(|value| (change.position, value));
+                pending.imported_value = pending.imported_value.take().max(value);
             }
         }
-        for pending in &mut self.batch {
-            let imported_role = pending.imported_grant.map(|(_, role)| role);
-            // Nothing tells which of two files is the newer, so an import only lowers a role.
-            let is_widening = imported_role.is_some() && imported_role < pending.row.role;
+        for pending in self.batch.iter_mut().filter(|pending| pending.outcome.is_none()) {
+            let imported = pending.imported_value.as_ref().map(|(_, value)| value);
+            let value = pending.row.value.as_ref();
+            // Nothing tells which of two files is the newer, so an import only narrows a value.
+            let is_widening = value.zip(imported).is_some_and(|(new, old)| new.may_widen(old));
             if pending.is_superseded || is_widening {
                 pending.outcome = Some(RowOutcome::Superseded);
-            } else if imported_role == pending.row.role {
+            } else if imported == value {
                 pending.outcome = Some(if pending.is_sent {
                     RowOutcome::Imported
                 } else {
@@ -250,8 +263,26 @@ impl<C: ShardClient> ShardImport<C> {
         Ok(())
     }
 
+    /// Gives each row the outcome that its write would have, unless that exceeds a limit.
+    async fn preview_batch(&mut self, reader: &Client) -> Result<(), ImportError> {
+        let reads =
+            Vec::from_iter(split_writes(&mut self.batch).map(|it| build_header_read(&it[0])));
+        let headers = reader.read_many(&reads).await;
+        for (rows, header) in split_writes(&mut self.batch).zip(headers) {
+            let header = header?;
+            let outcome = match (header.read().object().kind, header.status()) {
+                (ObjectKind::Document, ObjectStatus::Deleted) => RowOutcome::DocumentDeleted,
+                (_, ObjectStatus::Deleted) if !rows[0].row.is_deletion() => RowOutcome::Superseded,
+                _ => RowOutcome::Imported,
+            };
+            rows.iter_mut().for_each(|pending| pending.outcome = Some(outcome));
+        }
+        Ok(())
+    }
+
     async fn submit_batch(&mut self) -> Result<(), ImportError> {
-        let writes = split_writes(&mut self.batch).map(|rows| build_write(rows, self.checked_size));
+        let writes = split_writes(&mut self.batch)
+            .map(|rows| build_write(rows, self.checked_size, &self.context));
         let results = self.client.submit_writes(writes.collect()).await;
 
         // If the log grew by exactly these writes, their receipts have shown every new leaf.
@@ -269,6 +300,12 @@ impl<C: ShardClient> ShardImport<C> {
                     Some(RowOutcome::DocumentDeleted)
                 }
                 Err(ClientError::Rejected(Rejection::TooManyGroups)) => Some(RowOutcome::Rejected),
+                Err(ClientError::InvalidInput(error)) if error.field == "parent" => {
+                    Some(RowOutcome::Rejected)
+                }
+                Err(ClientError::Rejected(Rejection::AccountDeleted)) => {
+                    Some(RowOutcome::Superseded)
+                }
                 Err(ClientError::Rejected(Rejection::StaleBase)) => None,
                 Err(error) => {
                     batch_result = batch_result.and(Err(error.into()));
@@ -288,29 +325,36 @@ impl<C: ShardClient> ShardImport<C> {
             outcome.inspect(|outcome| self.summary.count_row(*outcome, row.position)).is_none()
         });
         let finished_count = (row_count - self.batch.len()) as u64;
-        self.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
+        self.context.progress.finished_row_count.fetch_add(finished_count, Ordering::Relaxed);
     }
 }
 
 fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingRow]> {
     batch
-        .chunk_by_mut(|left, right| left.row.key.has_same_document(&right.row.key))
+        .chunk_by_mut(|left, right| left.row.key.has_same_object(&right.row.key))
         .flat_map(|rows| rows.chunks_mut(WRITE_CHANGES_MAX))
 }
 
-fn build_write(rows: &[PendingRow], base_size: u64) -> Write {
-    let build_grant = |PendingRow { row, .. }: &PendingRow| {
-        let grantee = match row.key.decode_fields().1 {
-            Principal::Link(link) => Principal::Link(link.assume_validated()),
-            grantee => grantee,
-        };
-        DocumentChange::Grant(grantee, row.role.expect("a row has a role"))
+fn build_header_read(pending: &PendingRow) -> Read {
+    Read::Header { object: pending.row.key.decode_fields().0.compute_key() }
+}
+
+fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
+    let value_bytes = match &row.value {
+        Some(Value::Entry(_, Some(expires_at))) => size_of_val(expires_at),
+        Some(Value::Parent(Some(parent))) => {
+            parent.as_str().len() + Sha256::output_size() * hierarchy.list_chain(parent).count()
+        }
+        _ => 0,
     };
-    let document = rows[0].row.key.decode_fields().0;
-    let body = WriteBody::Document { document, changes: rows.iter().map(build_grant).collect() };
+    row.key.as_bytes().len() + value_bytes
+}
+
+fn build_write(rows: &[PendingRow], base_size: u64, context: &ImportContext) -> Write {
+    let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
     let mut request_id = RequestId(rand::random());
     request_id.0[..REQUEST_ID_PREFIX.len()].copy_from_slice(REQUEST_ID_PREFIX);
-    Write { request_id, base_size, if_version: None, body, actor: None }
+    Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() }
 }
 
 /// Returns the id of the reissue of `write`. An expiry replaces its last 8 bytes, so the first 8

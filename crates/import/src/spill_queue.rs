@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::ImportError;
 use crate::record::Record;
 
-/// About 4 MiB of typical records for each shard.
+/// About 5 MiB of typical records for each shard.
 const BUFFERED_RECORDS_MAX: usize = 32_768;
 const WRITE_BUFFER_BYTES: usize = 64 << 10;
 
@@ -21,6 +21,15 @@ const WRITE_BUFFER_BYTES: usize = 64 << 10;
 pub(crate) struct Run {
     reader: BufReader<FileCursor>,
     remaining_count: u64,
+}
+
+/// The clone reads the same remaining records.
+impl Clone for Run {
+    fn clone(&self) -> Self {
+        let FileCursor { file, offset } = self.reader.get_ref();
+        let (file, offset) = (Arc::clone(file), offset - self.reader.buffer().len() as u64);
+        Self { reader: BufReader::new(FileCursor { file, offset }), ..*self }
+    }
 }
 
 impl Run {
@@ -137,19 +146,19 @@ impl SpillQueue {
 
 #[cfg(test)]
 mod tests {
-    use freshledger_protocol::{Identifier, ObjectKey, Principal};
+    use freshledger_protocol::Identifier;
 
     use super::*;
-    use crate::record::GrantKey;
+    use crate::record::{Attribute, Object, RecordKey};
 
     #[test]
     fn queue_matches_an_in_memory_heap_across_spills() {
         let (mut queue, mut model) = (SpillQueue::default(), BinaryHeap::new());
         for position in 0..5 * BUFFERED_RECORDS_MAX as u64 {
             let document = Identifier::parse("document", (position % 50_000).to_string()).unwrap();
-            let key =
-                GrantKey::new(&ObjectKey::for_document(&document), &document, &Principal::Anyone);
-            let record = Record { key, position, role: None };
+            let object = Object::Document(document);
+            let key = RecordKey::new(&object.compute_key(), &object, &Attribute::Status);
+            let record = Record { key, position, value: None };
             model.push(Reverse(record.clone()));
             queue.push(record).unwrap();
             if position % 4 == 0 {

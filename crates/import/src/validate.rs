@@ -4,14 +4,15 @@ use std::io::BufRead;
 use std::sync::atomic::Ordering;
 use std::thread;
 
+use freshledger_protocol::Principal;
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
-use freshledger_protocol::{ObjectKey, Principal};
 use freshledger_transport::FileError;
 use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::input::{RoundingDetector, Row, RowReader, open_text};
-use crate::record::{GrantKey, Record};
+use crate::hierarchy::{Hierarchy, ParentLines, record_parent_line};
+use crate::input::{ID_COLUMN_NAMES, RoundingDetector, RowReader, open_text};
+use crate::record::{Attribute, Record, RecordKey, Value};
 use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::{IdDamage, ImportError, ImportOptions, Progress};
 
@@ -19,7 +20,9 @@ use crate::{IdDamage, ImportError, ImportOptions, Progress};
 const BLOCK_BYTES: usize = 1 << 20;
 const PARSER_COUNT_MAX: usize = 12;
 
-/// What to do with rows that give one principal different roles on one document.
+type Detectors = [RoundingDetector; ID_COLUMN_NAMES.len()];
+
+/// What to do with rows that give one grant, membership, parent or status different values.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ConflictPolicy {
@@ -27,7 +30,7 @@ pub enum ConflictPolicy {
     Reject,
     /// Use the last of the rows.
     Last,
-    /// Use the highest role.
+    /// Use the row with the highest role, and then the latest expiry. Fail for a parent or a status.
     Highest,
 }
 
@@ -35,7 +38,7 @@ pub(crate) fn validate_file(
     ImportOptions { path, rules, conflict_policy, .. }: &ImportOptions,
     shard_count: u8,
     progress: &Progress,
-) -> Result<Vec<Run>, ImportError> {
+) -> Result<(Vec<Run>, Hierarchy), ImportError> {
     let input = open_text(path).map_err(|error| FileError::new(path, error))?;
     let reader = Mutex::new(Some(RowReader::new(input, rules)?));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
@@ -47,10 +50,13 @@ pub(crate) fn validate_file(
     if !rules.has_verbatim_ids {
         require_exact_numbers(&detectors)?;
     }
-    let shard_rows =
-        map_in_parallel(queues, |queue| sort_rows(queue.into_inner(), *conflict_policy))?;
+    let parent_lines = Mutex::default();
+    let shard_rows = map_in_parallel(queues, |queue| {
+        sort_rows(queue.into_inner(), *conflict_policy, &parent_lines)
+    })?;
+    let hierarchy = Hierarchy::from_rows(&shard_rows, &parent_lines.into_inner())?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(Run::remaining_count).sum());
-    Ok(shard_rows)
+    Ok((shard_rows, hierarchy))
 }
 
 /// Runs `task` on a thread for each item. Of several errors it returns that of the first line.
@@ -73,23 +79,23 @@ fn distribute_rows(
     reader: &Mutex<Option<RowReader<impl BufRead>>>,
     queues: &[Mutex<SpillQueue>],
     progress: &Progress,
-) -> Result<[RoundingDetector; 2], ImportError> {
-    let [mut document_detector, mut principal_detector] = [RoundingDetector::default(); 2];
+) -> Result<Detectors, ImportError> {
+    let mut detectors = Detectors::default();
     let read_block = || reader.lock().as_mut().map_or(Ok(None), |it| it.read_block(BLOCK_BYTES));
     let mut shard_rows = vec![Vec::new(); queues.len()];
     while let Some(mut block) = read_block()? {
-        while let Some(Row { line_number, document, principal, role, is_document_numeric }) =
-            block.read_row()?
-        {
-            document_detector.record_id(line_number, document.as_str(), is_document_numeric);
-            if let Principal::User(id) | Principal::Service(id) | Principal::Group(id) = &principal
-            {
-                principal_detector.record_id(line_number, id.as_str(), false);
+        while let Some(row) = block.read_row()? {
+            for (detector, id) in detectors.iter_mut().zip(row.list_ids()) {
+                if let Some((id, is_numeric)) = id {
+                    detector.record_id(row.line_number, id.as_str(), is_numeric);
+                }
             }
-            let object = ObjectKey::for_document(&document);
-            let key = GrantKey::new(&object, &document, &principal);
-            let index = object.compute_shard(queues.len() as u8).index();
-            shard_rows[index].push(Record { key, position: line_number, role: Some(role) });
+            let object_key = row.object.compute_key();
+            let records = &mut shard_rows[object_key.compute_shard(queues.len() as u8).index()];
+            for (attribute, value) in row.values.into_iter().flatten() {
+                let key = RecordKey::new(&object_key, &row.object, &attribute);
+                records.push(Record { key, position: row.line_number, value: Some(value) });
+            }
         }
         // All queues fill at about the same time. In one order, every thread would wait for each spill.
         let first_index = rand::random_range(0..queues.len());
@@ -99,12 +105,12 @@ fn distribute_rows(
             shard_rows[index].drain(..).try_for_each(|row| queue.push(row))?;
         }
     }
-    Ok([document_detector, principal_detector])
+    Ok(detectors)
 }
 
-/// Fails if a spreadsheet has rounded the ids of documents or of principals.
-fn require_exact_numbers(thread_detectors: &[[RoundingDetector; 2]]) -> Result<(), ImportError> {
-    for (index, field) in ["document", "principal"].into_iter().enumerate() {
+/// Fails if a spreadsheet has rounded the ids of a column.
+fn require_exact_numbers(thread_detectors: &[Detectors]) -> Result<(), ImportError> {
+    for (index, field) in ID_COLUMN_NAMES.into_iter().enumerate() {
         let column_detectors = thread_detectors.iter().map(|detectors| detectors[index]);
         if let Some(line_number) = RoundingDetector::find_rounded_line(column_detectors) {
             let damage = IdDamage::RoundedNumber;
@@ -114,13 +120,23 @@ fn require_exact_numbers(thread_detectors: &[[RoundingDetector; 2]]) -> Result<(
     Ok(())
 }
 
-/// Returns one shard's distinct rows in order.
-fn sort_rows(mut queue: SpillQueue, policy: ConflictPolicy) -> Result<Run, ImportError> {
+/// Returns one shard's distinct rows in order, without those that have a default value.
+fn sort_rows(
+    mut queue: SpillQueue,
+    policy: ConflictPolicy,
+    parent_lines: &Mutex<ParentLines>,
+) -> Result<Run, ImportError> {
     let mut output = RunWriter::new(None)?;
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
             row = resolve_conflict(row, later, policy)?;
+        }
+        if row.value.as_ref().is_some_and(Value::is_default) {
+            continue;
+        }
+        if let Some(parent) = row.find_parent().cloned() {
+            record_parent_line(&mut parent_lines.lock(), parent, row.position);
         }
         output.write_record(&row)?;
         group_counter.count_row(row)?;
@@ -133,32 +149,43 @@ fn resolve_conflict(
     later: Record,
     policy: ConflictPolicy,
 ) -> Result<Record, ImportError> {
-    match policy {
-        ConflictPolicy::Reject if later.role != earlier.role => Err(ImportError::at_line(
-            later.position,
-            format!(
-                "line {} gives the same principal another role on this document; remove one, or \
-                 pass --on-conflict last or --on-conflict highest",
-                earlier.position
-            ),
-        )),
-        ConflictPolicy::Highest if later.role < earlier.role => Ok(earlier),
-        _ => Ok(later),
-    }
+    let difference = match (policy, &earlier.value, &later.value) {
+        _ if policy == ConflictPolicy::Last || earlier.value == later.value => return Ok(later),
+        (
+            ConflictPolicy::Highest,
+            Some(Value::Entry(role, _)),
+            Some(value @ Value::Entry(later_role, _)),
+        ) => {
+            let is_higher =
+                later_role >= role && earlier.value.iter().any(|it| value.may_widen(it));
+            return Ok(if is_higher { later } else { earlier });
+        }
+        (_, Some(Value::Entry(..)), _) => {
+            "the same principal another role or expiry; remove one, or pass --on-conflict last or \
+             --on-conflict highest"
+        }
+        _ => "the same id another parent or status; remove one, or pass --on-conflict last",
+    };
+    Err(ImportError::at_line(
+        later.position,
+        format!("line {} gives {difference}", earlier.position),
+    ))
 }
 
 /// Counts the group grants of each document in a sorted sequence of distinct rows.
 #[derive(Default)]
 struct GroupCounter {
-    last_group_grant: Option<GrantKey>,
+    last_group_grant: Option<RecordKey>,
     group_count: usize,
 }
 
 impl GroupCounter {
     fn count_row(&mut self, row: Record) -> Result<(), ImportError> {
-        let (_, Principal::Group(_)) = row.key.decode_fields() else { return Ok(()) };
+        let (_, Attribute::Entry(Principal::Group(_))) = row.key.decode_fields() else {
+            return Ok(());
+        };
         let is_same =
-            self.last_group_grant.as_ref().is_some_and(|last| last.has_same_document(&row.key));
+            self.last_group_grant.as_ref().is_some_and(|last| last.has_same_object(&row.key));
         self.group_count = if is_same { self.group_count + 1 } else { 1 };
         self.last_group_grant = Some(row.key);
         if self.group_count > DOCUMENT_GROUPS_MAX {

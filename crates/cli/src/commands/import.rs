@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clap::Args;
 use freshledger_import::{
-    ConflictPolicy, ImportError, ImportOptions, InputRules, Progress, Summary, TableFormat,
-    prepare_import,
+    ColumnMapping, ConflictPolicy, ImportError, ImportOptions, InputRules, Progress, Summary,
+    TableFormat, prepare_import,
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
-use crate::client_arguments::ClientArguments;
+use crate::client_arguments::{ActorArgument, ClientArguments};
 use crate::exit::ExitStatus;
 use crate::output::Report;
 use crate::values::parse_keyword;
@@ -22,7 +22,8 @@ const REDRAW_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Args)]
 pub(crate) struct ImportArguments {
-    /// CSV with the columns document,principal,role, or JSON Lines; - is standard input
+    /// CSV or JSON Lines with document,principal,role[,expires_at] or group,principal[,expires_at]
+    /// or document,parent,status or account,status; - is standard input
     file: PathBuf,
     /// How a table is written: csv, or text for the backslash escapes of PostgreSQL's COPY
     #[arg(long, value_parser = parse_keyword::<TableFormat>)]
@@ -30,24 +31,32 @@ pub(crate) struct ImportArguments {
     /// The columns of a table without a header, such as document,title,principal,role
     #[arg(long, value_name = "NAMES", value_delimiter = ',')]
     columns: Vec<String>,
-    /// Accept values in these other columns or keys; their rows are granted whatever they hold
+    /// The file's own names of the import's columns or keys, such as document=id,parent=folder_id
+    #[arg(long, value_name = "NAME=COLUMN", value_delimiter = ',')]
+    map_column: Vec<ColumnMapping>,
+    /// Accept values in these other columns or keys; their rows are imported whatever they hold
     #[arg(long, value_name = "NAMES")]
     ignore_column: Vec<String>,
     /// Accept ids that look damaged, such as 1.2E+17, NULL or one with an invisible character
     #[arg(long)]
     verbatim_ids: bool,
-    /// If rows give one principal two roles on a document: reject, last or highest
+    /// If rows disagree on a role, expiry, parent or status: reject, last or highest
     #[arg(long, value_name = "POLICY", default_value = "reject", value_parser = parse_keyword::<ConflictPolicy>)]
     on_conflict: ConflictPolicy,
     /// Overwrite the changes before this cursor, revocations too; by default all are kept
     #[arg(long, value_name = "CURSOR")]
     since: Option<PathBuf>,
+    /// Validate the file and count what would be imported and skipped, but write nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    actor: ActorArgument,
     #[command(flatten)]
     client: ClientArguments,
 }
 
 pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> {
-    let file = &arguments.file;
+    let (file, actor) = (&arguments.file, arguments.actor.parse_actor()?);
     let options = ImportOptions {
         path: file.clone(),
         rules: InputRules {
@@ -55,6 +64,7 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
             has_verbatim_ids: arguments.verbatim_ids,
             format: arguments.format,
             columns: arguments.columns.clone(),
+            mappings: arguments.map_column.clone(),
         },
         conflict_policy: arguments.on_conflict,
         since: arguments.client.load_cursor(arguments.since.as_deref())?,
@@ -64,11 +74,16 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
         let describe_failure =
             |error| convert_error(error).context(format!("nothing was imported from {file:?}"));
         let import = prepare_import(client, &options, &progress).await.map_err(describe_failure)?;
-        let summary = import.write_rows(client).await.map_err(|error| {
-            convert_error(error)
-                .context("the import is incomplete; repeat the command to resume it")
-        })?;
-        Ok(build_report(&summary))
+        if arguments.dry_run {
+            let summary = import.preview_rows(client).await.map_err(describe_failure)?;
+            return Ok(build_report("dry run, would import", &summary));
+        }
+        let summary =
+            import.with_actor(actor.clone()).write_rows(client).await.map_err(|error| {
+                convert_error(error)
+                    .context("the import is incomplete; repeat the command to resume it")
+            })?;
+        Ok(build_report("imported", &summary))
     };
     arguments.client.run_parallel_operation(async |client| {
         tokio::select! {
@@ -109,8 +124,8 @@ async fn draw_progress(progress: &Progress) -> std::convert::Infallible {
     }
 }
 
-fn build_report(summary: &Summary) -> Report {
-    let mut text = format!("imported: {}", summary.imported_count);
+fn build_report(imported_label: &str, summary: &Summary) -> Report {
+    let mut text = format!("{imported_label}: {}", summary.imported_count);
     for (label, row_count, lines) in [
         ("already imported", summary.already_imported_count, &[][..]),
         ("skipped, document deleted", summary.deleted_document_count, &[]),
@@ -119,7 +134,11 @@ fn build_report(summary: &Summary) -> Report {
             summary.superseded_count,
             &summary.superseded_lines,
         ),
-        ("rejected, too many group grants", summary.rejected_count, &summary.rejected_lines),
+        (
+            "rejected, too many group grants or ancestors, or a cycle",
+            summary.rejected_count,
+            &summary.rejected_lines,
+        ),
     ] {
         if row_count > 0 {
             text += &format!("\n{label}: {row_count}");

@@ -77,7 +77,7 @@ pub(crate) enum Command {
     Heads(read::HeadsArguments),
     /// Verify a saved proof, or fork evidence, offline
     Verify(verify::VerifyArguments),
-    /// Load grants from CSV or JSON Lines; repeat the command to resume
+    /// Load grants, memberships, parents or statuses from CSV or JSON Lines; repeat the command to resume
     Import(import::ImportArguments),
     /// List which documents of a restored backup are now deleted, trashed or changed
     Reconcile(reconcile::ReconcileArguments),

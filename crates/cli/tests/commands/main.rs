@@ -13,6 +13,7 @@ mod deploy;
 mod disk_space;
 mod import;
 mod import_formats;
+mod import_records;
 mod init;
 mod late_writes;
 mod listings;

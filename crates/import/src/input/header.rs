@@ -1,12 +1,14 @@
 //! Finds a table's separator and columns.
 
+use std::collections::HashMap;
 use std::io::BufRead;
 
 use freshledger_protocol::{Principal, Role};
 
+use super::columns::{COLUMN_NAMES, Columns, ROLE, retain_one_kind};
 use super::csv::{CsvRecord, Field};
 use super::lines::LineReader;
-use super::rules::{COLUMN_NAMES, is_column_name, trim_column_name};
+use super::rules::{InputRules, is_column_name, trim_column_name};
 use crate::ImportError;
 
 const SEPARATORS: [u8; 4] = *b"\t,;|";
@@ -19,17 +21,23 @@ pub(super) struct Header {
     /// The name of every column.
     pub(super) names: Vec<String>,
     /// The index of each of [`COLUMN_NAMES`].
-    pub(super) column_indexes: [usize; 3],
+    pub(super) column_indexes: Columns<usize>,
 }
 
 impl Header {
     /// Finds the header at or after the current line of `lines`.
-    pub(super) fn read_from(lines: &mut LineReader<impl BufRead>) -> Result<Self, ImportError> {
+    pub(super) fn read_from(
+        lines: &mut LineReader<impl BufRead>,
+        rules: &InputRules,
+    ) -> Result<Self, ImportError> {
         let mut error = ImportError::at_line(
             lines.line_number,
-            "expected the CSV header document,principal,role, or one JSON object on each line; \
-             for a table without a header, pass --columns",
+            "expected the CSV header document,principal,role or group,principal or \
+             document,parent,status or account,status, or one JSON object on each line; for other \
+             names, pass --map-column, and for a table without a header, pass --columns",
         );
+        // The first skipped line with each separator and number of fields.
+        let mut skipped_lines = HashMap::new();
         loop {
             for separator in SEPARATORS {
                 let mut record = CsvRecord::new(separator);
@@ -37,11 +45,20 @@ impl Header {
                 let fields = record.list_fields();
                 let names =
                     Vec::from_iter(fields[..count_used_fields(&fields)].iter().map(|it| it.text));
-                match Self::new(separator, &names) {
-                    Ok(header) => return Ok(header),
+                let first_line =
+                    *skipped_lines.entry((separator, names.len())).or_insert(lines.line_number);
+                match Self::new(separator, &names, rules) {
+                    Ok(header) if header.has_grants() || first_line == lines.line_number => {
+                        return Ok(header);
+                    }
+                    // Only its number of fields tells any other kind of row from a title.
+                    Ok(_) => {
+                        let reason = "a row precedes the header; move or remove it";
+                        return Err(ImportError::at_line(first_line, reason));
+                    }
                     // Skipping a grant as if it were a title would lose it silently.
                     Err(_) if count_grant_parts(&lines.line, separator) == 2 => return Err(error),
-                    Err(_) if find_columns(&names).iter().all(Vec::is_empty) => {}
+                    Err(_) if names.iter().all(|name| rules.find_column(name).is_none()) => {}
                     Err(cause) => {
                         error = ImportError::at_line(
                             lines.line_number,
@@ -56,34 +73,48 @@ impl Header {
         }
     }
 
-    /// Uses the caller's `columns`, and takes the separator from the table's `first_line`.
-    pub(super) fn from_columns(columns: &[String], first_line: &str) -> Result<Self, ImportError> {
+    /// Uses the names in `rules.columns`, and takes the separator from the table's `first_line`.
+    pub(super) fn from_columns(rules: &InputRules, first_line: &str) -> Result<Self, ImportError> {
         let rank_separator = |separator: &u8| {
             let offset = first_line.find(char::from(*separator)).unwrap_or(usize::MAX);
             (count_grant_parts(first_line, *separator), std::cmp::Reverse(offset))
         };
         let separator = SEPARATORS.into_iter().max_by_key(rank_separator).expect("it is not empty");
-        let names = Vec::from_iter(columns.iter().map(String::as_str));
-        Self::new(separator, &names).map_err(ImportError::InvalidColumns)
+        let names = Vec::from_iter(rules.columns.iter().map(String::as_str));
+        Self::new(separator, &names, rules).map_err(ImportError::InvalidColumns)
     }
 
-    fn new(separator: u8, names: &[&str]) -> Result<Self, String> {
-        let columns = find_columns(names);
-        for (name, indexes) in COLUMN_NAMES.into_iter().zip(&columns) {
-            if indexes.len() != 1 {
-                let quantity = if indexes.is_empty() { "no" } else { "more than one" };
-                return Err(format!("{quantity} column named {name}"));
-            }
+    fn new(separator: u8, names: &[&str], rules: &InputRules) -> Result<Self, String> {
+        let mut sources = rules.mappings.iter().map(|mapping| &mapping.source);
+        if let Some(name) = sources.find(|it| !names.iter().any(|name| is_column_name(name, it))) {
+            return Err(format!("no column named {name}"));
+        }
+        let (mut column_indexes, mut repeated_columns) = (Columns::default(), Vec::new());
+        for (index, name) in names.iter().enumerate() {
+            let column = rules.find_column(name);
+            repeated_columns
+                .extend(column.filter(|it| column_indexes[*it].replace(index).is_some()));
+        }
+        retain_one_kind(&mut column_indexes).map_err(|name| match rules.is_ignored(name) {
+            true => format!("the required column {name}, which --ignore-column cannot name"),
+            false => format!("no column named {name}; if it has another name, pass --map-column"),
+        })?;
+        if let Some(column) = repeated_columns.into_iter().find(|it| column_indexes[*it].is_some())
+        {
+            return Err(format!("more than one column named {}", COLUMN_NAMES[column]));
         }
         let names = names.iter().map(|name| trim_column_name(name).to_owned()).collect();
-        Ok(Self { separator, names, column_indexes: columns.map(|indexes| indexes[0]) })
+        Ok(Self { separator, names, column_indexes })
     }
-}
 
-/// Returns, for each of [`COLUMN_NAMES`], the indexes at which `names` has it.
-fn find_columns(names: &[&str]) -> [Vec<usize>; 3] {
-    COLUMN_NAMES
-        .map(|name| (0..names.len()).filter(|index| is_column_name(names[*index], name)).collect())
+    pub(super) fn has_grants(&self) -> bool {
+        self.column_indexes[ROLE].is_some()
+    }
+
+    /// Returns which of [`COLUMN_NAMES`] the table has at `index`.
+    pub(super) fn find_column(&self, index: usize) -> Option<usize> {
+        self.column_indexes.iter().position(|it| *it == Some(index))
+    }
 }
 
 /// Returns the number of `fields`, without the blank ones at the end.

@@ -1,4 +1,4 @@
-//! JSON Lines: one object for each grant.
+//! JSON Lines: one object for each row.
 
 use std::borrow::Cow;
 use std::fmt;
@@ -8,7 +8,8 @@ use serde::{Deserialize, Deserializer};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::rules::{COLUMN_NAMES, holds_value, is_column_name};
+use super::columns::{COLUMN_NAMES, Columns, DOCUMENT, PARENT, is_nullable, retain_one_kind};
+use super::rules::holds_value;
 use super::{InputRules, Row};
 use crate::ImportError;
 
@@ -26,17 +27,22 @@ pub(super) fn parse_json_line(
             let cause = error.to_string().replace(" at line 1 column ", " at column ");
             ImportError::at_line(line_number, format!("not a JSON object of a grant: {cause}"))
         })?;
-    let [document, principal, role] = [0, 1, 2].map(|index| {
-        decode_value(fields[index]).ok_or_else(|| {
-            let name = COLUMN_NAMES[index];
-            ImportError::at_line(
-                line_number,
-                format!("the {name} is neither a valid string nor an integer"),
-            )
-        })
-    });
-    let row = rules.parse_row(line_number, [&document?, &principal?, &role?], unknown_keys)?;
-    Ok(Row { is_document_numeric: !fields[0].starts_with('"'), ..row })
+    let mut values = Columns::default();
+    for (column, json) in fields.iter().enumerate().filter_map(|(index, it)| Some((index, (*it)?)))
+    {
+        let is_null = is_nullable(column) && json == "null";
+        values[column] = if is_null { Some(Cow::Borrowed("")) } else { decode_value(json) };
+        if values[column].is_none() {
+            let name = COLUMN_NAMES[column];
+            let reason = format!("the {name} is neither a valid string nor an integer");
+            return Err(ImportError::at_line(line_number, reason));
+        }
+    }
+    let row =
+        rules.parse_row(line_number, values.each_ref().map(Option::as_deref), unknown_keys)?;
+    let [is_document_numeric, is_parent_numeric] =
+        [DOCUMENT, PARENT].map(|column| fields[column].is_some_and(|it| !it.starts_with('"')));
+    Ok(Row { is_document_numeric, is_parent_numeric, ..row })
 }
 
 /// Returns the text of a JSON string, or the digits of an integer of any size.
@@ -53,7 +59,7 @@ struct JsonString<'a>(#[serde(borrow)] Cow<'a, str>);
 
 struct JsonObject<'a> {
     /// The JSON text of each of [`COLUMN_NAMES`].
-    fields: [&'a str; 3],
+    fields: Columns<&'a str>,
     /// The other keys that hold a value and are not ignored.
     unknown_keys: Vec<String>,
 }
@@ -69,10 +75,10 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
-        let (mut fields, mut unknown_keys) = ([None, None, None], Vec::new());
+        let (mut fields, mut unknown_keys) = (Columns::default(), Vec::new());
         while let Some(JsonString(key)) = map.next_key()? {
-            if let Some(index) = COLUMN_NAMES.iter().position(|name| is_column_name(&key, name)) {
-                if fields[index].replace(map.next_value::<&RawValue>()?.get()).is_some() {
+            if let Some(index) = self.0.find_column(&key) {
+                if fields[index].replace((key, map.next_value::<&RawValue>()?.get())).is_some() {
                     return Err(Error::duplicate_field(COLUMN_NAMES[index]));
                 }
             } else if self.0.is_ignored(&key) {
@@ -83,9 +89,11 @@ impl<'de> Visitor<'de> for ObjectVisitor<'_> {
                 unknown_keys.push(key.into_owned());
             }
         }
-        match fields.iter().position(Option::is_none) {
-            Some(index) => Err(Error::missing_field(COLUMN_NAMES[index])),
-            None => Ok(JsonObject { fields: fields.map(Option::unwrap_or_default), unknown_keys }),
-        }
+        let other_members = retain_one_kind(&mut fields).map_err(Error::missing_field)?;
+        let valued_members = other_members.into_iter().filter(|(_, json)| {
+            *json != "null" && decode_value(json).is_none_or(|text| holds_value(&text))
+        });
+        unknown_keys.extend(valued_members.map(|(key, _)| key.into_owned()));
+        Ok(JsonObject { fields: fields.map(|member| Some(member?.1)), unknown_keys })
     }
 }

@@ -1,11 +1,15 @@
-//! Reads grants from a table or JSON Lines. The contents decide the format, not the file's name.
+//! Reads rows from a table or JSON Lines. The contents decide the format, not the file's name.
 
+mod columns;
 mod copy_text;
 mod csv;
 mod damaged_id;
 mod header;
 mod json_lines;
 mod lines;
+#[cfg(test)]
+mod record_tests;
+mod row;
 mod rules;
 mod table;
 #[cfg(test)]
@@ -16,31 +20,24 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::path::Path;
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
-use freshledger_protocol::{Identifier, Principal, Role};
 
+pub use self::columns::ColumnMapping;
 pub use self::copy_text::decode_copy_text;
 pub use self::damaged_id::IdDamage;
 pub(crate) use self::damaged_id::RoundingDetector;
 use self::json_lines::parse_json_line;
 pub use self::lines::LineReader;
+pub(crate) use self::row::ID_COLUMN_NAMES;
+use self::row::Row;
 pub use self::rules::{InputRules, TableFormat};
 use self::table::Table;
 use crate::ImportError;
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
-pub(crate) struct Row {
-    pub(crate) line_number: u64,
-    pub(crate) document: Identifier,
-    pub(crate) principal: Principal,
-    pub(crate) role: Role,
-    /// Whether `document` was a JSON number, which its writer may have held as a float.
-    pub(crate) is_document_numeric: bool,
-}
-
 #[derive(Clone)]
 enum Format<'a> {
-    Table(Table<'a>),
+    Table(Box<Table<'a>>),
     JsonLines,
 }
 
@@ -62,7 +59,7 @@ impl<'a, R: BufRead> RowReader<'a, R> {
             lines.unread_line();
             Format::JsonLines
         } else {
-            Format::Table(Table::open(&mut lines, rules)?)
+            Format::Table(Box::new(Table::open(&mut lines, rules)?))
         };
         Ok(Self { rules, lines, format })
     }

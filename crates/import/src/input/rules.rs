@@ -1,13 +1,15 @@
 //! The rules for a row's columns and ids, which both formats share.
 
-use freshledger_protocol::{Identifier, InputError, Principal};
+use freshledger_protocol::Identifier;
 use serde::Deserialize;
 
 use super::Row;
+use super::columns::{
+    ACCOUNT, COLUMN_NAMES, ColumnMapping, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL,
+};
 use super::damaged_id::find_damage;
 use crate::{IdDamage, ImportError};
 
-pub(super) const COLUMN_NAMES: [&str; 3] = ["document", "principal", "role"];
 const NAME_LIKE_MARKERS: [&str; 3] = ["nan", "NA", "Null"];
 
 /// How a table's fields are quoted or escaped.
@@ -32,14 +34,40 @@ pub struct InputRules {
     pub format: Option<TableFormat>,
     /// The names of all columns of a table without a header.
     pub columns: Vec<String>,
+    /// The columns or keys that have another name in the file.
+    pub mappings: Vec<ColumnMapping>,
 }
 
 impl InputRules {
     pub(super) fn validate(&self) -> Result<(), ImportError> {
-        match COLUMN_NAMES.into_iter().find(|name| self.is_ignored(name)) {
+        for (index, ColumnMapping { column, source }) in self.mappings.iter().enumerate() {
+            let overlaps =
+                |it: &ColumnMapping| it.column == *column || is_column_name(&it.source, source);
+            if self.is_ignored(source) || self.mappings[..index].iter().any(overlaps) {
+                let (name, column) = (COLUMN_NAMES[*column], source.clone());
+                return Err(ImportError::ConflictingMapping { name, column });
+            }
+        }
+        // Without its principal, a grant could pass for another kind of row.
+        let unmapped = [DOCUMENT, PRINCIPAL].into_iter().filter(|it| !self.is_mapped(*it));
+        match unmapped.map(|column| COLUMN_NAMES[column]).find(|name| self.is_ignored(name)) {
             Some(name) => Err(ImportError::RequiredColumnIgnored { name }),
             None => Ok(()),
         }
+    }
+
+    fn is_mapped(&self, column: usize) -> bool {
+        self.mappings.iter().any(|mapping| mapping.column == column)
+    }
+
+    /// Returns the index in [`COLUMN_NAMES`] of the file's column or key `name`.
+    pub(super) fn find_column(&self, name: &str) -> Option<usize> {
+        if let Some(mapping) = self.mappings.iter().find(|it| is_column_name(name, &it.source)) {
+            return Some(mapping.column);
+        }
+        let column = COLUMN_NAMES.iter().position(|it| is_column_name(name, it));
+        let column = column.or_else(|| is_column_name(name, "expires at").then_some(EXPIRES_AT));
+        column.filter(|column| !self.is_mapped(*column) && !self.is_ignored(name))
     }
 
     pub(super) fn is_ignored(&self, column: &str) -> bool {
@@ -48,11 +76,11 @@ impl InputRules {
         names.any(|name| is_column_name(column, name.trim()))
     }
 
-    /// Parses the `fields` of [`COLUMN_NAMES`]. `unknown_columns` hold a value and are not ignored.
+    /// Parses the `fields` of one kind of row. `unknown_columns` hold a value and are not ignored.
     pub(super) fn parse_row(
         &self,
         line_number: u64,
-        fields: [&str; 3],
+        fields: Columns<&str>,
         unknown_columns: Vec<String>,
     ) -> Result<Row, ImportError> {
         if !unknown_columns.is_empty() {
@@ -61,28 +89,28 @@ impl InputRules {
         if !self.has_verbatim_ids {
             validate_ids(line_number, fields, self.format)?;
         }
-        parse_fields(line_number, fields).map_err(|error| ImportError::at_line(line_number, error))
+        Row::parse(line_number, fields).map_err(|error| ImportError::at_line(line_number, error))
     }
 }
 
 fn validate_ids(
     line_number: u64,
-    [document, principal, _]: [&str; 3],
+    fields: Columns<&str>,
     format: Option<TableFormat>,
 ) -> Result<(), ImportError> {
-    let (kind, principal_id) = principal.split_once(':').unwrap_or(("", principal));
-    // Any other principal may be a link, whose token is a secret.
-    let is_public = matches!(kind, "user" | "service" | "group");
-    for (field, id, is_public) in
-        [("document", document, true), ("principal", principal_id, is_public)]
-    {
+    for column in [DOCUMENT, PRINCIPAL, GROUP, ACCOUNT, PARENT] {
+        let Some(text) = fields[column].filter(|it| column != PARENT || holds_value(it)) else {
+            continue;
+        };
+        let (field, is_document) = (COLUMN_NAMES[column], matches!(column, DOCUMENT | PARENT));
+        let (kind, id) = text.split_once(':').filter(|_| !is_document).unwrap_or(("", text));
+        // Any other principal may be a link, whose token is a secret.
+        let is_public = is_document || matches!(kind, "user" | "service" | "group");
         let is_intended = |damage| match damage {
             // A stated format leaves no doubt about escapes.
             IdDamage::DoubledBackslash => format.is_some(),
             // A writer's marker replaces a whole field. After `user:` or `group:`, these are names.
-            IdDamage::NullMarker => {
-                field == "principal" && is_public && NAME_LIKE_MARKERS.contains(&id)
-            }
+            IdDamage::NullMarker => !is_document && is_public && NAME_LIKE_MARKERS.contains(&id),
             _ => false,
         };
         if let Some(damage) = find_damage(id, is_intended) {
@@ -91,24 +119,6 @@ fn validate_ids(
         }
     }
     Ok(())
-}
-
-fn parse_fields(
-    line_number: u64,
-    [document, principal, role]: [&str; 3],
-) -> Result<Row, InputError> {
-    let document = Identifier::parse("document", document)?;
-    let principal = Principal::parse_listed(principal)?;
-    if let Principal::Link(link) = &principal {
-        link.validate_new_grant()?;
-    }
-    Ok(Row {
-        line_number,
-        document,
-        principal,
-        role: role.trim().parse()?,
-        is_document_numeric: false,
-    })
 }
 
 pub(super) fn is_column_name(field: &str, name: &str) -> bool {

@@ -8,11 +8,16 @@ use std::io::BufRead;
 
 use freshledger_protocol::Role;
 
+use super::columns::{
+    ACCOUNT, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL, ROLE,
+    is_nullable,
+};
 use super::copy_text::{NULL_FIELD, decode_copy_text, is_bytea};
 use super::csv::{CsvRecord, Field, Quoting, TEXT_FORMAT_HINT};
 use super::header::{Header, count_grant_parts, count_used_fields};
 use super::lines::LineReader;
-use super::rules::{COLUMN_NAMES, holds_value, is_column_name};
+use super::row::has_short_offset;
+use super::rules::{holds_value, is_column_name};
 use super::{InputRules, Row, TableFormat};
 use crate::ImportError;
 
@@ -30,7 +35,7 @@ pub(super) struct Table<'a> {
 #[derive(PartialEq)]
 struct Reading<'a> {
     /// The value of each of [`COLUMN_NAMES`].
-    values: [&'a str; 3],
+    values: Columns<&'a str>,
     /// The other columns that hold a value and are not ignored.
     unknown_columns: Vec<String>,
 }
@@ -42,10 +47,10 @@ impl<'a> Table<'a> {
         rules: &'a InputRules,
     ) -> Result<Self, ImportError> {
         let header = if rules.columns.is_empty() {
-            Header::read_from(lines)?
+            Header::read_from(lines, rules)?
         } else {
             lines.unread_line();
-            Header::from_columns(&rules.columns, &lines.line)?
+            Header::from_columns(rules, &lines.line)?
         };
         Ok(Self { rules, record: CsvRecord::new(header.separator), header })
     }
@@ -142,7 +147,8 @@ impl<'a> Table<'a> {
         let mut lines = self.record.raw_text.lines().filter(|line| !line.trim().is_empty());
         let evidence_count =
             count_grant_parts(field.text, *separator) + usize::from(lines.all(has_all_columns));
-        if self.rules.format.is_none() && evidence_count >= 2 {
+        let evidence_count_min = if self.header.has_grants() { 2 } else { 1 };
+        if self.rules.format.is_none() && evidence_count >= evidence_count_min {
             return Err(format!(
                 "a quoted field spans lines that look like rows; remove the stray quotes, or \
                  {FORMAT_HINT}"
@@ -163,7 +169,8 @@ impl<'a> Table<'a> {
             return Err(self.describe_field_count(fields.len()).into());
         }
         let reading = self.read_fields(&fields, has_line_ending)?;
-        match reading.iter().flat_map(|it| it.values).position(|value| value == NULL_FIELD) {
+        let mut values = reading.iter().flat_map(|it| it.values).enumerate();
+        match values.position(|(column, value)| value == Some(NULL_FIELD) && !is_nullable(column)) {
             Some(index) => Err(format!("the {} is null", COLUMN_NAMES[index]).into()),
             None => Ok(reading),
         }
@@ -184,7 +191,7 @@ impl<'a> Table<'a> {
         let repeats_name = |index: usize| {
             fields.get(index).is_some_and(|field| is_column_name(field.text, &names[index]))
         };
-        if column_indexes.iter().copied().all(repeats_name) {
+        if column_indexes.iter().flatten().copied().all(repeats_name) {
             let is_same = field_count <= column_count && (0..field_count).all(repeats_name);
             let reason = "this header differs from the first one; import each table by itself";
             return if is_same { Ok(None) } else { Err(reason.to_owned()) };
@@ -192,7 +199,10 @@ impl<'a> Table<'a> {
         if field_count > column_count {
             return Err(self.describe_field_count(field_count));
         }
-        if column_indexes.iter().any(|index| *index >= field_count) {
+        let mut blank_columns =
+            (field_count..column_count).filter_map(|it| self.header.find_column(it));
+        // A row with another separator must not pass for a document without a parent or status.
+        if fields.len() == 1 || blank_columns.any(|column| !is_nullable(column)) {
             return Err(format!(
                 "the row has only {field_count} of the header's {column_count} fields"
             ));
@@ -200,10 +210,15 @@ impl<'a> Table<'a> {
         if !has_line_ending {
             self.require_whole_row(fields)?;
         }
-        let [document, principal, role] = column_indexes.map(|index| self.get_value(fields[index]));
+        let mut values = Columns::default();
+        for (value, index) in values.iter_mut().zip(column_indexes) {
+            let get_value =
+                |index: usize| fields.get(index).map_or(Ok(""), |it| self.get_value(*it));
+            *value = index.map(get_value).transpose()?;
+        }
         let valued_indexes = (0..field_count).filter(|index| holds_value(fields[*index].text));
         let unknown_columns = self.list_unknown_columns(valued_indexes);
-        Ok(Some(Reading { values: [document?, principal?, role?], unknown_columns }))
+        Ok(Some(Reading { values, unknown_columns }))
     }
 
     fn describe_field_count(&self, field_count: usize) -> String {
@@ -216,14 +231,21 @@ impl<'a> Table<'a> {
 
     /// Fails if `fields`, which end the input, may be the start of a row with another meaning.
     fn require_whole_row(&self, fields: &[Field]) -> Result<(), String> {
-        let [document_index, principal_index, _] = self.header.column_indexes;
         let (index, last) = (fields.len() - 1, fields[fields.len() - 1]);
-        // No role is a prefix of another, and `anyone` is a prefix of no other principal.
-        let is_id =
-            index == document_index || (index == principal_index && last.text.contains(':'));
-        let missing_columns = self.list_unknown_columns(fields.len()..self.header.names.len());
-        let position = match missing_columns.first() {
-            _ if is_id && last.quoting != Quoting::Quoted => "in an unquoted id".to_owned(),
+        let column = self.header.find_column(index).filter(|_| last.quoting != Quoting::Quoted);
+        let missing_column =
+            self.list_unignored_names(fields.len()..self.header.names.len()).next();
+        // No role or status is a prefix of another, and `anyone` is a prefix of no other principal.
+        let is_id = match column {
+            Some(DOCUMENT | PARENT) => !matches!(last.text.trim(), "" | NULL_FIELD),
+            Some(PRINCIPAL | GROUP | ACCOUNT) => last.text.contains(':'),
+            _ => false,
+        };
+        let position = match missing_column {
+            _ if is_id => "in an unquoted id".to_owned(),
+            _ if column == Some(EXPIRES_AT) && has_short_offset(last.text) => {
+                "in a time".to_owned()
+            }
             Some(name) => format!("before the column {name:?}"),
             None => return Ok(()),
         };
@@ -249,26 +271,34 @@ impl<'a> Table<'a> {
         }
     }
 
-    /// Names those of the columns at `indexes` that are neither required nor ignored.
+    /// Names those of the columns at `indexes` that are neither imported nor ignored.
     fn list_unknown_columns(&self, indexes: impl Iterator<Item = usize>) -> Vec<String> {
+        let indexes = indexes.filter(|index| self.header.find_column(*index).is_none());
+        self.list_unignored_names(indexes).map(Cow::into_owned).collect()
+    }
+
+    fn list_unignored_names(
+        &self,
+        indexes: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = Cow<'_, str>> {
         indexes
-            .filter(|index| !self.header.column_indexes.contains(index))
             .map(|index| match self.header.names[index].as_str() {
                 "" => Cow::Owned(format!("column-{}", index + 1)),
                 name => Cow::Borrowed(name),
             })
             .filter(|name| !self.rules.is_ignored(name))
-            .map(Cow::into_owned)
-            .collect()
     }
 }
 
 impl Reading<'_> {
     /// Returns `false` if this text reading has kept quotes that only a CSV writer adds.
     fn is_plausible_text(&self) -> bool {
-        let [document, principal, role] = self.values;
-        let has_doubled_quote = document.starts_with('"') && document.contains("\"\"");
-        !has_doubled_quote && !principal.starts_with('"') && role.parse::<Role>().is_ok()
+        self.values.into_iter().enumerate().all(|(column, value)| match (column, value) {
+            (_, None) => true,
+            (DOCUMENT | PARENT, Some(id)) => !(id.starts_with('"') && id.contains("\"\"")),
+            (ROLE, Some(role)) => role.parse::<Role>().is_ok(),
+            (_, Some(value)) => !value.starts_with('"'),
+        })
     }
 
     /// Returns whether `csv` equals this text reading, but for the escape of `bytea` ids.
@@ -279,6 +309,6 @@ impl Reading<'_> {
                     && text.replace('\\', r"\\") == csv
         };
         self.unknown_columns == csv.unknown_columns
-            && self.values.into_iter().zip(csv.values).all(is_same)
+            && self.values.into_iter().flatten().zip(csv.values.into_iter().flatten()).all(is_same)
     }
 }

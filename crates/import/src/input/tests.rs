@@ -1,9 +1,10 @@
 use super::*;
+use crate::record::{Attribute, Object, Value};
 
 const HEADER: &str = "document,principal,role\n";
 const CLEAN: &str = "document,principal,role\nplan,user:zoë,editor\nnotes,anyone,viewer\n";
 
-fn read_rows(input: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
+pub(super) fn read_rows(input: impl AsRef<[u8]>) -> Result<Vec<String>, String> {
     let rules = InputRules { ignored_columns: vec!["note".to_owned()], ..InputRules::default() };
     read_with_rules(input, &rules)
 }
@@ -12,13 +13,37 @@ fn read_verbatim_rows(input: &str) -> Vec<String> {
     read_with_rules(input, &InputRules { has_verbatim_ids: true, ..InputRules::default() }).unwrap()
 }
 
-fn read_with_rules(input: impl AsRef<[u8]>, rules: &InputRules) -> Result<Vec<String>, String> {
+fn format_row(row: Row) -> String {
+    let mut parts = vec![match row.object {
+        Object::Document(id) => id.to_string(),
+        Object::Group(id) => format!("group:{id}"),
+        Object::User(id) => format!("user:{id}"),
+        Object::Service(id) => format!("service:{id}"),
+    }];
+    for value in row.values.into_iter().flatten() {
+        match value {
+            (Attribute::Entry(principal), Value::Entry(role, expires_at)) => {
+                parts.push(principal.to_string());
+                parts.extend(role.map(|role| role.to_string()));
+                parts.extend(expires_at.map(|time| time.to_string()));
+            }
+            (_, Value::Parent(Some(parent))) => parts.push(format!("in {parent}")),
+            (_, value) => parts.push(format!("{value:?}")),
+        }
+    }
+    parts.join("|")
+}
+
+pub(super) fn read_with_rules(
+    input: impl AsRef<[u8]>,
+    rules: &InputRules,
+) -> Result<Vec<String>, String> {
     let read_blocks = |block_bytes| -> Result<_, ImportError> {
         let (mut reader, mut rows) =
             (RowReader::new(decode_text(input.as_ref()), rules)?, Vec::new());
         while let Some(mut block) = reader.read_block(block_bytes)? {
             while let Some(row) = block.read_row()? {
-                rows.push(format!("{}|{}|{}", row.document, row.principal, row.role));
+                rows.push(format_row(row));
             }
         }
         Ok(rows)
