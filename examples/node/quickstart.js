@@ -1,5 +1,6 @@
-// Grants, checks and revokes. Usage: node quickstart.js AGENT_SOCKET
+// Shares a document and a folder. Usage: node quickstart.js AGENT_SOCKET
 import console from "node:console";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import http from "node:http";
 import process from "node:process";
@@ -36,3 +37,12 @@ await post("/v1/grant", { ...access, role: "editor" });
 console.log((await post("/v1/check", access)).decision); // allowed
 await post("/v1/revoke", access);
 console.log((await post("/v1/check", access)).decision); // denied
+
+const link = `link:${randomUUID()}`;
+await post("/v1/set-parent", { document: "budget", parent: "plans" });
+for (const lifetime of ["7d", "0s"]) {
+  const grant = { document: "plans", principal: link, role: "viewer", expires_at: lifetime };
+  await post("/v1/grant", grant);
+  const result = await post("/v1/check", { document: "budget", principal: link });
+  console.log(result.decision); // allowed, and then denied
+}

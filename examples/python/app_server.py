@@ -1,10 +1,12 @@
 """A document server that is safe to restore from any backup. See docs/restore-guide.md.
 
 The X-User header stands in for a login, so this server listens only on loopback.
+A folder is a document that is the parent of others. X-Link-Token holds the token of a link.
 """
 
 import argparse
 import json
+import secrets
 import sqlite3
 import sys
 import threading
@@ -16,7 +18,7 @@ from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 
-from ledger import Ledger, LedgerError, RejectedError
+from ledger import InvalidInputError, Ledger, LedgerError, RejectedError
 
 BATCH_SIZE = 10_000
 RECONCILE_BATCH_SIZE = 50_000
@@ -33,8 +35,22 @@ SCHEMA = """
         PRIMARY KEY (document, principal) ON CONFLICT IGNORE
     );
     CREATE INDEX IF NOT EXISTS shares_by_principal ON shares (principal);
+    -- Like `shares`, it only selects candidates: a restored copy may have missed a move.
+    CREATE TABLE IF NOT EXISTS parents (
+        document TEXT PRIMARY KEY REFERENCES documents ON DELETE CASCADE,
+        parent TEXT NOT NULL
+    );
+    CREATE INDEX IF NOT EXISTS parents_by_parent ON parents (parent);
     -- The cursor is in the database, so that every backup has the cursor of its own data.
     CREATE TABLE IF NOT EXISTS ledger_cursor (id INTEGER PRIMARY KEY, json TEXT NOT NULL);
+"""
+SUBTREES_QUERY = """
+    WITH RECURSIVE subtrees (id) AS (
+        SELECT :root WHERE :root IS NOT NULL
+        UNION SELECT document FROM shares WHERE principal = :principal
+        UNION SELECT document FROM parents JOIN subtrees ON parent = id
+    )
+    SELECT id FROM subtrees
 """
 
 
@@ -92,7 +108,7 @@ class DocumentStore:
                 for account in missed.get("deleted_accounts", []):
                     self._database.execute("DELETE FROM shares WHERE principal = ?", [account])
             purged_count += len(missed["deleted"])
-            # `trashed` and `changed_groups` need no action: this server copies neither.
+            # This server keeps no copy of the trash, of groups or of suspensions.
             # Without a stored cursor, any ACL may have changed.
             self._reload_shares(ledger, missed["changed"] if row else batch)
         with self.lock, self._database:
@@ -101,7 +117,7 @@ class DocumentStore:
 
     def create_document(self, user: str, content: bytes) -> str:
         document = uuid.uuid4().hex
-        self._ledger.post("/v1/grant", document=document, principal=user, role="owner")
+        self._ledger.post("/v1/grant", document=document, principal=user, role="owner", actor=user)
         # A deleted account can be granted a role, and no later reconciliation would report it.
         self._require_role(user, document, "owner")
         with self._database:
@@ -109,15 +125,15 @@ class DocumentStore:
             self._database.execute("INSERT INTO shares VALUES (?, ?)", [document, user])
         return document
 
-    def read_document(self, user: str, document: str) -> bytes | None:
+    def read_document(self, principal: str, document: str) -> bytes | None:
         """Return the content, or `None` if the document was created after the restored backup."""
-        self._require_role(user, document, "viewer")
+        self._require_role(principal, document, "viewer")
         query = "SELECT content FROM documents WHERE id = ?"
         row = self._database.execute(query, [document]).fetchone()
         return bytes(row[0]) if row else None
 
     def list_documents(self, user: str) -> list[str]:
-        rows = self._database.execute("SELECT document FROM shares WHERE principal = ?", [user])
+        rows = self._database.execute(SUBTREES_QUERY, {"root": None, "principal": user})
         documents = []
         while batch := rows.fetchmany(BATCH_SIZE):
             checks = [{"document": document, "principal": user} for (document,) in batch]
@@ -127,28 +143,45 @@ class DocumentStore:
                     documents.append(document)
         return documents
 
-    def add_viewer(self, user: str, document: str, viewer: str) -> None:
+    def add_viewer(self, user: str, document: str, viewer: str, **fields: str) -> None:
         # With `if_version`, the write fails if the document's ACL has changed since the check.
         # It does not cover a removal of `user` from a group, or the deletion of that account.
         version = self._require_role(user, document, "owner")
-        self._write_acl("/v1/grant", document, principal=viewer, role="viewer", if_version=version)
+        grant = {"principal": viewer, "role": "viewer", **fields}
+        self._write_acl("/v1/grant", user, document, **grant, if_version=version)
+
+    def move_document(self, user: str, document: str, parent: str) -> None:
+        version = self._require_role(user, document, "owner")
+        self._require_role(user, parent, "editor")
+        self._write_acl("/v1/set-parent", user, document, parent=parent, if_version=version)
 
     def remove_viewer(self, user: str, document: str, viewer: str) -> None:
         # A narrowing has no `if_version`, so that no other write to the document can make it fail.
         self._require_role(user, document, "owner")
-        self._write_acl("/v1/revoke", document, principal=viewer)
+        self._write_acl("/v1/revoke", user, document, principal=viewer)
 
     def make_private(self, user: str, document: str) -> None:
+        version = self._require_role(user, document, "owner")
+        if "parent" in self._ledger.post("/v1/document-status", document=document):
+            # `user` may own the document only through the folder that it leaves.
+            grant = {"action": "grant", "principal": user, "role": "owner"}
+            write = {"kind": "document", "changes": [{"action": "clear_parent"}, grant]}
+            self._write_acl("/v1/write", user, document, **write, if_version=version)
         # Revoking each entry of a listing would miss a grant that timed out and is still in flight.
-        self._require_role(user, document, "owner")
-        self._write_acl("/v1/revoke-all", document, **{"except": [user]})
+        self._write_acl("/v1/revoke-all", user, document, **{"except": [user]})
 
     def delete_document(self, user: str, document: str) -> None:
         self._require_role(user, document, "owner")
         # The ledger comes first: after a crash between the two, the next start purges the content.
-        self._ledger.post("/v1/delete", document=document)
-        with self._database:
-            self._purge_document(document)
+        self._ledger.post("/v1/delete", document=document, actor=user)
+        rows = self._database.execute(SUBTREES_QUERY, {"root": document, "principal": None})
+        candidates = [row[0] for row in rows]
+        # Only the ledger knows which of them are still in this folder.
+        for start in range(0, len(candidates), RECONCILE_BATCH_SIZE):
+            batch = candidates[start : start + RECONCILE_BATCH_SIZE]
+            with self._database:
+                for deleted in self._ledger.post("/v1/reconcile", documents=batch)["deleted"]:
+                    self._purge_document(deleted)
 
     def _require_role(self, user: str, document: str, role: str) -> int:
         """Return the version at which `user` has at least `role` on `document`."""
@@ -157,8 +190,8 @@ class DocumentStore:
             raise AccessDeniedError(result["decision"])
         return int(result["version"])
 
-    def _write_acl(self, path: str, document: str, **fields: object) -> None:
-        self._ledger.post(path, document=document, **fields)
+    def _write_acl(self, path: str, user: str, document: str, **fields: object) -> None:
+        self._ledger.post(path, document=document, actor=user, **fields)
         acl = self._ledger.post("/v1/acl", document=document)
         with self._database:
             self._store_shares(document, acl)
@@ -183,6 +216,10 @@ class DocumentStore:
             "INSERT INTO shares SELECT id, ? FROM documents WHERE id = ?",
             [(entry["principal"], document) for entry in acl["entries"] if not entry["is_deleted"]],
         )
+        self._database.execute("DELETE FROM parents WHERE document = ?", [document])
+        if "parent" in acl:
+            statement = "INSERT INTO parents SELECT id, ? FROM documents WHERE id = ?"
+            self._database.execute(statement, [acl["parent"], document])
 
 
 class RequestHandler(BaseHTTPRequestHandler):
@@ -194,6 +231,8 @@ class RequestHandler(BaseHTTPRequestHandler):
                 status, body = self.route_request()
         except AccessDeniedError as error:
             status, body = HTTPStatus.FORBIDDEN, str(error).encode()
+        except InvalidInputError as error:
+            status, body = HTTPStatus.BAD_REQUEST, str(error).encode()
         except RejectedError:
             status, body = HTTPStatus.CONFLICT, b"not applied: the document has changed"
         except LedgerError as error:
@@ -208,18 +247,31 @@ class RequestHandler(BaseHTTPRequestHandler):
     do_GET = do_POST = do_PUT = do_DELETE = handle_request  # noqa: N815 (http.server's names)
 
     def route_request(self) -> tuple[HTTPStatus, bytes]:
-        if not self.headers["X-User"]:
+        upload = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        token, route = self.headers["X-Link-Token"], self.path.strip("/").split("/")
+        if self.command == "GET" and token:
+            user = f"link:{token}"
+        elif self.headers["X-User"]:
+            user = f"user:{self.headers['X-User']}"
+        else:
             return HTTPStatus.UNAUTHORIZED, b"expected the header X-User"
-        user = f"user:{self.headers['X-User']}"
-        match [self.command, *self.path.strip("/").split("/")]:
+        match [self.command, *route]:
             case ["POST", "documents"]:
-                upload = self.rfile.read(int(self.headers.get("Content-Length", 0)))
                 return HTTPStatus.CREATED, self.store.create_document(user, upload).encode()
+            case ["POST", "documents", document, "links"]:
+                # The body is a lifetime such as 7d. With a token, it replaces that link's expiry.
+                token, lifetime = token or secrets.token_hex(), upload.decode(errors="replace")
+                self.store.add_viewer(user, document, f"link:{token}", expires_at=lifetime)
+                return HTTPStatus.CREATED, token.encode()
             case ["GET", "documents"]:
                 return HTTPStatus.OK, "\n".join(self.store.list_documents(user)).encode()
             case ["GET", "documents", document]:
                 content = self.store.read_document(user, document)
                 return (HTTPStatus.NOT_FOUND, b"") if content is None else (HTTPStatus.OK, content)
+        return self.route_change(user, route), b""
+
+    def route_change(self, user: str, route: list[str]) -> HTTPStatus:
+        match [self.command, *route]:
             case ["DELETE", "documents", document]:
                 self.store.delete_document(user, document)
             case ["PUT", "documents", document, "viewers", viewer]:
@@ -228,9 +280,11 @@ class RequestHandler(BaseHTTPRequestHandler):
                 self.store.remove_viewer(user, document, f"user:{viewer}")
             case ["PUT", "documents", document, "private"]:
                 self.store.make_private(user, document)
+            case ["PUT", "documents", document, "parent", parent]:
+                self.store.move_document(user, document, parent)
             case _:
-                return HTTPStatus.NOT_FOUND, b""
-        return HTTPStatus.OK, b""
+                return HTTPStatus.NOT_FOUND
+        return HTTPStatus.OK
 
 
 def main() -> None:

@@ -15,6 +15,13 @@ class RejectedError(LedgerError):
     """The ledger proved that the write had no effect."""
 
 
+class InvalidInputError(LedgerError):
+    """The agent refused the request, which had no effect."""
+
+
+ERROR_TYPES: dict[int, type[LedgerError]] = {400: InvalidInputError, 409: RejectedError}
+
+
 class Ledger:
     def __init__(self, socket_path: str, timeout_seconds: float = 60) -> None:
         self._socket_path = socket_path
@@ -41,6 +48,6 @@ class Ledger:
         except (OSError, http.client.HTTPException) as error:
             raise LedgerError(f"no response from {self._socket_path}: {error}") from error
         if response.status != 200:
-            error_type = RejectedError if response.status == 409 else LedgerError
+            error_type = ERROR_TYPES.get(response.status, LedgerError)
             raise error_type(f"{path} returned status {response.status}: {body.decode()}")
         return body

@@ -1,5 +1,6 @@
-"""Grants, checks and revokes. Usage: python3 quickstart.py AGENT_SOCKET"""
+"""Shares a document and a folder. Usage: python3 quickstart.py AGENT_SOCKET"""
 
+import secrets
 import sys
 
 from ledger import Ledger
@@ -11,3 +12,9 @@ ledger.post("/v1/grant", **access, role="editor")
 print(ledger.post("/v1/check", **access)["decision"])  # allowed
 ledger.post("/v1/revoke", **access)
 print(ledger.post("/v1/check", **access)["decision"])  # denied
+
+link = f"link:{secrets.token_hex()}"
+ledger.post("/v1/set-parent", document="budget", parent="plans")
+for lifetime in ("7d", "0s"):  # allowed, and then denied
+    ledger.post("/v1/grant", document="plans", principal=link, role="viewer", expires_at=lifetime)
+    print(ledger.post("/v1/check", document="budget", principal=link)["decision"])

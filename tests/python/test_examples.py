@@ -17,12 +17,25 @@ from pathlib import Path
 import pytest
 
 from local_agent import Agent, start_agent
-from local_cluster import REPOSITORY, start_cluster, start_process
+from local_cluster import REPOSITORY, Cluster, start_cluster, start_process
 
 QUICKSTARTS: dict[str, tuple[str | Path, ...]] = {
     "python": (sys.executable, REPOSITORY / "examples/python/quickstart.py"),
     "node": ("node", REPOSITORY / "examples/node/quickstart.js"),
 }
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[Cluster]:
+    """Run on a separate cluster, because an expiry makes all later certificates timed."""
+    with start_cluster() as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def agent(cluster: Cluster) -> Iterator[Agent]:
+    with start_agent(cluster.config_path) as started:
+        yield started
 
 
 @pytest.mark.parametrize("language", QUICKSTARTS)
@@ -32,7 +45,7 @@ def test_quickstart_prints_only_verified_decisions(cluster, agent, language):
         result = subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
         return result.returncode, result.stdout
 
-    assert run_quickstart(agent.socket_path) == (0, "allowed\ndenied\n")
+    assert run_quickstart(agent.socket_path) == (0, "allowed\ndenied\n" * 2)
     with start_agent(cluster.directory / "reader.toml") as reader:
         assert run_quickstart(reader.socket_path) == (1, "")
     assert run_quickstart(reader.socket_path) == (1, "")
@@ -44,11 +57,12 @@ class AppServer:
         if waits_for_purge:
             self.purged_count = int(process.stdout.readline().split()[-1])
 
-    def send_request(self, user, method, path, body=None):
+    def send_request(self, user, method, path, body=None, token=""):
         with contextlib.closing(
             http.client.HTTPConnection(self.address, timeout=120)
         ) as connection:
-            connection.request(method, f"/documents/{path}", body, {"X-User": user})
+            headers = {"X-User": user, "X-Link-Token": token}
+            connection.request(method, f"/documents/{path}", body, headers)
             response = connection.getresponse()
             return response.status, response.read().decode()
 
@@ -181,3 +195,66 @@ def test_restored_app_server_denies_and_purges_with_a_zone_down(tmp_path):
             assert app.send_request("bob", "GET", "") == (200, "")
             agent.stop()
             assert app.send_request("alice", "GET", kept) == (503, "no verified answer")
+
+
+def test_restored_app_server_misses_no_move_expiry_or_suspension(
+    agent: Agent, tmp_path: Path
+) -> None:
+    database_path, backup_path = tmp_path / "app.db", tmp_path / "backup.db"
+    with start_app_server(database_path, agent) as app:
+        team, old = map(app.create_shared_document, ["team", "old"])
+        private, plan, menu, salaries = (
+            app.send_request("alice", "POST", "", content)[1]
+            for content in ["private", "plan", "menu", "salaries"]
+        )
+        for document, parent in [(plan, team), (menu, old), (salaries, old)]:
+            assert app.send_request("alice", "PUT", f"{document}/parent/{parent}") == (200, "")
+        app.send_request("alice", "PUT", f"{team}/viewers/carol")
+        expired, valid = (
+            app.send_request("alice", "POST", f"{team}/links", "7d")[1] for _ in range(2)
+        )
+        for user, token in [("bob", ""), ("carol", ""), ("", expired)]:
+            assert app.send_request(user, "GET", plan, token=token) == (200, "plan")
+
+        query_column(database_path, "VACUUM INTO ?", str(backup_path))
+        for document, parent in [(plan, private), (menu, team)]:
+            assert app.send_request("alice", "PUT", f"{document}/parent/{parent}") == (200, "")
+        assert app.send_request("alice", "POST", f"{team}/links", "0s", expired) == (201, expired)
+        agent.post("/v1/suspend-account", principal="user:carol")
+        assert app.send_request("alice", "DELETE", old) == (200, "")
+        assert b"salaries" not in database_path.read_bytes()
+
+    shutil.copy(backup_path, database_path)
+    children = "SELECT document FROM parents WHERE parent = ?"
+    assert query_column(database_path, children, team) == {plan}
+    with start_app_server(database_path, agent) as app:
+        assert app.purged_count == 2
+        assert b"salaries" not in database_path.read_bytes()
+        assert query_column(database_path, children, team) == {menu}
+        assert app.send_request("bob", "GET", plan) == (403, "denied")
+        assert set(app.send_request("bob", "GET", "")[1].split()) == {team, menu}
+        assert app.send_request("", "GET", menu, token=expired) == (403, "denied")
+        assert app.send_request("", "GET", menu, token=valid) == (200, "menu")
+        assert app.send_request("carol", "GET", menu) == (403, "denied")
+        assert app.send_request("carol", "GET", "") == (200, "")
+        agent.post("/v1/resume-account", principal="user:carol")
+        assert set(app.send_request("carol", "GET", "")[1].split()) == {team, menu}
+
+
+def test_app_server_authorizes_moves_and_links(agent: Agent, tmp_path: Path) -> None:
+    with start_app_server(tmp_path / "app.db", agent) as app:
+        team, plan, menu = map(app.create_shared_document, ["team", "plan", "menu"])
+        _, notes = app.send_request("bob", "POST", "", "notes")
+        assert app.send_request("bob", "PUT", f"{notes}/parent/{team}") == (403, "denied")
+        assert app.send_request("bob", "PUT", f"{plan}/parent/{notes}") == (403, "denied")
+        assert app.send_request("bob", "POST", f"{plan}/links", "7d") == (403, "denied")
+        assert app.send_request("alice", "POST", f"{plan}/links", "")[0] == 400
+        for document in (plan, menu):
+            assert app.send_request("alice", "PUT", f"{document}/parent/{team}") == (200, "")
+        assert app.send_request("alice", "PUT", f"{team}/parent/{plan}")[0] == 400
+        assert app.send_request("alice", "PUT", f"{plan}/private") == (200, "")
+        assert app.send_request("bob", "GET", plan) == (403, "denied")
+        # The database does not know of this move.
+        agent.post("/v1/clear-parent", document=menu)
+        assert app.send_request("alice", "DELETE", team) == (200, "")
+        assert app.send_request("alice", "GET", menu) == (200, "menu")
