@@ -109,6 +109,7 @@ The earlier designs:
 - [import](import.md): never restoring a revoked grant, in bounded memory.
 - [import-refusals](import-refusals.md): unknown columns and damaged ids.
 - [import-formats](import-formats.md): telling CSV from PostgreSQL's `COPY` text, truncated files, and integer ids.
+- [import-records](import-records.md): parents, expiries and statuses in `import` and `reconcile`.
 - [audit](audit.md): complete results, and locating a tampered leaf.
 - [reconcile-cost](reconcile-cost.md): an index of groups and accounts by version, against scans of the log and of the headers.
 - [cursor-safety](cursor-safety.md): when a cursor may advance.
