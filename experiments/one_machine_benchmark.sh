@@ -24,7 +24,7 @@ run_scenario() {
 }
 
 run_closed_loop() {
-    run_scenario "$@" --warmup 1s --duration "${duration:-6s}" \
+    run_scenario "$@" --warmup 1s --duration "${duration:-4s}" \
         --server-cpus 0-7 --client-cpus 8-30
 }
 

@@ -28,3 +28,15 @@ The verifier avoids work instead:
 - It verifies only the signatures that the answered shards need: three of a certificate's five.
 - A client loads its own head store by checksum. Verifying 64 stored certificates would cost up to
   8 ms at each start. Cursors and evidence, which come from elsewhere, are verified in full.
+
+## Precomputed tables
+With one check in each call, Ed25519 verification was 36% of all CPU samples of clients and nodes together. A client sees the same few keys for its whole life,
+so the verifier now keeps a table of each frequent key's multiples, over the group operations of curve25519-dalek. A verification is then 64 additions and no doubling.
+
+- **Gain.** A single check's client CPU fell from 270 to 167 µs, and a single write's from 262 to 210 µs, with [the other changes](throughput.md) of that step. It was not timed alone.
+- **Cost.** A second implementation of the verification equation in the trusted code, and 660 KB for each key, for at most 32 keys in a process.
+- A client gets a table at its own 32nd verification with a key, so a restore neither builds one nor benefits from another client's.
+  The clients of a process share the memory. The benchmark's tables are therefore warmer in the CPU caches than those of a client that calls a few times a second.
+- Only a canonical key of prime order gets a table, because implementations differ on the others.
+
+The tests fail without each of these: the comparison of `R`, the range check of `S`, and the two checks of the key's order. Only the model that wrote this code has reviewed it.
