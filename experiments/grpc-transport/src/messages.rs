@@ -73,6 +73,7 @@ impl Workload {
             hints: Default::default(),
         };
         let build_signature = |node| NodeSignature {
+            time: None,
             node: NodeId(node),
             shard_mask: ShardMask(u64::MAX),
             signature: Signature([3; 64]),

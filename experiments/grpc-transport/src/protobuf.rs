@@ -61,6 +61,7 @@ pub fn parse_request(request: CertifiedRequest) -> Result<wire::RequestFrame> {
         shards: request.shards.into_iter().map(parse_shard).collect::<Result<_>>()?,
     };
     Ok(wire::RequestFrame {
+        declaration: Default::default(),
         id: request.id,
         request: wire::Request::Certified(certified),
         schedule: None,
@@ -122,6 +123,7 @@ pub fn convert_response(frame: wire::ResponseFrame) -> CertifiedResponse {
 pub fn parse_response(response: CertifiedResponse) -> Result<wire::ResponseFrame> {
     let parse_signature = |signature: NodeSignature| {
         Ok(protocol::NodeSignature {
+            time: None,
             node: NodeId(signature.node),
             shard_mask: protocol::ShardMask(signature.shard_mask),
             signature: protocol::Signature(parse_array(signature.signature)?),

@@ -4,7 +4,13 @@
 #[allow(dead_code, reason = "this program uses only a part of the benchmark's data set")]
 #[path = "../../../crates/bench/src/dataset.rs"]
 mod dataset;
+#[allow(dead_code, reason = "only the data set uses it")]
+#[path = "../../../crates/bench/src/folders.rs"]
+mod folders;
 mod lower_bound;
+#[allow(dead_code, reason = "only the data set uses it")]
+#[path = "../../../crates/bench/src/parsers.rs"]
+mod parsers;
 mod shard;
 
 use std::collections::{BTreeMap, HashSet};
@@ -318,6 +324,7 @@ impl<'a> Client<'a> {
             Arc::new(MemoryTree::from_leaf_hashes(nonces.iter().map(Nonce::hash_leaf).collect()));
         let heads_tree = Arc::new(build_heads_tree(SHARD_COUNT, &heads));
         let signatures = (1..=3).map(|node| NodeSignature {
+            time: None,
             node: NodeId(node),
             shard_mask,
             signature: Signature([0; 64]),

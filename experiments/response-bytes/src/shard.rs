@@ -32,7 +32,8 @@ fn apply_writes(machine: &mut StateMachine, log: &mut MemoryLog, bodies: Vec<Wri
     for bodies in bodies.chunks(10_000) {
         let commands = bodies.iter().cloned().map(|body| {
             let request_id = RequestId(*log::hash_leaf(&encode(&body)).first_chunk().unwrap());
-            let write = Write { request_id, base_size: log.size(), if_version: None, body };
+            let write =
+                Write { request_id, base_size: log.size(), if_version: None, actor: None, body };
             encode(&Command::Write(CredentialId(1), write))
         });
         let upgrade = encode(&Command::Upgrade(FormatVersion::NEWEST));
