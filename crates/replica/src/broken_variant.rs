@@ -79,6 +79,18 @@ define_variants! {
     OwnSizesAsQuorumSizes,
     /// A shard deletes an account without a permit, although its filter requires one.
     DeletionWithoutPermit,
+    /// The same for a suspension.
+    SuspensionWithoutPermit,
+    /// A move is never rejected as late.
+    MoveNeverWidens,
+    /// A move does not count as a narrowing.
+    MoveNeverNarrows,
+    /// A change of an entry's expiry neither widens nor narrows.
+    UncomparedExpiries,
+    /// A resumption is never rejected as late.
+    ResumptionNeverWidens,
+    /// A deleted account can be suspended and resumed.
+    ResumableDeletion,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

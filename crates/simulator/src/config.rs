@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::FormatVersion;
+use freshledger_protocol::{FormatVersion, Principal, UnixTime};
 use freshledger_replica::certification::CertificationTuning;
 use freshledger_replica::consensus::Tuning;
 use freshledger_service::WINDOW_MAX_DEFAULT;
 
 use crate::random::Random;
+use crate::workload::build_user;
 
 /// The parameters of one run. The default is one shard on a fast network without background faults.
 #[derive(Debug, Clone, Copy)]
@@ -16,6 +17,10 @@ pub struct Config {
     pub shard_count: u8,
     /// Clients, each with its own heads and connections.
     pub client_count: usize,
+    /// How far the clients' wall clocks are ahead of the true time. They read at least zero.
+    pub client_clock_offset_ms: i64,
+    /// Whether each client process names an actor in its writes.
+    pub has_actors: bool,
     /// The duplicate window in leaves.
     pub window: u64,
     /// The version that the founding disks are formatted with. The cell upgrades by itself.
@@ -63,6 +68,8 @@ impl Default for Config {
         Self {
             shard_count: 1,
             client_count: 3,
+            client_clock_offset_ms: i64::MIN,
+            has_actors: false,
             window: 1_024,
             format_version: FormatVersion::NEWEST,
             consensus: Tuning::default(),
@@ -132,8 +139,17 @@ impl Config {
             read_error_probability: random.choose_from(&[0.0, 0.3]),
             blocked_socket_probability: random.choose_from(&[0.0, 0.1]),
             snapshot_failure_probability: random.choose_from(&[0.0, 0.3]),
-            is_traced: false,
+            ..Self::default()
         }
+    }
+
+    /// Returns the reading of a client's wall clock at the true time `now`.
+    pub(crate) fn read_client_clock(&self, now: Duration) -> UnixTime {
+        UnixTime((now.as_millis() as u64).saturating_add_signed(self.client_clock_offset_ms))
+    }
+
+    pub(crate) fn build_actor(&self, process_id: u64) -> Option<Principal> {
+        self.has_actors.then(|| build_user(process_id as u32))
     }
 
     /// Sets the probability of every background fault to zero.

@@ -11,10 +11,20 @@ use crate::{Call, CallResult, Counter, Fault, Violation, World};
 
 pub(crate) const FILTER_RACES: [Scenario; 1] = [race_deletion_with_activation];
 
-/// Deletes a new account while an activation runs. One shard may get the deletion's requests late, or
-/// only after its timeout.
 fn race_deletion_with_activation(world: &mut World, random: &mut Random) -> Result<(), Violation> {
-    let (number, nodes) = (world.environment.allocate_id() as u32, world.list_nodes());
+    let number = world.environment.allocate_id() as u32;
+    race_activation(world, random, number, WriteBody::DeleteAccount(build_user(number)))
+}
+
+/// Deletes or suspends the account with this `number` by `body`, while an activation runs. One shard
+/// may get that call's requests late, or only after its timeout.
+pub(crate) fn race_activation(
+    world: &mut World,
+    random: &mut Random,
+    number: u32,
+    body: WriteBody,
+) -> Result<(), Violation> {
+    let nodes = world.list_nodes();
     let grant = DocumentChange::Grant(build_user(number), Role::Viewer);
     if !run_write(world, &build_document_write(number, grant))? {
         return Ok(());
@@ -22,8 +32,7 @@ fn race_deletion_with_activation(world: &mut World, random: &mut Random) -> Resu
     let round_trip = world.environment.config.network_delay * 2;
     let activation = world.start_call(1, &nodes, Call::ActivateFilter, 3 * STEP_TIMEOUT);
     world.run_for(round_trip * random.random_range(0..24))?;
-    let deletion = Call::Write(vec![WriteBody::DeleteAccount(build_user(number))]);
-    let deletion = world.start_call(0, &nodes, deletion, 2 * STEP_TIMEOUT);
+    let deletion = world.start_call(0, &nodes, Call::Write(vec![body]), 2 * STEP_TIMEOUT);
     world.run_for(round_trip * random.random_range(0..4))?;
     if random.random() {
         let shard = ShardId(random.random_range(0..world.environment.config.shard_count));

@@ -24,6 +24,7 @@ mod network;
 mod observer;
 mod random;
 mod random_run;
+pub mod records;
 pub mod recovery_model;
 mod scenarios;
 mod statistics;

@@ -20,7 +20,7 @@ use crate::{
 /// The time limit of each call or wait in a scenario.
 pub(crate) const STEP_TIMEOUT: Duration = Duration::from_millis(400);
 /// Outlasts the writes that race with the check.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const COORDINATOR_FAULT_DURATION: Duration = Duration::from_secs(1);
 
 pub(crate) type Scenario = fn(&mut World, &mut Random) -> Result<(), Violation>;

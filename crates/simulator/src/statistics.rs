@@ -88,6 +88,24 @@ pub enum Counter {
     AcknowledgedWrite,
     /// A check ended with a decision.
     Decision,
+    /// A check found a role on an ancestor.
+    InheritedRole,
+    /// A check found a trashed or deleted ancestor.
+    InheritedStatus,
+    /// A check found a role with an expiry.
+    ExpiringRole,
+    /// A check denied because of a cycle.
+    CycleDenial,
+    /// A check denied because of an expiry.
+    ExpiryDenial,
+    /// A check denied because of a suspension.
+    SuspensionDenial,
+    /// A membership query was answered.
+    MembershipAnswer,
+    /// A client refused a move.
+    RefusedMove,
+    /// A client sent a write with an actor.
+    WriteWithActor,
     /// A copy of a write that was already in the log got the first outcome.
     DuplicateWrite,
     /// A write was rejected because it would have widened access late.

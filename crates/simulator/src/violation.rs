@@ -22,6 +22,14 @@ pub enum Property {
     SignerIndependence,
     /// R4: an allow rests on records that all held at one instant of the call.
     AtomicAllow,
+    /// An inherited status, an invalid chain and the status of an account each held at one instant.
+    AtomicStatus,
+    /// No role rests on an entry that had expired by the client's clock, or by one signer's.
+    Expiry,
+    /// The answer to a membership query held at one instant, with its expiry and its account's status.
+    Membership,
+    /// A write holds the actor that its caller stated.
+    Actor,
     /// Results agree with one sequential history that respects real time.
     Linearizability,
     /// A write is applied at most once, inside its window, and never widens access when late.

@@ -9,6 +9,7 @@ use std::time::Instant;
 
 use freshledger_client::engine::{Engine, Runtime, Step};
 use freshledger_client::{Client, ClientOptions, ClientParts, Error};
+use freshledger_protocol::UnixTime;
 use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
@@ -19,6 +20,7 @@ use crate::random::Random;
 
 struct RuntimeState {
     now: Instant,
+    unix_time: UnixTime,
     random: Random,
     steps: Vec<Step>,
     /// By deadline, then by creation.
@@ -33,9 +35,8 @@ impl Runtime for VirtualRuntime {
         self.0.lock().now
     }
 
-    /// A clock that is far behind, so that only the signers' clocks decide an expiry.
-    fn get_unix_time(&self) -> freshledger_protocol::UnixTime {
-        freshledger_protocol::UnixTime(0)
+    fn get_unix_time(&self) -> UnixTime {
+        self.0.lock().unix_time
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
@@ -112,6 +113,7 @@ impl<T> VirtualClient<T> {
     ) -> Result<Self, Error> {
         let state = Arc::new(Mutex::new(RuntimeState {
             now,
+            unix_time: UnixTime(0),
             random: Random::new(seed),
             steps: Vec::new(),
             timers: BTreeMap::new(),
@@ -130,6 +132,11 @@ impl<T> VirtualClient<T> {
         state.now = now;
         let expired = state.timers.extract_if(..=(now, u64::MAX), |_, _| true);
         expired.for_each(|(_, waker)| waker.wake());
+    }
+
+    /// Sets the wall clock, which starts at zero.
+    pub fn set_unix_time(&mut self, time: UnixTime) {
+        self.state.lock().unix_time = time;
     }
 
     /// Adds `task`, which starts in the next flush.

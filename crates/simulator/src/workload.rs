@@ -9,9 +9,9 @@ use rand::RngExt;
 use crate::random::Random;
 use crate::{Call, Revocation};
 
-const DOCUMENT_COUNT: u32 = 3;
-const USER_COUNT: u32 = 2;
-const GROUP_COUNT: u32 = 2;
+pub(crate) const DOCUMENT_COUNT: u32 = 3;
+pub(crate) const USER_COUNT: u32 = 2;
+pub(crate) const GROUP_COUNT: u32 = 2;
 
 fn build_identifier(number: u32) -> Identifier {
     Identifier::parse("id", number.to_string()).expect("a number is a valid identifier")
@@ -54,6 +54,15 @@ pub(crate) fn build_revocation(number: u32, is_group: bool, except: Vec<Principa
 /// Returns a write of one change to the document with this number.
 pub fn build_document_write(document: u32, change: DocumentChange) -> WriteBody {
     WriteBody::Document { document: build_identifier(document), changes: vec![change] }
+}
+
+/// Returns a move of the document with this number into `parent`.
+pub fn build_move(document: u32, parent: Option<u32>) -> WriteBody {
+    build_document_write(document, DocumentChange::for_parent(parent.map(build_identifier)))
+}
+
+pub(crate) fn build_membership_query(group: u32, user: u32) -> Call {
+    Call::IsMember(build_identifier(group), build_user(user))
 }
 
 /// Returns a write of one change to the group with this number.

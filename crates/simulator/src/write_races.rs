@@ -78,16 +78,16 @@ impl Race {
 }
 
 /// Delays the writer's requests from now on.
-fn hold_requests(world: &mut World) -> Result<(), Violation> {
+pub(crate) fn hold_requests(world: &mut World) -> Result<(), Violation> {
     world.inject_fault(Fault::HoldRequests(WRITER, world.environment.manifest.shards()))
 }
 
-fn release_requests(world: &mut World) -> Result<(), Violation> {
+pub(crate) fn release_requests(world: &mut World) -> Result<(), Violation> {
     world.inject_fault(Fault::HoldRequests(WRITER, ShardMask::EMPTY))
 }
 
 /// Sends the delayed requests, and delays the next ones.
-fn release_pending_requests(world: &mut World) -> Result<(), Violation> {
+pub(crate) fn release_pending_requests(world: &mut World) -> Result<(), Violation> {
     release_requests(world)?;
     hold_requests(world)
 }

@@ -116,14 +116,17 @@ impl<'a> AccessRecords<'a> {
             true => grant.depth + 1,
             false => usize::MAX,
         };
-        let documents = self.chain.list_documents().take(link_count).enumerate();
+        let first_depth =
+            if BrokenVariant::UnvalidatedLowerChain.is_enabled() { grant.depth } else { 0 };
+        let documents = self.chain.list_documents().take(link_count).enumerate().skip(first_depth);
         let links = documents.map(move |(depth, document)| match depth == grant.depth {
             true => Interval::for_grant(document, grant.entry),
             false => Interval::for_link(document),
         });
         let time = self
             .time
-            .filter(|_| grant.list_entries().any(|(read, entry)| read.lacks_time_for(entry)));
+            .filter(|_| grant.list_entries().any(|(read, entry)| read.lacks_time_for(entry)))
+            .filter(|_| !BrokenVariant::UnvalidatedTime.is_enabled());
         links.chain(
             [self.account, grant.membership, time].into_iter().flatten().map(Interval::for_record),
         )
@@ -133,7 +136,8 @@ impl<'a> AccessRecords<'a> {
     pub(crate) fn list_grants(&self) -> impl Iterator<Item = Grant<'a>> {
         let group_grants = self.list_raising_groups().filter_map(|(group, grant)| {
             let membership = *self.others.get(&group)?;
-            let is_member = !membership.entries().first()?.is_expired_at(self.now);
+            let is_member = !membership.entries().first()?.is_expired_at(self.now)
+                || BrokenVariant::IgnoredMembershipExpiry.is_enabled();
             is_member.then_some(Grant { membership: Some(membership), ..grant })
         });
         self.find_base_grant().into_iter().chain(group_grants)

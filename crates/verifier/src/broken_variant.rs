@@ -39,12 +39,30 @@ pub enum BrokenVariant {
     IgnoredMove,
     /// An allow does not prove that the ancestors above its grant were active at its instant.
     UnvalidatedUpperChain,
+    /// An allow does not prove that the document was below its inherited grant at its instant.
+    UnvalidatedLowerChain,
     /// A document inherits a trash or deletion without proof that the chain held at one instant.
     UnvalidatedStatus,
     /// Only the client's clock decides an expiry.
     IgnoredSignersTime,
     /// Only the signers' clocks decide an expiry.
     IgnoredClientTime,
+    /// The grants in a cycle or in too long a chain count.
+    IgnoredCycle,
+    /// A document inherits no trash or deletion.
+    UninheritedStatus,
+    /// An expiring entry counts without a timed certificate.
+    UntimedExpiry,
+    /// An allow does not prove that the signers read their clocks after its other records began.
+    UnvalidatedTime,
+    /// A check counts an expired membership.
+    IgnoredMembershipExpiry,
+    /// A check takes a suspended account for active.
+    IgnoredSuspension,
+    /// An active account's interval starts before the leaf that resumed it.
+    IgnoredResumption,
+    /// A write is sent without its caller's actor.
+    OmittedActor,
 }
 
 #[cfg(feature = "broken-variants")]
@@ -70,9 +88,18 @@ impl BrokenVariant {
         Self::CopyBeforeRequired,
         Self::IgnoredMove,
         Self::UnvalidatedUpperChain,
+        Self::UnvalidatedLowerChain,
         Self::UnvalidatedStatus,
         Self::IgnoredSignersTime,
         Self::IgnoredClientTime,
+        Self::IgnoredCycle,
+        Self::UninheritedStatus,
+        Self::UntimedExpiry,
+        Self::UnvalidatedTime,
+        Self::IgnoredMembershipExpiry,
+        Self::IgnoredSuspension,
+        Self::IgnoredResumption,
+        Self::OmittedActor,
     ];
 
     /// Returns the variant's identifier.
@@ -93,9 +120,18 @@ impl BrokenVariant {
             Self::CopyBeforeRequired => "CopyBeforeRequired",
             Self::IgnoredMove => "IgnoredMove",
             Self::UnvalidatedUpperChain => "UnvalidatedUpperChain",
+            Self::UnvalidatedLowerChain => "UnvalidatedLowerChain",
             Self::UnvalidatedStatus => "UnvalidatedStatus",
             Self::IgnoredSignersTime => "IgnoredSignersTime",
             Self::IgnoredClientTime => "IgnoredClientTime",
+            Self::IgnoredCycle => "IgnoredCycle",
+            Self::UninheritedStatus => "UninheritedStatus",
+            Self::UntimedExpiry => "UntimedExpiry",
+            Self::UnvalidatedTime => "UnvalidatedTime",
+            Self::IgnoredMembershipExpiry => "IgnoredMembershipExpiry",
+            Self::IgnoredSuspension => "IgnoredSuspension",
+            Self::IgnoredResumption => "IgnoredResumption",
+            Self::OmittedActor => "OmittedActor",
         }
     }
 

@@ -4,7 +4,7 @@ use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus};
 
 use crate::interval::Interval;
-use crate::{DenialReason, ProvenRead};
+use crate::{BrokenVariant, DenialReason, ProvenRead};
 
 /// What follows the last document of a [`Chain`].
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +46,9 @@ impl<'a> Chain<'a> {
                 chain.end = ChainEnd::Unread(parent);
             }
         }
+        if BrokenVariant::IgnoredCycle.is_enabled() && matches!(chain.end, ChainEnd::Invalid(_)) {
+            chain.end = ChainEnd::Root;
+        }
         chain
     }
 
@@ -70,6 +73,7 @@ impl<'a> Chain<'a> {
         };
         find_depth(ObjectStatus::Deleted)
             .or_else(|| find_depth(ObjectStatus::Trashed))
+            .filter(|(_, depth)| *depth == 0 || !BrokenVariant::UninheritedStatus.is_enabled())
             .unwrap_or_default()
     }
 

@@ -46,6 +46,9 @@ impl<'a> Conclusion<'a> {
         let denial = match (records.chain.end, records.account.map(ProvenRead::status)) {
             (ChainEnd::Invalid(reason), _) => Some(reason),
             (_, None | Some(ObjectStatus::Active)) => None,
+            (_, Some(ObjectStatus::Suspended)) if BrokenVariant::IgnoredSuspension.is_enabled() => {
+                None
+            }
             (_, Some(ObjectStatus::Suspended)) => Some(DenialReason::AccountSuspended),
             (_, Some(_)) => Some(DenialReason::AccountDeleted),
         };

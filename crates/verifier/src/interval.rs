@@ -52,6 +52,7 @@ impl<'a> Interval<'a> {
     pub(crate) fn for_record(record: &'a ProvenRead) -> Self {
         let start_index = match (record.read(), record.entries()) {
             (Read::Entry { .. }, [entry]) => entry.added_index.or(record.version()),
+            (Read::Header { .. }, _) if BrokenVariant::IgnoredResumption.is_enabled() => None,
             _ => record.version(),
         };
         Self { start_index, record }

@@ -302,6 +302,7 @@ impl PendingWrite {
     pub fn build_write(&self) -> Write {
         let (request_id, base_size) = self.identity.expect("an attempt has begun");
         let WriteRequest { body, if_version, actor, .. } = self.request.clone();
+        let actor = actor.filter(|_| !BrokenVariant::OmittedActor.is_enabled());
         Write { request_id, base_size, if_version, actor, body }
     }
 

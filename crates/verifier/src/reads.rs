@@ -72,7 +72,9 @@ impl ProvenRead {
 
     /// Returns whether `entry` expires, and this read's certificate cannot tell whether it has.
     pub(crate) fn lacks_time_for(&self, entry: &Entry) -> bool {
-        entry.expires_at.is_some() && self.signers_time.is_none()
+        entry.expires_at.is_some()
+            && self.signers_time.is_none()
+            && !BrokenVariant::UntimedExpiry.is_enabled()
     }
 
     /// Returns whether a client of format version 2 could not verify this result.

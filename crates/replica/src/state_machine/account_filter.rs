@@ -26,6 +26,8 @@ pub(crate) fn lacks_permit(
         |bytes: Bytes| decode::<Header>(&bytes).is_ok_and(|header| header.version.is_some());
     Ok(stage.expect("the state machine wrote the stage") >= FilterStage::Required
         && !BrokenVariant::DeletionWithoutPermit.is_enabled()
+        && !(BrokenVariant::SuspensionWithoutPermit.is_enabled()
+            && matches!(body, WriteBody::SuspendAccount(_)))
         && get_value(&compute_permit_key(account.digest))?.is_none()
         && !get_value(&account.to_header_key())?.is_some_and(has_version))
 }

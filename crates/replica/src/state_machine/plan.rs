@@ -14,6 +14,8 @@ use freshledger_protocol::{
 };
 use smallvec::SmallVec;
 
+use crate::BrokenVariant;
+
 /// An identifier, and space for the fixed fields of a [`Header`] or an [`Entry`].
 const RECORD_BYTES_MAX: usize = IDENTIFIER_BYTES_MAX + 32;
 
@@ -33,6 +35,9 @@ struct EntryAssignment<'a> {
 
 /// Returns whether `access` gives more than `other` at any time.
 fn exceeds_access(access: Option<Access>, other: Option<Access>) -> bool {
+    if BrokenVariant::UncomparedExpiries.is_enabled() {
+        return access.map(|access| access.role) > other.map(|other| other.role);
+    }
     access.is_some_and(|access| other.is_none_or(|other| access.exceeds(other)))
 }
 
@@ -79,7 +84,7 @@ impl<'a> Assignments<'a> {
     /// The shard cannot tell what either parent gives, so every move both narrows and widens.
     fn has_removal(&self) -> bool {
         self.status == Some(ObjectStatus::Trashed)
-            || self.parent.is_some()
+            || (self.parent.is_some() && !BrokenVariant::MoveNeverNarrows.is_enabled())
             || self.entries.iter().any(|entry| entry.access.is_none())
     }
 
@@ -144,14 +149,18 @@ impl<'a> Plan<'a> {
     /// member, an untrash, a resumption or a move.
     pub(super) fn list_widened_positions(&self) -> impl Iterator<Item = &EntryPosition> {
         let widened = self.changes.iter().filter(|(entry, old)| exceeds_access(entry.access, *old));
+        let new_parent = self.new_parent.filter(|_| !BrokenVariant::MoveNeverWidens.is_enabled());
         widened
             .map(|(entry, _)| &entry.position)
             .chain(self.is_reactivation().then_some(&EntryPosition::HEADER))
-            .chain(self.new_parent.map(|_| &PARENT_POSITION))
+            .chain(new_parent.map(|_| &PARENT_POSITION))
     }
 
     fn is_reactivation(&self) -> bool {
-        self.old_status != ObjectStatus::Active && self.new_status == ObjectStatus::Active
+        self.old_status != ObjectStatus::Active
+            && self.new_status == ObjectStatus::Active
+            && !(BrokenVariant::ResumptionNeverWidens.is_enabled()
+                && self.old_status == ObjectStatus::Suspended)
     }
 
     /// Returns whether the document leaves the trash, or a parent that may be there.

@@ -8,7 +8,7 @@ use freshledger_protocol::{
 
 use super::plan::{Assignments, Plan, read_record, write_record};
 use super::{Batch, StateMachine, lacks_permit};
-use crate::WriteResult;
+use crate::{BrokenVariant, WriteResult};
 
 impl StateMachine {
     /// Returns the content of the leaf that `write` adds, if it adds one.
@@ -97,7 +97,10 @@ impl StateMachine {
         if plan.object.kind == ObjectKind::Document && is_deleted(header) {
             return Ok(Some(Rejection::DocumentDeleted));
         }
-        if is_deleted(header) && plan.new_status != ObjectStatus::Deleted {
+        if is_deleted(header)
+            && plan.new_status != ObjectStatus::Deleted
+            && !BrokenVariant::ResumableDeletion.is_enabled()
+        {
             return Ok(Some(Rejection::AccountDeleted));
         }
         let version = header.and_then(|header| header.version);

@@ -14,7 +14,7 @@ use futures_util::future::AbortHandle;
 use rand::RngExt;
 
 use crate::environment::Environment;
-use crate::observer::{CallEnd, Observer, Timestamp};
+use crate::observer::{CallEnd, CheckTimes, Observer, Timestamp, find_new_parent};
 use crate::violation::{build_violation, check_property};
 use crate::{CallId, Violation};
 
@@ -25,6 +25,8 @@ pub enum Call {
     GetHeads,
     /// A check of a principal's access to a document.
     Check(Identifier, Principal),
+    /// A query of a principal's membership of a group.
+    IsMember(Identifier, Principal),
     /// A head of every shard, and these checks.
     Restore(Vec<(Identifier, Principal)>),
     /// Independent reads.
@@ -89,8 +91,8 @@ impl Call {
         match self {
             Self::RevokeAll(revocation) => revocation.may_send(body),
             _ if FilterChange::list_changes(body).next().is_some() => {
-                let is_deletion = |body: &WriteBody| matches!(body, WriteBody::DeleteAccount(_));
-                *self == Self::ActivateFilter || self.list_bodies().iter().any(is_deletion)
+                let needs_permit = |body: &WriteBody| body.find_disabled_account().is_some();
+                *self == Self::ActivateFilter || self.list_bodies().iter().any(needs_permit)
             }
             _ => self.list_bodies().contains(body),
         }
@@ -100,7 +102,7 @@ impl Call {
 /// How a call ended.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum CallResult {
-    /// Every head or read is proven, every grant is revoked, or the filter is complete.
+    /// Every head, read or membership is proven, every grant is revoked, or the filter is complete.
     Proven,
     /// The check's decision.
     Decided(Decision),
@@ -110,6 +112,8 @@ pub enum CallResult {
     Written(Vec<Outcome>),
     /// A write named a link by its listed hash, and the link had no grant.
     LinkNotFound,
+    /// A move would have formed a cycle or too long a chain.
+    InvalidMove,
     /// The call timed out or was abandoned.
     Unknown,
 }
@@ -118,6 +122,7 @@ pub enum CallResult {
 pub(super) enum CallOutput {
     Heads(Result<SavedHeads, Error>),
     Check(Identifier, Principal, Result<CheckResult, Error>),
+    Membership(Identifier, Principal, Result<bool, Error>),
     Restore(Vec<(Identifier, Principal)>, Restored),
     Reads(Vec<Read>, Vec<Result<ProvenRead, Error>>),
     Writes(Vec<WriteBody>, Vec<Result<Receipt, Error>>),
@@ -154,6 +159,8 @@ impl LiveCall {
         client: &Client,
     ) -> impl Future<Output = CallOutput> + use<> {
         let client = client.with_timeout(self.interval.end - self.interval.start);
+        let actor = environment.config.build_actor(self.process_id);
+        let client = actor.map_or_else(|| client.clone(), |actor| client.with_actor(actor));
         let deadline = environment.origin + self.interval.end;
         let (call, writes) = (self.call.clone(), self.issue_writes(environment, &client));
         async move {
@@ -162,6 +169,10 @@ impl LiveCall {
                 Call::Check(document, principal) => {
                     let result = client.check(&document, &principal).await;
                     CallOutput::Check(document, principal, result)
+                }
+                Call::IsMember(group, principal) => {
+                    let result = client.is_member(&group, &principal).await;
+                    CallOutput::Membership(group, principal, result)
                 }
                 Call::Restore(checks) => {
                     let restored = client.restore(&checks).await;
@@ -206,23 +217,63 @@ impl LiveCall {
             let (heads, shard) = (client.trusted_heads(), body.compute_shard(config.shard_count));
             let base_size = heads.get_head(shard).map_or(0, |head| head.size);
             let request_id = RequestId(random.random()).with_expiry(expiry_ms);
-            let write = Write { request_id, base_size, if_version: None, body, actor: None };
+            let actor = config.build_actor(self.process_id).map(Box::new);
+            let write = Write { request_id, base_size, if_version: None, body, actor };
             observer.record_write(self.process_id, &write, start..end, false);
             write.into()
         };
         self.call.list_bodies().iter().cloned().map(issue_write).collect()
     }
 
-    fn check_restore(
+    fn compute_check_times(&self, environment: &Environment) -> CheckTimes {
+        let [start, end] = [self.interval.start, environment.now]
+            .map(|it| environment.config.read_client_clock(it));
+        environment.observer.compute_check_times(self.process_id, self.started_at, start..=end)
+    }
+
+    fn check_writes(
         &self,
         observer: &mut Observer,
+        bodies: &[WriteBody],
+        results: Vec<Result<Receipt, Error>>,
+    ) -> Result<CallResult, Violation> {
+        let (mut outcomes, mut refusal, mut is_unknown) = (Vec::new(), None, false);
+        for (body, result) in bodies.iter().zip(results) {
+            let outcome =
+                observer.check_write_result(self.process_id, self.started_at, body, &result)?;
+            match (outcome, result, find_new_parent(body)) {
+                (Some(outcome), ..) => outcomes.push(outcome),
+                (_, Err(Error::InvalidInput(_)), Some((document, parent))) => {
+                    observer.check_refused_move(self.started_at, document, parent)?;
+                    refusal = Some(CallResult::InvalidMove);
+                }
+                (_, Err(Error::InvalidInput(_)), None) => {
+                    observer.check_missing_link(self.started_at, body)?;
+                    refusal = Some(CallResult::LinkNotFound);
+                }
+                (_, result, _) => {
+                    result.err().iter().try_for_each(check_error)?;
+                    is_unknown = true;
+                }
+            }
+        }
+        Ok(if is_unknown {
+            CallResult::Unknown
+        } else {
+            refusal.unwrap_or(CallResult::Written(outcomes))
+        })
+    }
+
+    fn check_restore(
+        &self,
+        environment: &mut Environment,
         checks: Vec<(Identifier, Principal)>,
         restored: Restored,
     ) -> Result<CallResult, Violation> {
-        let heads = self.check_output(observer, CallOutput::Heads(restored.heads))?;
+        let heads = self.check_output(environment, CallOutput::Heads(restored.heads))?;
         let (mut is_complete, mut decisions) = (heads == CallResult::Proven, Vec::new());
         for ((document, principal), result) in checks.into_iter().zip(restored.checks) {
-            match self.check_output(observer, CallOutput::Check(document, principal, result))? {
+            match self.check_output(environment, CallOutput::Check(document, principal, result))? {
                 CallResult::Decided(decision) => decisions.push(decision),
                 _ => is_complete = false,
             }
@@ -233,14 +284,16 @@ impl LiveCall {
     /// Checks every part of `output` against the true history.
     pub(super) fn check_output(
         &self,
-        observer: &mut Observer,
+        environment: &mut Environment,
         output: CallOutput,
     ) -> Result<CallResult, Violation> {
+        let (times, observer) = (self.compute_check_times(environment), &mut environment.observer);
         let (started_at, mut errors) = (self.started_at, Vec::new());
         let mut call_result = CallResult::Proven;
         match output {
             CallOutput::Heads(Err(error))
             | CallOutput::Check(.., Err(error))
+            | CallOutput::Membership(.., Err(error))
             | CallOutput::Activation(Err(error))
             | CallOutput::RevokeAll(_, Err(error)) => errors.push(error),
             CallOutput::Activation(Ok(())) => {}
@@ -260,11 +313,14 @@ impl LiveCall {
                         || matches!(self.call, Call::Restore(_)),
                     "the allow {result:?} has no version"
                 );
-                observer.check_decision(started_at, &document, &principal, &result)?;
+                observer.check_decision(times, &document, &principal, &result)?;
                 call_result = CallResult::Decided(result.decision);
             }
+            CallOutput::Membership(group, principal, Ok(is_member)) => {
+                observer.check_membership(times, &group, &principal, is_member)?;
+            }
             CallOutput::Restore(checks, restored) => {
-                return self.check_restore(observer, checks, restored);
+                return self.check_restore(environment, checks, restored);
             }
             CallOutput::Reads(reads, results) => {
                 for (read, result) in reads.iter().zip(results) {
@@ -279,20 +335,7 @@ impl LiveCall {
                 }
             }
             CallOutput::Writes(bodies, results) => {
-                let mut outcomes = Vec::new();
-                for (body, result) in bodies.iter().zip(results) {
-                    match observer.check_write_result(self.process_id, started_at, body, &result)? {
-                        Some(outcome) => outcomes.push(outcome),
-                        None if matches!(result, Err(Error::InvalidInput(_))) => {
-                            observer.check_missing_link(started_at, body)?;
-                            call_result = CallResult::LinkNotFound;
-                        }
-                        None => errors.extend(result.err()),
-                    }
-                }
-                if call_result != CallResult::LinkNotFound {
-                    call_result = CallResult::Written(outcomes);
-                }
+                return self.check_writes(observer, &bodies, results);
             }
         }
         errors.iter().try_for_each(check_error)?;

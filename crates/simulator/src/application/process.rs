@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use freshledger_client::engine::Action;
 use freshledger_client::{ClientOptions, ClientParts, Statistics};
+use freshledger_protocol::account_filter::FilterChange;
 use freshledger_protocol::wire::{
     CertifiedRequest, CertifiedResponse, Refusal, Request, RequestFrame, Response, ResponseFrame,
 };
@@ -17,7 +18,7 @@ use super::call::{Call, CallOutput, CallResult, LiveCall};
 use super::sockets::Sockets;
 use crate::environment::Environment;
 use crate::event::{CallId, ClientAddress, ClientEvent, ClientMessage, Event, NodeMessage};
-use crate::observer::find_listed_link;
+use crate::observer::{find_listed_link, remove_hints};
 use crate::violation::{build_violation, check_property};
 use crate::virtual_client::VirtualClient;
 use crate::{CANCELLATION_DELAY_MAX, Counter, Violation};
@@ -136,6 +137,7 @@ impl ClientProcess {
         results: &mut BTreeMap<CallId, CallResult>,
     ) -> Result<(), Violation> {
         self.runtime.handle_time(environment.origin + environment.now);
+        self.runtime.set_unix_time(environment.config.read_client_clock(environment.now));
         let engine = &mut self.runtime.engine;
         match event {
             ClientEvent::Wake if environment.now < self.wake_time => return Ok(()),
@@ -166,7 +168,7 @@ impl ClientProcess {
             let Ok(output) = output else { continue };
             let call = self.calls.remove(&id).expect("a call ends once");
             call.record_end(environment, id, Duration::ZERO);
-            let result = call.check_output(&mut environment.observer, output)?;
+            let result = call.check_output(environment, output)?;
             environment.trace_line(format_args!("{id:?} ends: {result:?}"));
             results.insert(id, result);
         }
@@ -291,17 +293,26 @@ impl ClientProcess {
             environment.increment_counter(Counter::Failover);
         }
         let observer = &mut environment.observer;
-        observer.record_nonce(request.nonce)?;
+        observer.record_nonce(self.address.process_id, request.nonce)?;
+        let actor = environment.config.build_actor(self.address.process_id);
         for write in request.shards.iter().flat_map(|request| &request.writes) {
+            check_property!(
+                Actor,
+                write.actor.as_deref() == actor.as_ref()
+                    || FilterChange::list_changes(&write.body).next().is_some(),
+                "expected the actor {actor:?} in {write:?}"
+            );
+            observer.statistics.add_count(Counter::WriteWithActor, write.actor.is_some().into());
+            let stated_body = remove_hints(&write.body);
             // A frame does not tell concurrent calls with equal bodies apart, so the widest interval counts.
-            let calls = self.calls.iter().filter(|(_, live)| live.call.may_send(&write.body));
+            let calls = self.calls.iter().filter(|(_, live)| live.call.may_send(&stated_body));
             let interval = (calls.clone().map(|(_, live)| live.interval.clone()))
                 .reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
                 .ok_or_else(|| {
                     build_violation!(LateWrite, "{write:?} was sent outside its call")
                 })?;
             let bodies = calls.clone().flat_map(|(_, live)| live.call.list_bodies());
-            let mut bodies = bodies.filter(|body| **body == write.body).peekable();
+            let mut bodies = bodies.filter(|body| **body == stated_body).peekable();
             if bodies.peek().is_none() && !observer.is_attempt_known(write) {
                 // The client chooses the bodies of a `RevokeAll`, and of changes to the filter.
                 observer.record_write_call(self.address.process_id, &write.body);

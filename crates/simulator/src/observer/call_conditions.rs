@@ -171,7 +171,7 @@ impl Observer {
         );
         // A widening write has one change.
         let key = (effect.object_key, effect.positions[0]);
-        let is_entry = key.1 != EntryPosition::HEADER;
+        let is_entry = key.1.section != EntryPosition::HEADER.section;
         conditions.widenings.insert(key, (is_covered && is_entry).then_some(write.request_id));
         conditions.check_entry(key, "takes effect after")
     }

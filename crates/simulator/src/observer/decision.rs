@@ -1,50 +1,45 @@
 //! Checks a decision, which may rest on several shards, against the true history.
 
-use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Principal, Role};
-use freshledger_verifier::{CheckResult, Decision};
+use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Principal};
+use freshledger_verifier::{CheckResult, Decision, DenialReason};
 
+use super::chains::Chain;
 use super::reference::Object;
-use super::{Observer, Timestamp};
+use super::{CheckTimes, Observer, Timestamp};
 use crate::violation::check_property;
 use crate::{Counter, Violation};
 
 impl Observer {
-    /// Checks the `result` of a check that began at `started_at` and ends now.
+    /// Checks the `result` of a check that ends now.
     ///
-    /// A role must come from a grant, an account and a membership that all held at one instant of
-    /// the check. It must not be below a role that held throughout the check.
+    /// A role must come from records that all held at one instant of the check. It must not be below
+    /// a role that held throughout the check.
     pub(crate) fn check_decision(
         &mut self,
-        started_at: Timestamp,
+        times: CheckTimes,
         document: &Identifier,
         principal: &Principal,
         result: &CheckResult,
     ) -> Result<(), Violation> {
-        self.statistics.add_count(Counter::Decision, 1);
-        let key = ObjectKey::for_document(document);
-        if let Decision::Allowed(role) = result.decision {
-            check_property!(
-                AtomicAllow,
-                self.has_held_role(key, principal, role, started_at),
-                "{principal:?} had no such access at any instant of the check that gave {result:?}"
-            );
-        }
+        self.count_decision(result);
+        self.check_instants(times, document, principal, result)?;
+        let (key, started_at) = (ObjectKey::for_document(document), times.started_at);
         let is_possible =
             self.iter_states(key, started_at, Timestamp::NEVER).any(|(state, start, end)| {
-                match (state.status, result.decision) {
-                    (ObjectStatus::Deleted, decision) => decision == Decision::Deleted,
-                    (ObjectStatus::Trashed, decision) => decision == Decision::Trashed,
-                    (ObjectStatus::Suspended, _)
-                    | (ObjectStatus::Active, Decision::Deleted | Decision::Trashed) => false,
-                    (ObjectStatus::Active, decision) => {
-                        let times = match result.version {
-                            Some(_) => (start, end),
-                            // A restore's allow. `has_held_role` has found its instant.
-                            None => (started_at, Timestamp::NEVER),
-                        };
-                        self.is_role_possible(state, principal, decision, started_at, times)
+                // Without a version it is a restore's allow, whose instant `check_instants` has found.
+                let interval =
+                    result.version.map_or((started_at, Timestamp::NEVER), |_| (start, end));
+                let gives_result = |chain: &Chain<'_>| match (chain.find_status(), result.decision)
+                {
+                    (None, decision) => decision == Decision::Denied,
+                    (Some(ObjectStatus::Deleted), decision) => decision == Decision::Deleted,
+                    (Some(ObjectStatus::Trashed), decision) => decision == Decision::Trashed,
+                    (_, Decision::Deleted | Decision::Trashed) => false,
+                    (_, decision) => {
+                        self.is_role_possible(chain, principal, decision, times, interval)
                     }
-                }
+                };
+                self.is_chain_possible(Chain(vec![(document, state)]), started_at, &gives_result)
             });
         check_property!(
             Linearizability,
@@ -54,81 +49,76 @@ impl Observer {
         Ok(())
     }
 
-    /// Returns whether the records gave `principal` the `role` at one instant since `started_at`.
-    fn has_held_role(
-        &self,
-        document_key: ObjectKey,
-        principal: &Principal,
-        role: Role,
-        started_at: Timestamp,
-    ) -> bool {
-        let iter_active_states = |key, start, end| {
-            self.iter_states(key, start, end)
-                .filter(|(state, ..)| state.status == ObjectStatus::Active)
-        };
-        let is_holder = |holder: &Principal, start, end| match holder {
-            Principal::Group(group) => self
-                .iter_states(ObjectKey::for_group(group), start, end)
-                .any(|(group, ..)| group.get_entry(principal).is_some()),
-            _ => holder == principal || *holder == Principal::Anyone,
-        };
-        iter_active_states(ObjectKey::for_account(principal), started_at, Timestamp::NEVER)
-            .flat_map(|(_, start, end)| iter_active_states(document_key, start, end))
-            .any(|(document, start, end)| {
-                let mut grants = document.entries.values();
-                grants.any(|(holder, granted_role)| {
-                    *granted_role == Some(role) && is_holder(holder, start, end)
-                })
-            })
+    fn count_decision(&mut self, result: &CheckResult) {
+        let grant = result.grant.as_deref();
+        for (counter, is_counted) in [
+            (Counter::Decision, true),
+            (Counter::InheritedRole, grant.is_some_and(|it| it.inherited_from.is_some())),
+            (Counter::ExpiringRole, grant.is_some_and(|it| it.expires_at.is_some())),
+            (Counter::InheritedStatus, result.ancestor.is_some()),
+            (Counter::CycleDenial, result.reason == Some(DenialReason::ParentCycle)),
+            (Counter::ExpiryDenial, result.reason == Some(DenialReason::Expired)),
+            (Counter::SuspensionDenial, result.reason == Some(DenialReason::AccountSuspended)),
+        ] {
+            self.statistics.add_count(counter, is_counted.into());
+        }
     }
 
-    /// Returns whether the active `document` can give `decision` with a membership between `start`
-    /// and `end`.
+    /// Returns whether the active `chain` can give `decision`. A grant of the document itself needs any
+    /// membership within `interval`.
     fn is_role_possible(
         &self,
-        document: &Object,
+        chain: &Chain<'_>,
         principal: &Principal,
         decision: Decision,
-        started_at: Timestamp,
-        (start, end): (Timestamp, Timestamp),
+        CheckTimes { started_at, latest, .. }: CheckTimes,
+        interval: (Timestamp, Timestamp),
     ) -> bool {
         let has_account_status = |status| {
             let mut states =
                 self.iter_states(ObjectKey::for_account(principal), started_at, Timestamp::NEVER);
             states.any(|(account, ..)| account.status == status)
         };
-        if decision == Decision::Denied && has_account_status(ObjectStatus::Deleted) {
+        let is_disabled =
+            [ObjectStatus::Deleted, ObjectStatus::Suspended].into_iter().any(has_account_status);
+        if decision == Decision::Denied && is_disabled {
             return true;
         }
-        let mut is_granted = decision == Decision::Denied;
-        for (holder, role) in document.entries.values() {
-            let (may_apply, must_apply) = match holder {
+        let (mut is_granted, whole_call) =
+            (decision == Decision::Denied, (started_at, Timestamp::NEVER));
+        let grants = chain.0.iter().enumerate().flat_map(|(depth, (_, document))| {
+            let interval = if depth == 0 { interval } else { whole_call };
+            document.entries.values().map(move |grant| (grant, interval))
+        });
+        for (grant, interval) in grants {
+            let (may_apply, must_apply) = match &grant.principal {
                 Principal::Group(group) => {
-                    let iter_memberships = |start, end| {
+                    let iter_memberships = |(start, end)| {
                         let states = self.iter_states(ObjectKey::for_group(group), start, end);
-                        states.map(|(group, ..)| group.get_entry(principal).is_some())
+                        states.map(|(group, ..)| group.get_entry(principal))
                     };
                     (
-                        iter_memberships(start, end).any(|is_member| is_member),
-                        iter_memberships(started_at, Timestamp::NEVER).all(|is_member| is_member),
+                        iter_memberships(interval).any(|entry| entry.is_some()),
+                        iter_memberships(whole_call)
+                            .all(|entry| entry.is_some_and(|it| it.is_valid_at(latest))),
                     )
                 }
-                _ => {
+                holder => {
                     let applies = holder == principal || *holder == Principal::Anyone;
                     (applies, applies)
                 }
             };
-            if must_apply && *role > decision.role() {
+            if must_apply && grant.is_valid_at(latest) && grant.role > decision.role() {
                 return false;
             }
-            is_granted |= may_apply && *role == decision.role();
+            is_granted |= may_apply && grant.role == decision.role();
         }
         is_granted && has_account_status(ObjectStatus::Active)
     }
 
     /// Iterates over the states of an object that are current between `start` and `end`, each
     /// with the part of that interval in which it is.
-    fn iter_states(
+    pub(super) fn iter_states(
         &self,
         key: ObjectKey,
         start: Timestamp,

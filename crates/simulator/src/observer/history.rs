@@ -17,7 +17,8 @@ use super::send_times::find_conflict_start;
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
 
-static UNWRITTEN_OBJECT: Object = Object { status: ObjectStatus::Active, entries: BTreeMap::new() };
+static UNWRITTEN_OBJECT: Object =
+    Object { status: ObjectStatus::Active, parent: None, entries: BTreeMap::new() };
 
 pub(super) struct LoggedWrite {
     pub(super) write: Write,
@@ -172,6 +173,8 @@ impl ShardHistory {
         let is_document = matches!(write.body, WriteBody::Document { .. });
         let expected = if is_document && previous.status == ObjectStatus::Deleted {
             Outcome::Rejected(Rejection::DocumentDeleted)
+        } else if previous.status == ObjectStatus::Deleted && effect.object != *previous {
+            Outcome::Rejected(Rejection::AccountDeleted)
         } else if (is_late || is_rejected_as_expired) && effect.is_widening {
             let expected = Outcome::Rejected(Rejection::StaleBase);
             check_property!(

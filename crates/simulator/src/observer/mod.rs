@@ -6,14 +6,17 @@
 //! sent, and if no leaf exists before its write was issued.
 
 mod call_conditions;
+mod chains;
 mod clock_errors;
 mod deadlines;
 mod decision;
 mod history;
+mod instants;
 mod positions;
 mod reference;
 mod send_times;
 mod signatures;
+mod wall_clocks;
 mod writes;
 
 use std::collections::BTreeMap;
@@ -33,8 +36,11 @@ use freshledger_verifier::ProvenRead;
 pub use self::call_conditions::CANCELLATION_DELAY_MAX;
 use self::call_conditions::CallConditions;
 pub(crate) use self::call_conditions::{CallEnd, find_listed_link};
+pub(crate) use self::chains::{find_new_parent, remove_hints};
 use self::deadlines::Deadlines;
 use self::history::{LoggedWrite, ShardHistory};
+pub(crate) use self::wall_clocks::CheckTimes;
+use self::wall_clocks::WallClocks;
 use self::writes::Writes;
 use crate::violation::{build_violation, check_property};
 use crate::{Config, Counter, Statistics, Violation};
@@ -59,6 +65,7 @@ pub(crate) struct Observer {
     nonce_times: BTreeMap<[u8; 32], Timestamp>,
     writes: Writes,
     conditions: CallConditions,
+    wall_clocks: WallClocks,
 }
 
 impl Observer {
@@ -74,6 +81,7 @@ impl Observer {
             nonce_times: BTreeMap::new(),
             writes: Writes::default(),
             conditions: CallConditions::default(),
+            wall_clocks: WallClocks::default(),
         }
     }
 
@@ -95,7 +103,8 @@ impl Observer {
         self.shards[shard.index()].heads.range(..=size_max).next_back().map(|(_, head)| *head)
     }
 
-    pub(crate) fn record_nonce(&mut self, nonce: Nonce) -> Result<(), Violation> {
+    pub(crate) fn record_nonce(&mut self, process_id: u64, nonce: Nonce) -> Result<(), Violation> {
+        self.wall_clocks.record_nonce(process_id, nonce);
         let now = self.take_timestamp();
         let previous = self.nonce_times.insert(nonce.0, now);
         check_property!(Freshness, previous.is_none(), "a client sent {nonce:?} twice");
@@ -226,6 +235,7 @@ impl Observer {
         let (sent_at, Head { shard, size, .. }) = (self.nonce_times[&nonce.0], answer.head);
         self.check_head(sent_at, &answer.head)?;
         self.check_certificate(sent_at, certificate, &answer.head)?;
+        self.wall_clocks.record_certificate(nonce, sent_at, certificate, shard);
         for (write, leaf_index) in request.writes.iter().zip(&answer.write_leaf_indexes) {
             let Some(leaf_index) = *leaf_index else { continue };
             let leaf = self.shards[shard.index()].leaves[..size as usize].get(leaf_index as usize);
@@ -267,12 +277,15 @@ impl Observer {
             _ => unreachable!("applications do not send {read:?}"),
         };
         let expected = object.entries.iter().filter(|(position, _)| is_covered(position));
-        let expected = expected.map(|(_, (principal, role))| (principal, *role));
-        let actual = proven.entries().iter().map(|entry| (&entry.principal, entry.role));
+        let expected = expected.map(|(_, it)| (&it.principal, it.role, it.expires_at));
+        let actual = proven.entries().iter().map(|it| (&it.principal, it.role, it.expires_at));
+        let parent = proven.parent().map(|parent| &parent.document);
         check_property!(
             Linearizability,
-            proven.status() == object.status && actual.eq(expected),
-            "a read at size {} gave {:?} and {:?}; expected {object:?}",
+            proven.status() == object.status
+                && parent == object.parent.as_ref()
+                && actual.eq(expected),
+            "a read at size {} gave {:?}, {parent:?} and {:?}; expected {object:?}",
             proven.size(),
             proven.status(),
             proven.entries()

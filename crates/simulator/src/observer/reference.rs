@@ -3,15 +3,39 @@
 use std::collections::BTreeMap;
 
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, ObjectKey, ObjectStatus, Principal, Role, WriteBody,
+    DocumentChange, EntryPosition, GroupChange, Identifier, ObjectKey, ObjectStatus, Principal,
+    Role, UnixTime, WriteBody,
 };
+
+/// Stands for a document's parent among the written records.
+const PARENT_POSITION: EntryPosition = EntryPosition { section: 0, digest: [0xff; 32] };
+/// The end of an entry without an expiry.
+const NO_EXPIRY: UnixTime = UnixTime(u64::MAX);
+
+/// A grant, or a member without a role.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct Entry {
+    pub(super) principal: Principal,
+    pub(super) role: Option<Role>,
+    pub(super) expires_at: Option<UnixTime>,
+}
+
+impl Entry {
+    pub(super) fn is_valid_at(&self, time: UnixTime) -> bool {
+        time < self.expires_at.unwrap_or(NO_EXPIRY)
+    }
+
+    fn exceeds_entry(&self, other: &Self) -> bool {
+        self.role > other.role || other.expires_at.is_some_and(|time| self.is_valid_at(time))
+    }
+}
 
 /// A document, a group or an account.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct Object {
     pub(super) status: ObjectStatus,
-    /// Grants, or members without a role.
-    pub(super) entries: BTreeMap<EntryPosition, (Principal, Option<Role>)>,
+    pub(super) parent: Option<Identifier>,
+    pub(super) entries: BTreeMap<EntryPosition, Entry>,
 }
 
 /// What a write would do to its object.
@@ -21,14 +45,16 @@ pub(super) struct Effect {
     /// The written records.
     pub(super) positions: Vec<EntryPosition>,
     pub(super) is_widening: bool,
-    /// Whether it lowers a role, or removes an entry or trashes, even if that changes nothing.
+    /// Whether it removes an entry, trashes or moves, even if that changes nothing.
+    pub(super) is_removal: bool,
+    /// Whether it is a removal, lowers a role, or makes an entry expire earlier.
     pub(super) is_narrowing: bool,
     pub(super) object: Object,
 }
 
 impl Object {
-    pub(super) fn get_entry(&self, principal: &Principal) -> Option<&(Principal, Option<Role>)> {
-        self.entries.values().find(|(holder, _)| holder == principal)
+    pub(super) fn get_entry(&self, principal: &Principal) -> Option<&Entry> {
+        self.entries.values().find(|entry| entry.principal == *principal)
     }
 
     /// Computes the effect of one change, or of several revocations.
@@ -56,8 +82,13 @@ impl Object {
         let (position, is_widening) = match body {
             WriteBody::Document { changes, .. } => match &changes[..] {
                 [DocumentChange::Grant(principal, role)] => {
-                    object.insert_entry(principal, Some(*role))
+                    object.insert_entry(principal, Some(*role), None)
                 }
+                [DocumentChange::GrantUntil(principal, role, time)] => {
+                    object.insert_entry(principal, Some(*role), Some(*time))
+                }
+                [DocumentChange::SetParent(parent)] => object.set_parent(Some(&parent.document)),
+                [DocumentChange::ClearParent] => object.set_parent(None),
                 [DocumentChange::Revoke(principal)] => object.remove_entry(principal),
                 [DocumentChange::Trash] => object.set_status(ObjectStatus::Trashed),
                 [DocumentChange::Untrash] => object.set_status(ObjectStatus::Active),
@@ -65,7 +96,10 @@ impl Object {
                 _ => unreachable!("a simulated write has one change"),
             },
             WriteBody::Group { changes, .. } => match &changes[..] {
-                [GroupChange::Add(member)] => object.insert_entry(member, None),
+                [GroupChange::Add(member)] => object.insert_entry(member, None, None),
+                [GroupChange::AddUntil(member, time)] => {
+                    object.insert_entry(member, None, Some(*time))
+                }
                 [GroupChange::Remove(member)] => object.remove_entry(member),
                 _ => unreachable!("a simulated write has one change"),
             },
@@ -75,25 +109,37 @@ impl Object {
             WriteBody::SuspendAccount(_) => object.set_status(ObjectStatus::Suspended),
             WriteBody::ResumeAccount(_) => object.set_status(ObjectStatus::Active),
         };
-        let [old_role, new_role] =
-            [self, &object].map(|it| it.entries.get(&position).map(|(_, role)| *role));
-        let is_narrowing = match position {
+        let [old, new] = [self, &object].map(|it| it.entries.get(&position));
+        let is_lowering = old.zip(new).is_some_and(|(old, new)| old.exceeds_entry(new));
+        let is_removal = match position {
             EntryPosition::HEADER => object.status != ObjectStatus::Active,
-            _ => new_role.is_none() || new_role < old_role,
+            _ => new.is_none(),
         };
         Effect {
             object_key: body.compute_object_key(),
             positions: vec![position],
             is_widening,
-            is_narrowing,
+            is_removal,
+            is_narrowing: is_removal || is_lowering,
             object,
         }
     }
 
-    fn insert_entry(&mut self, principal: &Principal, role: Option<Role>) -> (EntryPosition, bool) {
+    fn insert_entry(
+        &mut self,
+        principal: &Principal,
+        role: Option<Role>,
+        expires_at: Option<UnixTime>,
+    ) -> (EntryPosition, bool) {
         let position = EntryPosition::for_principal(principal);
-        let previous = self.entries.insert(position, (principal.clone(), role));
-        (position, previous.is_none_or(|(_, previous_role)| previous_role < role))
+        let previous =
+            self.entries.insert(position, Entry { principal: principal.clone(), role, expires_at });
+        (position, previous.is_none_or(|previous| self.entries[&position].exceeds_entry(&previous)))
+    }
+
+    fn set_parent(&mut self, parent: Option<&Identifier>) -> (EntryPosition, bool) {
+        let previous = std::mem::replace(&mut self.parent, parent.cloned());
+        (PARENT_POSITION, previous != self.parent)
     }
 
     fn remove_entry(&mut self, principal: &Principal) -> (EntryPosition, bool) {
@@ -107,6 +153,7 @@ impl Object {
         self.status = status;
         if status == ObjectStatus::Deleted {
             self.entries.clear();
+            self.parent = None;
         }
         (EntryPosition::HEADER, is_widening)
     }

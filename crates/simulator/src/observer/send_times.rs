@@ -1,8 +1,6 @@
 //! The rule for a write's send time, computed by scanning the true log.
 
-use freshledger_protocol::{
-    Command, DocumentChange, FormatVersion, Leaf, Write, WriteBody, decode,
-};
+use freshledger_protocol::{Command, FormatVersion, Leaf, Write, decode};
 use freshledger_replica::{CommittedEntry, EntryData};
 
 use super::history::{LoggedWrite, TrueLeaf};
@@ -55,15 +53,10 @@ fn find_last_before(leaves: &[TrueLeaf], timestamp_ms: u64, distance_ms: u64) ->
     leaves.iter().rposition(|leaf| leaf.timestamp_ms.saturating_add(distance_ms) <= timestamp_ms)
 }
 
-/// Returns whether `leaf` narrows the object of `write` other than by lowering a role.
+/// Returns whether `leaf` narrows the object of `write` other than by replacing an entry.
 fn has_removal(leaf: &TrueLeaf, write: &Write) -> bool {
-    let Some(LoggedWrite { write: other, effect: Some(effect), .. }) = &leaf.logged else {
-        return false;
-    };
-    let is_grant = matches!(&other.body, WriteBody::Document { changes, .. }
-        if matches!(changes[..], [DocumentChange::Grant(..)]));
+    let Some(LoggedWrite { effect: Some(effect), .. }) = &leaf.logged else { return false };
     leaf.format_version >= FormatVersion::V2
         && effect.object_key == write.body.compute_object_key()
-        && effect.is_narrowing
-        && !is_grant
+        && effect.is_removal
 }

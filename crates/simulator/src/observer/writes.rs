@@ -8,7 +8,7 @@ use freshledger_client::{Error, Receipt};
 use freshledger_protocol::{Outcome, Rejection, RequestId, Write, WriteBody, encode};
 
 use super::history::TrueLeaf;
-use super::{Observer, Timestamp};
+use super::{Observer, Timestamp, remove_hints};
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
 
@@ -39,7 +39,7 @@ impl Writes {
         let process_id = attempt.process_id;
         match outcome {
             Outcome::Rejected(_) => Ok(()),
-            _ => self.record_decision(process_id, &write.body),
+            _ => self.record_decision(process_id, &remove_hints(&write.body)),
         }
     }
 
@@ -94,7 +94,7 @@ impl Observer {
         let is_of_call = |attempt: &Attempt| {
             attempt.process_id == process_id
                 && attempt.issued_at > started_at
-                && attempt.write.body == *body
+                && remove_hints(&attempt.write.body) == *body
         };
         let has_outcome = |leaf: &TrueLeaf, outcome| {
             leaf.logged.as_ref().is_some_and(|logged| {

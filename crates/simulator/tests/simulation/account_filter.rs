@@ -105,9 +105,18 @@ pub(crate) fn a_deletion_at_any_step_of_the_activation_is_marked() -> ScriptResu
 #[test]
 pub(crate) fn a_deletion_from_before_the_activation_is_marked_before_it_applies_after_it()
 -> ScriptResult {
+    delay_until_activated(build_deletion())
+}
+
+#[test]
+pub(crate) fn a_suspension_from_before_the_activation_is_marked_too() -> ScriptResult {
+    delay_until_activated(Call::Write(vec![WriteBody::SuspendAccount(build_user(0))]))
+}
+
+fn delay_until_activated(call: Call) -> ScriptResult {
     let mut world = start_world(FormatVersion::NEWEST)?;
     connect_client(&mut world, WRITER, &[1])?;
-    let deletion = world.start_call(WRITER, &[1], build_deletion(), CALL_TIMEOUT);
+    let deletion = world.start_call(WRITER, &[1], call, CALL_TIMEOUT);
     // The read of the filter's stage has left, and the deletion itself is held.
     world.run_for(Config::default().network_delay)?;
     world.inject_fault(Fault::HoldRequests(WRITER, compute_account_shard().into()))?;

@@ -3,6 +3,7 @@
 //! scripted in the replica crate's module of the same name.
 
 use freshledger_replica::BrokenVariant;
+use freshledger_simulator::records::{CheckRace, LateWrite, RECORD_SEED_BIT};
 use freshledger_simulator::{Property, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
     CopyBeforeRequired, IgnoredMark, IgnoredUntrash, IncompleteFilter, PermitWithoutMarks,
@@ -15,6 +16,7 @@ use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
 use crate::late_writes::*;
+use crate::records::*;
 use crate::recovery_traces::*;
 use crate::restores::*;
 use crate::script::ScriptResult;
@@ -207,6 +209,80 @@ fn without_any_rule_of_the_account_filter_a_deleted_account_is_allowed() {
     assert_violation(CopyBeforeRequired, Property::AtomicAllow, script);
     let script = a_deletion_from_before_the_activation_is_marked_before_it_applies_after_it;
     assert_violation(BrokenVariant::DeletionWithoutPermit, Property::AtomicAllow, script);
+}
+
+#[test]
+fn each_rule_for_chains_expiries_and_suspensions_decides_a_race() {
+    use CheckRace::*;
+    use freshledger_verifier::BrokenVariant::*;
+    for (variant, race, expected) in [
+        (UnvalidatedLowerChain, FolderSharedAfterExit, Property::AtomicAllow),
+        (UnvalidatedLowerChain, GroupJoinedAfterExit, Property::AtomicAllow),
+        (UnvalidatedUpperChain, FolderUntrashedAfterRevocation, Property::AtomicAllow),
+        (IgnoredMove, EntryAfterRevocation, Property::AtomicAllow),
+        (UninheritedStatus, GrantAfterFolderTrashed, Property::AtomicAllow),
+        (UnvalidatedStatus, FolderDeletedAfterExit, Property::AtomicStatus),
+        (UnvalidatedStatus, ChainReversed, Property::AtomicStatus),
+        (IgnoredSuspension, GrantAfterSuspension, Property::AtomicAllow),
+        (UnvalidatedAccount, GrantAfterSuspension, Property::AtomicAllow),
+        (IgnoredMark, GrantAfterSuspension, Property::AtomicAllow),
+        (PermitWithoutMarks, GrantAfterSuspension, Property::AtomicAllow),
+        (IgnoredResumption, ResumptionAfterRevocation, Property::AtomicAllow),
+        (UntimedExpiry, GrantExpires, Property::Expiry),
+        (IgnoredMembershipExpiry, MembershipExpires, Property::Expiry),
+        (UnvalidatedTime, GroupJoinedAfterExpiry, Property::Expiry),
+        (OmittedActor, GrantExpires, Property::Actor),
+    ] {
+        assert_eq!(run_with_variant(variant, || check_race(race)), Some(expected), "{variant:?}");
+    }
+    for (variant, right_signer) in [(IgnoredClientTime, None), (IgnoredSignersTime, Some(3))] {
+        assert_eq!(
+            run_with_variant(variant, || check_expiry(right_signer)),
+            Some(Property::Expiry)
+        );
+    }
+    let script = concurrent_moves_form_a_cycle_that_denies_until_it_is_repaired;
+    assert_violation(IgnoredCycle, Property::AtomicAllow, script);
+    assert_violation(IgnoredCycle, Property::AtomicAllow, a_seventeenth_ancestor_denies);
+}
+
+#[test]
+fn each_rule_for_moves_expiries_and_resumptions_rejects_a_write() {
+    use BrokenVariant::*;
+    use LateWrite::*;
+    for (variant, kinds) in [
+        (MoveNeverWidens, &[MoveAfterRevocation, MoveAfterMove, ExitAfterRevocation][..]),
+        (MoveNeverNarrows, &[GrantAfterMove]),
+        (UncomparedExpiries, &[GrantAfterNewExpiry, ExtensionAfterRemoval]),
+        (ResumptionNeverWidens, &[ResumptionAfterSuspension]),
+    ] {
+        for kind in kinds {
+            let property = run_with_variant(variant, || check_late_write(*kind));
+            assert_eq!(property, Some(Property::WriteDeadline), "{kind:?}");
+        }
+    }
+    let script = || check_late_write(PermanentGrantAfterExpiringGrant);
+    assert_violation(UncomparedExpiries, Property::LateWrite, script);
+    let script = a_suspension_from_before_the_activation_is_marked_too;
+    assert_violation(SuspensionWithoutPermit, Property::AtomicAllow, script);
+    assert_violation(
+        ResumableDeletion,
+        Property::Linearizability,
+        a_deleted_account_is_never_resumed,
+    );
+}
+
+#[test]
+fn random_seeds_find_the_variants_of_chains_expiries_and_moves() {
+    use freshledger_verifier::BrokenVariant::{IgnoredSignersTime, UnvalidatedLowerChain};
+    for (variant, expected) in [
+        (Variant::from(UnvalidatedLowerChain), Property::AtomicAllow),
+        (IgnoredSignersTime.into(), Property::Expiry),
+        (BrokenVariant::MoveNeverWidens.into(), Property::WriteDeadline),
+    ] {
+        let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
+        assert!((RECORD_SEED_BIT..RECORD_SEED_BIT + 1_000).any(is_found), "{variant:?}");
+    }
 }
 
 /// Guards the random generator: a change that makes its faults harmless fails here.
