@@ -16,7 +16,7 @@ use crate::model::{ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
 
 /// The magic bytes and the format version.
-pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 2);
+pub(crate) const FILE_PREFIX: ([u8; 8], u32) = (*b"FLDGHIST", 3);
 
 /// What a client was asked to do.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -51,10 +51,11 @@ impl Call {
 /// The value that a read returned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ReadValue {
-    /// The document's status, and the role if access is allowed.
+    /// The document's own or inherited status, and the role if access is allowed.
     Decision(ObjectStatus, Option<Role>),
-    /// The listed state, and the bit mask of the slots that are marked as deleted accounts.
-    Listing(ObjectState, u8),
+    /// The listed state, and the bit mask of the slots that are marked as deleted accounts. Its high
+    /// byte has those that are marked as suspended.
+    Listing(ObjectState, u16),
     /// The object's status.
     Status(ObjectStatus),
     /// A restore's allow through a group, which reports no version.
@@ -87,6 +88,8 @@ pub enum Failure {
     LinkNotFound,
     /// The caller dropped the call's future.
     Canceled,
+    /// A move would have formed a cycle.
+    InvalidMove,
 }
 
 /// What a client returned.

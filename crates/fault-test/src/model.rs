@@ -1,10 +1,13 @@
 //! The objects that the workload uses, and their sequential specification.
 //!
 //! A tenant has a few documents, groups and accounts. Its principals are numbered by *slot*: the
-//! accounts, then the groups, `anyone` and one link. So an object's whole state takes nine bytes.
+//! accounts, then the groups, `anyone` and one link. So an object's whole state has a small, fixed size.
+
+use std::num::NonZeroU32;
+use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{ObjectStatus, Role, Version};
+use freshledger_protocol::{ObjectStatus, Role, UnixTime, Version};
 
 pub(crate) const DOCUMENT_COUNT: u8 = 4;
 pub(crate) const ACCOUNT_COUNT: u8 = 4;
@@ -51,6 +54,28 @@ impl ObjectId {
     }
 }
 
+/// The Unix time in seconds from which on an entry gives nothing.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Expiry(pub NonZeroU32);
+
+impl Expiry {
+    /// Returns the last whole second within `lifetime` from now.
+    pub(crate) fn from_lifetime(lifetime: Duration) -> Self {
+        let seconds = (UNIX_EPOCH.elapsed().unwrap_or_default() + lifetime).as_secs();
+        Self::from_time(UnixTime(seconds * 1_000)).expect("the clock is between 1970 and 2106")
+    }
+
+    /// Returns `None` if no operation can have written `time`.
+    pub(crate) fn from_time(time: UnixTime) -> Option<Self> {
+        let expiry = Self(NonZeroU32::new((time.0 / 1_000).try_into().ok()?)?);
+        (expiry.to_time() == time).then_some(expiry)
+    }
+
+    pub(crate) fn to_time(self) -> UnixTime {
+        UnixTime(u64::from(self.0.get()) * 1_000)
+    }
+}
+
 /// One change to an object.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Change {
@@ -58,8 +83,22 @@ pub enum Change {
     Grant(u8, Role),
     /// Removes the grant or membership of a slot.
     Revoke(u8),
-    /// Trashes, untrashes or deletes the object.
+    /// Trashes, untrashes, suspends, resumes or deletes the object.
     SetStatus(ObjectStatus),
+    /// Like [`Self::Grant`], with an expiry.
+    GrantUntil(u8, Role, Expiry),
+    /// Moves a document into its tenant's document with this index, or removes its parent.
+    SetParent(Option<u8>),
+}
+
+impl Change {
+    /// Returns whether the change narrows its object even if it changes nothing.
+    pub(crate) fn is_removal(self) -> bool {
+        matches!(
+            self,
+            Self::Revoke(_) | Self::SetStatus(ObjectStatus::Trashed) | Self::SetParent(_)
+        )
+    }
 }
 
 /// An atomic write.
@@ -75,6 +114,8 @@ pub struct WriteCall {
     pub base_size: Option<u64>,
     /// Whether the link is named by its listed hash, so that a grant may only change its role.
     pub is_link_listed: bool,
+    /// The slot of the account that the write names as its actor.
+    pub actor: Option<u8>,
 }
 
 impl WriteCall {
@@ -86,6 +127,7 @@ impl WriteCall {
             if_version: None,
             base_size: None,
             is_link_listed: false,
+            actor: None,
         }
     }
 
@@ -109,6 +151,10 @@ pub struct ObjectState {
     pub status: ObjectStatus,
     /// The role of each slot.
     pub roles: [Option<Role>; SLOT_COUNT as usize],
+    /// The expiry of each slot's role.
+    pub expiries: [Option<Expiry>; SLOT_COUNT as usize],
+    /// The index of a document's parent.
+    pub parent: Option<u8>,
 }
 
 impl ObjectState {
@@ -116,31 +162,67 @@ impl ObjectState {
         self.roles[usize::from(slot)]
     }
 
+    /// Returns the role of `slot`, unless it has expired at `time`.
+    pub(crate) fn get_role_at(&self, slot: u8, time: UnixTime) -> Option<Role> {
+        self.get_role(slot).filter(|_| time < self.get_end_time(slot))
+    }
+
+    /// Returns the time from which on `slot` has no role.
+    pub(crate) fn get_end_time(&self, slot: u8) -> UnixTime {
+        let default_ms = if self.get_role(slot).is_some() { u64::MAX } else { 0 };
+        self.expiries[usize::from(slot)].map_or(UnixTime(default_ms), Expiry::to_time)
+    }
+
+    pub(crate) fn set_entry(&mut self, slot: u8, role: Option<Role>, expiry: Option<Expiry>) {
+        (self.roles[usize::from(slot)], self.expiries[usize::from(slot)]) = (role, expiry);
+    }
+
     /// Returns the state after `change`.
     pub(crate) fn apply_change(mut self, change: Change) -> Self {
         match change {
-            Change::Grant(slot, role) => self.roles[usize::from(slot)] = Some(role),
-            Change::Revoke(slot) => self.roles[usize::from(slot)] = None,
+            Change::Grant(slot, role) => self.set_entry(slot, Some(role), None),
+            Change::GrantUntil(slot, role, expiry) => {
+                self.set_entry(slot, Some(role), Some(expiry))
+            }
+            Change::Revoke(slot) => self.set_entry(slot, None, None),
             Change::SetStatus(status) => self.status = status,
+            Change::SetParent(parent) => self.parent = parent,
         }
-        if self.status == ObjectStatus::Deleted {
-            self.roles = Default::default();
+        match self.status {
+            status @ ObjectStatus::Deleted => Self { status, ..Self::default() },
+            _ => self,
         }
-        self
     }
 
-    /// Returns whether `change` gives access that this state does not give.
+    /// Returns whether a slot has a higher role or a later end than in `other`.
+    pub(crate) fn exceeds_entries(&self, other: &Self) -> bool {
+        (0..SLOT_COUNT).any(|slot| {
+            self.get_role(slot) > other.get_role(slot)
+                || self.get_end_time(slot) > other.get_end_time(slot)
+        })
+    }
+
+    /// Returns whether `change` may give access that this state does not give.
     pub(crate) fn is_widened_by(&self, change: Change) -> bool {
         match change {
-            Change::Grant(slot, role) => Some(role) > self.get_role(slot),
-            Change::SetStatus(ObjectStatus::Active) => self.status == ObjectStatus::Trashed,
-            Change::Revoke(_) | Change::SetStatus(_) => false,
+            Change::SetStatus(ObjectStatus::Active) => {
+                matches!(self.status, ObjectStatus::Trashed | ObjectStatus::Suspended)
+            }
+            Change::SetParent(parent) => parent != self.parent,
+            _ => self.apply_change(change).exceeds_entries(self),
         }
     }
 
-    /// Returns whether `later` lacks some access that this state gives.
+    /// Returns whether `change` replaces an entry by one with a lower role or an earlier end.
+    pub(crate) fn is_lowered_by(&self, change: Change) -> bool {
+        matches!(change, Change::Grant(..) | Change::GrantUntil(..))
+            && self.exceeds_entries(&self.apply_change(change))
+    }
+
+    /// Returns whether `later` may lack some access that this state gives.
     pub(crate) fn is_narrowed_in(&self, later: &Self) -> bool {
         (self.status != later.status && later.status != ObjectStatus::Active)
-            || self.roles.iter().zip(&later.roles).any(|(role, later_role)| role > later_role)
+            || self.parent != later.parent
+            || self.exceeds_entries(later)
     }
 }

@@ -70,6 +70,12 @@ impl Namespace {
                 let changes = call.iter_changes().map(|change| match change {
                     Change::Grant(slot, role) => DocumentChange::Grant(build_principal(slot), role),
                     Change::Revoke(slot) => DocumentChange::Revoke(build_principal(slot)),
+                    Change::GrantUntil(slot, role, expiry) => {
+                        DocumentChange::GrantUntil(build_principal(slot), role, expiry.to_time())
+                    }
+                    Change::SetParent(parent) => DocumentChange::for_parent(
+                        parent.map(|index| self.build_identifier(ObjectId { index, ..object })),
+                    ),
                     Change::SetStatus(ObjectStatus::Active) => DocumentChange::Untrash,
                     Change::SetStatus(ObjectStatus::Trashed) => DocumentChange::Trash,
                     Change::SetStatus(ObjectStatus::Deleted) => DocumentChange::Delete,
@@ -84,13 +90,29 @@ impl Namespace {
                 let changes = call.iter_changes().map(|change| match change {
                     Change::Grant(slot, _) => GroupChange::Add(build_principal(slot)),
                     Change::Revoke(slot) => GroupChange::Remove(build_principal(slot)),
-                    Change::SetStatus(_) => panic!("{call:?} sets the status of a group"),
+                    Change::GrantUntil(slot, _, expiry) => {
+                        GroupChange::AddUntil(build_principal(slot), expiry.to_time())
+                    }
+                    Change::SetStatus(_) | Change::SetParent(_) => {
+                        panic!("{call:?} sets the status or the parent of a group")
+                    }
                 });
                 let changes = tag.map(GroupChange::Remove).chain(changes).collect();
                 WriteBody::Group { group: self.build_identifier(object), changes }
             }
-            Kind::Account => WriteBody::DeleteAccount(build_principal(object.index)),
+            Kind::Account => {
+                let build_body = match call.changes.0 {
+                    Change::SetStatus(ObjectStatus::Suspended) => WriteBody::SuspendAccount,
+                    Change::SetStatus(ObjectStatus::Active) => WriteBody::ResumeAccount,
+                    _ => WriteBody::DeleteAccount,
+                };
+                build_body(build_principal(object.index))
+            }
         }
+    }
+
+    pub(crate) fn build_actor(self, call: &WriteCall) -> Option<Principal> {
+        call.actor.map(|slot| self.build_principal(call.object, slot))
     }
 
     /// Returns the id of the operation that sent `write`, unless it is outside this namespace.

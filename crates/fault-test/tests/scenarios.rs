@@ -13,6 +13,16 @@ const SHARD_COUNT: u8 = 4;
 
 /// Runs `scenario`, and panics if it fails or its history violates a promise.
 fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> Report {
+    check_with_folder_rate(scenario, shard_count, account_filter, 0)
+}
+
+/// Any `folder_rate` above 0 makes nearly all certificates timed, so most tests use 0.
+fn check_with_folder_rate(
+    scenario: Scenario,
+    shard_count: u8,
+    account_filter: bool,
+    folder_rate: u32,
+) -> Report {
     let mut output_directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     output_directory.disable_cleanup(true);
     println!("after a failure, the history and the logs are in {:?}", output_directory.path());
@@ -21,7 +31,13 @@ fn check_scenario(scenario: Scenario, shard_count: u8, account_filter: bool) -> 
         scenarios: vec![scenario],
         duration: (scenario == Scenario::Mixed).then_some(Duration::from_secs(6)),
         seed: 1,
-        rates: Rates { write_rate: 200, read_rate: 200, restore_rate: 4, race_rate: 10 },
+        rates: Rates {
+            write_rate: 200,
+            read_rate: 200,
+            restore_rate: 4,
+            race_rate: 10,
+            folder_rate,
+        },
         shards: shard_count,
         herd_size: 100,
         window: WINDOW_DEFAULT,
@@ -96,6 +112,9 @@ define_scenario_tests! {
     reissued_grant_expires_at_the_deadline_of_its_call: LateReissue,
     skewed_leader_extends_no_reissued_grant: SkewedReissue,
     only_a_clock_beyond_the_bound_is_reported_and_loses_its_shards: SkewedClock,
+    delayed_read_never_combines_a_folder_with_a_document_that_has_left_it: MoveDuringCheck,
+    no_late_move_extension_or_resumption_follows_a_narrowing: LateMove,
+    one_signers_clock_ends_an_expired_entry: ExpiryByOneClock,
     role_change_by_hash_never_recreates_a_revoked_link: RoleChangeRace,
     canceled_reissue_expires_however_slow_its_first_attempt_was: CanceledReissue,
     late_grant_never_survives_a_revocation_of_all_grants: RevokeAllRace,
@@ -106,6 +125,13 @@ define_scenario_tests! {
 #[test]
 fn overlapping_random_faults_break_no_promise_with_the_account_filter() {
     check_scenario(Scenario::Mixed, SHARD_COUNT, true);
+}
+
+#[test]
+fn overlapping_random_faults_break_no_promise_with_folders_expiries_and_suspensions() {
+    let report = check_with_folder_rate(Scenario::Mixed, SHARD_COUNT, true, 8);
+    let Report { move_count, expiring_count, suspension_count, actor_count, .. } = report;
+    assert!(![move_count, expiring_count, suspension_count, actor_count].contains(&0));
 }
 
 macro_rules! define_slow_node_tests {

@@ -50,7 +50,7 @@ impl FilterReplay {
         true
     }
 
-    /// Applies a deletion of `account` that was not rejected. Returns whether the rules admit it.
+    /// Applies a deletion or suspension of `account` that was not rejected. Returns whether the rules admit it.
     pub(super) fn admit_deletion(&mut self, account: ObjectKey) -> bool {
         let is_repeated = !self.deleted_accounts.insert(account.digest);
         self.permits.remove(&account.digest) || is_repeated || self.stage < REQUIRED_STAGE

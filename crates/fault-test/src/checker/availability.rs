@@ -19,7 +19,10 @@ pub(super) fn check_failures(history: &History, violations: &Violations) {
             continue;
         };
         let property = match failure {
-            Failure::Unavailable | Failure::LinkNotFound | Failure::Canceled => continue,
+            Failure::Unavailable
+            | Failure::LinkNotFound
+            | Failure::InvalidMove
+            | Failure::Canceled => continue,
             Failure::InvalidResponse(_) if is_tampered(operation) => continue,
             Failure::InvalidResponse(_) => Property::P5,
             Failure::Fork(_) => Property::P3,

@@ -39,8 +39,7 @@ pub(super) fn check_deadlines(history: &History, shard: &Shard<'_>, violations: 
 /// A revocation counts even if it changes nothing: its caller relies on it just the same.
 fn is_narrowing(state: &ObjectState, change: Change) -> bool {
     match change {
-        Change::Grant(slot, role) => Some(role) < state.get_role(slot),
-        Change::Revoke(_) => true,
         Change::SetStatus(status) => status != ObjectStatus::Active,
+        _ => change.is_removal() || state.is_lowered_by(change),
     }
 }

@@ -9,8 +9,10 @@ mod account_filter;
 mod allows;
 mod availability;
 mod call_conditions;
+mod chains;
 mod hashing;
 mod late_writes;
+mod object_log;
 mod positions;
 mod principal_index;
 mod reads;
@@ -22,7 +24,7 @@ mod writes;
 
 use std::ops::RangeInclusive;
 
-use freshledger_protocol::{Head, ShardId};
+use freshledger_protocol::{Head, ObjectStatus, ShardId};
 use rayon::prelude::*;
 
 use self::positions::Positions;
@@ -30,8 +32,8 @@ use self::replay::{Replay, Revision};
 use self::report::Violations;
 pub use self::report::{FaultSummary, Property, Report, ViolationSummary};
 use self::timeline::Timeline;
-use crate::history::{History, Operation, ReadValue, Reply};
-use crate::model::ObjectId;
+use crate::history::{Call, History, Operation, ReadValue, Reply};
+use crate::model::{Change, ObjectId, WriteCall};
 
 /// The log of one shard, read after the recording ended.
 #[derive(Debug, Clone, Default)]
@@ -126,6 +128,12 @@ pub fn check_history(
         unknown_count: count_replies(|it| matches!(it, Reply::OutcomeUnknown(_)).into()),
         failed_count: count_replies(|it| matches!(it, Reply::Failed(_)).into()),
         head_count: count_replies(|it| if let Reply::Heads(heads) = it { heads.len() } else { 0 }),
+        move_count: count_changes(history, |it| matches!(it.changes.0, Change::SetParent(_))),
+        expiring_count: count_changes(history, |it| matches!(it.changes.0, Change::GrantUntil(..))),
+        suspension_count: count_changes(history, |it| {
+            it.changes.0 == Change::SetStatus(ObjectStatus::Suspended)
+        }),
+        actor_count: count_changes(history, |it| it.actor.is_some()),
         no_majority_count,
         position_sample_count: history.position_samples.len(),
         signed_head_count: history.signed_heads.len(),
@@ -136,6 +144,15 @@ pub fn check_history(
         faults: availability::measure_gaps(history, &shards),
         violations: violations.into_summaries(),
     })
+}
+
+/// Counts the acknowledged writes that changed their object and satisfy `predicate`.
+fn count_changes(history: &History, predicate: fn(WriteCall) -> bool) -> usize {
+    let changes = history
+        .operations
+        .iter()
+        .filter(|it| matches!(it.reply, Reply::Written { is_changed: true, .. }));
+    changes.filter(|it| matches!(it.call, Call::Write(call) if predicate(call))).count()
 }
 
 fn group_by_shard(history: &History) -> Vec<Vec<&Operation>> {

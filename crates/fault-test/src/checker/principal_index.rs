@@ -28,7 +28,9 @@ impl PrincipalIndex {
         self.has_older_write |= !is_indexed;
         let principal = match &write.body {
             WriteBody::Group { group, .. } => Principal::Group(group.clone()),
-            WriteBody::DeleteAccount(account) => account.clone(),
+            WriteBody::DeleteAccount(account)
+            | WriteBody::SuspendAccount(account)
+            | WriteBody::ResumeAccount(account) => account.clone(),
             _ => return,
         };
         let entry = self.objects.entry(principal.clone()).or_default();

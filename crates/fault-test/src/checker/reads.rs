@@ -4,11 +4,11 @@ use std::ops::RangeInclusive;
 
 use freshledger_protocol::{ObjectStatus, Role};
 
+use super::chains::{CallContext, Chain, compute_clock_times, find_status};
 use super::{Property, Shard, Violations};
-use crate::history::{Call, History, Operation, ReadValue, Reply};
+use crate::history::{Call, Failure, History, ReadValue, Reply};
 use crate::model::{
-    ACCOUNT_COUNT, ANYONE_SLOT, FIRST_GROUP_SLOT, GROUP_COUNT, Kind, ObjectId, ObjectState,
-    SLOT_COUNT,
+    ACCOUNT_COUNT, ANYONE_SLOT, FIRST_GROUP_SLOT, Kind, ObjectId, ObjectState, SLOT_COUNT,
 };
 
 pub(super) fn check_reads(
@@ -18,6 +18,13 @@ pub(super) fn check_reads(
     violations: &Violations,
 ) {
     for operation in &shard.operations {
+        let call = CallContext { history, shards, operation };
+        if operation.reply == Reply::Failed(Failure::InvalidMove) && !is_cycle_possible(call) {
+            violations.add(
+                Property::Linearizability,
+                format_args!("a valid move was refused: {operation:?}"),
+            );
+        }
         let size = match &operation.reply {
             Reply::Read { size, .. } => *size,
             Reply::Heads(heads) => heads[shard.id.index()].size,
@@ -49,8 +56,7 @@ pub(super) fn check_reads(
             ReadValue::UnversionedAllow(_) => (None, 0..=u64::MAX),
             _ => (revision.version, shard.compute_lifetime(&revision)),
         };
-        let context =
-            ReadContext { history, shards, operation, object, state: revision.state, lifetime };
+        let context = ReadContext { call, object, state: revision.state, lifetime };
         if version != expected_version || !context.is_value_valid(value) {
             let is_allowed = value.get_role().is_some();
             let property = if is_allowed { Property::P4 } else { Property::Linearizability };
@@ -59,14 +65,18 @@ pub(super) fn check_reads(
     }
 }
 
+fn is_cycle_possible(call: CallContext<'_>) -> bool {
+    let Call::Write(write) = call.operation.call else { return false };
+    let state = write.iter_changes().fold(ObjectState::default(), ObjectState::apply_change);
+    call.is_chain_possible(&[(write.object, state)], &|chain| find_status(chain).is_none())
+}
+
 /// A read with the replayed state of its object.
 ///
-/// The client does not report the sizes at which it read groups and accounts. So an answer may rest
+/// The client does not report the sizes at which it read ancestors, groups and accounts. So an answer may rest
 /// on any of their revisions that can have been current during the call.
 struct ReadContext<'a> {
-    history: &'a History,
-    shards: &'a [Shard<'a>],
-    operation: &'a Operation,
+    call: CallContext<'a>,
     object: ObjectId,
     state: ObjectState,
     /// The times of the reported version. An allow's membership must have held at one of them.
@@ -75,73 +85,80 @@ struct ReadContext<'a> {
 
 impl ReadContext<'_> {
     fn is_value_valid(&self, value: ReadValue) -> bool {
-        match (self.operation.call, value) {
+        match (self.call.operation.call, value) {
             (Call::ReadHeader(_), ReadValue::Status(status)) => status == self.state.status,
-            (Call::List(_), ReadValue::Listing(state, deleted_slots)) => {
+            (Call::List(_), ReadValue::Listing(state, marked_slots)) => {
                 let is_mark_valid = |slot: u8| {
-                    let is_deleted = deleted_slots >> slot & 1 == 1;
-                    state.get_role(slot).is_none() || self.is_deletion_possible(slot, is_deleted)
+                    let status = match marked_slots >> slot & 0x101 {
+                        0 => ObjectStatus::Active,
+                        1 => ObjectStatus::Deleted,
+                        0x100 => ObjectStatus::Suspended,
+                        _ => return false,
+                    };
+                    state.get_role(slot).is_none() || self.is_status_possible(slot, status)
                 };
                 state == self.state && (0..SLOT_COUNT).all(is_mark_valid)
             }
-            (Call::Check(_, slot), ReadValue::Decision(status, role)) => match status {
-                _ if status != self.state.status => false,
-                ObjectStatus::Active => self.is_role_valid(slot, role),
-                ObjectStatus::Trashed | ObjectStatus::Deleted => role.is_none(),
-                ObjectStatus::Suspended => false,
-            },
+            (Call::Check(_, slot), ReadValue::Decision(status, role)) => {
+                self.is_decision_valid(slot, status, role)
+            }
             (Call::Check(_, slot), ReadValue::UnversionedAllow(role)) => {
-                self.state.status == ObjectStatus::Active && self.is_role_valid(slot, Some(role))
+                self.is_decision_valid(slot, ObjectStatus::Active, Some(role))
             }
             _ => false,
         }
     }
 
-    fn is_role_valid(&self, slot: u8, role: Option<Role>) -> bool {
-        let base_role = self.state.get_role(slot).max(self.state.get_role(ANYONE_SLOT));
-        if slot >= ACCOUNT_COUNT {
-            return role == base_role;
-        }
-        if role.is_none() && self.is_deletion_possible(slot, true) {
-            return true;
-        }
-        let get_group_role = |group| self.state.get_role(FIRST_GROUP_SLOT + group);
-        let is_membership_possible = |group, times, is_member| {
-            let group = self.object.to_sibling(Kind::Group, group);
-            self.is_state_possible(group, times, |it| it.get_role(slot).is_some() == is_member)
-        };
-        let is_highest = (0..GROUP_COUNT)
-            .filter(|group| get_group_role(*group) > role)
-            .all(|group| is_membership_possible(group, 0..=u64::MAX, false));
-        // An allow through a group needs an instant at which the grant and the membership both held.
-        let is_granted = role == base_role
-            || (0..GROUP_COUNT)
-                .filter(|group| role > base_role && get_group_role(*group) == role)
-                .any(|group| is_membership_possible(group, self.lifetime.clone(), true));
-        is_highest && is_granted && self.is_deletion_possible(slot, false)
-    }
-
-    /// Returns whether `is_deleted` can have described the principal in `slot` during the call.
-    fn is_deletion_possible(&self, slot: u8, is_deleted: bool) -> bool {
-        if slot >= ACCOUNT_COUNT {
-            return !is_deleted;
-        }
-        self.is_state_possible(self.object.to_sibling(Kind::Account, slot), 0..=u64::MAX, |state| {
-            (state.status == ObjectStatus::Deleted) == is_deleted
+    fn is_decision_valid(&self, slot: u8, status: ObjectStatus, role: Option<Role>) -> bool {
+        self.call.is_chain_possible(&[(self.object, self.state)], &|chain| match find_status(chain)
+        {
+            Some(ObjectStatus::Active) => {
+                status == ObjectStatus::Active && self.is_role_valid(chain, slot, role)
+            }
+            inherited => (status, role) == (inherited.unwrap_or(ObjectStatus::Active), None),
         })
     }
 
-    /// Returns whether `object` can have satisfied `predicate` at one of `times` during the call.
-    fn is_state_possible(
-        &self,
-        object: ObjectId,
-        times: RangeInclusive<u64>,
-        predicate: impl Fn(&ObjectState) -> bool,
-    ) -> bool {
-        let start_ns = self.operation.start_ns.max(*times.start());
-        let end_ns = self.operation.end_ns.min(*times.end());
-        let shard = &self.shards[self.history.header.compute_shard(object).index()];
-        let mut revisions = shard.iter_current_revisions(object, start_ns..=end_ns);
-        revisions.any(|(revision, _)| predicate(&revision.state))
+    fn is_role_valid(&self, chain: &Chain, slot: u8, role: Option<Role>) -> bool {
+        let disabled = [ObjectStatus::Deleted, ObjectStatus::Suspended];
+        if role.is_none() && disabled.into_iter().any(|it| self.is_status_possible(slot, it)) {
+            return true;
+        }
+        let (earliest, latest) =
+            compute_clock_times(self.call.history, self.call.operation).into_inner();
+        // Whether `applies` can have described the grant of `grantee` at one of `times`, by `clock_time`.
+        let is_possible = |grantee: u8, applies, times, clock_time| {
+            if slot >= ACCOUNT_COUNT || !(FIRST_GROUP_SLOT..ANYONE_SLOT).contains(&grantee) {
+                return [slot, ANYONE_SLOT].contains(&grantee) == applies;
+            }
+            let group = self.object.to_sibling(Kind::Group, grantee - FIRST_GROUP_SLOT);
+            self.call.is_state_possible(group, times, |it| {
+                it.get_role_at(slot, clock_time).is_some() == applies
+            })
+        };
+        let mut grants =
+            chain.iter().flat_map(|it| (0..SLOT_COUNT).map(move |grantee| (it, grantee)));
+        let is_highest = grants.clone().all(|((_, state), grantee)| {
+            state.get_role_at(grantee, latest) <= role
+                || is_possible(grantee, false, 0..=u64::MAX, latest)
+        });
+        // An allow through a group needs an instant at which the grant and the membership both held.
+        let is_granted = role.is_none()
+            || grants.any(|((document, state), grantee)| {
+                let times =
+                    if *document == self.object { self.lifetime.clone() } else { 0..=u64::MAX };
+                state.get_role_at(grantee, earliest) == role
+                    && is_possible(grantee, true, times, earliest)
+            });
+        is_highest && is_granted && self.is_status_possible(slot, ObjectStatus::Active)
+    }
+
+    /// Returns whether the principal in `slot` can have had `status` during the call.
+    fn is_status_possible(&self, slot: u8, status: ObjectStatus) -> bool {
+        if slot >= ACCOUNT_COUNT {
+            return status == ObjectStatus::Active;
+        }
+        let account = self.object.to_sibling(Kind::Account, slot);
+        self.call.is_state_possible(account, 0..=u64::MAX, |state| state.status == status)
     }
 }

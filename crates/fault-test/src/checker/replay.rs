@@ -4,21 +4,19 @@ use std::collections::HashMap;
 
 use anyhow::Context;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectStatus,
-    Outcome, Rejection, ShardId, Version, Write, WriteBody, decode, encode,
+    DocumentChange, FormatVersion, Hash, Leaf, LeafContent, ObjectKey, ObjectStatus, Outcome,
+    Rejection, ShardId, Version, Write, WriteBody, decode,
 };
 
 use super::account_filter::FilterReplay;
 use super::hashing::{StateRecord, compute_state_root};
+use super::object_log::{ObjectChanges, ObjectLog, STALE_BASE, WriteLeaf};
 use super::principal_index::PrincipalIndex;
-use super::send_time::{SendSizes, find_send_sizes};
+use super::send_time::find_send_sizes;
 use super::{Property, ShardLog, Violations};
 use crate::history::{Call, History, Operation};
-use crate::model::{Change, Kind, ObjectId, ObjectState, SLOT_COUNT, WriteCall};
+use crate::model::{Change, Kind, ObjectId, ObjectState, WriteCall};
 use crate::namespace::Namespace;
-
-const STALE_BASE: Outcome = Outcome::Rejected(Rejection::StaleBase);
-const LIFETIME_MS_MAX: u64 = 8_192;
 
 /// One version of an object.
 #[derive(Debug, Clone, Copy, Default)]
@@ -27,163 +25,6 @@ pub(super) struct Revision {
     pub(super) state: ObjectState,
     /// The index of the leaf that replaced it.
     pub(super) next_version: Version,
-}
-
-#[derive(Default)]
-struct ObjectLog {
-    /// Each leaf that changed the object, with the state after it.
-    changes: Vec<(u64, ObjectState)>,
-    last_leaf_index: Option<u64>,
-    /// For each slot, and last for the status, the log size after the newest write that named it.
-    written_sizes: [u64; SLOT_COUNT as usize + 1],
-    /// The log size after the newest narrowing.
-    narrowed_size: u64,
-    /// The index of each revocation, removal and trash.
-    removal_indexes: Vec<u64>,
-    /// The index of the newest leaf that lowered a role.
-    lowering_index: Option<u64>,
-    /// The index of the first leaf of format version 2, unless all of this object's leaves precede it.
-    upgrade_index: Option<u64>,
-}
-
-fn get_key_index(change: Change) -> usize {
-    match change {
-        Change::Grant(slot, _) | Change::Revoke(slot) => slot.into(),
-        Change::SetStatus(_) => SLOT_COUNT.into(),
-    }
-}
-
-/// What a leaf's write does to the model.
-struct ObjectChanges {
-    object: ObjectId,
-    changes: Vec<Change>,
-    /// Whether it also revokes a principal that has no slot.
-    has_tag: bool,
-}
-
-impl ObjectChanges {
-    fn from_call(call: &WriteCall) -> Self {
-        let (changes, has_tag) = (call.iter_changes().collect(), call.base_size.is_none());
-        Self { object: call.object, changes, has_tag }
-    }
-
-    /// Converts a `write` of a [`Call::RevokeAll`] of one of `documents`, which only revokes.
-    fn from_revocations(
-        namespace: Namespace,
-        documents: &HashMap<ObjectKey, ObjectId>,
-        write: &Write,
-    ) -> Option<Self> {
-        let WriteBody::Document { changes, .. } = &write.body else { return None };
-        let object = *documents.get(&write.body.compute_object_key())?;
-        let slots = changes.iter().map(|change| match change {
-            DocumentChange::Revoke(principal) => Some(namespace.find_slot(object, principal)),
-            _ => None,
-        });
-        let slots = slots.collect::<Option<Vec<_>>>()?;
-        let changes = slots.iter().flatten().copied().map(Change::Revoke).collect();
-        Some(Self { object, changes, has_tag: slots.contains(&None) })
-    }
-
-    fn iter_changes(&self) -> impl Iterator<Item = Change> {
-        self.changes.iter().copied()
-    }
-}
-
-impl ObjectLog {
-    /// Applies `call` as `leaf`, and returns the outcome that the rules demand.
-    fn apply_write(&mut self, leaf: &WriteLeaf, call: &ObjectChanges) -> Outcome {
-        let WriteLeaf { index, write: Write { base_size, if_version, .. }, .. } = *leaf;
-        let is_narrowed = self.is_narrowed_since_base(leaf) && !leaf.is_unexpired();
-        let (version, state) = self.changes.last().copied().unzip();
-        let state = state.unwrap_or_default();
-        (self.last_leaf_index, self.upgrade_index) = (Some(index), leaf.upgrade_index);
-        if call.object.kind == Kind::Document && state.status == ObjectStatus::Deleted {
-            return Outcome::Rejected(Rejection::DocumentDeleted);
-        }
-        if if_version.is_some_and(|expected| expected != version) {
-            return Outcome::Rejected(Rejection::VersionMismatch);
-        }
-        let is_late = |change| is_narrowed || self.written_sizes[get_key_index(change)] > base_size;
-        if call.iter_changes().any(|change| state.is_widened_by(change) && is_late(change)) {
-            return STALE_BASE;
-        }
-        call.iter_changes().for_each(|it| self.written_sizes[get_key_index(it)] = index + 1);
-        let is_lowering = |change| matches!(change, Change::Grant(slot, role) if Some(role) < state.get_role(slot));
-        let is_removal =
-            |change| matches!(change, Change::Revoke(_) | Change::SetStatus(ObjectStatus::Trashed));
-        if leaf.upgrade_index.is_some() && call.iter_changes().any(is_lowering) {
-            (self.lowering_index, self.narrowed_size) = (Some(index), index + 1);
-        }
-        if call.has_tag || call.iter_changes().any(is_removal) {
-            self.narrowed_size = index + 1;
-            self.removal_indexes.push(index);
-        }
-        let new_state = call.iter_changes().fold(state, ObjectState::apply_change);
-        if new_state == state {
-            return Outcome::Unchanged;
-        }
-        self.changes.push((index, new_state));
-        Outcome::Changed
-    }
-
-    /// Returns whether the rules of `leaf` count a narrowing between its base and itself.
-    fn is_narrowed_since_base(&self, leaf: &WriteLeaf) -> bool {
-        let base_size = leaf.send_sizes.map_or(leaf.write.base_size, |sizes| sizes.sent_size);
-        if let Some(SendSizes { sent_size, contention_index }) = leaf.send_sizes
-            && let Some(index) = self.removal_indexes.iter().rfind(|index| **index < sent_size)
-            && *index >= contention_index
-        {
-            return false;
-        }
-        match leaf.upgrade_index {
-            None => false,
-            Some(index) if base_size < index => self.last_leaf_index >= Some(base_size),
-            Some(_) => self.narrowed_size > base_size,
-        }
-    }
-
-    /// Returns the index of the leaf since which every state of the object satisfies `predicate`.
-    fn find_start_index(&self, predicate: impl Fn(&ObjectState) -> bool) -> Option<u64> {
-        let changes = self.changes.iter().rev().take_while(|(_, state)| predicate(state));
-        changes.last().map(|(index, _)| *index)
-    }
-
-    /// Returns the index of the newest leaf that untrashed the object.
-    fn find_untrash_index(&self) -> Option<u64> {
-        self.changes.array_windows().rev().find_map(|[(_, old), (index, new)]| {
-            let statuses = (old.status, new.status);
-            (statuses == (ObjectStatus::Trashed, ObjectStatus::Active)).then_some(*index)
-        })
-    }
-
-    fn encode_records(&self, namespace: Namespace, object: ObjectId) -> Vec<StateRecord> {
-        let key = namespace.compute_key(object);
-        let (version, state) = self.changes.last().copied().unzip();
-        let state = state.unwrap_or_default();
-        let header = (state.status, self.last_leaf_index.expect("it has a leaf"), version);
-        let mut records = vec![(encode(&(key, EntryPosition::HEADER)), encode(&header))];
-        if let Some(index) = self.lowering_index.filter(|_| state.status != ObjectStatus::Deleted) {
-            records.push((encode(&(key, [0xff_u8; 33])), encode(&index)));
-        }
-        let is_upgraded = |index: &u64| self.upgrade_index.is_some_and(|first| first <= *index);
-        if let Some(index) = self.find_untrash_index().filter(is_upgraded)
-            && state.status != ObjectStatus::Deleted
-        {
-            records.push((encode(&(key, [0_u8, 1], [0_u8; 31])), encode(&([0_u8, 0, 1], index))));
-        }
-        for slot in (0..SLOT_COUNT).filter(|slot| state.get_role(*slot).is_some()) {
-            let principal = namespace.build_principal(object, slot);
-            let start_index = self.find_start_index(|it| it.get_role(slot) == state.get_role(slot));
-            let (role, added_index) = if object.kind == Kind::Group {
-                (None, start_index)
-            } else {
-                (state.get_role(slot), start_index.filter(is_upgraded))
-            };
-            let position = EntryPosition::for_principal(&principal);
-            records.push((encode(&(key, position)), encode(&(principal, role, added_index))));
-        }
-        records
-    }
 }
 
 /// The leaves of one operation. All but the last were rejected as late, and then reissued.
@@ -210,29 +51,6 @@ pub(super) struct Replay {
     pub(super) is_state_root_checked: bool,
 }
 
-/// A leaf that holds a write.
-#[derive(Debug)]
-struct WriteLeaf {
-    shard: ShardId,
-    index: u64,
-    /// The index of the first leaf of format version 2, unless this leaf precedes it.
-    upgrade_index: Option<u64>,
-    timestamp_ms: u64,
-    /// `None` for a rejection as late, because a leader may ignore any send time.
-    send_sizes: Option<SendSizes>,
-    write: Write,
-    outcome: Outcome,
-    previous_leaf_index: Option<u64>,
-}
-
-impl WriteLeaf {
-    /// Returns whether the last 8 bytes of the request id are an expiry shortly after the timestamp.
-    fn is_unexpired(&self) -> bool {
-        let expiry_ms = (u128::from_le_bytes(self.write.request_id.0) >> 64) as u64;
-        self.timestamp_ms < expiry_ms && expiry_ms - self.timestamp_ms <= LIFETIME_MS_MAX
-    }
-}
-
 impl Replay {
     pub(super) fn new(
         history: &History,
@@ -256,7 +74,7 @@ impl Replay {
             if matches!(leaf.content, LeafContent::Epoch(_) | LeafContent::Activation(..)) {
                 replay.membership_leaves.push((index, leaf.content.clone()));
             }
-            let LeafContent::Write { write, outcome, previous_leaf_index, .. } = leaf.content
+            let LeafContent::Write { mut write, outcome, previous_leaf_index, .. } = leaf.content
             else {
                 continue;
             };
@@ -270,6 +88,7 @@ impl Replay {
                 upgrade_index,
                 timestamp_ms: leaf.timestamp_ms,
                 send_sizes: find_send_sizes(&write, &timestamps_ms).filter(|_| has_send_times),
+                ancestor_hints: take_hints(&mut write.body),
                 write,
                 outcome,
                 previous_leaf_index,
@@ -340,15 +159,20 @@ impl Replay {
         );
         self.stale_base_count += usize::from(outcome == STALE_BASE);
         if call.object.kind == Kind::Account
+            && call.iter_changes().ne([Change::SetStatus(ObjectStatus::Active)])
             && !matches!(outcome, Outcome::Rejected(_))
             && !self.filter.admit_deletion(leaf.write.body.compute_object_key())
         {
-            violations.add(Property::P4, format_args!("a deletion has no permit: {leaf:?}"));
+            violations.add(Property::P4, format_args!("the write has no permit: {leaf:?}"));
         }
         let expected = (outcome, previous_leaf_index);
         if (leaf.outcome, leaf.previous_leaf_index) != expected {
             let restores_access = leaf.outcome == Outcome::Changed
-                && matches!(outcome, STALE_BASE | Outcome::Rejected(Rejection::DocumentDeleted));
+                && matches!(
+                    outcome,
+                    STALE_BASE
+                        | Outcome::Rejected(Rejection::DocumentDeleted | Rejection::AccountDeleted)
+                );
             let property = if restores_access { Property::P4 } else { Property::Linearizability };
             violations.add(property, format_args!("expected {expected:?} in {leaf:?}"));
             if (leaf.outcome, outcome) == (Outcome::Changed, STALE_BASE) {
@@ -394,6 +218,14 @@ impl Replay {
     }
 }
 
+fn take_hints(body: &mut WriteBody) -> Option<Vec<Hash>> {
+    let WriteBody::Document { changes, .. } = body else { return None };
+    changes.iter_mut().find_map(|change| match change {
+        DocumentChange::SetParent(parent) => Some(std::mem::take(&mut parent.ancestor_hints)),
+        _ => None,
+    })
+}
+
 /// Returns the document of each [`Call::RevokeAll`]. The client chooses its writes, so they have no tag.
 fn collect_revoked_documents(history: &History) -> HashMap<ObjectKey, ObjectId> {
     let documents = history.operations.iter().filter_map(|operation| match operation.call {
@@ -414,6 +246,7 @@ fn find_sender<'a>(
     let operation = history.operations.get(operation_id as usize)?;
     let Call::Write(call) = &operation.call else { return None };
     let is_sender = history.header.namespace.build_body(operation_id, call) == leaf.write.body
+        && history.header.namespace.build_actor(call).as_ref() == leaf.write.actor.as_deref()
         && call.if_version == leaf.write.if_version
         && call.base_size.is_none_or(|base_size| base_size == leaf.write.base_size)
         && history.header.compute_shard(call.object) == leaf.shard;

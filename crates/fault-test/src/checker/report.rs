@@ -29,6 +29,8 @@ pub enum Property {
     R3,
     /// An allow rests on records that held at one instant, and on the newest proven document.
     R4,
+    /// No allow rests on an entry that had expired when its check began.
+    Expiry,
     /// A widening write follows neither a change to its key since its base, nor a narrowing of its
     /// object that began after its deadline.
     R7,
@@ -90,6 +92,14 @@ pub struct Report {
     pub unversioned_allow_count: usize,
     /// Acknowledged writes.
     pub acknowledged_count: usize,
+    /// Those of them that changed a document's parent.
+    pub move_count: usize,
+    /// Those that changed an entry, and gave it an expiry.
+    pub expiring_count: usize,
+    /// Those that suspended an active account.
+    pub suspension_count: usize,
+    /// Those that changed their object, and named an actor.
+    pub actor_count: usize,
     /// Writes with a proven rejection.
     pub rejected_count: usize,
     /// Writes with an unknown outcome.
@@ -125,6 +135,10 @@ impl fmt::Display for Report {
             ("  answered reads", self.read_count),
             ("    allows without a version", self.unversioned_allow_count),
             ("  acknowledged writes", self.acknowledged_count),
+            ("    moves", self.move_count),
+            ("    expiring entries", self.expiring_count),
+            ("    suspensions", self.suspension_count),
+            ("    changes with an actor", self.actor_count),
             ("  rejected writes", self.rejected_count),
             ("  unknown outcomes", self.unknown_count),
             ("  failed without effect", self.failed_count),

@@ -4,8 +4,8 @@ use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
-    account_filter, altered_frames, check_races, clocks, disk, duplicate, freshness, late_writes,
-    load, mixed, network, process, proxy, stalled_reads, write_races,
+    account_filter, altered_frames, check_races, clocks, disk, duplicate, folders, freshness,
+    late_writes, load, mixed, network, process, proxy, stalled_reads, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -100,6 +100,12 @@ pub enum Scenario {
     SkewedReissue,
     /// Step one clock by 200 ms and then by 2 s, with five nodes up and with three
     SkewedClock,
+    /// Move a document or suspend an account, and then widen access, while one read of a check is delayed
+    MoveDuringCheck,
+    /// Deliver expired moves, extensions and a resumption after a narrowing and a restart
+    LateMove,
+    /// Kill two nodes, and check entries that have expired by only one signer's clock
+    ExpiryByOneClock,
     /// Replay, splice and forge responses in the compact encoding
     ForgedCompactResponses,
     /// Flip, truncate, extend, replay and omit a node's compact frames
@@ -188,6 +194,9 @@ impl Scenario {
             Self::LateReissue => late_writes::delay_reissued_grant(harness, [0, 0]),
             Self::SkewedReissue => clocks::skew_leader_of_late_grant(harness),
             Self::SkewedClock => clocks::skew_one_clock(harness),
+            Self::MoveDuringCheck => folders::move_during_check(harness),
+            Self::LateMove => folders::deliver_late_moves(harness),
+            Self::ExpiryByOneClock => folders::expire_by_one_clock(harness),
             Self::RoleChangeRace => write_races::revoke_link_during_role_change(harness),
             Self::CanceledReissue => write_races::cancel_reissued_grant(harness),
             Self::AccountFilter => account_filter::activate_during_deletions(harness),

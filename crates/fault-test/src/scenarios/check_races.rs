@@ -17,12 +17,12 @@ use crate::model::Kind::{self, Account, Document, Group};
 use crate::model::{Change, FIRST_GROUP_SLOT, ObjectId};
 use crate::workload::RecordingClient;
 
-const GROUP_GRANT: Change = Change::Grant(FIRST_GROUP_SLOT, Role::Owner);
+pub(super) const GROUP_GRANT: Change = Change::Grant(FIRST_GROUP_SLOT, Role::Owner);
 const GROUP_REVOCATION: Change = Change::Revoke(FIRST_GROUP_SLOT);
 pub(super) const DELETION: Change = Change::SetStatus(ObjectStatus::Deleted);
 /// The first or the second read of an object is delayed.
-const DELAYED_READ_COUNT: u8 = 2;
-const TENANT_SEARCH_COUNT_MAX: usize = 1_000;
+pub(super) const DELAYED_READ_COUNT: u8 = 2;
+pub(super) const TENANT_SEARCH_COUNT_MAX: usize = 1_000;
 
 /// Writes to the document, the user's account and the first group of one tenant.
 pub(super) type Writes = &'static [(Kind, Change)];
@@ -65,19 +65,19 @@ fn run_race(harness: &mut Harness, initial_writes: Writes, racing_writes: Writes
                 harness,
                 document,
                 Tampering::DelayShard { shard, part_index },
-                racing_writes,
+                |harness| apply_writes(harness, document, racing_writes),
             )?;
         }
     }
     Ok(())
 }
 
-/// Checks `document` under `delay`, and applies `writes` before that delay ends.
-fn run_delayed_check(
+/// Checks `document` under `delay`, and calls `send_writes` before that delay ends.
+pub(super) fn run_delayed_check(
     harness: &mut Harness,
     document: ObjectId,
     delay: Tampering,
-    writes: Writes,
+    send_writes: impl FnOnce(&Harness) -> Result<()>,
 ) -> Result<()> {
     let node = harness.shuffle_members()[0];
     let ProxiedClient { proxy, client } = ProxiedClient::start(harness, node)?;
@@ -94,7 +94,7 @@ fn run_delayed_check(
     let result = wait_until("only the delayed read of the check is unanswered", || {
         Ok((check.is_finished() || proxy.has_only_delayed_requests()).then_some(()))
     });
-    let result = result.and_then(|()| apply_writes(harness, document, writes));
+    let result = result.and_then(|()| send_writes(harness));
     proxy.set_tampering(None);
     let reply = harness.runtime.block_on(check)?;
     ensure!(reply.is_answer(), "the check under {delay:?} was not answered: {reply:?}");

@@ -104,19 +104,41 @@ fn send_grant_to_paused_node(
 /// A proxy holds each kind of widening write across a narrowing and a restart of all nodes.
 pub(super) fn deliver_widenings_after_restart(harness: &mut Harness) -> Result<()> {
     let [trash, untrash] = [ObjectStatus::Trashed, ObjectStatus::Active].map(Change::SetStatus);
+    deliver_late_writes(
+        harness,
+        &[
+            (Kind::Document, GRANT, PUBLIC_GRANT, REVOCATION),
+            (Kind::Document, GRANT, PUBLIC_GRANT, trash),
+            (Kind::Document, GRANT, PUBLIC_GRANT, Change::Grant(USER_SLOT, Role::Viewer)),
+            (
+                Kind::Document,
+                GRANT,
+                Change::Grant(USER_SLOT, Role::Owner),
+                Change::Revoke(OTHER_SLOT),
+            ),
+            (Kind::Document, trash, untrash, REVOCATION),
+            (Kind::Group, MEMBERSHIP, Change::Grant(OTHER_SLOT, MEMBER_ROLE), REVOCATION),
+        ],
+    )
+}
+
+/// Each of `cases` has an object's kind, its initial change, a late widening and a narrowing.
+pub(super) fn deliver_late_writes(
+    harness: &mut Harness,
+    cases: &[(Kind, Change, Change, Change)],
+) -> Result<()> {
     let nodes = harness.shuffle_members();
     let mut requests = Vec::new();
-    for (kind, initial_change, widening, narrowing) in [
-        (Kind::Document, GRANT, PUBLIC_GRANT, REVOCATION),
-        (Kind::Document, GRANT, PUBLIC_GRANT, trash),
-        (Kind::Document, GRANT, PUBLIC_GRANT, Change::Grant(USER_SLOT, Role::Viewer)),
-        (Kind::Document, GRANT, Change::Grant(USER_SLOT, Role::Owner), Change::Revoke(OTHER_SLOT)),
-        (Kind::Document, trash, untrash, REVOCATION),
-        (Kind::Group, MEMBERSHIP, Change::Grant(OTHER_SLOT, MEMBER_ROLE), REVOCATION),
-    ] {
+    for &(kind, initial_change, widening, narrowing) in cases {
         let object = harness.allocate_document().to_sibling(kind, 0);
-        harness.write_change(None, object, initial_change)?;
-        requests.push(hold_write(harness, nodes[0], WriteCall::new(object, widening))?);
+        let mut write = WriteCall::new(object, widening);
+        if kind == Kind::Account {
+            harness.write_untagged_change(object, initial_change)?;
+            write.base_size = Some(harness.fetch_size(&harness.create_client(None), object)?);
+        } else {
+            harness.write_change(None, object, initial_change)?;
+        }
+        requests.push(hold_write(harness, nodes[0], write)?);
         // A tag is a revocation, so it would hide a node that overlooks the other narrowings.
         harness.write_untagged_change(object, narrowing)?;
     }

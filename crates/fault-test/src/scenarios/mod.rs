@@ -7,6 +7,7 @@ mod check_races;
 mod clocks;
 mod disk;
 mod duplicate;
+mod folders;
 mod freshness;
 mod harness;
 mod late_writes;

@@ -15,7 +15,9 @@ use freshledger_transport::TextFile;
 use super::Recorder;
 use super::signers::list_signed_heads;
 use crate::history::{Call, Event, Failure, Operation, ReadValue, Reply};
-use crate::model::{Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall};
+use crate::model::{
+    Change, DOCUMENT_COUNT, Expiry, Kind, MEMBER_ROLE, ObjectId, ObjectState, WriteCall,
+};
 use crate::namespace::Namespace;
 
 /// The documented time for which an attempt of a canceled call stays valid.
@@ -163,6 +165,11 @@ impl RecordingClient {
                     Err(Error::InvalidInput(_)) if call.is_link_listed => {
                         Reply::Failed(Failure::LinkNotFound)
                     }
+                    Err(Error::InvalidInput(_))
+                        if matches!(call.changes.0, Change::SetParent(_)) =>
+                    {
+                        Reply::Failed(Failure::InvalidMove)
+                    }
                     result => {
                         let Receipt { leaf_index, size, is_changed, .. } = result?;
                         Reply::Written { leaf_index, size, is_changed }
@@ -198,7 +205,7 @@ impl RecordingClient {
 
 fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> WriteRequest {
     let body = namespace.build_body(id, call);
-    match (call.base_size, call.if_version) {
+    let request = match (call.base_size, call.if_version) {
         (Some(base_size), if_version) => Write {
             request_id: namespace.build_request_id(id),
             base_size,
@@ -209,7 +216,8 @@ fn build_write_request(namespace: Namespace, id: u64, call: &WriteCall) -> Write
         .into(),
         (None, Some(version)) => WriteRequest::from(body).if_version(version),
         (None, None) => body.into(),
-    }
+    };
+    namespace.build_actor(call).into_iter().fold(request, WriteRequest::with_actor)
 }
 
 fn convert_check(result: CheckResult) -> Reply {
@@ -233,19 +241,32 @@ fn convert_restored_check(result: CheckResult) -> Reply {
 
 fn convert_listing(namespace: Namespace, object: ObjectId, listing: &Listing) -> Reply {
     let mut state = ObjectState { status: listing.status, ..ObjectState::default() };
-    let mut deleted_slots = 0;
+    let is_parent = |&index: &u8| {
+        listing
+            .parent
+            .as_ref()
+            .is_some_and(|it| *it == namespace.build_identifier(ObjectId { index, ..object }))
+    };
+    state.parent = (0..DOCUMENT_COUNT).find(is_parent);
+    if state.parent.is_some() != listing.parent.is_some() {
+        return Reply::Failed(Failure::UnexpectedEntry(format!("{:?}", listing.parent).into()));
+    }
+    let mut marked_slots = 0;
     for entry in &listing.entries {
+        let expiry = entry.expires_at.and_then(Expiry::from_time);
         let slot = namespace
             .find_slot(object, &entry.principal)
             .filter(|slot| state.get_role(*slot).is_none())
+            .filter(|_| expiry.is_some() == entry.expires_at.is_some())
             .filter(|_| entry.role.is_none() == (object.kind == Kind::Group));
         let Some(slot) = slot else {
             return Reply::Failed(Failure::UnexpectedEntry(format!("{entry:?}").into()));
         };
-        state.roles[usize::from(slot)] = entry.role.or(Some(MEMBER_ROLE));
-        deleted_slots |= u8::from(entry.is_deleted) << slot;
+        state.set_entry(slot, entry.role.or(Some(MEMBER_ROLE)), expiry);
+        marked_slots |=
+            u16::from_le_bytes([entry.is_deleted, entry.is_suspended].map(u8::from)) << slot;
     }
-    let value = ReadValue::Listing(state, deleted_slots);
+    let value = ReadValue::Listing(state, marked_slots);
     Reply::Read { size: listing.size, version: listing.version, value }
 }
 

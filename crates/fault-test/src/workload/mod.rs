@@ -1,6 +1,7 @@
 //! Open-loop load whose every call is recorded.
 
 mod client;
+mod folders;
 mod generator;
 mod pool;
 mod quiet_shard;
@@ -49,6 +50,9 @@ pub struct Rates {
     /// New documents each second with a racing role change, an abandoned grant and a revocation of all grants
     #[arg(long, default_value_t = 50)]
     pub race_rate: u32,
+    /// New tenants each second with 60 concurrent calls on folders, expiring entries and suspensions
+    #[arg(long, default_value_t = 20)]
+    pub folder_rate: u32,
 }
 
 /// A running workload.
@@ -82,6 +86,7 @@ async fn offer_load(
     let rng = &mut SmallRng::seed_from_u64(seed);
     // Separate, so that races only add to the calls of a seed.
     let race_rng = &mut SmallRng::seed_from_u64(!seed);
+    let folder_rng = &mut SmallRng::seed_from_u64(seed ^ 1 << 63);
     let mut tasks = JoinSet::new();
     let [mut ticks, mut backup_ticks] = [TICK_INTERVAL, BACKUP_INTERVAL].map(interval);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -110,6 +115,12 @@ async fn offer_load(
         for race_index in list_due_calls(rates.race_rate) {
             let rng = SmallRng::from_rng(race_rng);
             tasks.spawn(races::run_race(Arc::clone(&pool), race_index as u32, rng));
+        }
+        for tenant_index in list_due_calls(rates.folder_rate) {
+            for _ in 0..folders::CALLER_COUNT {
+                let rng = SmallRng::from_rng(folder_rng);
+                tasks.spawn(folders::run_caller(Arc::clone(&pool), tenant_index as u32, rng));
+            }
         }
         for _ in list_due_calls(rates.restore_rate) {
             let (client, checks) =

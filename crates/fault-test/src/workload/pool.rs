@@ -118,7 +118,11 @@ impl ClientPool {
         Some((pooled, shard_guards))
     }
 
-    async fn execute_on_any_client(&self, call: Call, rng: &mut SmallRng) -> Option<Reply> {
+    pub(super) async fn execute_on_any_client(
+        &self,
+        call: Call,
+        rng: &mut SmallRng,
+    ) -> Option<Reply> {
         let (pooled, _shard_guards) = self.select_client(call, rng)?;
         let _permit = pooled.permits.try_acquire().ok()?;
         Some(Box::pin(pooled.client.execute_call(call)).await)
@@ -129,7 +133,7 @@ impl ClientPool {
     }
 
     /// Returns the size of the shard of `object` in the newest backup.
-    fn get_backup_size(&self, object: ObjectId) -> u64 {
+    pub(super) fn get_backup_size(&self, object: ObjectId) -> u64 {
         let shard = self.recorder.header.compute_shard(object);
         self.backups.read().last().and_then(|it| it.get_head(shard)).map_or(0, |head| head.size)
     }

@@ -15,10 +15,10 @@ use crate::history::Call;
 use crate::model::{ANYONE_SLOT, Change, Kind, LINK_SLOT, ObjectId, WriteCall};
 
 /// Scenarios allocate their tenants below this one.
-const FIRST_RACE_TENANT: u32 = FIRST_RESERVED_TENANT * 1_000;
+pub(super) const FIRST_RACE_TENANT: u32 = FIRST_RESERVED_TENANT * 1_000;
 
 /// Returns between 0.1 and 400 ms, log-uniformly, since a request's latency depends on the faults.
-fn draw_delay(rng: &mut SmallRng) -> Duration {
+pub(super) fn draw_delay(rng: &mut SmallRng) -> Duration {
     Duration::from_micros(100).mul_f64(2_f64.powf(rng.random_range(0.0..12.0)))
 }
 

@@ -2,6 +2,7 @@
 
 mod allows;
 mod call_conditions;
+mod folders;
 mod late_writes;
 mod positions;
 mod script;
