@@ -11,14 +11,15 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use freshledger_protocol::{
-    Command, DocumentChange, ObjectKey, RequestId, Write, WriteBody, decode, encode,
+    Assignment, Command, DocumentChange, ObjectKey, ObjectStatus, RequestId, Write, WriteBody,
+    decode, encode,
 };
 
 /// How long after a rejected attempt its reissue is expected. A deferral lasts at most one tick longer.
 const REISSUE_TIMEOUT: Duration = Duration::from_millis(100);
 /// The same during a quorum delay. With 300 ms, an attempt through the delayed member takes 1.5 s.
 const DELAYED_REISSUE_TIMEOUT: Duration = Duration::from_millis(1_750);
-/// An object is forgotten this long after its last narrowing.
+/// A write is forgotten this long after its append, and an object after its last narrowing.
 const RETENTION_DURATION: Duration = Duration::from_secs(4);
 /// The limits for one shard. Beyond them, commands are appended in their order.
 const OBJECT_COUNT_MAX: usize = 4_096;
@@ -45,8 +46,9 @@ struct AppendedWrite {
     request_id: RequestId,
     /// Equal for all attempts of one write.
     body_hash: u64,
-    /// When it was appended, if its base was stale and it has no reissue yet.
-    rejected_at: Option<Duration>,
+    appended_at: Duration,
+    /// Whether its base was stale, and it has no reissue yet.
+    needs_reissue: bool,
     /// Whether it is a reissue that has neither an expiry nor a send time.
     is_untimed_reissue: bool,
 }
@@ -61,7 +63,8 @@ struct NarrowedObject {
     appended: VecDeque<AppendedWrite>,
     /// Each with its command.
     deferred: Vec<(Write, Vec<u8>)>,
-    deferred_until: Duration,
+    /// When the first of them was deferred.
+    deferred_at: Duration,
 }
 
 impl NarrowedObject {
@@ -71,11 +74,10 @@ impl NarrowedObject {
     }
 
     fn is_awaiting_reissue(&self, entry: NextEntry) -> bool {
-        let writes =
+        let mut writes =
             self.appended.iter().filter(|it| entry.has_quorum_delay || it.is_untimed_reissue);
         writes
-            .filter_map(|it| it.rejected_at)
-            .any(|time| entry.now < time + entry.get_reissue_timeout())
+            .any(|it| it.needs_reissue && entry.now < it.appended_at + entry.get_reissue_timeout())
     }
 
     fn must_defer(&self, write: &Write, entry: NextEntry) -> bool {
@@ -83,7 +85,10 @@ impl NarrowedObject {
             true => self.is_awaiting_reissue(entry),
             // Its reissue then gets a base after the deferred removals, and does not prolong their wait.
             false => {
-                entry.has_quorum_delay && !self.deferred.is_empty() && self.is_stale_attempt(write)
+                entry.has_quorum_delay
+                    && !self.deferred.is_empty()
+                    && self.is_stale_attempt(write)
+                    && !has_trash_or_deletion(&write.body)
             }
         }
     }
@@ -92,17 +97,18 @@ impl NarrowedObject {
         let body_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(encode(&write.body));
         let mut earlier = self.appended.iter_mut().filter(|it| it.body_hash == body_hash);
         let request_id = write.request_id;
-        let is_untimed_reissue = earlier.any(|attempt| attempt.rejected_at.take().is_some())
+        let is_untimed_reissue = earlier.any(|attempt| std::mem::take(&mut attempt.needs_reissue))
             && !request_id.is_unexpired_at(entry.timestamp_ms)
             && request_id.get_send_time_at(entry.timestamp_ms).is_none();
         if self.appended.len() == WRITE_COUNT_MAX {
             self.appended.pop_front();
         }
-        let rejected_at = self.is_stale_attempt(write).then_some(entry.now);
+        let needs_reissue = self.is_stale_attempt(write);
         self.appended.push_back(AppendedWrite {
             request_id,
             body_hash,
-            rejected_at,
+            appended_at: entry.now,
+            needs_reissue,
             is_untimed_reissue,
         });
         if is_removal(&write.body) {
@@ -117,9 +123,11 @@ impl NarrowedObject {
 pub(super) struct Contention {
     objects: BTreeMap<ObjectKey, NarrowedObject>,
     deferred_bytes: usize,
+    /// Whether a tick has passed since the deferred commands were last examined.
+    may_have_due_commands: bool,
 }
 
-/// Returns whether `body` only removes principals. A trash or a deletion is never deferred.
+/// Returns whether `body` only removes principals.
 fn is_removal(body: &WriteBody) -> bool {
     match body {
         WriteBody::Document { changes, .. } => {
@@ -130,12 +138,21 @@ fn is_removal(body: &WriteBody) -> bool {
     }
 }
 
+fn has_trash_or_deletion(body: &WriteBody) -> bool {
+    body.list_assignments()
+        .any(|it| matches!(it, Assignment::Status(status) if status != ObjectStatus::Active))
+}
+
 impl Contention {
     pub(super) fn has_narrowed_object(&self) -> bool {
         !self.objects.is_empty()
     }
 
-    pub(super) fn has_deferred_commands(&self) -> bool {
+    pub(super) fn may_have_due_commands(&self) -> bool {
+        self.may_have_due_commands
+    }
+
+    fn has_deferred_commands(&self) -> bool {
         self.deferred_bytes > 0
     }
 
@@ -161,16 +178,23 @@ impl Contention {
             return true;
         }
         if object.deferred.is_empty() {
-            object.deferred_until = entry.now + entry.get_reissue_timeout();
+            object.deferred_at = entry.now;
         }
         self.deferred_bytes += command.len();
         object.deferred.push((write, command.to_vec()));
         false
     }
 
-    /// Notes that the shard has `size` after the entry at `applied_index`, and forgets old objects.
+    /// Notes that the shard has `size` after the entry at `applied_index`, and forgets old writes.
     pub(super) fn record_progress(&mut self, applied_index: u64, size: u64, now: Duration) {
+        self.may_have_due_commands = self.has_deferred_commands();
         self.objects.retain(|_, object| {
+            let appended = &mut object.appended;
+            while appended.pop_front_if(|it| now >= it.appended_at + RETENTION_DURATION).is_some() {
+            }
+            if appended.capacity() > 4 * appended.len() {
+                appended.shrink_to_fit();
+            }
             if object.entry_index <= applied_index {
                 object.applied_size.get_or_insert(size);
             }
@@ -181,11 +205,14 @@ impl Contention {
     /// Removes the deferred commands that are due, for `entry`.
     pub(super) fn take_due_commands(&mut self, entry: NextEntry) -> Vec<Vec<u8>> {
         let mut commands = Vec::new();
+        self.may_have_due_commands = false;
         if !self.has_deferred_commands() {
             return commands;
         }
         for object in self.objects.values_mut().filter(|object| !object.deferred.is_empty()) {
-            if entry.now >= object.deferred_until || !object.is_awaiting_reissue(entry) {
+            if entry.now >= object.deferred_at + entry.get_reissue_timeout()
+                || !object.is_awaiting_reissue(entry)
+            {
                 let mut deferred = std::mem::take(&mut object.deferred);
                 deferred.sort_by_key(|(write, _)| !is_removal(&write.body));
                 for (write, command) in deferred {
@@ -200,4 +227,4 @@ impl Contention {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

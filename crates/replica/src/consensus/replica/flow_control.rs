@@ -95,7 +95,7 @@ impl AppendLimiter {
 
 impl Replica {
     pub(super) fn tick_flow_control(&mut self, context: &mut Context) {
-        self.append_deferred_commands(context);
+        self.tick_contention(context);
         self.commit_history.0.rotate_left(1);
         self.commit_history.0[APPLY_LAG_TICKS - 1] = self.commit_index();
         let is_quorum_lagging = self.is_leader() && self.is_quorum_lagging(context);

@@ -3,7 +3,7 @@
 //! The replica drives `raft::Raft` directly, not through `RawNode`: it decides for each message
 //! which WAL record it depends on, and it runs the timers itself, from the node's seed.
 
-mod contention;
+pub(super) mod contention;
 mod election;
 mod epoch;
 mod flow_control;

@@ -40,7 +40,9 @@ impl Replica {
     }
 
     pub(super) fn flush_commands(&mut self, context: &mut Context) {
-        while !self.commands.is_empty() {
+        while !self.commands.is_empty()
+            || (self.is_leader() && self.contention.may_have_due_commands())
+        {
             if self.is_leader() && !self.admit_append(context) {
                 return;
             }
@@ -71,16 +73,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn append_deferred_commands(&mut self, context: &mut Context) {
+    pub(super) fn tick_contention(&mut self, context: &Context) {
         let (log, now) = (&self.raft.raft_log, context.now.monotonic);
         if !self.is_leader() {
             // Their coordinators propose them to the next leader.
             self.contention = Contention::default();
         }
         self.contention.record_progress(log.applied, self.head.size, now);
-        if self.contention.has_deferred_commands() && self.admit_append(context) {
-            self.append_batch(context, Vec::new());
-        }
     }
 
     fn admit_append(&self, context: &mut Context) -> bool {

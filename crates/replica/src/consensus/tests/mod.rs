@@ -3,6 +3,7 @@
 mod broken_variants;
 mod clocks;
 mod cluster;
+mod deferrals;
 mod flow_control;
 mod formats;
 mod host;

@@ -4,13 +4,27 @@ use freshledger_protocol::{CredentialId, Identifier, Principal, Role};
 
 use super::*;
 
-const GRANT: DocumentChange = DocumentChange::Grant(Principal::Anyone, Role::Editor);
+pub(crate) const GRANT: DocumentChange = DocumentChange::Grant(Principal::Anyone, Role::Editor);
 const OTHER_GRANT: DocumentChange = DocumentChange::Grant(Principal::Anyone, Role::Viewer);
-const REVOCATION: DocumentChange = DocumentChange::Revoke(Principal::Anyone);
+pub(crate) const REVOCATION: DocumentChange = DocumentChange::Revoke(Principal::Anyone);
 
-fn build_command(id: u16, change: DocumentChange, base_size: u64, expiry_ms: u64) -> Vec<u8> {
+pub(crate) fn build_command(
+    id: u16,
+    change: DocumentChange,
+    base_size: u64,
+    expiry_ms: u64,
+) -> Vec<u8> {
+    encode_changes(id, vec![change], base_size, expiry_ms)
+}
+
+fn encode_changes(
+    id: u16,
+    changes: Vec<DocumentChange>,
+    base_size: u64,
+    expiry_ms: u64,
+) -> Vec<u8> {
     let document = Identifier::parse("document", "plan").unwrap();
-    let body = WriteBody::Document { document, changes: vec![change] };
+    let body = WriteBody::Document { document, changes };
     let request_id = RequestId(u128::from(id).to_le_bytes()).with_expiry(expiry_ms);
     let write = Write { request_id, base_size, if_version: None, body, actor: None };
     encode(&Command::Write(CredentialId(1), write))
@@ -77,4 +91,36 @@ fn revocation_without_a_quorum_delay_waits_only_after_a_rejected_reissue_without
         let counts = [99, 100].map(|ms| contention.take_due_commands(build_entry(ms, false)).len());
         assert_eq!(counts, [0, usize::from(is_deferred)]);
     }
+}
+
+#[test]
+fn trash_or_deletion_is_not_deferred_with_a_grant_in_its_write() {
+    let (mut contention, entry) = (create_after_rejection(true), build_entry(0, true));
+    assert!(!contention.admit_command(&build_command(3, REVOCATION, 0, 0), entry));
+    for (id, change) in [(4, DocumentChange::Trash), (5, DocumentChange::Delete)] {
+        assert!(contention.admit_command(&encode_changes(id, vec![GRANT, change], 9, 0), entry));
+    }
+}
+
+#[test]
+fn repeated_stale_attempts_do_not_keep_the_timeout_of_an_ended_quorum_delay() {
+    let mut contention = create_after_rejection(true);
+    assert!(!contention.admit_command(&build_command(3, REVOCATION, 0, 0), build_entry(0, true)));
+    for (time_ms, expected_count) in [(50, 0), (100, 1)] {
+        let entry = build_entry(time_ms.into(), false);
+        assert!(contention.admit_command(&build_command(time_ms, GRANT, 9, 0), entry));
+        assert_eq!(contention.take_due_commands(entry).len(), expected_count);
+    }
+}
+
+#[test]
+fn object_that_is_narrowed_every_second_keeps_only_its_recent_writes() {
+    let mut contention = Contention::default();
+    for id in 0..300 {
+        let entry = build_entry(u64::from(id) * 1_000, false);
+        assert!(contention.admit_command(&build_command(id, REVOCATION, 0, 0), entry));
+        contention.record_progress(entry.index, id.into(), entry.now);
+    }
+    let counts = Vec::from_iter(contention.objects.values().map(|object| object.appended.len()));
+    assert_eq!(counts, [4]);
 }
