@@ -197,6 +197,32 @@ mod tests {
         }
     }
 
+    /// Only the holder of the secret scalar can build these signatures.
+    #[test]
+    fn table_agrees_on_commitments_with_torsion_or_a_noncanonical_encoding() {
+        let (secret, message) = (Scalar::from(7_u8), Number(0).to_message());
+        let key = PublicKey((ED25519_BASEPOINT_POINT * secret).compress().0);
+        let mut commitments = Vec::new();
+        for nonce in [Scalar::ZERO, Scalar::ONE] {
+            let points = EIGHT_TORSION.map(|torsion| ED25519_BASEPOINT_POINT * nonce + torsion);
+            commitments.extend(points.map(|point| (nonce, point.compress().0)));
+        }
+        // The identity with a negative zero for x, and with y = p + 1.
+        let (mut negative, mut unreduced) = (commitments[0].1, [0xff; 32]);
+        (negative[31], unreduced[0], unreduced[31]) = (0x80, 0xee, 0x7f);
+        commitments.extend([negative, unreduced].map(|bytes| (Scalar::ZERO, bytes)));
+        let precomputed = PrecomputedKey::new(key).unwrap();
+        for (index, (nonce, commitment)) in commitments.into_iter().enumerate() {
+            let hash = Sha512::digest([&commitment, &key.0, &message[..]].concat());
+            let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+            let signature =
+                Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
+            let expected = key.verify(&Number(0), &signature);
+            assert_eq!(expected.is_ok(), matches!(index, 0 | 8), "index {index}");
+            assert_eq!(precomputed.verify_message(&message, &signature), expected, "index {index}");
+        }
+    }
+
     #[test]
     fn key_of_small_or_mixed_order_gets_no_table() {
         let mixed = EIGHT_TORSION[1..].iter().map(|point| point + ED25519_BASEPOINT_POINT);
