@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 import openapi_spec_validator
 import pytest
 
-from independent_verifier.saved_check import Decision, verify_saved_check
+from independent_verifier.check_rules import Decision
+from independent_verifier.saved_check import verify_saved_check
 from independent_verifier.saved_heads import verify_saved_heads
 from local_agent import JSON_HEADERS, OPENAPI, build_grant, build_write
 from local_cluster import REPOSITORY, run_program

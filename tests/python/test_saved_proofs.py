@@ -11,9 +11,10 @@ import pytest
 from independent_verifier import keys
 from independent_verifier.borsh import decode_value, encode_value
 from independent_verifier.certificate import get_cell
+from independent_verifier.check_rules import Decision
 from independent_verifier.messages import CertifiedResponse, NodeSignature
 from independent_verifier.primitives import VerificationError
-from independent_verifier.saved_check import Decision, verify_saved_check
+from independent_verifier.saved_check import verify_saved_check
 from independent_verifier.saved_heads import verify_saved_heads
 from local_cluster import REPOSITORY, run_program
 from mutations import mutate_bytes, mutate_response

@@ -77,7 +77,7 @@ class DocumentClient:
     def build_write(self, changes, if_version=None):
         assert self.head is not None
         body = records.DocumentBody(self.document, changes)
-        return records.Write(os.urandom(16), self.head.size, if_version, body)
+        return records.Write(os.urandom(16), self.head.size, if_version, None, body)
 
     def write_changes(self, changes, if_version=None):
         return self.fetch_answer(writes=[self.build_write(changes, if_version)]).writes[0]

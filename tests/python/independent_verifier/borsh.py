@@ -1,7 +1,7 @@
 """The encoding of docs/formats.md, driven by type annotations.
 
 A dataclass is a structure, and a union's tag is the index of its variant. `Annotated[int, n]` and
-`Annotated[bytes, n]` are `n` bytes wide.
+`Annotated[bytes, n]` are `n` bytes wide. A class with `read_from` and `encode` has its own format.
 """
 
 import dataclasses
@@ -19,6 +19,13 @@ U16 = Annotated[int, 2]
 U32 = Annotated[int, 4]
 U64 = Annotated[int, 8]
 Id = Annotated[str, 256]
+
+
+@dataclasses.dataclass(frozen=True)
+class Omissible:
+    """Annotates an optional value that takes no bytes if absent, and otherwise follows `prefix`."""
+
+    prefix: bytes = b""
 
 
 class Reader:
@@ -41,6 +48,12 @@ class Reader:
         tag = self.read_integer(1)
         require(tag < variant_count, f"unknown tag {tag}, expected less than {variant_count}")
         return tag
+
+    def skip_prefix(self, prefix: bytes) -> bool:
+        """Consume `prefix`, unless the remaining input is empty or starts with other bytes."""
+        is_present = not self.is_at_end() and self._data.startswith(prefix, self._offset)
+        self._offset += len(prefix) if is_present else 0
+        return is_present
 
     def is_at_end(self) -> bool:
         return self._offset == len(self._data)
@@ -91,6 +104,9 @@ def _read_annotated(base: type, byte_count: int, reader: Reader) -> int | bytes 
 
 def read_value(schema: Any, reader: Reader) -> Any:
     origin, arguments = get_origin(schema), get_args(schema)
+    if origin is Annotated and isinstance(arguments[1], Omissible):
+        is_present = reader.skip_prefix(arguments[1].prefix)
+        return read_value(get_args(arguments[0])[0], reader) if is_present else None
     if origin is Annotated:
         return _read_annotated(arguments[0], arguments[1], reader)
     if origin is list:
@@ -107,12 +123,17 @@ def read_value(schema: Any, reader: Reader) -> Any:
         return _read_string(reader)
     if issubclass(schema, IntEnum):
         return schema(reader.read_tag(len(schema)))
+    if hasattr(schema, "read_from"):
+        return schema.read_from(reader)
     return schema(*(read_value(field, reader) for field in _get_fields(schema).values()))
 
 
 def encode_value(value: Any, schema: Any = None) -> bytes:
     """Encode `value` as type `schema`, which defaults to the class of `value`."""
     origin, arguments = get_origin(schema), get_args(schema)
+    if origin is Annotated and isinstance(omissible := arguments[1], Omissible):
+        present_schema = get_args(arguments[0])[0]
+        return b"" if value is None else omissible.prefix + encode_value(value, present_schema)
     if NoneType in arguments:
         return b"\0" if value is None else b"\1" + encode_value(value, arguments[0])
     if origin in (Union, UnionType):
@@ -128,6 +149,8 @@ def encode_value(value: Any, schema: Any = None) -> bytes:
         return encode_value(value.encode())
     if isinstance(value, bytes):
         return value if origin is Annotated else encode_value(len(value), U32) + value
+    if hasattr(value, "read_from"):
+        return cast(bytes, value.encode())
     assert dataclasses.is_dataclass(value)
     fields = _get_fields(cast(Any, type(value))).items()
     return b"".join(encode_value(getattr(value, name), field) for name, field in fields)

@@ -1,7 +1,7 @@
 """Manifests and quorum certificates, as docs/formats.md defines them."""
 
 import functools
-from itertools import pairwise
+from itertools import pairwise, zip_longest
 
 from . import log_tree
 from .borsh import decode_value, encode_value
@@ -53,7 +53,7 @@ def verify_heads(
     public_keys = {member.id: member.public_key for member in cell.members}
     signer_counts = {head.shard: 0 for head in heads}
     ignored_count = 0
-    for signature in certificate.signatures:
+    for signature, time in zip_longest(certificate.signatures, certificate.times):
         covered_shards = [
             shard
             for shard, count in signer_counts.items()
@@ -67,8 +67,10 @@ def verify_heads(
             certificate.nonce_root,
             certificate.heads_root,
             signature.shard_mask,
+            time,
         )
-        message = b"freshledger/v1/round\0" + encode_value(statement)
+        domain = b"freshledger/v1/round\0" if time is None else b"freshledger/v3/timed-round\0"
+        message = domain + encode_value(statement)
         verify_signature(public_keys[signature.node], signature.signature, message)
         for shard in covered_shards:
             signer_counts[shard] += 1

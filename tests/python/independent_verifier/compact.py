@@ -140,6 +140,7 @@ class CompactDecoder:
     def __init__(self, shard_count: int) -> None:
         self._shard_count = shard_count
         self._shard_mask = 0
+        self._time = 0
         self._heads: dict[int, tuple[Head, Subtrees]] = {}
         self._cache: dict[int, bytes] = {}
         self._referenced_slots: set[int] = set()
@@ -153,12 +154,16 @@ class CompactDecoder:
         root_bytes = 0 if is_relative else 32
         certificate = Certificate(reader.read_bytes(root_bytes), reader.read_bytes(root_bytes), [])
         requests = {item.shard: item for item in request.shards} if is_relative else None
-        for _ in range(reader.read_varint(256)):
+        is_timed, signature_count = divmod(reader.read_varint(512), 256)
+        for _ in range(signature_count):
             node = reader.read_varint(1 << 32)
             self._shard_mask ^= reader.read_varint()
             certificate.signatures.append(
                 NodeSignature(node, self._shard_mask, reader.read_bytes(64))
             )
+            if is_timed:
+                self._time ^= reader.read_varint()
+                certificate.times.append(self._time)
         response = CertifiedResponse(
             certificate,
             nonce_index=reader.read_varint(1 << 32),

@@ -6,14 +6,14 @@ from typing import Any
 from .primitives import VerificationError, require
 
 
-def parse_file(text: str, expected_format: str, version: int, *names: str) -> list[Any]:
-    """Check the format and version of the JSON in `text`, and return the fields `names`."""
+def parse_file(text: str, expected_format: str, versions: range, *names: str) -> list[Any]:
+    """Check the format and version of the JSON in `text`, and return the version and `names`."""
     actual_format, actual_version, *values = get_fields(
         json.loads(text), "format", "format_version", *names
     )
     require(actual_format == expected_format, f"format is {actual_format!r}")
-    require(actual_version == version, f"format_version is {actual_version!r}")
-    return values
+    require(actual_version in versions, f"format_version is {actual_version!r}")
+    return [actual_version, *values]
 
 
 def get_fields(value: dict[str, Any], *names: str) -> list[Any]:

@@ -4,7 +4,8 @@ from dataclasses import dataclass, field
 from enum import IntEnum
 from typing import Annotated
 
-from .borsh import U8, U32, U64
+from .borsh import U8, U16, U32, U64, Reader, encode_value, read_value
+from .primitives import require
 from .records import Hash, Object, Position, Signature, SignedManifest, Write
 
 
@@ -38,7 +39,18 @@ class MarkRead:
     fingerprint: Annotated[bytes, 3]
 
 
-Read = HeaderRead | EntryRead | AccessRead | ListRead | MarkRead
+@dataclass(frozen=True)
+class AccountsRead:
+    object: Object
+    limit: U32
+
+
+@dataclass(frozen=True)
+class TimeRead:
+    object: Object
+
+
+Read = HeaderRead | EntryRead | AccessRead | ListRead | MarkRead | AccountsRead | TimeRead
 
 
 @dataclass
@@ -161,6 +173,23 @@ class Certificate:
     nonce_root: Hash
     heads_root: Hash
     signatures: list[NodeSignature]
+    # One for each signature, or none.
+    times: list[int] = field(default_factory=list)
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> "Certificate":
+        nonce_root, heads_root = reader.read_bytes(32), reader.read_bytes(32)
+        count, time_count = reader.read_integer(2), reader.read_integer(2)
+        require(time_count in (0, count), f"time_count is {time_count}, expected 0 or {count}")
+        signatures = [read_value(NodeSignature, reader) for _ in range(count)]
+        times = [reader.read_integer(8) for _ in range(time_count)]
+        return cls(nonce_root, heads_root, signatures, times)
+
+    def encode(self) -> bytes:
+        counts = (encode_value(len(items), U16) for items in (self.signatures, self.times))
+        times = (encode_value(time, U64) for time in self.times)
+        signatures = map(encode_value, self.signatures)
+        return b"".join([self.nonce_root, self.heads_root, *counts, *signatures, *times])
 
 
 @dataclass

@@ -4,11 +4,12 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated
 
-from .borsh import U8, U32, U64, Id
+from .borsh import U8, U32, U64, Id, Omissible
 
 Hash = Annotated[bytes, 32]
 PublicKey = Annotated[bytes, 32]
 Signature = Annotated[bytes, 64]
+TrailingTime = Annotated[U64 | None, Omissible()]
 
 
 @dataclass
@@ -55,6 +56,7 @@ class RoundStatement:
     nonce_root: Hash
     heads_root: Hash
     shard_mask: U64
+    time: TrailingTime
 
 
 @dataclass
@@ -96,6 +98,7 @@ class Status(IntEnum):
     ACTIVE = 0
     TRASHED = 1
     DELETED = 2
+    SUSPENDED = 3
 
 
 @dataclass(frozen=True)
@@ -111,10 +114,17 @@ class Position:
 
 
 @dataclass
+class Parent:
+    document: Id
+    added_index: U64
+
+
+@dataclass
 class Header:
     status: Status
     last_leaf_index: U64
     version: U64 | None
+    parent: Annotated[Parent | None, Omissible()] = None
 
 
 @dataclass
@@ -122,6 +132,7 @@ class Entry:
     principal: Principal
     role: Role | None
     added_index: U64 | None
+    expires_at: TrailingTime = None
 
 
 @dataclass
@@ -151,6 +162,24 @@ class Delete:
 
 
 @dataclass
+class GrantUntil:
+    principal: Principal
+    role: Role
+    expires_at: U64
+
+
+@dataclass
+class SetParent:
+    document: Id
+    ancestor_hints: list[Hash]
+
+
+@dataclass
+class ClearParent:
+    pass
+
+
+@dataclass
 class AddMember:
     principal: Principal
 
@@ -161,15 +190,21 @@ class RemoveMember:
 
 
 @dataclass
+class AddMemberUntil:
+    principal: Principal
+    expires_at: U64
+
+
+@dataclass
 class DocumentBody:
     id: Id
-    changes: list[Grant | Revoke | Trash | Untrash | Delete]
+    changes: list[Grant | Revoke | Trash | Untrash | Delete | GrantUntil | SetParent | ClearParent]
 
 
 @dataclass
 class GroupBody:
     id: Id
-    changes: list[AddMember | RemoveMember]
+    changes: list[AddMember | RemoveMember | AddMemberUntil]
 
 
 @dataclass
@@ -184,6 +219,21 @@ class RevokeCredential:
 
 
 @dataclass
+class SuspendAccount:
+    principal: Principal
+
+
+@dataclass
+class ResumeAccount:
+    principal: Principal
+
+
+@dataclass
+class Actor:
+    principal: Principal
+
+
+@dataclass
 class ExpectedVersion:
     version: U64 | None
 
@@ -193,7 +243,10 @@ class Write:
     request_id: Annotated[bytes, 16]
     base_size: U64
     if_version: ExpectedVersion | None
-    body: DocumentBody | GroupBody | DeleteAccount | RevokeCredential
+    actor: Annotated[Actor | None, Omissible(b"\x80")]
+    body: (
+        DocumentBody | GroupBody | DeleteAccount | RevokeCredential | SuspendAccount | ResumeAccount
+    )
 
 
 @dataclass
@@ -212,6 +265,7 @@ class Rejection(IntEnum):
     VERSION_MISMATCH = 2
     STALE_BASE = 3
     TOO_MANY_GROUPS = 4
+    ACCOUNT_DELETED = 5
 
 
 @dataclass

@@ -10,6 +10,7 @@ from .certificate import verify_heads
 from .keys import HEADER_POSITION, UNTRASH_POSITION, encode_key
 from .messages import (
     AccessRead,
+    AccountsRead,
     CertifiedResponse,
     EntryRead,
     Head,
@@ -21,9 +22,10 @@ from .messages import (
     Read,
     ShardAnswer,
     ShardRequest,
+    TimeRead,
 )
 from .primitives import VerificationError, require
-from .records import Entry, Header, Leaf, Manifest, Position, Status, WriteContent
+from .records import Entry, Header, Leaf, Manifest, Parent, Position, Status, WriteContent
 from .state_tree import Query, verify_queries
 
 ACCESS_RECORD_LIMIT = 259
@@ -47,6 +49,14 @@ class ObjectState:
     @property
     def version(self) -> int | None:
         return self.header.version if self.header else None
+
+    @property
+    def parent(self) -> Parent | None:
+        return self.header.parent if self.header else None
+
+    @property
+    def has_expiry(self) -> bool:
+        return any(entry.expires_at is not None for entry in self.entries)
 
 
 @dataclass
@@ -86,6 +96,8 @@ def verify_response(
         shard = answer.head.shard
         require(shard in requests_by_shard, f"shard {shard} was not requested")
         request = requests_by_shard[shard]
+        reads_time = any(isinstance(read, TimeRead) for read in request.reads)
+        require(bool(certificate.times) or not reads_time, "the certificate has no times")
         _verify_link(answer, trusted_heads.get(shard))
         reads = verify_reads(request.reads, answer.head, answer.state_proof)
         verified.append(VerifiedAnswer(answer.head, reads, *_verify_leaves(request, answer)))
@@ -119,6 +131,10 @@ def build_queries(read: Read) -> list[Query]:
             return [Query(header, header, 1), Query(first, last, limit)]
         case MarkRead(_, fingerprint):
             return build_mark_queries(fingerprint)
+        case AccountsRead():
+            raise VerificationError("this verifier does not support an Accounts read")
+        case TimeRead():
+            return []
 
 
 def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[ObjectState]:
@@ -128,6 +144,9 @@ def verify_reads(reads: list[Read], head: Head, state_proof: bytes) -> list[Obje
     states = []
     for read in reads:
         queries = build_queries(read)
+        if isinstance(read, TimeRead):
+            states.append(ObjectState(None, []))
+            continue
         if isinstance(read, MarkRead):
             stage, bucket = (results[query][0][1] if results[query] else None for query in queries)
             is_active = proves_active(read.fingerprint, stage, bucket)

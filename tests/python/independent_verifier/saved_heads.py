@@ -38,8 +38,8 @@ class _SavedHeads:
 
 
 def _parse_saved_heads(text: str) -> _SavedHeads:
-    heads, certifications, manifests, checksum = parse_file(
-        text, "freshledger-heads", 1, "heads", "certifications", "manifests", "checksum"
+    version, heads, certifications, manifests, checksum = parse_file(
+        text, "freshledger-heads", range(1, 3), "heads", "certifications", "manifests", "checksum"
     )
     pairs = (get_fields(item, "manifest_index", "certification") for item in certifications)
     saved = _SavedHeads(
@@ -54,6 +54,8 @@ def _parse_saved_heads(text: str) -> _SavedHeads:
         [decode_value(SignedManifest, parse_hex(manifest)) for manifest in manifests],
     )
     require(hash_parts(encode_value(saved)) == parse_hex(checksum), "checksum mismatch")
+    is_timed = any(item.certification.certificate.times for item in saved.certifications)
+    require(version == (2 if is_timed else 1), f"format_version {version} does not match the times")
     return saved
 
 
