@@ -34,7 +34,7 @@ leaf, or every untrashed document, unreadable to both released clients.
 - **R7.** A shard cannot tell what either parent gives. So each move narrows its document, and widens through a key of its own. Clearing a parent widens too: it may leave a trashed folder.
   A full disk therefore refuses moves, and still takes a trash or a suspension.
 
-Only the model that wrote this argument has checked it. The verifier's tests run every interleaving of three writes with a check over three documents, and five broken variants each fail them.
+Another model has [reviewed](format-3-review.md) this argument. The verifier's tests run every interleaving of three writes with a check over three documents, and five broken variants each fail them.
 
 ## Measurements
 [A new agent's first 256 checks](../experiments/folder_restore.py), each allowed through a group, on 15 loopback nodes with about 1,500 documents. The figures are medians of three or more runs.

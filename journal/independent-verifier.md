@@ -39,3 +39,17 @@ the first case. So the format stays, and the test skips these 8 bytes.
 
 Consistency proofs on the wire later gained a leading old root at power-of-two sizes. The three new sentences in
 log-tree.md were enough to follow it, without opening the prover or the verifier.
+
+## Parents, expiries, suspensions and actors
+
+A model that had not yet opened the Rust source extended the verifier from formats.md and records.md. Every encoding was right on the first run. Of 246 saved checks
+of random chains, it rejected 61. The model had read the source for a [review](format-3-review.md) by the time it corrected that, so these corrections are not independent.
+
+| gap | how it was found | fix in formats.md |
+| --- | --- | --- |
+| Groups and the time are read while the chain is still partial. | the 61 rejections | the term "chain" |
+| A replaced state can prove any decision, not only an allow. | by reading the source | one sentence |
+| Under a parent, a step repeats the account only if it is early. | guessed, then tested | one clause |
+
+It then accepted all 246, and 2,795 more that were saved beside concurrent moves, trashes, suspensions and changed expiries.
+Six mutations of its new rules each fail `test_saved_records.py`.
