@@ -150,18 +150,19 @@ def test_cycle_and_17th_ancestor_deny(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("schedule", [None, READ_SCHEDULE], ids=["borsh", "compact"])
+@pytest.mark.parametrize("parent", ["root", "0f8fad5b-d9cb-469f-a165-70867728950e"])
 def test_new_writes_and_records_arrive_under_timed_certificates(
-    cluster: Cluster, document: str, schedule: messages.Schedule | None
+    cluster: Cluster, document: str, schedule: messages.Schedule | None, parent: str
 ) -> None:
     user = records.User("ann")
     grant = records.GrantUntil(user, records.Role.OWNER, 1000)
-    changes = [grant, records.ClearParent(), records.SetParent("root", [bytes(32)])]
+    changes = [grant, records.ClearParent(), records.SetParent(parent, [bytes(32)])]
     with connect_client(cluster, document, schedule) as client:
         write = dataclasses.replace(client.build_write(changes), actor=records.Actor(user))
         assert client.fetch_answer(writes=[write]).writes[0].outcome == records.Changed()
         listing = messages.ListRead(client.object, records.Position(0, bytes(32)), 10)
         state, _ = client.fetch_answer(reads=[listing, messages.TimeRead(client.object)]).reads
-        assert (state.parent.document, state.entries[0].expires_at) == ("root", 1000)
+        assert (state.parent.document, state.entries[0].expires_at) == (parent, 1000)
 
 
 def test_cursor_with_times_has_version_2(cluster: Cluster, tmp_path: Path) -> None:

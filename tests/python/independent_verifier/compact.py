@@ -7,7 +7,7 @@ import dataclasses
 import uuid
 from itertools import accumulate
 
-from .borsh import U64, Reader, encode_value, read_value
+from .borsh import U64, Id, Reader, encode_value, read_value
 from .keys import hash_principal
 from .log_tree import compute_inclusion_root, compute_leaves_root, get_split_index, hash_children
 from .messages import (
@@ -22,7 +22,7 @@ from .messages import (
     ShardRequest,
 )
 from .primitives import VerificationError, require
-from .records import Entry, Group, Header, Principal, Role, Service, Status, User, Write
+from .records import Entry, Group, Header, Parent, Principal, Role, Service, Status, User, Write
 from .response import build_queries
 from .state_tree import compute_state_root
 
@@ -109,23 +109,32 @@ class _CompactReader(Reader):
                 data += encode_value(writes[write_number - 1]) + self.read_bytes(self.read_varint())
             answer.leaves.append(IndexedLeaf(index, data))
 
+    def read_uuid(self) -> str:
+        return str(uuid.UUID(bytes=self.read_bytes(16)))
+
     def read_header(self) -> bytes:
-        is_newest, status = divmod(self.read_integer(1), 0x80)
+        is_newest, flags = divmod(self.read_integer(1), 0x80)
+        has_parent = flags & 0x40
+        status = flags & 0x1F if has_parent else flags
         require(status < len(Status), f"unknown status {status}")
         index = self.read_varint()
-        return _encode_record(
-            Header(Status(status), index, index if is_newest else self.read_index())
-        )
+        header = Header(Status(status), index, index if is_newest else self.read_index())
+        if has_parent:
+            document = self.read_uuid() if flags & 0x20 else read_value(Id, self)
+            header.parent = Parent(document, self.read_varint())
+        return _encode_record(header)
 
     def read_entry(self) -> bytes:
         digest_bytes, role = divmod(self.read_tag(33 * 5), 5)
-        added_index, tag = self.read_index(), self.read_integer(1)
+        added_index = self.read_index()
+        expires_at = self.read_varint() if self.skip_prefix(b"\x40") else None
+        tag = self.read_integer(1)
         if tag in UUID_PRINCIPALS:
-            principal = UUID_PRINCIPALS[tag](str(uuid.UUID(bytes=self.read_bytes(16))))
+            principal = UUID_PRINCIPALS[tag](self.read_uuid())
         else:
             self._offset -= 1
             principal = read_value(Principal, self)
-        entry = Entry(principal, Role(role - 1) if role else None, added_index)
+        entry = Entry(principal, Role(role - 1) if role else None, added_index, expires_at)
         return hash_principal(principal)[32 - digest_bytes :] + _encode_record(entry)
 
 
