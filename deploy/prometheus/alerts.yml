@@ -43,6 +43,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has replicas that do not recover."
 
+      - alert: FreshledgerLearnerNotServing
+        expr: min by (cell) (freshledger_learners_listed - freshledger_learners_serving) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cell {{ $labels.cell }} has learners that serve no client."
+
       - alert: FreshledgerNodeWaitingForPeers
         expr: count by (instance) (freshledger_waiting_for_peer)
         for: 2m

@@ -233,6 +233,9 @@ pub(crate) struct LocalClusterOptions {
     /// Nodes, a multiple of 5
     #[arg(long, default_value_t = 5)]
     pub(crate) nodes: usize,
+    /// Learners in addition, spread over the cells and their zones
+    #[arg(long, default_value_t = 0)]
+    pub(crate) learners: usize,
     /// Shards
     #[arg(long, default_value_t = 64)]
     pub(crate) shards: u8,

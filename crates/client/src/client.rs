@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{InputError, Principal, ShardId, SignedCredential};
+use freshledger_protocol::{InputError, NodeLocation, Principal, ShardId, SignedCredential};
 use freshledger_transport::TextFile;
 use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
@@ -53,6 +53,7 @@ impl Client {
         let head_store = Arc::new(head_store);
         let parts = ClientParts { credential, heads, seeds: config.seeds.clone() };
         let mut client = Self::on_tokio(parts, options);
+        client.add_learners(&config.load_learners());
         client.add_frontiers(load_frontiers(&config.head_file));
         if client.validate_coordinator().is_err() {
             // The coordinator may have joined after the stored manifest was written.
@@ -72,7 +73,17 @@ impl Client {
 
     /// Creates a client that keeps its heads in memory only. It performs no I/O.
     pub fn from_parts(parts: ClientParts, options: ClientOptions) -> Result<Self, Error> {
+        Self::from_parts_with_learners(parts, options, &[])
+    }
+
+    /// Like [`Self::from_parts`] and [`Self::add_learners`]. The coordinator may be one of `learners`.
+    pub fn from_parts_with_learners(
+        parts: ClientParts,
+        options: ClientOptions,
+        learners: &[NodeLocation],
+    ) -> Result<Self, Error> {
         let client = Self::on_tokio(parts, options);
+        client.add_learners(learners);
         client.validate_coordinator()?;
         Ok(client)
     }
@@ -96,6 +107,14 @@ impl Client {
     /// It takes at most 30 s. A name that does not resolve appears in the errors of later calls.
     pub async fn resolve_names(&self) {
         resolve_names(&self.state).await;
+    }
+
+    /// Lets the first connections go to `learners`, without a redirect by a voter. It has an effect
+    /// only once, before the client's first call.
+    pub fn add_learners(&self, learners: &[NodeLocation]) {
+        if !learners.is_empty() {
+            self.state.learners.get_or_init(|| learners.to_vec());
+        }
     }
 
     fn on_tokio(parts: ClientParts, options: ClientOptions) -> Self {

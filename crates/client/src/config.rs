@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, PublicKey};
-use freshledger_transport::{FileError, read_text_file};
+use freshledger_protocol::{NodeId, NodeLocation, PublicKey, SignedLearnerList};
+use freshledger_transport::{FileError, LEARNERS_FILE, TextFile, read_text_file};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_copy::require_original_config;
@@ -27,6 +27,16 @@ pub struct ClientConfig {
 }
 
 impl ClientConfig {
+    /// Reads the optional list of learners beside `manifest_file`. Without a usable one, the client
+    /// hears of the learners from the voters.
+    pub fn load_learners(&self) -> Vec<NodeLocation> {
+        let signed = SignedLearnerList::load(&self.manifest_file.with_file_name(LEARNERS_FILE));
+        let list = signed.ok().map(SignedLearnerList::into_unverified);
+        list.filter(|it| it.cluster_id == self.root_key.to_cluster_id())
+            .map(|it| it.learners)
+            .unwrap_or_default()
+    }
+
     /// Reads the file at `path`. Relative paths in it resolve against its directory.
     ///
     /// It refuses a file in a copy of a local cluster's directory, which would reach the original.

@@ -1,11 +1,12 @@
 //! The state that a client's calls, its engine and its background tasks share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
-    CredentialRole, NodeId, PublicKey, ShardId, ShardMask, SignedCredential, SignedManifest,
+    CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, ShardMask, SignedCredential,
+    SignedManifest,
 };
 use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
 use parking_lot::Mutex;
@@ -34,6 +35,8 @@ pub(crate) struct ClientState {
     pub(crate) seeds: Vec<String>,
     /// The only coordinator to use in its cell.
     pub(crate) fixed_coordinator: Option<NodeId>,
+    /// The learners that the client knows of before any greeting.
+    pub(crate) learners: OnceLock<Vec<NodeLocation>>,
     pub(crate) cells: Vec<CellState>,
     /// The index in `cells` of each shard.
     cell_indexes: Vec<u8>,
@@ -88,6 +91,7 @@ impl ClientState {
             credential: CurrentCredential::new(parts.credential).into(),
             seeds: parts.seeds,
             fixed_coordinator,
+            learners: OnceLock::new(),
             cells: cells.collect(),
             cell_indexes: manifest.shards().iter().map(find_cell).collect(),
             trust: Mutex::new(trust),

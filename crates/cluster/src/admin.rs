@@ -15,7 +15,7 @@ use crate::{ClusterDirectory, ClusterError};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl ClusterDirectory {
-    /// Calls `send_request` in parallel for `nodes`, which are members of `manifest`.
+    /// Calls `send_request` in parallel for `nodes`, which are learners or members of `manifest`.
     pub(crate) fn broadcast_request<T: Send>(
         &self,
         manifest: &TrustedManifest,
@@ -46,6 +46,11 @@ impl ClusterDirectory {
             heads: SavedHeads::new(manifest.clone(), []),
             seeds: Vec::new(),
         };
-        Ok(Client::from_parts(parts, ClientOptions { timeout, ..ClientOptions::default() })?)
+        let learners = self.load_learners()?.learners;
+        Ok(Client::from_parts_with_learners(
+            parts,
+            ClientOptions { timeout, ..ClientOptions::default() },
+            &learners,
+        )?)
     }
 }

@@ -100,6 +100,7 @@ impl ClusterDirectory {
         SignedCredential::new(Credential { id: *id, role: *role }, &root.to_signing_key())
             .save(&directory.join(CREDENTIAL_FILE))?;
         self.load_manifest()?.signed().save(&directory.join(MANIFEST_FILE))?;
+        self.copy_learners(&directory)?;
         write_toml(&self.credential_config_path(name), &self.build_client_config(Path::new("")))
     }
 

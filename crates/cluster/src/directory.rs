@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 use freshledger_client::TrustedManifest;
 use freshledger_client::cluster_copy::NODE_CONFIG_FILE;
 pub(crate) use freshledger_client::cluster_copy::{NODES_DIRECTORY, RECORD_FILE};
-use freshledger_protocol::{InputError, Manifest, Member, NodeId, PublicKey, SignedManifest};
+use freshledger_protocol::{
+    InputError, Manifest, Member, NodeId, NodeLocation, PublicKey, SignedManifest,
+};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{FileError, PrivateKey, TextFile};
 use serde::{Deserialize, Serialize};
@@ -126,11 +128,20 @@ impl ClusterDirectory {
         TrustedManifest::open(&self.root_key, SignedManifest::load(path)?).with_path(path)
     }
 
-    /// Lists the ids of the current members, in ascending order.
+    /// Lists the members of `manifest` and the learners, in ascending order of id.
+    pub fn list_nodes(&self, manifest: &Manifest) -> Result<Vec<NodeLocation>, ClusterError> {
+        let mut nodes = self.load_learners()?.learners;
+        for (index, cell) in manifest.cells.iter().enumerate() {
+            nodes
+                .extend(cell.members.iter().map(|member| NodeLocation::from_member(member, index)));
+        }
+        nodes.sort_unstable_by_key(|node| node.id);
+        Ok(nodes)
+    }
+
+    /// Lists the ids of the current members and learners, in ascending order.
     pub fn list_node_ids(&self) -> Result<Vec<NodeId>, ClusterError> {
-        let mut ids: Vec<_> = self.load_manifest()?.members().map(|member| member.id).collect();
-        ids.sort_unstable();
-        Ok(ids)
+        Ok(self.list_nodes(&*self.load_manifest()?)?.iter().map(|node| node.id).collect())
     }
 
     pub(crate) fn load_root_private_key(&self) -> Result<PrivateKey, ClusterError> {
@@ -189,5 +200,13 @@ pub(crate) fn get_member(manifest: &Manifest, node: NodeId) -> Result<&Member, I
     manifest
         .members()
         .find(|member| member.id == node)
-        .ok_or_else(|| InputError::new("node", format!("{node} is not a member of the cluster")))
+        .ok_or_else(|| build_unknown_node_error(node))
+}
+
+pub(crate) fn get_node(nodes: &[NodeLocation], node: NodeId) -> Result<&NodeLocation, InputError> {
+    nodes.iter().find(|location| location.id == node).ok_or_else(|| build_unknown_node_error(node))
+}
+
+fn build_unknown_node_error(node: NodeId) -> InputError {
+    InputError::new("node", format!("{node} is not a member of the cluster"))
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command};
 use std::time::Duration;
 
-use freshledger_protocol::{InputError, Member, NodeId};
+use freshledger_protocol::{Endpoint, InputError, NodeId};
 use freshledger_server::NodeConfig;
 use rustix::process::Signal;
 
@@ -25,7 +25,7 @@ const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(1);
 const LOG_TAIL_BYTES: u64 = 4096;
 
 impl ClusterDirectory {
-    /// Starts every member that is not running, and waits until every replica is active.
+    /// Starts every member and local learner that is not running, and waits until every replica is active.
     /// Returns the number of started nodes.
     pub fn start_all_nodes(
         &self,
@@ -34,7 +34,9 @@ impl ClusterDirectory {
     ) -> Result<usize, ClusterError> {
         let manifest = self.load_manifest()?;
         manifest.members().try_for_each(require_loopback)?;
-        let nodes = self.list_node_ids()?;
+        let mut nodes = self.list_nodes(&manifest)?;
+        nodes.retain(|node| require_loopback(node).is_ok());
+        let nodes = Vec::from_iter(nodes.iter().map(|node| node.id));
         for node in &nodes {
             self.get_process(*node).send_signal(Signal::CONT)?;
         }
@@ -189,11 +191,12 @@ pub(crate) fn require_free_ports(config: &NodeConfig) -> Result<(), ClusterError
     Ok(())
 }
 
-pub(crate) fn require_loopback(member: &Member) -> Result<(), ClusterError> {
-    if member.address.parse::<Address>()?.is_loopback() {
+pub(crate) fn require_loopback(node: impl Into<Endpoint>) -> Result<(), ClusterError> {
+    let Endpoint { id: node, address, .. } = node.into();
+    if address.parse::<Address>()?.is_loopback() {
         return Ok(());
     }
-    Err(ClusterError::RemoteNode { node: member.id, address: member.address.clone() })
+    Err(ClusterError::RemoteNode { node, address })
 }
 
 fn read_last_line(path: &Path) -> io::Result<String> {

@@ -4,11 +4,11 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use freshledger_protocol::{InputError, Member, NodeId, SignedManifest};
+use freshledger_protocol::{InputError, Member, NodeId, NodeLocation, SignedManifest};
 use freshledger_server::NodeConfig;
 use freshledger_transport::{CERTIFICATE_VALIDITY_DEFAULT, PrivateKey, TextFile, TlsIdentity};
 
-use crate::directory::{MANIFEST_FILE, get_member};
+use crate::directory::{MANIFEST_FILE, get_node};
 use crate::files::{create_private_directory, write_toml};
 use crate::topology::Placement;
 use crate::{ClusterDirectory, ClusterError};
@@ -27,22 +27,29 @@ const CERTIFICATE_VALIDITY_MAX: Duration = Duration::from_hours(100 * 366 * 24);
 pub(crate) struct NewNode {
     pub(crate) id: NodeId,
     pub(crate) placement: Placement,
-    key: PrivateKey,
+    /// `None` for a learner.
+    key: Option<PrivateKey>,
 }
 
 impl NewNode {
     pub(crate) fn generate(id: NodeId, placement: Placement) -> Self {
-        Self { id, placement, key: PrivateKey::generate() }
+        Self { id, placement, key: Some(PrivateKey::generate()) }
+    }
+
+    pub(crate) fn for_learner(id: NodeId, placement: Placement) -> Self {
+        Self { id, placement, key: None }
+    }
+
+    pub(crate) fn to_location(&self) -> NodeLocation {
+        let Placement { cell, zone, address, peer_address, .. } = &self.placement;
+        let (address, peer_address) = (address.to_string(), peer_address.to_string());
+        NodeLocation { id: self.id, cell: *cell, zone: zone.clone(), address, peer_address }
     }
 
     pub(crate) fn to_member(&self) -> Member {
-        Member {
-            id: self.id,
-            public_key: self.key.to_public_key(),
-            zone: self.placement.zone.clone(),
-            address: self.placement.address.to_string(),
-            peer_address: self.placement.peer_address.to_string(),
-        }
+        let NodeLocation { id, zone, address, peer_address, .. } = self.to_location();
+        let public_key = self.key.as_ref().expect("a member has a key").to_public_key();
+        Member { id, public_key, zone, address, peer_address }
     }
 }
 
@@ -58,9 +65,9 @@ impl ClusterDirectory {
             let reason = format!("{validity:?} is not between 1 hour and 100 years");
             return Err(InputError::new("validity", reason).into());
         }
-        let manifest = self.load_manifest()?;
+        let locations = self.list_nodes(&*self.load_manifest()?)?;
         for node in nodes {
-            get_member(&manifest, *node)?;
+            get_node(&locations, *node)?;
         }
         let root = self.load_root_private_key()?;
         nodes.iter().map(|node| self.write_tls_identity(*node, &root, validity)).collect()
@@ -90,7 +97,7 @@ impl ClusterDirectory {
         let config = self.build_node_config(node, settings)?;
         self.write_tls_identity(node.id, root, CERTIFICATE_VALIDITY_DEFAULT)?;
         let directory = self.node_directory(node.id);
-        node.key.save(&directory.join(SIGNING_KEY_FILE))?;
+        node.key.iter().try_for_each(|key| key.save(&directory.join(SIGNING_KEY_FILE)))?;
         manifest.save(&directory.join(MANIFEST_FILE))?;
         write_toml(&self.node_config_path(node.id), &config)?;
         self.load_node_config(node.id)
@@ -99,7 +106,7 @@ impl ClusterDirectory {
     /// Builds a table and not a [`NodeConfig`], so that the file does not pin today's defaults.
     fn build_node_config(
         &self,
-        NewNode { id, placement, .. }: &NewNode,
+        NewNode { id, placement, key }: &NewNode,
         settings: &toml::Table,
     ) -> Result<toml::Table, InputError> {
         let format_path = |path: &Path| path.to_string_lossy().into_owned();
@@ -126,6 +133,9 @@ impl ClusterDirectory {
         };
         if let Some(key) = settings.keys().find(|key| config.contains_key(*key)) {
             return Err(InputError::new("settings", format!("{key:?} differs for each node")));
+        }
+        if key.is_none() {
+            config.remove("signing_key_file");
         }
         config.extend(settings.clone());
         match config.clone().try_into::<NodeConfig>() {

@@ -114,7 +114,7 @@ impl ClusterDirectory {
     /// left out, since it starts no node here.
     fn load_local_configs(&self) -> Result<Vec<(NodeId, NodeConfig)>, ClusterError> {
         let manifest = self.load_manifest()?;
-        let members = manifest.members().filter(|member| require_loopback(member).is_ok());
+        let members = manifest.members().filter(|member| require_loopback(*member).is_ok());
         Ok(members
             .filter_map(|member| Some((member.id, self.load_node_config(member.id).ok()?)))
             .collect())

@@ -4,10 +4,11 @@
 //!
 //! 1. Write the successor's files, then `manifest.next`. No other manifest of that version is signed.
 //! 2. Install it on the cell, then rename it to `manifest`.
-//! 3. Start the successor on an empty data directory, and wait until it holds the whole log.
+//! 3. Start the successor on an empty data directory or a learner's, and wait until it holds the whole log.
 //! 4. Stop the retired node and delete its keys.
 
 use std::fs;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use freshledger_client::{Error as ClientError, TrustedManifest};
@@ -75,6 +76,7 @@ impl ClusterDirectory {
         let manifest = self.load_manifest()?;
         let cell = get_cell(&manifest, get_member(&manifest, successor.id)?.id);
         self.distribute_manifest(&manifest)?;
+        self.finish_promotion(&manifest, successor.id, timeout)?;
         if require_loopback(successor).is_ok() && self.find_pid(successor.id)?.is_none() {
             for retired in list_retired(cell).filter(|it| it.address == successor.address) {
                 self.stop_node(retired.id)?;
@@ -102,12 +104,18 @@ impl ClusterDirectory {
     pub fn decommission_retired_nodes(&self, member: NodeId) -> Result<(), ClusterError> {
         let manifest = self.load_manifest()?;
         for retired in list_retired(get_cell(&manifest, get_member(&manifest, member)?.id)) {
-            self.stop_node(retired.id)?;
-            for name in [SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
-                let path = self.node_directory(retired.id).join(name);
-                if path.exists() {
-                    fs::remove_file(&path).with_path(&path)?;
-                }
+            self.decommission_node(retired.id)?;
+        }
+        Ok(())
+    }
+
+    /// Stops `node` and deletes its keys.
+    pub(crate) fn decommission_node(&self, node: NodeId) -> Result<(), ClusterError> {
+        self.stop_node(node)?;
+        for name in [SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
+            let path = self.node_directory(node).join(name);
+            if path.exists() {
+                fs::remove_file(&path).with_path(&path)?;
             }
         }
         Ok(())
@@ -146,12 +154,15 @@ impl ClusterDirectory {
     ) -> Result<SignedManifest, ClusterError> {
         let root = self.load_root_private_key()?;
         let placement = self.compute_successor_placement(manifest, retired, options)?;
-        let node = NewNode::generate(manifest.compute_unused_node_id(), placement);
+        let node =
+            NewNode::generate(self.load_learners()?.compute_unused_node_id(manifest), placement);
         let next = manifest.replace_member(retired, node.to_member())?;
         validate_hosts(&next.cells, |member| member == node.id)?;
         self.check_replaceable(manifest, retired)?;
         let next = SignedManifest::new(next, &root.to_signing_key());
-        self.write_node_files(&node, &root, &next, &self.load_node_settings(retired)?)?;
+        let mut settings = self.load_node_settings(options.learner.unwrap_or(retired))?;
+        settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));
+        self.write_node_files(&node, &root, &next, &settings)?;
         Ok(next)
     }
 
@@ -169,13 +180,17 @@ impl ClusterDirectory {
     fn distribute_manifest(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         // A node of another cell that misses this still answers correctly for its own shards.
         self.install_manifest(manifest, &self.list_node_ids()?)?;
-        for record in self.list_credentials()? {
-            let path = self.path.join(CLIENTS_DIRECTORY).join(record.name).join(MANIFEST_FILE);
-            if path.exists() {
-                manifest.signed().save(&path)?;
-            }
+        for directory in self.list_client_directories()? {
+            manifest.signed().save(&directory.join(MANIFEST_FILE))?;
         }
         Ok(())
+    }
+
+    /// Lists the directories of the clients whose manifest is still here.
+    pub(crate) fn list_client_directories(&self) -> Result<Vec<PathBuf>, ClusterError> {
+        let records = self.list_credentials()?.into_iter();
+        let directories = records.map(|record| self.path.join(CLIENTS_DIRECTORY).join(record.name));
+        Ok(directories.filter(|directory| directory.join(MANIFEST_FILE).exists()).collect())
     }
 }
 

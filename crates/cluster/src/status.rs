@@ -7,12 +7,12 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, Member, NodeId, NodeStatus, ReplicaState, ReplicaStatus, ShardId,
-    SlowMember, StatusDetails,
+    Cell, Epoch, Manifest, NodeId, NodeLocation, NodeRole, NodeStatus, ReplicaState, ReplicaStatus,
+    ShardId, SlowMember, StatusDetails,
 };
 use serde::Serialize;
 
-use crate::directory::get_member;
+use crate::directory::get_node;
 use crate::process::is_paused;
 use crate::wait::wait_until_resolved;
 use crate::{Address, ClusterDirectory, ClusterError};
@@ -22,7 +22,7 @@ use crate::{Address, ClusterDirectory, ClusterError};
 pub struct ClusterStatus {
     /// The version of the directory's manifest.
     pub manifest_version: u64,
-    /// The members, in ascending order of id.
+    /// The voters and learners, in ascending order of id.
     pub nodes: Vec<NodeReport>,
     /// The cells.
     pub cells: Vec<CellReport>,
@@ -63,6 +63,8 @@ impl fmt::Display for NodeState {
 pub struct NodeReport {
     /// The node's id.
     pub id: NodeId,
+    /// Its role.
+    pub role: NodeRole,
     /// The index of its cell.
     pub cell: usize,
     /// Its zone.
@@ -178,18 +180,18 @@ impl ClusterDirectory {
     /// Asks all nodes in parallel. A node that does not answer costs at most two seconds.
     pub fn get_status(&self) -> Result<ClusterStatus, ClusterError> {
         let manifest = self.load_manifest()?;
-        let mut ids: Vec<_> = manifest.members().map(|member| member.id).collect();
-        ids.sort_unstable();
+        let ids = Vec::from_iter(self.list_nodes(&manifest)?.iter().map(|node| node.id));
         let mut nodes = self.query_nodes(&manifest, &ids)?;
         for index in 0..nodes.len() {
             let observers = std::iter::once(&nodes[index]).chain(&nodes);
             let mut slow_members = observers.flat_map(|observer| &observer.details.slow_members);
             nodes[index].slow = slow_members.find(|slow| slow.node == nodes[index].id).copied();
         }
+        let voters = Vec::from_iter(nodes.iter().filter(|it| it.role == NodeRole::Voter).cloned());
         let shards: Vec<_> =
-            manifest.shards().iter().map(|shard| build_shard_report(shard, &nodes)).collect();
+            manifest.shards().iter().map(|shard| build_shard_report(shard, &voters)).collect();
         let cells = manifest.cells.iter().enumerate();
-        let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &nodes)).collect();
+        let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &voters)).collect();
         Ok(ClusterStatus { manifest_version: manifest.version, nodes, cells, shards })
     }
 
@@ -229,9 +231,9 @@ impl ClusterDirectory {
     ) -> Result<Vec<NodeReport>, ClusterError> {
         let mut reports = Vec::new();
         let mut queried_nodes = Vec::new();
+        let locations = self.list_nodes(manifest)?;
         for node in nodes {
-            let member = get_member(manifest, *node)?;
-            let report = self.build_offline_report(manifest, member)?;
+            let report = self.build_offline_report(manifest, get_node(&locations, *node)?)?;
             if report.state != NodeState::Paused {
                 queried_nodes.push(*node);
             }
@@ -256,7 +258,7 @@ impl ClusterDirectory {
     fn build_offline_report(
         &self,
         manifest: &Manifest,
-        member: &Member,
+        member: &NodeLocation,
     ) -> Result<NodeReport, ClusterError> {
         let address: Address = member.address.parse()?;
         let pid = self.find_pid(member.id)?;
@@ -264,7 +266,8 @@ impl ClusterDirectory {
         let config = config.as_ref();
         Ok(NodeReport {
             id: member.id,
-            cell: manifest.find_node_cell(member.id).expect("a member has a cell"),
+            role: manifest.find_node_cell(member.id).map_or(NodeRole::Learner, |_| NodeRole::Voter),
+            cell: member.cell,
             zone: member.zone.clone(),
             pid,
             address: member.address.clone(),

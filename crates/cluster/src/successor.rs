@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use freshledger_protocol::{InputError, Manifest, Member, NodeId};
+use freshledger_protocol::{InputError, Manifest, Member, NodeId, NodeLocation};
 use freshledger_server::NodeConfig;
 
 use crate::directory::get_member;
@@ -21,6 +21,8 @@ pub struct SuccessorOptions {
     pub peer_address: Option<Address>,
     /// The default is the retired node's zone.
     pub zone: Option<String>,
+    /// A learner of the same cell, whose addresses, zone and data the successor takes over.
+    pub learner: Option<NodeId>,
 }
 
 impl SuccessorOptions {
@@ -55,6 +57,9 @@ impl ClusterDirectory {
         options: &SuccessorOptions,
     ) -> Result<Placement, ClusterError> {
         let member = get_member(manifest, retired)?;
+        if let Some(learner) = options.learner {
+            return self.load_learner_placement(manifest, retired, learner);
+        }
         let old_address: Address = member.address.parse()?;
         // Unlike `NodeConfig::load`, this leaves relative paths relative.
         let old_config = read_toml::<NodeConfig>(&self.node_config_path(retired)).ok();
@@ -86,13 +91,36 @@ impl ClusterDirectory {
         })
     }
 
+    fn load_learner_placement(
+        &self,
+        manifest: &Manifest,
+        retired: NodeId,
+        learner: NodeId,
+    ) -> Result<Placement, ClusterError> {
+        let (list, cell) = (self.load_learners()?, manifest.find_node_cell(retired));
+        let Some(location) = list.find_learner(learner).filter(|it| Some(it.cell) == cell) else {
+            let reason = format!("{learner} is not a learner in the cell of node {retired}");
+            return Err(InputError::new("learner", reason).into());
+        };
+        let config = read_toml::<NodeConfig>(&self.node_config_path(learner))?;
+        Ok(Placement {
+            cell: location.cell,
+            zone: location.zone.clone(),
+            address: location.address.parse()?,
+            peer_address: location.peer_address.parse()?,
+            metrics_port: config.metrics_listen_address.port(),
+            runtime_root: config.runtime_directory.parent().map(Path::to_owned),
+            data_directory: Some(config.data_directory),
+        })
+    }
+
     /// Returns a client address, a peer address and a metrics port on the host of `address`.
     fn allocate_addresses(
         &self,
         manifest: &Manifest,
         address: &Address,
         options: &SuccessorOptions,
-    ) -> Result<(Address, Address, u16), InputError> {
+    ) -> Result<(Address, Address, u16), ClusterError> {
         let is_local = address.is_loopback();
         let used_ports = self.list_used_ports(manifest, address)?;
         let is_bindable =
@@ -100,7 +128,7 @@ impl ClusterDirectory {
         let is_free = |port: &u16| !used_ports.contains(port) && is_bindable(*port);
         let mut requested = options.address.iter().chain(&options.peer_address);
         if let Some(used) = requested.find(|it| it.is_loopback() && !is_free(&it.port())) {
-            return Err(InputError::new("address", format!("{used} is in use")));
+            return Err(InputError::new("address", format!("{used} is in use")).into());
         }
         let peer_port = options.peer_address.as_ref().map(Address::port);
         let mut ports = (address.port()..=u16::MAX).skip(1).filter(|port| Some(*port) != peer_port);
@@ -118,10 +146,11 @@ impl ClusterDirectory {
         &self,
         manifest: &Manifest,
         address: &Address,
-    ) -> Result<BTreeSet<u16>, InputError> {
+    ) -> Result<BTreeSet<u16>, ClusterError> {
         let replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
         let mut ports = BTreeSet::new();
-        for member in manifest.members().chain(replacements.map(|it| &it.retired)) {
+        let retired = replacements.map(|it| NodeLocation::from_member(&it.retired, 0));
+        for member in self.list_nodes(manifest)?.into_iter().chain(retired) {
             let other: Address = member.address.parse()?;
             if other.shares_ports_with(address) {
                 ports.extend([other.port(), member.peer_address.parse::<Address>()?.port()]);

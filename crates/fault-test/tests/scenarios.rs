@@ -99,6 +99,7 @@ define_scenario_tests! {
     replacement_survives_a_power_loss: ReplaceWithPowerLoss,
     replacement_survives_a_partition: ReplaceWithPartition,
     replacement_survives_a_crash_of_all_nodes: ReplaceWithCrash,
+    stale_and_rolled_back_learners_never_show_a_revoked_grant: Learners,
     overlapping_random_faults_break_no_promise: Mixed,
     replica_cut_from_its_leader_hides_no_unacknowledged_write: UnacknowledgedWrite,
     last_write_of_a_quiet_shard_is_in_every_answer: QuietShard,

@@ -28,6 +28,12 @@ pub struct Config {
     /// Cells of five nodes
     #[arg(long = "cells", default_value_t = 1, value_parser = value_parser!(u32).range(1..=64))]
     pub cell_count: u32,
+    /// Learners of each cell
+    #[arg(long = "learners", default_value_t = 0, value_parser = value_parser!(u32).range(0..=64))]
+    pub learner_count: u32,
+    /// Gives the clients no list of learners, so that voters redirect them
+    #[arg(long = "discover-learners")]
+    pub discovers_learners: bool,
     /// Machines that run the clients
     #[arg(long = "load-hosts", default_value_t = 16, value_parser = value_parser!(u32).range(1..=4_096))]
     pub load_host_count: u32,
@@ -123,6 +129,10 @@ impl Config {
     }
 
     pub(crate) fn count_nodes(&self) -> u32 {
+        self.count_voters() + self.cell_count * self.learner_count
+    }
+
+    pub(crate) fn count_voters(&self) -> u32 {
         self.cell_count * CELL_SIZE as u32
     }
 

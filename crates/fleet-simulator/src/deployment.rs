@@ -8,8 +8,9 @@ use freshledger_merkle::log::{MemoryLog, hash_leaf};
 use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::limits::{CELL_SIZE, FIRST_EPOCH, WINDOW_DEFAULT};
 use freshledger_protocol::{
-    Cell, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head, Manifest, Member,
-    NodeId, RequestId, ShardId, Signed, SignedCredential, SigningKey, Write, WriteBody, encode,
+    Cell, Command, Credential, CredentialId, CredentialRole, FormatVersion, Head, LearnerList,
+    Manifest, Member, NodeId, NodeLocation, RequestId, ShardId, Signed, SignedCredential,
+    SigningKey, Write, WriteBody, encode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
 use freshledger_replica::{AppliedEntry, CommittedEntry, EntryData, RaftPosition, ShardVersion};
@@ -35,16 +36,20 @@ pub(crate) fn get_zone(node: NodeId) -> u32 {
     get_machine_index(node) % ZONE_COUNT
 }
 
-fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
-    let shard_count = config.count_shards();
-    let build_member = |id| Member {
+fn build_member(id: NodeId) -> Member {
+    Member {
         id,
         public_key: derive_key(id).public_key(),
         zone: format!("zone-{}", get_zone(id)),
         address: format!("node-{id}:1"),
         peer_address: format!("node-{id}:2"),
-    };
-    let members: Vec<_> = (1..=config.count_nodes()).map(NodeId).map(build_member).collect();
+    }
+}
+
+fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
+    let shard_count = config.count_shards();
+
+    let members: Vec<_> = (1..=config.count_voters()).map(NodeId).map(build_member).collect();
     let cells = members.chunks(CELL_SIZE).zip(0..).map(|(members, first_shard)| Cell {
         epoch: FIRST_EPOCH,
         shards: (first_shard..shard_count)
@@ -63,6 +68,19 @@ fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
     };
     TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, root_key))
         .expect("cell_count is between 1 and 64")
+}
+
+/// The learners' ids follow the voters', cell by cell.
+fn build_learners(config: &Config, manifest: &Manifest) -> LearnerList {
+    (0..config.cell_count * config.learner_count).fold(
+        LearnerList::new(manifest.cluster_id),
+        |list, index| {
+            let member = build_member(list.compute_unused_node_id(manifest));
+            let location =
+                NodeLocation::from_member(&member, (index / config.learner_count) as usize);
+            list.add_learner(location, manifest).expect("learner_count is within the limit")
+        },
+    )
 }
 
 /// Lists the writes that complete the account filter of a cluster without deleted accounts.
@@ -118,6 +136,7 @@ pub(crate) struct Deployment {
     pub(crate) plan: Plan,
     pub(crate) dataset: Dataset,
     pub(crate) manifest: TrustedManifest,
+    pub(crate) learners: LearnerList,
     pub(crate) credential: SignedCredential,
     pub(crate) initial_shards: Vec<ShardState>,
     /// The heads in the backup of a herd's client.
@@ -148,6 +167,7 @@ impl Deployment {
         };
         let (initial_shards, old_heads) = manifest.shards().iter().map(preload_shard).unzip();
         Self {
+            learners: build_learners(&plan.config, &manifest),
             plan,
             dataset,
             credential: Signed::new(CREDENTIAL, &root_key),

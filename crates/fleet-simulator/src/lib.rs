@@ -16,7 +16,7 @@ mod timeline;
 mod trace;
 
 pub use config::Config;
-pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording};
+pub use recording::{CallKind, CallSummary, Counter, Gauge, Recording, Utilization};
 pub use scenario::{Disturbance, DisturbanceKind, Fault, Plan, SLOW_NODE, Scenario, Slowdown};
 pub use simulation::run_simulation;
 pub use summary::{SettledSummary, Summary, Violation};

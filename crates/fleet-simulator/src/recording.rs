@@ -59,6 +59,10 @@ pub enum Counter {
     Drops,
     /// Segments that were sent again.
     Retransmissions,
+    /// Nanoseconds for which packets occupied a link.
+    LinkTime,
+    /// Nanoseconds for which a node's core thread ran.
+    CoreTime,
     /// Certification rounds.
     Rounds,
     /// Leadership transfers that a node started.
@@ -118,6 +122,32 @@ pub struct CallSummary {
     pub max_ms: f64,
 }
 
+/// The percentage of a period for which a node's resources were busy.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
+pub struct Utilization {
+    /// Its network link.
+    pub link_percent: u64,
+    /// Its core thread.
+    pub core_percent: u64,
+}
+
+impl Utilization {
+    /// Takes the `recording` of one machine.
+    pub(crate) fn new(recording: &Recording, period: &Range<Duration>) -> Self {
+        let period_ns = (period.end - period.start).as_nanos().max(1) as u64;
+        let [link_percent, core_percent] = [Counter::LinkTime, Counter::CoreTime]
+            .map(|counter| 100 * recording.sum_counter(counter, period) / period_ns);
+        Self { link_percent, core_percent }
+    }
+
+    pub(crate) fn find_maximum(all: &[Self]) -> Self {
+        all.iter().fold(Self::default(), |maximum, it| Self {
+            link_percent: maximum.link_percent.max(it.link_percent),
+            core_percent: maximum.core_percent.max(it.core_percent),
+        })
+    }
+}
+
 /// The measurements of one machine, or of a whole run.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Recording {
@@ -126,6 +156,8 @@ pub struct Recording {
     pub(crate) calls: Vec<CallRecord>,
     /// The restores' certified requests, each with the time of its last response.
     pub(crate) restore_stages: Vec<(Duration, StageTimes)>,
+    /// That of each node during the disturbances, voters first.
+    pub(crate) utilizations: Vec<Utilization>,
     intervals: Vec<IntervalRecord>,
 }
 

@@ -13,7 +13,7 @@ use crate::deployment::Deployment;
 use crate::load::LoadHost;
 use crate::machine::SharedHosts;
 use crate::node::NodeHost;
-use crate::{Plan, Recording};
+use crate::{Plan, Recording, Utilization};
 
 struct Simulation<'a> {
     now: Duration,
@@ -79,6 +79,12 @@ pub fn run_simulation(plan: &Plan) -> Recording {
         simulation.run_until(|simulation| !simulation.load_hosts.iter().any(LoadHost::has_call));
 
         let mut recording = Recording::new(disturbance_end);
+        let period = &(config.warmup..disturbance_end);
+        recording.utilizations = simulation
+            .nodes
+            .iter()
+            .map(|node| Utilization::new(&node.machine.recording, period))
+            .collect();
         simulation.nodes.into_iter().for_each(|node| recording.merge(node.machine.recording));
         simulation.load_hosts.into_iter().for_each(|host| recording.merge(host.machine.recording));
         recording

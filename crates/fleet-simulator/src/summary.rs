@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::costs::STALL_DURATION_MAX;
 use crate::recording::INTERVAL;
 use crate::timeline::split_period;
-use crate::{CallKind, CallSummary, Counter, Gauge, Plan, Recording, TraceSummary};
+use crate::{CallKind, CallSummary, Counter, Gauge, Plan, Recording, TraceSummary, Utilization};
 
 /// The length of the periods that are compared: the end of the warmup, and the end of the cooldown.
 const COMPARISON_DURATION: Duration = Duration::from_secs(2);
@@ -97,6 +97,10 @@ pub struct Summary {
     pub drop_count: u64,
     /// The most memory that one node held for requests and responses.
     pub memory_bytes_max: u64,
+    /// That of the busiest voter.
+    pub voter_utilization: Utilization,
+    /// That of the busiest learner.
+    pub learner_utilization: Utilization,
     /// The elections of the whole run that no fault explains.
     pub unexplained_election_count: u64,
     /// Present if [`Config::is_traced`](crate::Config::is_traced).
@@ -126,7 +130,11 @@ impl Summary {
         let sum_counter = |counter| recording.sum_counter(counter, period);
         let goodput =
             recording.compute_goodput(CallKind::CHECKS, &extend_period(plan.find_scheduled_end()));
+        let (voters, learners) =
+            recording.utilizations.split_at(plan.config.count_voters() as usize);
         Self {
+            voter_utilization: Utilization::find_maximum(voters),
+            learner_utilization: Utilization::find_maximum(learners),
             before: summarize_until(start.saturating_sub(BASELINE_MARGIN)),
             after: summarize_until(end + plan.config.cooldown),
             checks: recording.summarize_calls(&[CallKind::Check], period),

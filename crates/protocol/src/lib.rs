@@ -18,6 +18,7 @@ mod head;
 mod identifier;
 mod ids;
 mod leaf;
+mod learners;
 pub mod limits;
 mod link;
 mod manifest;
@@ -48,6 +49,9 @@ pub use head::{ABSENT_HEAD_HASH, Head, build_heads_tree};
 pub use identifier::Identifier;
 pub use ids::{ClusterId, CredentialId, Epoch, NodeId, Nonce, RequestId, ShardId, ShardMask};
 pub use leaf::{Command, EpochStatement, Leaf, LeafContent, Outcome, Rejection};
+pub use learners::{
+    CELL_LEARNER_COUNT_MAX, Endpoint, LearnerList, NodeLocation, NodeRole, SignedLearnerList,
+};
 pub use link::LinkHash;
 pub use manifest::{Cell, Manifest, ManifestError, Member, SignedManifest};
 pub use principal::{Principal, Role};

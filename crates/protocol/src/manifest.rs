@@ -93,6 +93,16 @@ impl Manifest {
         (0..self.shard_count).map(ShardId).collect()
     }
 
+    /// Returns the cell with this `index`.
+    pub fn get_cell(&self, index: usize) -> Result<&Cell, InputError> {
+        self.cells.get(index).ok_or_else(|| {
+            InputError::new(
+                "cell",
+                format!("{index} is not between 0 and {}", self.cells.len() - 1),
+            )
+        })
+    }
+
     /// Returns the index of the cell that hosts `shard`.
     pub fn find_shard_cell(&self, shard: ShardId) -> Option<usize> {
         self.cells.iter().position(|cell| cell.shards.contains(shard))

@@ -4,10 +4,12 @@
 //! leaf below it has taken effect. Sizes are listed for the shards of one cell, in ascending order of
 //! shard.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::schedule::{deserialize_trailer, serialize_trailer};
-use crate::{AvoidedShares, ClusterId, Epoch, NodeId, ShardMask, Signable, Signature};
+use crate::{AvoidedShares, ClusterId, Endpoint, Epoch, NodeId, ShardMask, Signable, Signature};
 
 /// What a member signs about the quorum sizes that it has observed.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize)]
@@ -51,4 +53,7 @@ pub struct Greeting {
     /// present only after `shares`.
     #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
     pub has_complete_filter: Option<bool>,
+    /// The cell's learners that serve clients, if any. It is present only after `has_complete_filter`.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub learners: Option<Arc<[Endpoint]>>,
 }

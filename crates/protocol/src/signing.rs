@@ -96,7 +96,7 @@ impl fmt::Debug for SigningKey {
 /// A value with its signature. Only [`Signed::verify`] reveals the value.
 #[derive(Clone, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Signed<T> {
-    value: T,
+    pub(crate) value: T,
     signature: Signature,
 }
 

@@ -16,7 +16,7 @@ use crate::schedule::{
 };
 use crate::{
     Certificate, Head, InputError, LeafRead, NodeId, NodeStatus, Nonce, Read, ShardId, ShardMask,
-    SignedCredential, SignedManifest, Write, encode,
+    SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
 };
 
 /// The version of these messages.
@@ -107,6 +107,8 @@ pub enum Request {
     /// Like [`Self::WatchMember`], but a member that is only slow gets a [`Response::MemberSlow`].
     /// A node knows it if its greeting has shares.
     WatchMemberSpeed(NodeId),
+    /// Gives the node a newer list of learners. Needs an admin credential.
+    InstallLearners(Box<SignedLearnerList>),
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.
@@ -271,6 +273,8 @@ pub enum Response {
     /// Answers [`Request::WatchMemberSpeed`]: the member answers, but this client should avoid it
     /// until the next [`Self::MemberState`].
     MemberSlow,
+    /// Answers [`Request::InstallLearners`] with the version of the node's list.
+    LearnerListVersion(u64),
 }
 
 /// Answers for one or more shards under one certificate.

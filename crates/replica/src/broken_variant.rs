@@ -91,6 +91,12 @@ define_variants! {
     ResumptionNeverWidens,
     /// A deleted account can be suspended and resumed.
     ResumableDeletion,
+    /// A learner states its own commit positions as quorum sizes.
+    LearnerSizesAsQuorumSizes,
+    /// A learner counts itself toward the quorum of its lease, as a voter does.
+    LearnerLeaseFromTwoVoters,
+    /// A learner's lease counts a voter's process that a newer incarnation has superseded.
+    LearnerIgnoresIncarnations,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

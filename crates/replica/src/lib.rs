@@ -12,11 +12,12 @@ mod output;
 pub mod prover;
 pub mod state_machine;
 mod version;
+mod voter;
 
 pub use broken_variant::BrokenVariant;
 pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
 pub use node::{Node, NodeMetrics};
-pub use output::{CertifiedRound, CertifiedShards, CoreTimes, Output};
+pub use output::{CertifiedRound, CertifiedShards, CoreTimes, NoncePath, Output};
 pub use version::{
     AppliedEntry, CommittedEntry, EntryData, RaftIndex, RaftPosition, ShardVersion, WriteResult,
 };

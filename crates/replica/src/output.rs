@@ -3,9 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_merkle::log::MemoryTree;
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_merkle::log::{MemoryTree, prove_inclusion};
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Certificate, NodeId, ShardId, ShardMask, SignedManifest};
+use freshledger_protocol::{
+    Certificate, Hash, LearnerList, NodeId, ShardId, ShardMask, SignedLearnerList, SignedManifest,
+};
 
 use crate::{CommittedEntry, Mark, RaftIndex, RequestHandle, ShardVersion};
 
@@ -52,6 +55,9 @@ pub enum Output {
     /// Serve this manifest to clients, and replace the manifest file. The WAL holds it too, so
     /// nothing waits for the file.
     StoreManifest(Box<SignedManifest>),
+    /// Admit the connections of these learners, and replace their file. The second value is the
+    /// verified contents of the first.
+    StoreLearners(Box<(SignedLearnerList, LearnerList)>),
     /// Answer some shards of a request.
     Certified(CertifiedShards),
     /// Refuse some shards of a request.
@@ -70,10 +76,36 @@ pub enum Output {
 pub struct CertifiedRound {
     /// The certificate.
     pub certificate: Certificate,
-    /// The tree whose root is `certificate.nonce_root`.
+    /// The tree whose root is `certificate.nonce_root`, or on a learner a perfect subtree of that.
     pub nonce_tree: Arc<MemoryTree>,
     /// The tree whose root is `certificate.heads_root`.
     pub heads_tree: Arc<MemoryTree>,
+    /// On a learner, the path from the root of `nonce_tree` to `certificate.nonce_root`.
+    pub subtree_path: Option<NoncePath>,
+}
+
+/// An inclusion proof in a tree of nonces.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NoncePath {
+    pub(crate) index: u32,
+    pub(crate) count: u32,
+    pub(crate) proof: Vec<Hash>,
+}
+
+impl CertifiedRound {
+    /// Proves the nonce at `index` of `nonce_tree` against `certificate.nonce_root`.
+    pub(crate) fn prove_nonce(&self, index: u32) -> NoncePath {
+        let size = self.nonce_tree.size();
+        let count = u32::try_from(size).expect("a round holds fewer than 2^32 nonces");
+        let proof = prove_inclusion(&*self.nonce_tree, index.into(), size);
+        let mut path = NoncePath { index, count, proof: proof.expect("index is in the round") };
+        // The result has the shape that it would have if each leaf of the voter were such a subtree.
+        if let Some(outer) = &self.subtree_path {
+            (path.index, path.count) = (outer.index * count + index, outer.count * count);
+            path.proof.extend(&outer.proof);
+        }
+        path
+    }
 }
 
 /// Shards of one request that one certificate covers.

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
-use freshledger_protocol::{NodeId, PublicKey};
+use freshledger_protocol::{NodeId, NodeRole, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::StorageSettings;
@@ -27,8 +27,10 @@ pub struct NodeConfig {
     pub root_public_key: PublicKey,
     /// The signed manifest. The node replaces it when it learns a newer one.
     pub manifest_file: PathBuf,
-    /// The node's private signing key.
-    pub signing_key_file: PathBuf,
+    /// A voter's private signing key. A learner has none.
+    pub signing_key_file: Option<PathBuf>,
+    /// The learner whose data directory this voter has taken over.
+    pub promoted_from: Option<NodeId>,
     /// The node's TLS certificate and its private key, as PEM. Reloaded when it changes.
     pub tls_identity_file: PathBuf,
     /// Holds the WAL, the checkpoints and the log segments.
@@ -66,6 +68,11 @@ pub struct ClientSettings {
 }
 
 impl NodeConfig {
+    /// A node without a signing key is a learner.
+    pub(crate) fn get_role(&self) -> NodeRole {
+        if self.signing_key_file.is_some() { NodeRole::Voter } else { NodeRole::Learner }
+    }
+
     /// Reads the configuration at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
         let build_error = |reason: String| ConfigError { path: path.to_owned(), reason };
@@ -83,13 +90,13 @@ impl NodeConfig {
         let directory = path.parent().unwrap_or(Path::new(""));
         for field in [
             &mut config.manifest_file,
-            &mut config.signing_key_file,
             &mut config.tls_identity_file,
             &mut config.data_directory,
             &mut config.runtime_directory,
         ] {
             *field = directory.join(&*field);
         }
+        config.signing_key_file = config.signing_key_file.map(|file| directory.join(file));
         config.storage.resolve_paths(directory);
         config.source_file = Some(path.to_owned());
         Ok(config)

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use freshledger_protocol::{Greeting, ShardId, ShardMask};
+use freshledger_protocol::{Greeting, NodeRole, ShardId, ShardMask};
 use freshledger_service::{Completion, Service};
 use freshledger_transport::NodeTls;
 use parking_lot::Mutex;
 
 use crate::events::{CompletionSender, CoreHandle};
+use crate::learner_store::LearnerStore;
 use crate::manifest_store::ManifestStore;
 use crate::metrics::Metrics;
 use crate::shards::Shards;
@@ -16,7 +17,9 @@ use crate::shards::Shards;
 pub(crate) struct NodeContext {
     /// The shards of this node's cell.
     pub(crate) hosted_shards: ShardMask,
+    pub(crate) role: NodeRole,
     pub(crate) manifests: Arc<ManifestStore>,
+    pub(crate) learners: Arc<LearnerStore>,
     pub(crate) tls: NodeTls,
     /// As of the core's last flush.
     pub(crate) greeting: Mutex<Greeting>,

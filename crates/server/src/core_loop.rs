@@ -140,6 +140,9 @@ impl CoreLoop {
                 delays.thread_wait = delays.thread_wait.max(total.saturating_sub(previous));
             }
             self.node.handle_service_delays(delays);
+            self.context
+                .shards
+                .exchange_growth_stop(|is_stopped| self.node.exchange_growth_stop(is_stopped));
             self.context.deliver_notifications();
         }
     }
@@ -196,6 +199,9 @@ impl CoreLoop {
             Event::InstallManifest(manifest, reply) => {
                 let result = self.node.handle_manifest(*manifest);
                 drop(reply.send(result.map(|()| self.node.manifest().clone())));
+            }
+            Event::InstallLearners(list, reply) => {
+                drop(reply.send(self.node.handle_learner_list(*list)))
             }
             Event::Stop => {
                 self.stop_deadline.get_or_insert(Instant::now() + DRAIN_TIMEOUT);
@@ -256,6 +262,7 @@ impl CoreLoop {
                 self.context.shards.fetch_snapshot(shard, from, index_min)
             }
             Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
+            Output::StoreLearners(list) => self.context.learners.replace_newest(*list),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();
                 self.requests.complete_shards(

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::ShardMask;
 use freshledger_replica::Mark;
-use freshledger_replica::consensus::{WalReplay, format_record};
+use freshledger_replica::consensus::{StartupError, WalReplay, format_record};
 use freshledger_storage::StorageError;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::mark::{DiskEvidence, MarkFile};
@@ -76,6 +76,14 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
         replay
             .push(record.sequence, &record.payload)
             .map_err(|error| build_directory_error(config, error))?;
+    }
+    if let Some(learner) = crate::promotion::find_unverified_origin(config)
+        && replay.check_owner(cluster_id, config.id) == Err(StartupError::WrongNode(learner))
+    {
+        drop(wal);
+        fs::remove_dir_all(get_wal_directory(config))
+            .map_err(|error| build_directory_error(config, error))?;
+        return recover_wal(config);
     }
     // Opening the mark and the shards changes them, so a wrong directory is refused first.
     replay

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::{NodeId, NodeStatus, SignedManifest};
+use freshledger_protocol::{NodeId, NodeStatus, SignedLearnerList, SignedManifest};
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::{ClientRequest, NodeMetrics, RequestHandle};
 use freshledger_service::Completion;
@@ -26,6 +26,8 @@ pub(crate) enum Event {
     GetStatus(oneshot::Sender<CoreStatus>),
     /// The reply is the node's newest manifest afterward.
     InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
+    /// The reply is the version of the node's list afterward.
+    InstallLearners(Box<SignedLearnerList>, oneshot::Sender<Result<u64, MembershipError>>),
     Stop,
     Failed(NodeError),
 }

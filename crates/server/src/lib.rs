@@ -11,6 +11,7 @@ mod core_requests;
 mod data_directory;
 mod error;
 mod events;
+mod learner_store;
 mod listener;
 mod logging;
 mod manifest_store;
@@ -19,6 +20,7 @@ mod monitoring;
 mod node_scrub;
 mod peers;
 mod process;
+mod promotion;
 mod shards;
 mod wal_writer;
 

@@ -11,7 +11,9 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use freshledger_protocol::{ClockStatus, NodeStatus, ReplicaState, ReplicaStatus, SlowCause};
+use freshledger_protocol::{
+    ClockStatus, NodeRole, NodeStatus, ReplicaState, ReplicaStatus, SlowCause,
+};
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
 use hyper::server::conn::http1;
@@ -106,7 +108,7 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     register_process_metrics(&mut root);
     let registry = root.sub_registry_with_prefix("freshledger");
     context.metrics.clone().register_in(registry);
-    register_status(registry, &status);
+    register_status(registry, &status, context.role);
     status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
     register_slowness(registry, &status);
     register_core_metrics(registry, &metrics);
@@ -139,14 +141,15 @@ fn register_load(registry: &mut Registry, load: Load) {
     register_gauges(registry, gauges.map(|(name, help, value)| (name, help, value as u64)));
 }
 
-fn register_status(registry: &mut Registry, status: &NodeStatus) {
+fn register_status(registry: &mut Registry, status: &NodeStatus, role: NodeRole) {
     let mut register_by_shard = |name, help, get_value: &dyn Fn(&ReplicaStatus) -> u64| {
         let values =
             status.replicas.iter().map(|replica| (replica.shard.0.into(), get_value(replica)));
         registry.register(name, help, build_gauge_family("shard", values));
     };
     register_by_shard(
-        "replica_active",
+        // Alerts add these up to a quorum, to which a learner does not count.
+        if role == NodeRole::Voter { "replica_active" } else { "learner_replica_active" },
         "1 if recovered, caught up and not backfilling",
         &|replica| (replica.state == ReplicaState::Active).into(),
     );
@@ -199,7 +202,8 @@ fn register_slowness(registry: &mut Registry, status: &NodeStatus) {
 }
 
 fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
-    let NodeMetrics { certification: rounds, consensus: raft, format_version } = metrics;
+    let NodeMetrics { certification: rounds, consensus: raft, learners, format_version, .. } =
+        metrics;
     register_counters(
         registry,
         [
@@ -208,6 +212,9 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
             ("round_reproposals", "Proposals after a round's first", rounds.reproposal_count),
             ("round_exchanges", "Rounds whose signers exchanged floors", rounds.exchange_count),
             ("round_timeouts", "Proposals that timed out", rounds.proposal_timeout_count),
+            ("delegated_rounds", "Rounds received from learners", metrics.delegated_round_count),
+            ("learner_sent_bytes", "Entry bytes sent to learners", learners.sent_entry_bytes),
+            ("learner_source_changes", "Changes of its log source", learners.source_change_count),
             ("signatures", "Round signatures made", rounds.signature_count),
             ("diverging_heads", "Proposed heads unlike the local one", rounds.divergence_count),
             ("write_retries", "Writes proposed again", rounds.write_retry_count),
@@ -221,6 +228,8 @@ fn register_core_metrics(registry: &mut Registry, metrics: &NodeMetrics) {
         registry,
         [
             ("live_requests", "Requests being certified", rounds.live_request_count),
+            ("learners_listed", "Learners of the cell", learners.listed_count),
+            ("learners_serving", "Those that serve clients", learners.serving_count),
             ("format_version", "The active format version", format_version.0.into()),
         ],
     );

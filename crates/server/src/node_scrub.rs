@@ -18,7 +18,7 @@ pub(crate) struct NodeScrub {
     pub(crate) context: Arc<NodeContext>,
     pub(crate) wal: mpsc::Sender<WalCommand>,
     /// Of the signing key with which the process started.
-    pub(crate) public_key: PublicKey,
+    pub(crate) public_key: Option<PublicKey>,
     /// Loads the TLS identity as a start does.
     pub(crate) check_tls_identity: fn(&NodeConfig) -> Result<(), FileError>,
 }
@@ -35,6 +35,9 @@ impl NodeScrub {
             ScrubTarget::new("manifest_file", || {
                 self.context.manifests.scrub_file().map(u64::from)
             }),
+            ScrubTarget::new("the list of learners", || {
+                self.context.learners.scrub_file().map(u64::from)
+            }),
             ScrubTarget::new("signing_key_file", || self.check_signing_key().map(|()| 0)),
             ScrubTarget::new("tls_identity_file", || {
                 (self.check_tls_identity)(&self.config).map(|()| 0)
@@ -47,8 +50,8 @@ impl NodeScrub {
     }
 
     fn check_signing_key(&self) -> Result<(), FileError> {
-        let path = &self.config.signing_key_file;
-        if PrivateKey::load(path)?.to_public_key() != self.public_key {
+        let Some(path) = &self.config.signing_key_file else { return Ok(()) };
+        if Some(PrivateKey::load(path)?.to_public_key()) != self.public_key {
             return Err(FileError::new(path, "the key differs from the one that the node uses"));
         }
         Ok(())

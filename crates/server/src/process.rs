@@ -5,9 +5,10 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_protocol::NodeRole;
 use freshledger_protocol::schedule::ITEM_COST;
 use freshledger_replica::certification::CertificationTuning;
-use freshledger_replica::consensus::{Startup, Tuning};
+use freshledger_replica::consensus::{Startup, StartupError, Tuning};
 use freshledger_replica::{Node, ShardVersion};
 use freshledger_service::{Service, ServiceConfig, WINDOW_MAX_DEFAULT};
 use freshledger_transport::{FileError, NodeTls, PrivateKey, TextFile, TlsIdentity};
@@ -21,6 +22,7 @@ use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
 use crate::events::{CoreHandle, Event};
+use crate::learner_store::LearnerStore;
 use crate::listener::bind_listener;
 use crate::logging::install_logging;
 use crate::manifest_store::ManifestStore;
@@ -28,6 +30,7 @@ use crate::metrics::Metrics;
 use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
 use crate::peers::{PeerChannels, PeerDialer, accept_peers};
+use crate::promotion::{find_unverified_origin, record_verification};
 use crate::shards::{Shards, ShardsConfig};
 use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
@@ -57,8 +60,8 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     if let Err(error) = freshledger_transport::raise_file_limit() {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
-    let signing_key = PrivateKey::load(&config.signing_key_file)?.to_signing_key();
-    let public_key = signing_key.public_key();
+    let private_key = config.signing_key_file.as_deref().map(PrivateKey::load).transpose()?;
+    let public_key = private_key.as_ref().map(PrivateKey::to_public_key);
     let dialer = build_dialer(&config)?;
     let lock = lock_data_directory(&config)?;
     let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
@@ -67,7 +70,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     let clock = Clock::start();
     let startup = Startup {
         node: config.id,
-        signing_key,
+        signing_key: (),
         root_key: config.root_public_key,
         manifest: context.manifests.get_newest().signed.clone(),
         tuning: Tuning::default(),
@@ -79,7 +82,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
         mark,
         is_vouched,
     };
-    let node = Node::new(startup, CertificationTuning::default())
+    let node = create_node(startup, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
     let wal = WalWriter { wal, mark_file, core: core.clone(), metrics: context.metrics.clone() }
         .spawn()?;
@@ -116,18 +119,53 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     result
 }
 
+fn create_node(
+    startup: Startup<()>,
+    private_key: Option<PrivateKey>,
+    learners: &LearnerStore,
+) -> Result<Node, StartupError> {
+    let (tuning, list) = (CertificationTuning::default(), learners.get_signed());
+    let Some(key) = private_key else {
+        return Node::new_learner(
+            startup,
+            list.expect("a learner's store requires a list"),
+            tuning,
+        );
+    };
+    let mut node = Node::new(startup.with_key(key.to_signing_key()), tuning)?;
+    if let Some(list) = list {
+        node.handle_learner_list(list).expect("the store verified the list");
+    }
+    Ok(node)
+}
+
 fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
     let NodeConfig { id, root_public_key, manifest_file, .. } = config;
     let manifests = Arc::new(ManifestStore::load(manifest_file.clone(), root_public_key)?);
+    let is_learner = config.get_role() == NodeRole::Learner;
+    let learners = Arc::new(LearnerStore::load(manifest_file, root_public_key, is_learner)?);
+    let learner_cell = learners.find_learner(*id).map(|learner| learner.cell);
     let cell_index = manifests
         .get_newest()
         .contents
         .cells
         .iter()
-        .position(|cell| cell.find_member_of_any_epoch(*id).is_some())
-        .ok_or_else(|| FileError::new(manifest_file, format!("node {id} is not a member")))?;
+        .enumerate()
+        .position(|(index, cell)| {
+            cell.find_member_of_any_epoch(*id).is_some() || Some(index) == learner_cell
+        })
+        .ok_or_else(|| {
+            FileError::new(manifest_file, format!("node {id} is not a member or a learner"))
+        })?;
     let tls = load_tls(config)?;
-    Ok(PeerDialer { node: *id, cell_index, manifests, tls, connect_times: Arc::default() })
+    Ok(PeerDialer {
+        node: *id,
+        cell_index,
+        manifests,
+        learners,
+        tls,
+        connect_times: Arc::default(),
+    })
 }
 
 fn load_tls(config: &NodeConfig) -> Result<NodeTls, FileError> {
@@ -153,19 +191,26 @@ fn open_context(
 ) -> Result<(Arc<NodeContext>, Vec<Arc<ShardVersion>>), NodeError> {
     let manifest = &dialer.manifests.get_newest().contents;
     let hosted_shards = manifest.cells[dialer.cell_index].shards;
+    let is_unverified = find_unverified_origin(config).is_some();
     let shards_config = ShardsConfig {
         node: config.id,
         data_directory: &config.data_directory,
         root_key: config.root_public_key,
         manifest,
         shards: hosted_shards,
+        learners: &dialer.learners.list_learners(),
+        is_unverified,
         settings: &config.storage,
     };
     let events = core.clone();
-    let (shards, checkpoints) =
+    let (shards, mut checkpoints) =
         Shards::open(shards_config, Arc::new(dialer.clone()), move |event| {
             events.send(Event::Shard(event))
         })?;
+    if is_unverified {
+        checkpoints = shards.verify_checkpoints()?;
+        record_verification(config)?;
+    }
     let service = Service::new(ServiceConfig {
         shard_count: manifest.shard_count,
         hosted_shards,
@@ -178,7 +223,9 @@ fn open_context(
     let context = NodeContext {
         service: Arc::new(service),
         hosted_shards,
+        role: config.get_role(),
         manifests: Arc::clone(&dialer.manifests),
+        learners: Arc::clone(&dialer.learners),
         tls: dialer.tls.clone(),
         greeting: Default::default(),
         pauses: Default::default(),

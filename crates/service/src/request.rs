@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use freshledger_protocol::schedule::{Class, REQUEST_COST};
 use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, Credential, CredentialRole, Nonce, Read, ShardId, ShardMask, SignedManifest, Write,
-    encode,
+    Command, Credential, CredentialRole, Nonce, Read, ShardId, ShardMask, SignedLearnerList,
+    SignedManifest, Write, encode,
 };
 use freshledger_replica::{ClientRequest, EncodedWrite};
 
@@ -32,6 +32,8 @@ pub enum Query {
     DetailedStatus,
     /// A manifest to adopt.
     InstallManifest(Box<SignedManifest>),
+    /// A list of learners to adopt.
+    InstallLearners(Box<SignedLearnerList>),
 }
 
 /// One shard of a request, until it is certified.
@@ -124,7 +126,9 @@ impl Work {
     pub(crate) fn find_required_role(&self) -> CredentialRole {
         let roles = self.list_writes().map(|write| write.body.required_role());
         match self {
-            Self::Query(Query::InstallManifest(_)) => CredentialRole::Admin,
+            Self::Query(Query::InstallManifest(_) | Query::InstallLearners(_)) => {
+                CredentialRole::Admin
+            }
             _ => roles.max().unwrap_or(CredentialRole::Reader),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{NodeId, SignedCredential};
+use freshledger_protocol::{LearnerList, NodeId, SignedCredential};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
@@ -18,6 +18,7 @@ use crate::{Config, Counter, LinkState};
 pub(crate) struct Environment {
     pub(crate) config: Config,
     pub(crate) manifest: TrustedManifest,
+    pub(crate) learners: LearnerList,
     pub(crate) credential: SignedCredential,
     /// The instant at which every clock reads zero. Only differences from it affect a run.
     pub(crate) origin: Instant,
@@ -25,6 +26,8 @@ pub(crate) struct Environment {
     pub(crate) random: Random,
     pub(crate) network: Network,
     pub(crate) observer: Observer,
+    /// For each voter, when each other voter sent the newest of its frames that has arrived.
+    pub(crate) voter_send_times: BTreeMap<NodeId, BTreeMap<NodeId, Duration>>,
     /// Ordered by time in nanoseconds, then by creation.
     events: BTreeMap<(u64, u64), Box<Event>>,
     last_id: u64,
@@ -35,6 +38,7 @@ impl Environment {
         let (manifest, mut observer) = (build_manifest(&config), Observer::new(&config));
         observer.record_members(&manifest.cells[0]);
         Self {
+            learners: LearnerList::new(manifest.cluster_id),
             manifest,
             credential: build_credential(),
             origin: Instant::now(),
@@ -42,6 +46,7 @@ impl Environment {
             random,
             network: Network::default(),
             observer,
+            voter_send_times: BTreeMap::new(),
             events: BTreeMap::new(),
             last_id: 0,
             config,

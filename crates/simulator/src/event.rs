@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
-use freshledger_protocol::{Greeting, NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Greeting, NodeId, ShardId, SignedLearnerList, SignedManifest};
 use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
@@ -35,6 +35,8 @@ pub(crate) enum HostEvent {
     LogRootsCorrupted,
     /// The operator installs a manifest.
     Manifest(TrustedManifest),
+    /// The operator's list of learners.
+    Learners(Box<SignedLearnerList>),
     /// The process `process_id` asks its peers for a snapshot, `from` first.
     SnapshotRequested {
         process_id: u64,

@@ -13,7 +13,8 @@ pub(crate) const BAD_DISK_COUNT_MAX: usize = 2;
 
 fn may_damage_disk(hosts: &Hosts, node: u32) -> bool {
     let others = hosts.iter().filter(|host| host.machine.node != NodeId(node));
-    others.filter(|host| host.machine.is_disk_bad).count() < BAD_DISK_COUNT_MAX
+    hosts[node].machine.is_learner()
+        || others.filter(|host| host.machine.is_bad_voter()).count() < BAD_DISK_COUNT_MAX
 }
 
 impl World {
@@ -40,7 +41,7 @@ impl World {
             Fault::DamageDisk(node, fault) => {
                 if may_damage_disk(hosts, node) {
                     hosts[node].damage_disk(environment, fault);
-                    if hosts.iter().filter(|host| host.machine.is_disk_bad).count() > 1 {
+                    if hosts.iter().filter(|host| host.machine.is_bad_voter()).count() > 1 {
                         environment.increment_counter(Counter::SecondBadDisk);
                     }
                 }
@@ -94,7 +95,9 @@ impl World {
 
     fn report_clocks(&mut self) {
         let now = self.environment.now;
-        let errors_ms = self.hosts.iter().map(|host| host.machine.clock.compute_error_ms(now));
+        // No rule depends on a learner's clock.
+        let voters = self.hosts.iter().filter(|host| !host.machine.is_learner());
+        let errors_ms = voters.map(|host| host.machine.clock.compute_error_ms(now));
         self.environment
             .observer
             .deadlines

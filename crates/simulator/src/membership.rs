@@ -26,7 +26,7 @@ impl World {
     pub fn sign_replacement(&mut self, retired: u32) -> u32 {
         let (manifest, root_key) = (&self.environment.manifest, derive_key(NodeId(0)));
         let member = manifest.cells[0].find_member(NodeId(retired)).expect("retired is a member");
-        let id = manifest.compute_unused_node_id();
+        let id = self.environment.learners.compute_unused_node_id(manifest);
         let successor = Member { zone: member.zone.clone(), ..build_member(id) };
         let next = manifest.replace_member(member.id, successor).expect("the successor is valid");
         self.environment.manifest =
@@ -56,7 +56,7 @@ impl World {
     /// Replaces a random member, even while an earlier replacement is unfinished.
     pub(crate) fn start_random_replacement(&mut self) -> Result<(), Violation> {
         // The successor's empty disk counts as a bad one.
-        let bad_disk_count = self.hosts.iter().filter(|host| host.machine.is_disk_bad).count();
+        let bad_disk_count = self.hosts.iter().filter(|host| host.machine.is_bad_voter()).count();
         if bad_disk_count == BAD_DISK_COUNT_MAX
             || self.environment.manifest.cells[0].epoch == EPOCH_MAX
         {
@@ -67,6 +67,9 @@ impl World {
         let start_delay = random.draw_duration(MESSAGE_DELAY_MAX);
         let is_installed = random.random_ratio(3, 4);
         let successor = self.sign_replacement(retired);
+        if let Some(&learner) = self.list_learners().first() {
+            self.inherit_checkpoints(successor, learner);
+        }
         self.environment.schedule_event(start_delay, Event::Fault(Fault::Start(successor)));
         if is_installed { self.install_manifest(contacted) } else { Ok(()) }
     }

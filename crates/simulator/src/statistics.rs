@@ -28,6 +28,10 @@ pub enum Counter {
     StartWithoutMark,
     /// The operator signed a manifest that replaces a member.
     Replacement,
+    /// A successor started from a learner's checkpoints.
+    Promotion,
+    /// A learner answered with a certificate.
+    LearnerAnswer,
     /// A node moved between two hosts that share its key.
     HostSwitch,
     /// A peer signed a head for a lying or rolled-back coordinator.

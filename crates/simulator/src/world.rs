@@ -43,6 +43,11 @@ impl World {
         self.hosts[node].get_status()
     }
 
+    /// Returns the counters of the process of `node`.
+    pub fn get_metrics(&self, node: u32) -> freshledger_replica::NodeMetrics {
+        self.hosts[node].get_metrics()
+    }
+
     /// Returns the counters so far.
     pub fn collect_statistics(&self) -> Statistics {
         let mut statistics = self.environment.observer.statistics.clone();

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    PublicKey, SignedCredential, SignedManifest, SigningKey, decode, encode,
+    PublicKey, SignedCredential, SignedLearnerList, SignedManifest, SigningKey, decode, encode,
 };
 
 const FORMAT_VERSION: &str = "v1";
@@ -123,6 +123,14 @@ impl TextFile for SignedCredential {
 
 impl TextFile for SignedManifest {
     const LABEL: &str = "freshledger-manifest";
+    const ACCESS: FileAccess = FileAccess::Public;
+}
+
+/// The name of the list of learners, in the directory of a manifest file.
+pub const LEARNERS_FILE: &str = "learners";
+
+impl TextFile for SignedLearnerList {
+    const LABEL: &str = "freshledger-learners";
     const ACCESS: FileAccess = FileAccess::Public;
 }
 

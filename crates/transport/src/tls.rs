@@ -34,7 +34,8 @@ const CLIENT_WRITE_BYTES_MAX: usize = 256 << 10;
 /// The ALPN protocols with which a client asks for a [`Greeting`], with and without its shares. An
 /// older node ignores those that it does not know.
 const GREETING_PROTOCOLS: [&[u8]; 2] = [b"freshledger/3", b"freshledger/2"];
-const GREETING_BYTES_MAX: usize = 2_048;
+/// Enough for the most learners, with the longest addresses.
+const GREETING_BYTES_MAX: usize = 32 << 10;
 
 /// An established connection, in either direction. `tokio::io::split` yields its two halves.
 pub type TlsStream = tokio_rustls::TlsStream<Socket>;
@@ -203,7 +204,11 @@ impl NodeTls {
         let handshake = if accepts_shares || accepts_greeting {
             let (mut frame, mut greeting) = (Vec::new(), get_greeting());
             if !accepts_shares {
-                (greeting.shares, greeting.has_complete_filter) = (None, None);
+                greeting = Greeting {
+                    sizes: greeting.sizes,
+                    statement: greeting.statement,
+                    ..Greeting::default()
+                };
             }
             append_frame(&mut frame, &greeting);
             start.into_stream_with(self.greeting_acceptor.clone(), |connection| {

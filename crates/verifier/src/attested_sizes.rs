@@ -2,8 +2,8 @@
 //!
 //! [`crate::interval`] needs to know that three replicas had applied a leaf before a nonce was sent.
 //! A head that the client had accepted shows that. So does a [`Greeting`] that it had received, if two
-//! distinct members both state a quorum size above the leaf: the node that TLS authenticates, and the
-//! signer of the statement. If either follows the protocol, then three active members had reported that
+//! distinct nodes both state a quorum size above the leaf: the node that TLS authenticates, and the
+//! member that signed the statement. If either follows the protocol, then three active members had reported that
 //! they applied the leaf, which is what three signatures of a head would show.
 //!
 //! - The node cannot raise the result: it counts only up to the other member's signed size.
@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use freshledger_protocol::{
-    ClusterId, Epoch, Greeting, Manifest, NodeId, PublicKey, ShardId, ShardMask, SignedSizes,
+    Cell, ClusterId, Epoch, Greeting, Manifest, NodeId, PublicKey, ShardId, ShardMask, SignedSizes,
     SizeStatement,
 };
 
@@ -38,14 +38,14 @@ pub(crate) struct AttestedSizes {
 }
 
 impl AttestedSizes {
-    /// Returns `None` unless `greeting` has sizes for the cell of `node` from another of its members.
+    /// Returns `None` unless `greeting` has sizes for `cell` from another member than `node`.
     pub(crate) fn new(
         manifest: &Manifest,
+        cell: &Cell,
         node: NodeId,
         Greeting { sizes: node_sizes, statement, .. }: Greeting,
         signature_count: &Arc<AtomicU64>,
     ) -> Option<Self> {
-        let cell = manifest.cells.iter().find(|cell| cell.find_member(node).is_some())?;
         let statement = statement.filter(|statement| {
             (statement.signer != node || BrokenVariant::SelfSignedSizes.is_enabled())
                 && [statement.sizes.len(), node_sizes.len()] == [cell.shards.len(); 2]

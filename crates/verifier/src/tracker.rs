@@ -136,8 +136,18 @@ impl HeadTracker {
     /// Lets later requests use the `greeting` of `node`, whose identity TLS must have verified.
     /// It changes no head. An unusable greeting is ignored.
     pub fn record_greeting(&mut self, node: NodeId, greeting: Greeting) {
-        let signature_count = &self.greeting_signature_count;
-        if let Some(sizes) = AttestedSizes::new(&self.manifest, node, greeting, signature_count) {
+        if let Some(cell_index) = self.manifest.find_node_cell(node) {
+            self.record_cell_greeting(cell_index, node, greeting);
+        }
+    }
+
+    /// Like [`Self::record_greeting`], for a `node` that may be a learner of the cell at `cell_index`.
+    pub fn record_cell_greeting(&mut self, cell_index: usize, node: NodeId, greeting: Greeting) {
+        let (cell, signature_count) =
+            (&self.manifest.cells[cell_index], &self.greeting_signature_count);
+        if let Some(sizes) =
+            AttestedSizes::new(&self.manifest, cell, node, greeting, signature_count)
+        {
             let shards = sizes.shards;
             let others = self.attested_sizes.iter().filter(|other| other.shards != shards);
             self.attested_sizes = others.cloned().chain([Arc::new(sizes)]).collect();

@@ -334,7 +334,7 @@ impl<'a> Client<'a> {
             heads_root: heads_tree.root(),
             signatures: signatures.collect(),
         };
-        let round = CertifiedRound { certificate, nonce_tree, heads_tree };
+        let round = CertifiedRound { certificate, nonce_tree, heads_tree, subtree_path: None };
         let response = build_response(&round, self.rng.random_range(0..ROUND_NONCE_COUNT), answers);
         let absent_hashes =
             [ABSENT_HEAD_HASH, log::hash_children(&ABSENT_HEAD_HASH, &ABSENT_HEAD_HASH)];

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
-use freshledger_cluster::{ClusterDirectory, InitOptions, TemporaryCluster};
+use freshledger_cluster::{ClusterDirectory, InitOptions, LearnerOptions, TemporaryCluster};
 use freshledger_protocol::NodeId;
 
 use super::{load_client_parts, load_part};
@@ -14,6 +14,7 @@ use crate::deployment::{Endpoints, LocalCluster, evict_files};
 use crate::fault::{Fault, FaultKind, PAUSE_DURATION};
 use crate::options::LocalClusterOptions;
 use crate::plan::Part;
+use crate::system::PREPARATION_TIMEOUT;
 use crate::worker::Target;
 
 /// A client keeps one connection to a cell, and has more only while it races or hedges.
@@ -63,8 +64,15 @@ impl LedgerCluster {
         eprintln!("  started {} nodes in {:?}", options.nodes, cluster.path());
         let manifest = cluster.load_manifest()?;
         let zone = &manifest.cells[0].members[0].zone;
+        for cell in (0..manifest.cells.len()).cycle().take(options.learners) {
+            cluster.add_learner(
+                &LearnerOptions { cell, ..LearnerOptions::default() },
+                PREPARATION_TIMEOUT,
+            )?;
+        }
+        cluster.start_stopped_nodes()?;
         let (inside, outside): (Vec<_>, Vec<_>) =
-            manifest.members().partition(|member| member.zone == *zone);
+            cluster.list_nodes(&manifest)?.into_iter().partition(|member| member.zone == *zone);
         let zone_nodes = inside.iter().map(|member| member.id).collect();
         Ok(Self { cluster, zone_nodes, single_node: outside[0].id })
     }
@@ -137,9 +145,7 @@ impl LocalCluster for LedgerCluster {
                 zone_nodes.iter().try_for_each(|node| cluster.resume_node(*node))?
             }
             FaultKind::ClusterRestart => {
-                let nodes: Vec<_> =
-                    cluster.load_manifest()?.members().map(|member| member.id).collect();
-                cluster.kill_nodes(&nodes)?;
+                cluster.kill_nodes(&cluster.list_node_ids()?)?;
                 cluster.start_stopped_nodes()?;
             }
             FaultKind::ZoneRollback => {

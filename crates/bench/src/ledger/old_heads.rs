@@ -12,9 +12,10 @@ use freshledger_client::SavedHeads;
 use freshledger_merkle::log::{Frontier, ProofError, extract_old_frontier, verify_prefix};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{
-    Hello, Request, RequestFrame, Response, ResponseFrame, WIRE_VERSION,
+    CertifiedRequest, Hello, Request, RequestFrame, Response, ResponseFrame, ShardRequest,
+    WIRE_VERSION_MIN,
 };
-use freshledger_protocol::{Cell, Head, Member, ShardId, SignedCredential};
+use freshledger_protocol::{Cell, Head, Member, Nonce, ShardId, SignedCredential};
 use freshledger_transport::{ClientTls, FrameReader, FrameWriter, TlsStream};
 use futures_util::future::{select_ok, try_join_all};
 use rand::seq::SliceRandom;
@@ -29,6 +30,7 @@ const PIPELINE_DEPTH: usize = 32;
 /// A node that is silent for this long is replaced by another.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const HEADS_REQUEST_ID: u64 = u64::MAX;
 
 /// A client's head of one shard. Its `log_root` is that of `current` until it is filled.
 struct OldHead<'a> {
@@ -129,7 +131,15 @@ async fn fill_roots(
     let (read_half, write_half) = tokio::io::split(connect_any_member(tls, cell).await?);
     let (mut reader, mut writer) =
         (FrameReader::new(read_half, RESPONSE_BYTES_MAX), FrameWriter::new(write_half));
-    writer.queue_message(&Hello { wire_version: WIRE_VERSION, credential: credential.clone() });
+    // Later versions use the compact encoding for certified responses.
+    writer.queue_message(&Hello { wire_version: WIRE_VERSION_MIN, credential: credential.clone() });
+    // A node proves only sizes that it has certified to a client, and a learner may have sent the heads.
+    let shards = cell.shards.iter().map(|shard| ShardRequest::new(shard, 0)).collect();
+    let (nonce, manifest_version) = (Nonce(rand::random()), u64::MAX);
+    let request = CertifiedRequest { nonce, manifest_version, is_bulk: false, shards };
+    writer.queue_message(&RequestFrame::new(HEADS_REQUEST_ID, Request::Certified(request)));
+    writer.flush().await?;
+    timeout(NODE_TIMEOUT, reader.read_frame()).await??;
     for batch in old_heads[*filled_count..].chunks_mut(PIPELINE_DEPTH) {
         for (OldHead { head, current, .. }, id) in batch.iter().zip(1..) {
             let request = Request::GetConsistencyProof {
@@ -144,6 +154,7 @@ async fn fill_roots(
         while responses.len() < batch.len() {
             let frame = timeout(NODE_TIMEOUT, reader.read_message()).await??;
             match frame.context("the node closed the connection")? {
+                ResponseFrame { id: HEADS_REQUEST_ID, .. } => {}
                 ResponseFrame { id, response: Response::ConsistencyProof(proof), .. } => {
                     responses.push((id, proof))
                 }

@@ -5,9 +5,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use freshledger_client::{
-    CallTrace, CheckResult, Client, ClientOptions, ClientParts, Error, SavedHeads,
+    CallTrace, CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Error, SavedHeads,
 };
-use freshledger_protocol::{Identifier, Principal, ShardId, ShardMask};
+use freshledger_protocol::{Identifier, NodeLocation, Principal, ShardId, ShardMask};
 
 use super::load_client_parts;
 use super::old_heads::{Backup, fetch_old_heads};
@@ -20,6 +20,8 @@ use crate::workload::{Change, Check, CheckScope};
 pub(crate) struct LedgerSystem {
     pub(super) parts: ClientParts,
     options: ClientOptions,
+    /// From the client's optional file.
+    learners: Vec<NodeLocation>,
     has_first_attempt_expiry: bool,
     pub(super) dataset: Dataset,
     /// The heads in each herd client's backup, by client index.
@@ -47,6 +49,7 @@ impl LedgerSystem {
         Ok(Self {
             parts,
             options,
+            learners: ClientConfig::load(config_path)?.load_learners(),
             has_first_attempt_expiry: plan.has_first_attempt_expiry,
             dataset,
             old_heads,
@@ -56,6 +59,7 @@ impl LedgerSystem {
     fn build_session(&self, heads: SavedHeads) -> LedgerSession {
         let client = Client::from_parts(ClientParts { heads, ..self.parts.clone() }, self.options);
         let client = client.expect("`prepare` has used the same options");
+        client.add_learners(&self.learners);
         LedgerSession {
             client: if self.has_first_attempt_expiry {
                 client.with_first_attempt_expiry()

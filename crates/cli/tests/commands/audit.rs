@@ -145,7 +145,7 @@ fn forge_answers(
 ) {
     let cluster_id = cluster.root_key().to_cluster_id();
     let keys = [1, 2, 3, 4, 5].map(|id| {
-        let path = cluster.load_node_config(NodeId(id)).unwrap().signing_key_file;
+        let path = cluster.load_node_config(NodeId(id)).unwrap().signing_key_file.unwrap();
         PrivateKey::load(&path).unwrap().to_signing_key()
     });
     proxy.edit_responses(move |response| {

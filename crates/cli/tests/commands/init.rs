@@ -127,7 +127,7 @@ fn topology_yields_relocatable_node_directories() {
     assert!(config.runtime_directory.starts_with("/run/freshledger"));
     for file in [
         config.manifest_file,
-        config.signing_key_file,
+        config.signing_key_file.unwrap(),
         config.tls_identity_file,
         config.data_directory,
     ] {

@@ -16,6 +16,7 @@ mod import_formats;
 mod import_records;
 mod init;
 mod late_writes;
+mod learners;
 mod listings;
 mod mock_s3;
 mod name_lookup;

@@ -84,7 +84,11 @@ async fn document_inherits_roles_and_status_from_its_folders() {
     assert_eq!(restored.checks[0].as_ref().unwrap().decision, Decision::Allowed(Role::Viewer));
 }
 
-fn run_with_shifted_clock(cluster: &TestCluster, shift_seconds: i64, arguments: &str) -> Output {
+pub(crate) fn run_with_shifted_clock(
+    cluster: &TestCluster,
+    shift_seconds: i64,
+    arguments: &str,
+) -> Output {
     let mut command = build_command(cluster.path(), &format!("{arguments} --timeout 2m"));
     command.env("LD_PRELOAD", cluster.path().join("shifted_clock.so"));
     collect_output(command.env("CLOCK_SHIFT_SECONDS", shift_seconds.to_string()))

@@ -261,7 +261,8 @@ fn node_is_not_active_while_it_could_not_restart_from_its_key_or_configuration()
         let status = run_with_client(&cluster, async |client| client.get_node_status(NODE).await);
         status.unwrap().replicas[0].state == ReplicaState::Active
     };
-    for path in [config.signing_key_file, config.tls_identity_file, cluster.node_config_path(NODE)]
+    for path in
+        [config.signing_key_file.unwrap(), config.tls_identity_file, cluster.node_config_path(NODE)]
     {
         let original = fs::read(&path).unwrap();
         fs::write(&path, &original[..20]).unwrap();

@@ -223,7 +223,11 @@ async fn restarted_node_without_peers_reads_a_revocation_from_its_checkpoint() {
 }
 
 async fn fetch_reader_hints(cluster: &TestCluster) -> Vec<Read> {
-    let mut connection = RawConnection::open(cluster, NODE, "reader").await;
+    fetch_node_hints(cluster, NODE).await
+}
+
+pub(crate) async fn fetch_node_hints(cluster: &TestCluster, node: NodeId) -> Vec<Read> {
+    let mut connection = RawConnection::open(cluster, node, "reader").await;
     // Its authorization loads the state's only page.
     connection.run_request(Request::GetStatus).await;
     let object = ObjectKey::for_document(&Identifier::parse("document", "plan").unwrap());

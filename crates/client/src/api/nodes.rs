@@ -4,7 +4,8 @@
 
 use freshledger_protocol::wire::{Refusal, Request, Response};
 use freshledger_protocol::{
-    FormatVersion, InputError, Member, NodeId, NodeStatus, SignedManifest, StatusDetails,
+    Endpoint, FormatVersion, InputError, NodeId, NodeStatus, SignedLearnerList, SignedManifest,
+    StatusDetails,
 };
 use freshledger_verifier::TrustedManifest;
 
@@ -50,9 +51,24 @@ impl Client {
         self.exchange_manifest(node, Request::InstallManifest(manifest)).await
     }
 
-    pub(crate) fn find_member(&self, node: NodeId) -> Result<Member, InputError> {
+    /// Gives `node` a newer `list`, and returns the version that it then holds. Needs an admin.
+    pub async fn install_learners(
+        &self,
+        node: NodeId,
+        list: SignedLearnerList,
+    ) -> Result<u64, Error> {
+        match self.send_to_node(node, Request::InstallLearners(Box::new(list))).await? {
+            Response::LearnerListVersion(version) => Ok(version),
+            _ => Err(self.describe_wrong_response(node, "a version")),
+        }
+    }
+
+    pub(crate) fn find_member(&self, node: NodeId) -> Result<Endpoint, InputError> {
         let manifest = self.manifest();
-        let member = manifest.members().find(|member| member.id == node).cloned();
+        let learners =
+            self.begin_call().state.learners.get().into_iter().flatten().map(Endpoint::from);
+        let member =
+            manifest.members().map(Endpoint::from).chain(learners).find(|it| it.id == node);
         member.ok_or_else(|| {
             let version = manifest.version;
             InputError::new("node", format!("{node} is not a member in manifest {version}"))

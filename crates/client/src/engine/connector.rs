@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::schedule::ZONE_ROUND_TRIP_MAX;
-use freshledger_protocol::{AvoidedShares, Member, NodeId};
+use freshledger_protocol::{AvoidedShares, Endpoint, NodeId};
 use rand::RngExt;
 
 use super::context::{Action, Context};
@@ -35,7 +35,7 @@ fn compute_connect_timeout(connect_time: Duration) -> Duration {
 
 pub(super) struct Connector {
     /// In order of preference.
-    candidates: Vec<(Member, Stage)>,
+    candidates: Vec<(Endpoint, Stage)>,
     pub(super) started_at: Instant,
     /// When further candidates get a TCP connect, and how often that has happened.
     race_at: Instant,
@@ -52,8 +52,12 @@ pub(super) struct Connector {
 
 impl Connector {
     /// Creates a connector that tries `postponed_node` only after all other `members`.
-    pub(super) fn new(members: Vec<Member>, postponed_node: Option<NodeId>, now: Instant) -> Self {
-        let build_candidate = |member: Member| {
+    pub(super) fn new(
+        members: Vec<Endpoint>,
+        postponed_node: Option<NodeId>,
+        now: Instant,
+    ) -> Self {
+        let build_candidate = |member: Endpoint| {
             let is_postponed = Some(member.id) == postponed_node;
             (member, if is_postponed { Stage::Failed } else { Stage::Untried })
         };
@@ -73,7 +77,7 @@ impl Connector {
         self.candidates.iter_mut().find(|(member, _)| member.id == node).map(|(_, stage)| stage)
     }
 
-    fn list_open_candidates(&self) -> impl Iterator<Item = &Member> {
+    fn list_open_candidates(&self) -> impl Iterator<Item = &Endpoint> {
         let open = self
             .candidates
             .iter()

@@ -16,6 +16,7 @@ mod probes;
 mod queue;
 mod requests;
 mod restore;
+mod roster;
 mod timers;
 mod tuning;
 
@@ -27,7 +28,7 @@ use std::time::Instant;
 
 use freshledger_protocol::schedule::{Class, PerClass};
 use freshledger_protocol::wire::{Response, ResponseFrame};
-use freshledger_protocol::{Greeting, NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Endpoint, Greeting, NodeId, ShardId, SignedManifest};
 use freshledger_verifier::InvalidProof;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -116,16 +117,20 @@ impl Engine {
     /// Takes the `greeting` that came with the handshake of the authenticated `node`. Call it before
     /// [`Self::handle_handshake`].
     pub fn handle_greeting(&mut self, node: NodeId, mut greeting: Greeting) {
-        if let Some(index) = self.find_cell_index(node) {
-            self.cells[index].pool.greeting_shares = greeting.shares.take();
-        }
+        let voter_cell = self.context.state.get_manifest().find_node_cell(node);
+        let Some(index) = voter_cell.or_else(|| self.find_cell_index(node)) else { return };
+        let mut learners = greeting.learners.take().unwrap_or_default().to_vec();
+        // A connection is named by its node, so no node may be in two cells.
+        learners.retain(|it| self.find_cell_index(it.id).is_none_or(|other| other == index));
+        let pool = &mut self.cells[index].pool;
+        (pool.greeting_shares, pool.greeting_learners) = (greeting.shares.take(), learners);
         if let Some(is_complete) = greeting
             .has_complete_filter
             .filter(|_| self.context.state.is_filter_complete().is_none())
         {
             self.context.state.record_filter_state(is_complete);
         }
-        self.context.state.trust.lock().tracker.record_greeting(node, greeting);
+        self.context.state.trust.lock().tracker.record_cell_greeting(index, node, greeting);
     }
 
     /// Completes an [`Action::Handshake`].
@@ -248,8 +253,11 @@ impl Engine {
         }
         let manifest = context.state.get_manifest();
         self.manifest_version = Some(manifest.version);
-        for (client, cell) in self.cells.iter_mut().zip(&manifest.cells) {
-            for node in client.pool.replace_members(context, &cell.members) {
+        for (index, (client, cell)) in self.cells.iter_mut().zip(&manifest.cells).enumerate() {
+            let learners =
+                context.state.learners.get().into_iter().flatten().filter(|it| it.cell == index);
+            let learners = Vec::from_iter(learners.map(Endpoint::from));
+            for node in client.pool.replace_members(context, &manifest, &cell.members, &learners) {
                 client.close_connection(context, node, Unavailable::ReplacedNode(node).into());
             }
         }

@@ -5,7 +5,7 @@
 
 use std::time::Instant;
 
-use freshledger_protocol::{Member, NodeId, ShardId};
+use freshledger_protocol::{Endpoint, NodeId, ShardId};
 
 use super::connection::Connection;
 use super::tuning::CONNECTION_COUNT_MAX;
@@ -46,11 +46,11 @@ pub(super) fn needs_new_connection(connections: &[Connection], now: Instant) -> 
 
 /// Lists the `members` without a connection. Those in the zone of `kept_member` come last.
 pub(super) fn list_candidates(
-    members: &[Member],
+    members: &[Endpoint],
     connections: &[Connection],
-    kept_member: Option<&Member>,
-) -> Vec<Member> {
-    let is_candidate = |member: &&Member| connections.iter().all(|it| it.node != member.id);
+    kept_member: Option<&Endpoint>,
+) -> Vec<Endpoint> {
+    let is_candidate = |member: &&Endpoint| connections.iter().all(|it| it.node != member.id);
     let mut candidates = Vec::from_iter(members.iter().filter(is_candidate).cloned());
     let refusal_count = connections.iter().filter(|it| it.refused_at.is_some()).count();
     // Otherwise the only node that answers could be in the kept zone, and never be tried.

@@ -4,9 +4,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{AvoidedShares, Member, NodeId, ShardId, ShardMask};
+use freshledger_protocol::{AvoidedShares, Endpoint, Manifest, Member, NodeId, ShardId, ShardMask};
 use rand::RngExt;
-use rand::seq::SliceRandom;
 
 use super::connection::{Connection, Health};
 use super::connector::Connector;
@@ -14,6 +13,7 @@ use super::context::{Action, Context};
 use super::node_choice::{
     choose_kept_node, choose_node, list_candidates, must_prefer_spare, needs_new_connection,
 };
+use super::roster::Roster;
 use super::timers::Timer;
 use super::tuning::{
     AVOIDANCE_DURATION, BACKGROUND_TIMEOUT, CONNECT_BACKOFF, CONNECTION_COUNT_MAX,
@@ -22,8 +22,7 @@ use super::tuning::{
 };
 
 pub(super) struct Pool {
-    /// The members that the client may use. New connections try them in this order.
-    members: Vec<Member>,
+    roster: Roster,
     /// In order of preference.
     connections: Vec<Connection>,
     /// With the last time at which it was needed.
@@ -45,12 +44,13 @@ pub(super) struct Pool {
     is_degraded: bool,
     /// From the greeting of the connection that is about to be added.
     pub(super) greeting_shares: Option<AvoidedShares>,
+    pub(super) greeting_learners: Vec<Endpoint>,
 }
 
 impl Pool {
     pub(super) fn new(now: Instant) -> Self {
         Self {
-            members: Vec::new(),
+            roster: Roster::default(),
             connections: Vec::new(),
             connector: None,
             connect_at: now,
@@ -62,6 +62,7 @@ impl Pool {
             outage_duration: Duration::ZERO,
             is_degraded: false,
             greeting_shares: None,
+            greeting_learners: Vec::new(),
         }
     }
 
@@ -69,19 +70,24 @@ impl Pool {
     pub(super) fn replace_members(
         &mut self,
         context: &mut Context,
+        manifest: &Manifest,
         members: &[Member],
+        learners: &[Endpoint],
     ) -> Vec<NodeId> {
-        let fixed =
-            members.iter().find(|member| Some(member.id) == context.state.fixed_coordinator);
-        self.members = fixed.map_or(members, std::slice::from_ref).to_vec();
-        self.members.shuffle(&mut context.rng);
+        self.roster.replace_voters(
+            manifest,
+            members,
+            learners,
+            context.state.fixed_coordinator,
+            &mut context.rng,
+        );
         self.stop_connector(context);
         let nodes = self.connections.iter().map(|connection| connection.node);
         nodes.filter(|node| self.find_member(*node).is_none()).collect()
     }
 
-    pub(super) fn find_member(&self, node: NodeId) -> Option<&Member> {
-        self.members.iter().find(|member| member.id == node)
+    pub(super) fn find_member(&self, node: NodeId) -> Option<&Endpoint> {
+        self.roster.nodes.iter().find(|member| member.id == node)
     }
 
     pub(super) fn find_connection(&mut self, node: NodeId) -> Option<&mut Connection> {
@@ -157,7 +163,7 @@ impl Pool {
         if let Some((_, needed_at)) = &mut self.connector {
             return *needed_at = context.now;
         }
-        if self.connections.len() == self.members.len()
+        if self.connections.len() == self.roster.nodes.len()
             || !context.has_reached(Timer::Backoff, self.connect_at)
         {
             return;
@@ -165,7 +171,8 @@ impl Pool {
         let kept_node = choose_kept_node(&self.connections, context.now);
         let kept_member =
             kept_node.filter(|_| !self.is_degraded).and_then(|it| self.find_member(it));
-        let candidates = list_candidates(&self.members, &self.connections, kept_member);
+        let mut candidates = list_candidates(&self.roster.nodes, &self.connections, kept_member);
+        self.roster.order_candidates(&mut candidates, self.prefers_voters(context.now));
         let postponed_node = self.silent_node.filter(|_| candidates.len() > 1);
         self.connector =
             Some((Connector::new(candidates, postponed_node, context.now), context.now));
@@ -200,6 +207,7 @@ impl Pool {
         }
         let mut connection = Connection::new(context, node, connect_time, shares.is_some());
         self.is_degraded = shares.as_ref().is_some_and(|it| it.count_down() >= CELL_SIZE - QUORUM);
+        let may_move = self.connections.is_empty();
         let is_redirected =
             shares.is_some_and(|shares| connector.follow_redirect(context, node, &shares));
         let kept_node = choose_kept_node(&self.connections, now);
@@ -218,17 +226,48 @@ impl Pool {
             other.watch = None;
             other.health = if other.is_slow() { Health::Up } else { other.health };
         }
-        if is_redirected {
+        if !is_redirected {
+            self.stop_connector(context);
+        }
+        if is_redirected || self.adopt_learners(context, node, may_move) {
             // It is used only if no other node answers, and the next connection replaces it.
             connection.record_health(Health::Down);
         } else {
-            self.stop_connector(context);
             self.schedule_next_connection(context, kept_node.is_some());
         }
         self.connections.push(connection);
-        self.members.sort_by_key(|member| member.id == node);
+        self.roster.nodes.sort_by_key(|member| member.id == node);
         context.statistics.connection_count += 1;
         replaced
+    }
+
+    /// Takes the learners in the greeting of `node`. If the client `may_move`, it turns to a new one
+    /// with the probability that it would have chosen one, and returns `true`.
+    fn adopt_learners(&mut self, context: &mut Context, node: NodeId, may_move: bool) -> bool {
+        let is_connected = |id| id == node || self.connections.iter().any(|it| it.node == id);
+        let advertised = std::mem::take(&mut self.greeting_learners);
+        let added = self.roster.replace_learners(&advertised, is_connected, &mut context.rng);
+        let down_count = if self.is_degraded { CELL_SIZE - QUORUM } else { 0 };
+        if added.is_empty()
+            || !may_move
+            || self.prefers_voters(context.now)
+            || (!self.roster.spares_voters()
+                && context.rng.random_range(0..self.roster.nodes.len() - down_count) >= added.len())
+        {
+            return false;
+        }
+        let mut candidates = self.roster.nodes.clone();
+        candidates.retain(|candidate| candidate.id != node);
+        candidates.sort_by_key(|candidate| !added.contains(&candidate.id));
+        self.roster.order_candidates(&mut candidates, false);
+        self.connector = Some((Connector::new(candidates, None, context.now), context.now));
+        true
+    }
+
+    /// Holds once several connections in sequence were short-lived.
+    fn prefers_voters(&self, now: Instant) -> bool {
+        self.recent_connection_count > CONNECTION_COUNT_MAX as u32 + 1
+            && now < self.connect_at + MAINTENANCE_DELAY_MAX
     }
 
     fn schedule_next_connection(&mut self, context: &mut Context, has_spare: bool) {

@@ -145,7 +145,7 @@ impl Ledger {
             time: None,
         });
         let certificate = Certificate { nonce_root, heads_root, signatures: signatures.collect() };
-        let round = CertifiedRound { certificate, nonce_tree, heads_tree };
+        let round = CertifiedRound { certificate, nonce_tree, heads_tree, subtree_path: None };
         Response::Certified(build_response(&round, 0, answers))
     }
 }

@@ -5,7 +5,7 @@ use super::membership::{Interruption, replace_member};
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
     account_filter, altered_frames, check_races, clocks, disk, duplicate, folders, freshness,
-    late_writes, load, mixed, network, process, proxy, stalled_reads, write_races,
+    late_writes, learners, load, mixed, network, process, proxy, stalled_reads, write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -74,6 +74,8 @@ pub enum Scenario {
     ReplaceWithPartition,
     /// Replace a member while all five are killed
     ReplaceWithCrash,
+    /// Learners are cut off with two voters, rolled back, paused and removed
+    Learners,
     /// Twenty random, overlapping faults and repairs
     Mixed,
     /// Kill the coordinator of an applied revocation, and read through a node that is cut from the leader
@@ -181,6 +183,7 @@ impl Scenario {
             Self::ReplaceWithPowerLoss => replace_member(harness, Interruption::PowerLoss),
             Self::ReplaceWithPartition => replace_member(harness, Interruption::Partition),
             Self::ReplaceWithCrash => replace_member(harness, Interruption::Crash),
+            Self::Learners => learners::fail_learners(harness),
             Self::Mixed => mixed::mix_faults(harness),
             Self::UnacknowledgedWrite => freshness::kill_coordinator_before_certificate(harness),
             Self::QuietShard => freshness::fail_leader_of_quiet_shard(harness),

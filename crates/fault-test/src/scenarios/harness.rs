@@ -91,10 +91,10 @@ impl Harness {
         Ok(harness)
     }
 
-    /// Loads the current manifest, and prepares fault injection for its new members.
+    /// Loads the current manifest, and prepares fault injection for new members and learners.
     pub(super) fn adopt_members(&mut self) -> Result<()> {
         self.parts.heads = SavedHeads::new(self.cluster.load_manifest()?, []);
-        for node in self.list_members() {
+        for node in self.cluster.list_node_ids()? {
             if self.hosts.contains_key(&node) {
                 continue;
             }

@@ -11,6 +11,7 @@ mod folders;
 mod freshness;
 mod harness;
 mod late_writes;
+mod learners;
 mod load;
 mod membership;
 mod mixed;

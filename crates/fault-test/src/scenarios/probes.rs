@@ -27,7 +27,10 @@ impl Harness {
     /// Creates a client without heads, so that nothing but the certificate rejects a stale answer.
     pub(super) fn create_client(&self, coordinator: Option<NodeId>) -> RecordingClient {
         let options = ClientOptions { coordinator, ..ClientOptions::default() };
-        RecordingClient::new(&self.recorder, self.parts.clone(), options)
+        let mut learners =
+            self.cluster.load_learners().expect("the harness wrote the list").learners;
+        learners.retain(|learner| Some(learner.id) == coordinator);
+        RecordingClient::with_learners(&self.recorder, self.parts.clone(), options, &learners)
     }
 
     pub(super) fn execute_until_answered(

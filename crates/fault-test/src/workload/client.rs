@@ -9,7 +9,9 @@ use freshledger_client::{
     CheckResult, Client, ClientConfig, ClientOptions, ClientParts, Decision, Error, Listing,
     Receipt, SavedHeads, TrustedManifest, WriteRequest,
 };
-use freshledger_protocol::{NodeId, ObjectStatus, Read, SignedCredential, SignedManifest, Write};
+use freshledger_protocol::{
+    NodeId, NodeLocation, ObjectStatus, Read, SignedCredential, SignedManifest, Write,
+};
 use freshledger_transport::TextFile;
 
 use super::Recorder;
@@ -51,9 +53,20 @@ impl RecordingClient {
         parts: ClientParts,
         options: ClientOptions,
     ) -> Self {
+        Self::with_learners(recorder, parts, options, &[])
+    }
+
+    /// Like [`Self::new`], but the coordinator may also be one of `learners`.
+    pub(crate) fn with_learners(
+        recorder: &Arc<Recorder>,
+        parts: ClientParts,
+        options: ClientOptions,
+        learners: &[NodeLocation],
+    ) -> Self {
         Self {
             id: recorder.allocate_client_id(),
-            inner: Client::from_parts(parts, options).expect("the coordinator is a member"),
+            inner: Client::from_parts_with_learners(parts, options, learners)
+                .expect("the coordinator is known"),
             coordinator: options.coordinator,
             timeout: options.timeout,
             recorder: Arc::clone(recorder),

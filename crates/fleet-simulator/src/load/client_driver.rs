@@ -38,6 +38,9 @@ impl ClientDriver {
         let executor =
             VirtualClient::new(parts, options, to_instant(machine.now), machine.rng.random())
                 .expect("the options name no coordinator");
+        if !machine.config.discovers_learners {
+            executor.client.add_learners(&deployment.learners.learners);
+        }
         Self {
             index,
             executor,

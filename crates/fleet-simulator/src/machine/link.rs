@@ -21,11 +21,15 @@ impl Link {
         if self.busy_until > now + config.link_delay_max {
             return None;
         }
+        self.busy_until = self.busy_until.max(now) + Self::compute_duration(config, packet);
+        Some(self.busy_until)
+    }
+
+    pub(super) fn compute_duration(config: &Config, packet: &Packet) -> Duration {
         let duration_ns = 1_000_000_000 / u64::from(config.packet_rate)
             + 1_000 * packet.count_bytes() as u64 / u64::from(config.bandwidth_mb);
         let scale = packet.get_weight(config.scale);
-        self.busy_until = self.busy_until.max(now) + Duration::from_nanos(duration_ns) * scale;
-        Some(self.busy_until)
+        Duration::from_nanos(duration_ns) * scale
     }
 
     pub(super) fn add_stall(&mut self, now: Duration, duration: Duration) {

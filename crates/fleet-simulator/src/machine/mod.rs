@@ -254,6 +254,8 @@ impl<Timer> Machine<Timer> {
         let passed_at = self.link.queue_packet(&self.config, self.now, packet);
         match passed_at {
             Some(time) => {
+                let duration = Link::compute_duration(&self.config, packet);
+                self.add_count(Counter::LinkTime, duration.as_nanos() as u64);
                 self.raise_gauge(Gauge::LinkDelay, (time - self.now).as_micros() as usize)
             }
             None => self.add_count(Counter::Drops, 1),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, ShardMask};
+use freshledger_protocol::{NodeId, ShardMask, Signed};
 use freshledger_replica::consensus::Startup;
 use freshledger_replica::{Node, Output, RequestHandle, Time};
 use freshledger_service::Completion;
@@ -64,8 +64,13 @@ impl CoreThread {
             mark: storage.mark,
             is_vouched: false,
         };
+        let list = Signed::new(deployment.learners.clone(), &derive_key(NodeId(0)));
+        let node = match deployment.learners.find_learner(id) {
+            Some(_) => Node::new_learner(startup.with_key(()), list, Default::default()),
+            None => Node::new(startup, Default::default()),
+        };
         let mut thread = Self {
-            node: Node::new(startup, Default::default()).expect("the storage belongs to this node"),
+            node: node.expect("the storage belongs to this node"),
             inputs: VecDeque::new(),
             links: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -134,6 +139,7 @@ impl CoreThread {
         let signature_count = new.signature_count - old.signature_count + statement_count;
         self.busy_until += costs::SIGNING * signature_count as u32;
         machine.preempt_sessions(self.busy_until - machine.now);
+        machine.add_count(Counter::CoreTime, (self.busy_until - machine.now).as_nanos() as u64);
         machine.add_count(Counter::Rounds, new.round_count - old.round_count);
         machine.add_count(
             Counter::Elections,
@@ -185,7 +191,7 @@ impl CoreThread {
             Output::Send { to, frame } => self.send_frame(machine, to, frame),
             Output::Persist { record, mark, .. } => storage.append_record(machine, record, mark),
             Output::Apply { shard, entries } => storage.queue_entries(machine, shard, entries),
-            Output::TruncateWal { .. } | Output::StoreManifest(_) => {}
+            Output::TruncateWal { .. } | Output::StoreManifest(_) | Output::StoreLearners(_) => {}
             Output::FetchSnapshot { shard, .. } => {
                 panic!("shard {shard} needs a snapshot, which is not modeled; shorten the fault")
             }

@@ -37,8 +37,10 @@ impl<'a> NodeHost<'a> {
         for time in deployment.plan.list_fault_changes().chain([machine.now]) {
             machine.schedule_timer(time, Timer::UpdateFaults);
         }
-        let cell = deployment.manifest.cells.iter().find(|cell| cell.find_member(id).is_some());
-        let shards = cell.expect("every node is in a cell").shards.iter();
+        let learner_cell = deployment.learners.find_learner(id).map(|learner| learner.cell);
+        let cell = deployment.manifest.find_node_cell(id).or(learner_cell);
+        let shards =
+            deployment.manifest.cells[cell.expect("every node is in a cell")].shards.iter();
         let copy_shard = |shard: ShardId| (shard, deployment.initial_shards[shard.index()].clone());
         Self {
             machine,

@@ -51,6 +51,11 @@ impl MemoryTree {
         self.levels.push(vec![hash]);
     }
 
+    /// Returns the hashes of the leaves.
+    pub fn list_leaf_hashes(&self) -> &[Hash] {
+        self.levels.first().map_or(&[], Vec::as_slice)
+    }
+
     /// Returns the number of leaves.
     pub fn size(&self) -> u64 {
         self.levels.first().map_or(0, |leaf_hashes| leaf_hashes.len() as u64)

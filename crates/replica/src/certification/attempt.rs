@@ -169,6 +169,7 @@ impl Attempt {
             certificate: Certificate { nonce_root, heads_root, signatures },
             nonce_tree: Arc::clone(&self.nonce_tree),
             heads_tree: Arc::clone(&self.heads_tree),
+            subtree_path: None,
         });
         self.certificate = Some((certified_shards, Arc::clone(&round)));
         round

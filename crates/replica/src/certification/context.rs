@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, SigningKey, UnixTime,
+    Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, SigningKey, UnixTime, encode,
 };
 
 use super::fast_peers::FastPeers;
@@ -17,14 +18,23 @@ use super::message::{CommittedHead, Proposal, ProposalKind, ProposalSignature};
 use super::{CertificationMessage, CertificationTuning};
 use crate::{BrokenVariant, Output, RaftPosition, RequestHandle, ShardVersion, Time};
 
-/// What certification needs from the node's Raft groups.
-pub(crate) trait RaftAccess {
-    fn cell(&self) -> &Cell;
+/// What a client's request needs from the logs of a voter or a learner.
+pub(crate) trait LogAccess {
     /// Returns whether the replica may record floors, sign and answer.
     fn is_active(&self, shard: ShardId) -> bool;
     fn leader(&self, shard: ShardId) -> Option<NodeId>;
     /// Hands `command` to the shard's leader. It may be lost.
     fn propose(&mut self, shard: ShardId, command: Vec<u8>);
+
+    /// Returns those of `shards` whose replica is not active.
+    fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {
+        shards.iter().filter(|shard| !self.is_active(*shard)).collect()
+    }
+}
+
+/// What a voter's rounds need from its Raft groups.
+pub(crate) trait RaftAccess: LogAccess {
+    fn cell(&self) -> &Cell;
     fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
     fn send(&mut self, to: NodeId, message: CertificationMessage);
     /// Returns the peers that answer this node, if only two do.
@@ -38,17 +48,12 @@ pub(crate) trait RaftAccess {
     fn get_quorum_delay(&self) -> Duration {
         Duration::ZERO
     }
-
-    /// Returns those of `shards` whose replica is not active.
-    fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {
-        shards.iter().filter(|shard| !self.is_active(*shard)).collect()
-    }
 }
 
-/// The signing node and its cluster.
-pub(crate) struct Identity {
+/// The node and its cluster. The `Key` of a learner is `()`.
+pub(crate) struct Identity<Key = SigningKey> {
     pub(crate) node: NodeId,
-    pub(crate) signing_key: SigningKey,
+    pub(crate) signing_key: Key,
     pub(crate) cluster_id: ClusterId,
     pub(crate) shard_count: u8,
 }
@@ -79,8 +84,8 @@ pub struct CertificationMetrics {
     pub live_round_count: u64,
 }
 
-pub(super) struct Context {
-    pub(super) identity: Identity,
+pub(super) struct Context<Key = SigningKey> {
+    pub(super) identity: Identity<Key>,
     pub(super) tuning: CertificationTuning,
     pub(super) now: Duration,
     /// The node's own clock, read after the inputs of this batch arrived.
@@ -99,9 +104,9 @@ pub(super) struct Context {
     reply_delay: Duration,
 }
 
-impl Context {
+impl<Key> Context<Key> {
     pub(super) fn new(
-        identity: Identity,
+        identity: Identity<Key>,
         tuning: CertificationTuning,
         now: Time,
         versions: &[Arc<ShardVersion>],
@@ -153,6 +158,12 @@ impl Context {
         }
     }
 
+    /// Counts a new round, and returns its secret salt.
+    pub(super) fn derive_round_salt(&mut self, seed: &[u8; 32]) -> Hash {
+        self.metrics.round_count += 1;
+        hash_leaf(&encode(&("round salt", seed, self.metrics.round_count)))
+    }
+
     pub(super) fn reply_delay(&self) -> Duration {
         self.reply_delay
     }
@@ -168,6 +179,38 @@ impl Context {
         (self.reply_delay * 4).max(age).clamp(proposal_timeout_min, proposal_timeout_max)
     }
 
+    pub(super) fn emit_refusal(
+        &mut self,
+        handle: RequestHandle,
+        shards: ShardMask,
+        refusal: Refusal,
+    ) {
+        if !shards.is_empty() {
+            self.outputs.push(Output::Refused { handle, shards, refusal });
+        }
+    }
+
+    pub(super) fn finish_flush(&mut self, outputs: &mut Vec<Output>) {
+        self.advanced_shards = ShardMask::EMPTY;
+        outputs.append(&mut self.outputs);
+    }
+
+    /// A refusal at admission is the only output that can be waiting for a flush.
+    pub(super) fn discard_refusals(&mut self, handle: RequestHandle) {
+        self.outputs.retain(|output| !matches!(output, Output::Refused { handle: refused, .. } if *refused == handle));
+    }
+
+    /// Counts a head from `peer` that differs from this node's head of the same size.
+    pub(super) fn record_divergence(&mut self, peer: NodeId, shard: ShardId, size: u64) {
+        self.metrics.divergence_count += 1;
+        // Every later round diverges too, which would flood the log.
+        if self.metrics.divergence_count.is_power_of_two() {
+            tracing::error!(coordinator = %peer, %shard, size, "a proposed head differs from this replica's");
+        }
+    }
+}
+
+impl Context {
     /// Signs the proposed heads of `shard_mask`, whose replicas must be active.
     pub(super) fn sign_proposal(
         &mut self,
@@ -188,21 +231,5 @@ impl Context {
         let statement = RoundStatement { cluster_id, nonce_root, heads_root, shard_mask, time };
         let signature = self.identity.signing_key.sign(&statement);
         ProposalSignature { heads_root, shard_mask, signature, time }
-    }
-
-    pub(super) fn emit_refusal(
-        &mut self,
-        handle: RequestHandle,
-        shards: ShardMask,
-        refusal: Refusal,
-    ) {
-        if !shards.is_empty() {
-            self.outputs.push(Output::Refused { handle, shards, refusal });
-        }
-    }
-
-    pub(super) fn finish_flush(&mut self, outputs: &mut Vec<Output>) {
-        self.advanced_shards = ShardMask::EMPTY;
-        outputs.append(&mut self.outputs);
     }
 }

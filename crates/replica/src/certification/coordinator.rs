@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
+use freshledger_protocol::{NodeId, ShardId, ShardMask};
 
 use super::context::{Context, RaftAccess};
 use super::message::{CommittedHead, ProposalKind, Reply};
@@ -165,15 +164,7 @@ impl Coordinator {
             // on their second trip.
             self.rounds.remove(self.rounds.len() / 2).requeue_waiters(requests);
         }
-        let mut batch = requests.take_queue();
-        let shards = batch.iter().fold(ShardMask::EMPTY, |mask, request| mask | request.shards);
-        let inactive_shards = raft.find_inactive_shards(shards);
-        let lagging_shards = self.list_lagging_shards();
-        batch.retain_mut(|request| {
-            requests.refuse_shards(context, request, inactive_shards, &Refusal::NotActive);
-            requests.refuse_shards(context, request, lagging_shards, &Refusal::Lagging);
-            !request.shards.is_empty()
-        });
+        let mut batch = requests.take_batch(context, raft, self.list_lagging_shards());
         if batch.is_empty() {
             return;
         }
@@ -195,9 +186,7 @@ impl Coordinator {
         let timed_batch = batch.extract_if(.., is_timed).collect();
         for (batch, kind) in [(batch, ProposalKind::Plain), (timed_batch, ProposalKind::Timed)] {
             if !batch.is_empty() {
-                context.metrics.round_count += 1;
-                let salt =
-                    hash_leaf(&encode(&("round salt", self.seed, context.metrics.round_count)));
+                let salt = context.derive_round_salt(&self.seed);
                 self.rounds.push(Round::start(context, raft, batch, kind, salt));
             }
         }

@@ -13,11 +13,15 @@
 mod attempt;
 mod context;
 mod coordinator;
+mod delegate;
+mod delegation;
 mod exchange;
 mod fast_peers;
 mod floors;
 mod heads_tree_cache;
 mod history;
+mod learner_coordinator;
+mod learner_round;
 mod message;
 mod requests;
 mod round;
@@ -30,9 +34,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use context::CertificationMetrics;
-pub(crate) use context::{Identity, RaftAccess};
+pub(crate) use context::{Identity, LogAccess, RaftAccess};
+pub(crate) use delegate::Delegate;
+pub(crate) use delegation::{DelegatedRound, DelegationReply};
 pub use exchange::raise_heads;
 use freshledger_protocol::{NodeId, UnixTime};
+pub(crate) use learner_coordinator::{DelegateAccess, LearnerCoordinator};
 pub use message::{
     CertificationMessage, CommittedHead, Proposal, ProposalKind, ProposalSignature, Reply,
 };
@@ -44,7 +51,7 @@ use self::requests::Requests;
 use self::signer::Signer;
 use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Time};
 
-/// One node's part in certification, as a coordinator and as a signer.
+/// A voter's part in certification, as a coordinator and as a signer.
 pub(crate) struct Certification {
     context: Context,
     requests: Requests,
@@ -90,10 +97,7 @@ impl Certification {
 
     pub(crate) fn cancel_request(&mut self, handle: RequestHandle) {
         self.requests.remove_request(handle);
-        // A refusal at admission is the only output that can be waiting for a flush.
-        self.context.outputs.retain(
-            |output| !matches!(output, Output::Refused { handle: refused, .. } if *refused == handle),
-        );
+        self.context.discard_refusals(handle);
     }
 
     pub(crate) fn handle_message(
@@ -147,10 +151,7 @@ impl Certification {
     pub(crate) fn handle_applied(&mut self, entry: AppliedEntry) {
         let shard = entry.version.head.shard;
         let size_min = self.coordinator.find_lowest_floor(shard);
-        self.context.push_version(entry.version, size_min);
-        for result in entry.results {
-            self.requests.handle_write_result(&self.context, shard, result);
-        }
+        self.requests.handle_applied(&mut self.context, entry, size_min);
     }
 
     pub(crate) fn handle_pages_packed(&mut self, version: Arc<ShardVersion>) {

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{NodeId, Nonce, RequestId, ShardId, ShardMask};
+use freshledger_protocol::{Hash, NodeId, Nonce, RequestId, ShardId, ShardMask};
 
-use super::context::{Context, RaftAccess};
-use crate::{ClientRequest, RequestHandle, WriteResult};
+use super::context::{Context, LogAccess};
+use super::delegate::FIRST_DELEGATED_HANDLE;
+use crate::{AppliedEntry, ClientRequest, RequestHandle, WriteResult};
 
 /// A timer fires in the first flush after its deadline, and asks for a wake-up of its own only this
 /// much later. A busy node therefore never needs one.
@@ -27,6 +28,13 @@ pub(super) struct QueuedRequest {
     pub(super) shards: ShardMask,
     pub(super) admitted_at: Duration,
     pub(super) queued_at: Duration,
+}
+
+impl QueuedRequest {
+    /// Returns the request's leaf hash in a nonce tree. A learner's nonce is the root of a subtree.
+    pub(super) fn hash_nonce(&self) -> Hash {
+        if self.handle >= FIRST_DELEGATED_HANDLE { self.nonce.0 } else { self.nonce.hash_leaf() }
+    }
 }
 
 struct LiveRequest {
@@ -109,8 +117,8 @@ impl Requests {
     /// Refuses the shards of `request` that cannot be served, proposes its writes and queues the rest.
     pub(super) fn admit_request(
         &mut self,
-        context: &mut Context,
-        raft: &mut impl RaftAccess,
+        context: &mut Context<impl Sized>,
+        raft: &mut impl LogAccess,
         handle: RequestHandle,
         mut request: ClientRequest,
         lagging_shards: ShardMask,
@@ -170,10 +178,24 @@ impl Requests {
         }
     }
 
-    /// Records `result` in every request that waits for that write.
-    pub(super) fn handle_write_result(
+    /// Records the version of `entry`, keeping older ones from `size_min` on, and its writes' results.
+    pub(super) fn handle_applied(
         &mut self,
-        context: &Context,
+        context: &mut Context<impl Sized>,
+        entry: AppliedEntry,
+        size_min: Option<u64>,
+    ) {
+        let shard = entry.version.head.shard;
+        context.push_version(entry.version, size_min);
+        for result in entry.results {
+            self.handle_write_result(context, shard, result);
+        }
+    }
+
+    /// Records `result` in every request that waits for that write.
+    fn handle_write_result(
+        &mut self,
+        context: &Context<impl Sized>,
         shard: ShardId,
         result: WriteResult,
     ) {
@@ -202,7 +224,7 @@ impl Requests {
     }
 
     /// Queues the request's decided shards if they have nothing left to wait for.
-    fn release_decided_shards(&mut self, context: &Context, handle: RequestHandle) {
+    fn release_decided_shards(&mut self, context: &Context<impl Sized>, handle: RequestHandle) {
         let live = self.live.get_mut(&handle).expect("the request is live");
         if live.undecided_counts.is_empty() || live.decided_deadline <= context.now {
             live.decided_deadline = Duration::MAX;
@@ -213,7 +235,7 @@ impl Requests {
         self.reset_timer(context, handle);
     }
 
-    fn reset_timer(&mut self, context: &Context, handle: RequestHandle) {
+    fn reset_timer(&mut self, context: &Context<impl Sized>, handle: RequestHandle) {
         let live = self.live.get_mut(&handle).expect("the request is live");
         let mut timer = live.admitted_at + context.tuning.request_timeout;
         if !live.undecided_counts.is_empty() {
@@ -229,8 +251,8 @@ impl Requests {
     /// Handles expired timers, and proposes undecided writes to new leaders.
     pub(super) fn advance_requests(
         &mut self,
-        context: &mut Context,
-        raft: &mut impl RaftAccess,
+        context: &mut Context<impl Sized>,
+        raft: &mut impl LogAccess,
         lagging_shards: ShardMask,
     ) {
         while let Some(&(_, handle)) = self.timers.first().filter(|(time, _)| *time <= context.now)
@@ -253,8 +275,8 @@ impl Requests {
 
     fn handle_timer(
         &mut self,
-        context: &mut Context,
-        raft: &mut impl RaftAccess,
+        context: &mut Context<impl Sized>,
+        raft: &mut impl LogAccess,
         handle: RequestHandle,
         lagging_shards: ShardMask,
     ) {
@@ -290,7 +312,25 @@ impl Requests {
         }
     }
 
-    pub(super) fn take_queue(&mut self) -> Vec<QueuedRequest> {
+    /// Takes the queue for a new round, and refuses the shards that cannot be served.
+    pub(super) fn take_batch(
+        &mut self,
+        context: &mut Context<impl Sized>,
+        raft: &impl LogAccess,
+        lagging_shards: ShardMask,
+    ) -> Vec<QueuedRequest> {
+        let mut batch = self.take_queue();
+        let shards = batch.iter().fold(ShardMask::EMPTY, |mask, request| mask | request.shards);
+        let inactive_shards = raft.find_inactive_shards(shards);
+        batch.retain_mut(|request| {
+            self.refuse_shards(context, request, inactive_shards, &Refusal::NotActive);
+            self.refuse_shards(context, request, lagging_shards, &Refusal::Lagging);
+            !request.shards.is_empty()
+        });
+        batch
+    }
+
+    fn take_queue(&mut self) -> Vec<QueuedRequest> {
         (self.has_queued_read, self.has_queued_restore) = (false, false);
         let queued = std::mem::take(&mut self.queue).into_iter().map(|(handle, shards)| {
             let LiveRequest { ref request, admitted_at, queued_at, .. } = *self.live[&handle];
@@ -332,7 +372,7 @@ impl Requests {
     /// Refuses those of `shards` that `request` waits for, and removes them from it.
     pub(super) fn refuse_shards(
         &mut self,
-        context: &mut Context,
+        context: &mut Context<impl Sized>,
         request: &mut QueuedRequest,
         shards: ShardMask,
         refusal: &Refusal,

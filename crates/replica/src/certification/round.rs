@@ -63,7 +63,7 @@ impl Round {
         salt: Hash,
     ) -> Self {
         batch.sort_by_key(|request| request.connection_id);
-        let leaf_hashes = batch.iter().map(|request| request.nonce.hash_leaf()).chain([salt]);
+        let leaf_hashes = batch.iter().map(QueuedRequest::hash_nonce).chain([salt]);
         let nonce_tree = MemoryTree::from_leaf_hashes(leaf_hashes.collect());
         let proposal_deadline = context.now + context.compute_proposal_timeout(Duration::ZERO);
         let mut round = Self {

@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use super::Tuning;
 use super::clock::CellClock;
 use super::delays::DelayMeter;
+use super::learners::LearnerPeers;
 use super::outbox::Outbox;
 use super::pacing::Pacer;
 use super::placement::FailureDetector;
@@ -51,6 +52,7 @@ pub(super) struct Context {
     pub(super) tick: u64,
     pub(super) wal: WalTracker,
     pub(super) outbox: Outbox,
+    pub(super) learners: LearnerPeers,
     pub(super) pacer: Pacer,
     pub(super) detector: FailureDetector,
     pub(super) clock: CellClock,

@@ -21,6 +21,9 @@ pub enum FrameError {
     /// A message holds terms or indexes that no Raft log can have.
     #[error("a message for shard {0} has inconsistent terms or indexes")]
     InvalidPosition(ShardId),
+    /// The frame holds a message that the sender's role never sends. Earlier ones were handled.
+    #[error("node {0} sent a message that its role does not allow")]
+    UnexpectedMessage(NodeId),
     /// The frame holds a manifest that is invalid or conflicts with this node's.
     #[error(transparent)]
     Manifest(#[from] MembershipError),
@@ -40,6 +43,9 @@ pub enum MembershipError {
         /// The version of the node's manifest.
         current: u64,
     },
+    /// The node holds another list of learners with the same version.
+    #[error("the node holds another list of learners with version {0}")]
+    LearnerConflict(u64),
     /// The change could not finish, and the cell would serve nothing until it does. A later
     /// attempt may succeed.
     #[error("{0} of the members that remain are active; a replacement needs {QUORUM}")]

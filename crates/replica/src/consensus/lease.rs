@@ -33,15 +33,15 @@ struct PeerLease {
 }
 
 #[derive(Clone, Copy, Default)]
-struct ShardLease {
-    expiry: Duration,
+pub(super) struct ShardLease {
+    pub(super) expiry: Duration,
     /// A reported size that the replica has not reached, and the expiry that it then gives.
     pending: Option<(u64, Duration)>,
 }
 
 impl ShardLease {
     /// Keeps the oldest pending size, because a replica under load never reaches the newest.
-    fn record_size(&mut self, reported_size: u64, expiry: Duration, own_size: u64) {
+    pub(super) fn record_size(&mut self, reported_size: u64, expiry: Duration, own_size: u64) {
         let reached = self.pending.take_if(|(size, _)| *size <= own_size);
         self.expiry = self.expiry.max(reached.map_or(Duration::ZERO, |(_, expiry)| expiry));
         if reported_size <= own_size {

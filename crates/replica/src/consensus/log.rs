@@ -8,7 +8,7 @@ use freshledger_protocol::Epoch;
 use raft::eraftpb::{Entry, EntryType, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use crate::{RaftIndex, RaftPosition};
+use crate::{CommittedEntry, RaftIndex, RaftPosition};
 
 /// Memory that an entry takes beyond its data: its slot and the allocation headers.
 const ENTRY_OVERHEAD_BYTES: u64 = 112;
@@ -74,6 +74,12 @@ impl MemoryLog {
     /// Returns the entry at `index`, which must be in the log.
     pub(super) fn get_entry(&self, index: u64) -> &LogEntry {
         &self.find_slot(index).expect("index is within the log").entry
+    }
+
+    /// Returns the entry at `index`, which must be in the log and committed.
+    pub(super) fn get_committed(&self, index: u64) -> CommittedEntry {
+        let LogEntry { term, data, .. } = self.get_entry(index).clone();
+        CommittedEntry { position: RaftPosition { term, index: RaftIndex(index) }, data }
     }
 
     /// Returns the memory taken by the entries in `after + 1..=through`.

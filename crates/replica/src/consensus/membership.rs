@@ -2,7 +2,7 @@
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, NodeId, SignedManifest, encode};
+use freshledger_protocol::{Cell, NodeId, PublicKey, SignedManifest, encode};
 
 use super::Consensus;
 use super::configuration::Configuration;
@@ -86,20 +86,12 @@ impl Consensus {
         self.peers = members.filter(|&member| member != self.context.node).collect();
     }
 
-    /// Returns the version of `signed` and this node's cell in it, unless it holds nothing new.
     fn open_newer_manifest(
         &self,
         signed: &SignedManifest,
     ) -> Result<Option<(u64, Cell)>, MembershipError> {
-        let manifest = signed.open(&self.context.root_key)?;
-        let (offered, current) = (manifest.version, self.manifest_stamp.version);
-        if offered < current || *signed == self.context.manifest {
-            return Ok(None);
-        }
-        match manifest.cells.iter().find(|cell| cell.extends(&self.context.cell)) {
-            Some(cell) if offered > current => Ok(Some((offered, cell.clone()))),
-            _ => Err(MembershipError::Conflict { offered, current }),
-        }
+        let current = (&self.context.manifest, self.manifest_stamp.version, &self.context.cell);
+        open_newer_manifest(signed, &self.context.root_key, current)
     }
 
     fn adopt_manifest(&mut self, manifest: SignedManifest, version: u64, cell: Cell) {
@@ -125,5 +117,22 @@ impl Consensus {
             true => replica.can_lead(context),
             false => context.detector.can_lead(node, replica.shard(), context.tick),
         })
+    }
+}
+
+/// Returns the version of `signed` and the node's cell in it, unless it holds nothing new.
+pub(super) fn open_newer_manifest(
+    signed: &SignedManifest,
+    root_key: &PublicKey,
+    (own_manifest, current, own_cell): (&SignedManifest, u64, &Cell),
+) -> Result<Option<(u64, Cell)>, MembershipError> {
+    let manifest = signed.open(root_key)?;
+    let offered = manifest.version;
+    if offered < current || signed == own_manifest {
+        return Ok(None);
+    }
+    match manifest.cells.iter().find(|cell| cell.extends(own_cell)) {
+        Some(cell) if offered > current => Ok(Some((offered, cell.clone()))),
+        _ => Err(MembershipError::Conflict { offered, current }),
     }
 }

@@ -13,6 +13,7 @@ mod frame;
 mod frame_access;
 mod gate1;
 mod incarnation;
+mod learners;
 mod lease;
 mod log;
 mod member_report;
@@ -51,6 +52,8 @@ pub use self::frame::PEER_FRAME_BYTES_MAX;
 use self::frame::{Frame, ManifestStamp, PeerMessage};
 pub use self::frame_access::{build_certification_frame, list_certification_messages};
 use self::incarnation::Incarnation;
+pub(crate) use self::learners::Follower;
+pub use self::learners::{LearnerMetrics, is_learner_frame};
 use self::lease::Leases;
 use self::quorum_sizes::SizeReports;
 use self::recovery::RecoveryRound;
@@ -112,6 +115,7 @@ impl Consensus {
             self.replicas.get_mut(shard).handle_tick(&mut self.context);
         }
         self.replicas.compact_logs(self.context.tuning.retained_bytes_max);
+        self.update_learners();
         if tick.is_multiple_of(HEARTBEAT_TICKS) {
             self.broadcast(&PeerMessage::Ping { tick });
             self.context.detector.start_round_trip(tick, now.monotonic);
@@ -126,6 +130,7 @@ impl Consensus {
         if tick.is_multiple_of(ELECTION_TICKS) {
             self.update_peers();
             self.offer_manifest();
+            self.announce_learner_list();
         }
     }
 
@@ -200,6 +205,7 @@ impl Consensus {
 
     /// Notes that the connection to `peer` closed, so its shards need not wait for a timeout.
     pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.context.learners.handle_disconnected(peer);
         self.context.detector.record_failure(peer);
         for shard in self.context.cell.shards.iter() {
             self.replicas.get_mut(shard).handle_peer_disconnected(peer);
@@ -321,6 +327,7 @@ impl Consensus {
                 outputs,
             );
         }
+        self.flush_learners(outputs);
     }
 
     /// Returns whether the replica of `shard` may sign: it has passed both gates, and has applied

@@ -15,7 +15,7 @@ use crate::Output;
 /// Messages for one peer that may wait for a stalled WAL. Further ones are dropped.
 const WITHHELD_COUNT_MAX: usize = 16_384;
 /// A frame is closed once its messages take this many bytes.
-const FRAME_BYTES_TARGET: usize = 1 << 20;
+pub(super) const FRAME_BYTES_TARGET: usize = 1 << 20;
 
 #[derive(Debug, Default)]
 struct PeerQueue {

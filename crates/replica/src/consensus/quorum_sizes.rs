@@ -50,6 +50,7 @@ impl Consensus {
             sizes,
             shares: Some(shares),
             has_complete_filter: None,
+            learners: self.context.learners.find_advertised(),
         }
     }
 

@@ -12,20 +12,22 @@ use rand::rngs::StdRng;
 use super::context::Context;
 use super::frame::ManifestStamp;
 use super::incarnation::Incarnation;
+use super::learners::LearnerPeers;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
 use super::wal_record::{NodeState, WalReplay};
 use super::wal_tracker::WalTracker;
 use super::{Consensus, Tuning};
+use crate::certification::Identity;
 use crate::{Mark, ShardVersion, Time};
 
-/// Everything that a node starts from.
+/// Everything that a node starts from. The `Key` of a learner is `()`.
 #[derive(Debug, Clone)]
-pub struct Startup {
+pub struct Startup<Key = SigningKey> {
     /// The node's id.
     pub node: NodeId,
     /// The node's key.
-    pub signing_key: SigningKey,
+    pub signing_key: Key,
     /// The cluster's root public key.
     pub root_key: PublicKey,
     /// The newest manifest that the node has stored.
@@ -57,6 +59,9 @@ pub enum StartupError {
     /// The manifest does not list the node with its key.
     #[error("the manifest has no member with id {0} and this node's key")]
     NotMember(NodeId),
+    /// A node without a signing key is not a learner.
+    #[error("node {0} has no signing key, and is not in the list of learners")]
+    NotLearner(NodeId),
     /// Another node wrote the WAL.
     #[error("the data directory belongs to node {0}")]
     WrongNode(NodeId),
@@ -73,6 +78,38 @@ impl WalReplay {
             Some(state) if state.node != node => Err(StartupError::WrongNode(state.node)),
             _ => Ok(()),
         }
+    }
+}
+
+impl<Key: Clone> Startup<Key> {
+    /// Replaces the key.
+    pub fn with_key<Other>(self, signing_key: Other) -> Startup<Other> {
+        let Self { node, root_key, manifest, tuning, seed, now, wal, checkpoints, mark, .. } = self;
+        let Self { next_wal_sequence, is_vouched, .. } = self;
+        Startup {
+            node,
+            signing_key,
+            root_key,
+            manifest,
+            tuning,
+            seed,
+            now,
+            wal,
+            next_wal_sequence,
+            checkpoints,
+            mark,
+            is_vouched,
+        }
+    }
+
+    pub(crate) fn build_identity(&self) -> Result<Identity<Key>, StartupError> {
+        let manifest = self.manifest.open(&self.root_key)?;
+        Ok(Identity {
+            node: self.node,
+            signing_key: self.signing_key.clone(),
+            cluster_id: manifest.cluster_id,
+            shard_count: manifest.shard_count,
+        })
     }
 }
 
@@ -97,12 +134,13 @@ impl Startup {
     fn build_context(&self) -> Result<Context, StartupError> {
         let manifest = self.manifest.open(&self.root_key)?;
         let public_key = self.signing_key.public_key();
-        let lists_node = |cell: &&Cell| {
+        let lists_node = |cell: &Cell| {
             cell.find_member_of_any_epoch(self.node)
                 .is_some_and(|member| member.public_key == public_key)
         };
-        let cell =
-            manifest.cells.iter().find(lists_node).ok_or(StartupError::NotMember(self.node))?;
+        let cell_index =
+            manifest.cells.iter().position(lists_node).ok_or(StartupError::NotMember(self.node))?;
+        let cell = &manifest.cells[cell_index];
         let mut context = Context {
             node: self.node,
             signing_key: self.signing_key.clone(),
@@ -118,6 +156,7 @@ impl Startup {
             tick: 0,
             wal: WalTracker::new(self.next_wal_sequence),
             outbox: Default::default(),
+            learners: LearnerPeers::new(self.root_key, cell_index, manifest.shard_count),
             pacer: Default::default(),
             detector: Default::default(),
             delays: Default::default(),

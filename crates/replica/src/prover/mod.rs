@@ -90,15 +90,15 @@ pub fn build_response(
     nonce_index: u32,
     mut answers: Vec<ShardAnswer>,
 ) -> CertifiedResponse {
-    let CertifiedRound { certificate, nonce_tree, heads_tree } = round;
+    let CertifiedRound { certificate, heads_tree, .. } = round;
+    let nonce_path = round.prove_nonce(nonce_index);
     answers.sort_unstable_by_key(|answer| answer.head.shard);
     let shards: Vec<u64> = answers.iter().map(|answer| answer.head.shard.0.into()).collect();
     CertifiedResponse {
         certificate: certificate.clone(),
-        nonce_index,
-        nonce_count: nonce_tree.size().try_into().expect("a round holds fewer than 2^32 nonces"),
-        nonce_proof: log::prove_inclusion(&**nonce_tree, nonce_index.into(), nonce_tree.size())
-            .expect("nonce_index is in the round"),
+        nonce_index: nonce_path.index,
+        nonce_count: nonce_path.count,
+        nonce_proof: nonce_path.proof,
         heads_proof: log::prove_leaves(&**heads_tree, &shards, heads_tree.size())
             .expect("the answers' shards are distinct and in the cluster"),
         answers,

@@ -180,6 +180,14 @@ impl NodeBackend {
                 let details = status.details.to_json();
                 Ok(Response::DetailedStatus(status, details))
             }
+            Query::InstallLearners(list) => {
+                let (reply, result) = oneshot::channel();
+                self.context.core.send(Event::InstallLearners(list, reply));
+                let result = result.await.map_err(|_| Refusal::NotActive)?;
+                result
+                    .map(Response::LearnerListVersion)
+                    .map_err(|error| Refusal::Invalid(error.to_string()))
+            }
             Query::InstallManifest(manifest) => {
                 let (reply, result) = oneshot::channel();
                 self.context.core.send(Event::InstallManifest(manifest, reply));

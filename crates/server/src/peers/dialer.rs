@@ -5,13 +5,14 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{Member, NodeId};
+use freshledger_protocol::{NodeId, NodeLocation, NodeRole};
 use freshledger_transport::{NodeTls, TlsStream, resolve_address};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::time::{Instant, timeout};
 
 use super::Purpose;
+use crate::learner_store::LearnerStore;
 use crate::manifest_store::ManifestStore;
 use crate::shards::{ConnectFuture, PeerConnector};
 
@@ -23,21 +24,32 @@ pub(crate) struct PeerDialer {
     pub(crate) node: NodeId,
     pub(crate) cell_index: usize,
     pub(crate) manifests: Arc<ManifestStore>,
+    pub(crate) learners: Arc<LearnerStore>,
     pub(crate) tls: NodeTls,
     /// How long TCP and TLS took for the last connection to each peer.
     pub(crate) connect_times: Arc<Mutex<HashMap<NodeId, Duration>>>,
 }
 
 impl PeerDialer {
-    pub(super) fn is_member(&self, peer: NodeId) -> bool {
-        self.manifests.get_newest().contents.cells[self.cell_index].find_member(peer).is_some()
+    /// Returns the role of `peer`, unless it is retired, removed or in another cell.
+    pub(super) fn find_role(&self, peer: NodeId) -> Option<NodeRole> {
+        let manifest = self.manifests.get_newest();
+        let voter =
+            manifest.contents.cells[self.cell_index].find_member(peer).map(|_| NodeRole::Voter);
+        voter.or_else(|| self.find_learner(peer).map(|_| NodeRole::Learner))
+    }
+
+    fn find_learner(&self, peer: NodeId) -> Option<NodeLocation> {
+        self.learners.find_learner(peer).filter(|learner| learner.cell == self.cell_index)
     }
 
     /// Finds retired members too, which vote until their successor's epoch is activated.
-    fn find_member(&self, peer: NodeId) -> Option<Member> {
-        self.manifests.get_newest().contents.cells[self.cell_index]
-            .find_member_of_any_epoch(peer)
-            .cloned()
+    fn find_peer_address(&self, peer: NodeId) -> Option<String> {
+        let manifest = self.manifests.get_newest();
+        match manifest.contents.cells[self.cell_index].find_member_of_any_epoch(peer) {
+            Some(member) => Some(member.peer_address.clone()),
+            None => self.find_learner(peer).map(|learner| learner.peer_address),
+        }
     }
 
     pub(super) async fn open_stream(
@@ -45,12 +57,12 @@ impl PeerDialer {
         peer: NodeId,
         purpose: Purpose,
     ) -> io::Result<TlsStream> {
-        let member = self
-            .find_member(peer)
-            .ok_or_else(|| io::Error::other(format!("node {peer} is not a member of this cell")))?;
-        resolve_address(&member.peer_address).await?;
+        let address = self
+            .find_peer_address(peer)
+            .ok_or_else(|| io::Error::other(format!("node {peer} is not in this cell")))?;
+        resolve_address(&address).await?;
         let started_at = Instant::now();
-        let mut stream = self.tls.connect_peer(&member.peer_address, peer).await?;
+        let mut stream = self.tls.connect_peer(&address, peer).await?;
         self.connect_times.lock().insert(peer, started_at.elapsed());
         stream.write_all(&purpose.to_preamble()).await?;
         stream.flush().await?;

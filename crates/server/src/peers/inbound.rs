@@ -15,8 +15,8 @@ use crate::context::NodeContext;
 use crate::events::Event;
 use crate::listener::accept_connection;
 
-/// Far above the connections of four peers, including those that a failure left half open.
-const CONNECTIONS_MAX: usize = 256;
+/// Far above the connections of four peers and 64 learners, including those that a failure left half open.
+const CONNECTIONS_MAX: usize = 512;
 /// Reading stops while this many bytes of one connection wait for the core.
 const QUEUE_BYTES_MAX: usize = 4 << 20;
 
@@ -54,8 +54,10 @@ async fn serve_peer(
         // The core decides whose frames count, because it knows the voters of every epoch.
         return read_frames(peer, stream, context).await;
     }
-    if preamble == Purpose::Transfer.to_preamble() && dialer.is_member(peer) {
-        context.shards.serve_transfer(stream);
+    if preamble == Purpose::Transfer.to_preamble()
+        && let Some(role) = dialer.find_role(peer)
+    {
+        context.shards.serve_transfer(stream, role);
         return Ok(());
     }
     tracing::warn!(%peer, ?preamble, "refused a retired peer or an unknown peer protocol");

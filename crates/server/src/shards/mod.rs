@@ -36,7 +36,9 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::CELL_SIZE;
 use freshledger_protocol::wire::{FULL_CELL_REASON, Refusal};
-use freshledger_protocol::{FormatVersion, Manifest, NodeId, PublicKey, ShardId, ShardMask};
+use freshledger_protocol::{
+    FormatVersion, Manifest, NodeId, NodeLocation, NodeRole, PublicKey, ShardId, ShardMask,
+};
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
@@ -66,6 +68,8 @@ const SNAPSHOT_COUNT_MAX: usize = 8;
 const SERVED_CONNECTION_COUNT_MAX: usize = 80;
 /// The rate of the warm-up while clients wait. It is not 0, because the warm-up ends their misses.
 const CONTENDED_BYTES_PER_SECOND: u64 = 128 << 20;
+/// Those of learners, which therefore never take a recovering voter's.
+const LEARNER_CONNECTION_COUNT_MAX: usize = 16;
 const RUNTIME_THREAD_COUNT: usize = 2;
 /// How long a start waits for the archive, which may hang.
 const FIRST_ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -76,6 +80,9 @@ pub(crate) struct ShardsConfig<'a> {
     pub(crate) node: NodeId,
     pub(crate) root_key: PublicKey,
     pub(crate) manifest: &'a Manifest,
+    pub(crate) learners: &'a [NodeLocation],
+    /// Whether a learner wrote the shards, and [`Shards::verify_checkpoints`] has yet to succeed.
+    pub(crate) is_unverified: bool,
     /// The shards of this node's cell.
     pub(crate) shards: ShardMask,
     pub(crate) settings: &'a StorageSettings,
@@ -113,6 +120,11 @@ pub enum ShardError {
         /// The shard's directory.
         directory: PathBuf,
     },
+    /// A promoted learner's shard does not lead to the head of any voter that answers.
+    #[error(
+        "no voter confirms the learner's data of shard {0}; if three are up, empty data_directory to copy theirs"
+    )]
+    UnverifiedCheckpoint(ShardId),
     /// A checkpoint was attempted after a failed one.
     #[error("an earlier checkpoint failed")]
     EarlierCheckpointFailed,
@@ -128,6 +140,7 @@ pub(crate) struct Shards {
     pool: Arc<ApplyPool>,
     snapshot_permits: Arc<Semaphore>,
     connection_permits: Arc<Semaphore>,
+    learner_connection_permits: Arc<Semaphore>,
     threads: Vec<JoinHandle<Result<(), Cancelled>>>,
     runtime: tokio::runtime::Runtime,
 }
@@ -145,7 +158,7 @@ impl Shards {
         builder.worker_threads(RUNTIME_THREAD_COUNT).thread_name("transfer").enable_all();
         let runtime = builder.build().map_err(ShardError::Thread)?;
         let mut archive = NodeArchive::open(&config, runtime.handle().clone())?;
-        let choose_default = || cache_size::choose_cache_bytes(config.manifest, config.node);
+        let choose_default = || cache_size::choose_cache_bytes(&config);
         let cache =
             PageCache::new(settings.cache_mib.map_or_else(choose_default, convert_mib_to_bytes));
         let shards = shard::open_shards(&config, &archive.objects, &cache)?;
@@ -184,6 +197,7 @@ impl Shards {
             pool: Arc::new(ApplyPool::new()),
             snapshot_permits: Arc::new(Semaphore::new(SNAPSHOT_COUNT_MAX)),
             connection_permits: Arc::new(Semaphore::new(SERVED_CONNECTION_COUNT_MAX)),
+            learner_connection_permits: Arc::new(Semaphore::new(LEARNER_CONNECTION_COUNT_MAX)),
             threads: Vec::new(),
             runtime,
         };
@@ -240,6 +254,22 @@ impl Shards {
         self.context.are_clients_waiting.store(are_clients_waiting, Relaxed);
     }
 
+    /// Calls `exchange` with whether the cell refuses growth. If it returns true, this node does too.
+    pub(crate) fn exchange_growth_stop(&self, exchange: impl FnOnce(bool) -> bool) {
+        if exchange(self.context.full_members.is_growth_stopped()) {
+            self.context.full_members.stop_growth();
+        }
+    }
+
+    /// Brings each shard to the head and the Raft position of a voter, and returns those versions. It blocks.
+    pub(crate) fn verify_checkpoints(&self) -> Result<Vec<Arc<ShardVersion>>, ShardError> {
+        self.context
+            .shards
+            .iter()
+            .map(|shard| transfer::verify_checkpoint(&self.context, shard))
+            .collect()
+    }
+
     /// Queues consecutive committed entries.
     pub(crate) fn apply(&self, shard: ShardId, entries: Vec<CommittedEntry>) {
         self.pool.enqueue_entries(shard, entries);
@@ -268,12 +298,16 @@ impl Shards {
         });
     }
 
-    /// Serves a transfer connection of an authenticated member, or closes it if there are too many.
-    pub(crate) fn serve_transfer(&self, stream: impl TransferStream) {
-        let Ok(permit) = self.connection_permits.clone().try_acquire_owned() else { return };
+    /// Serves a transfer connection of a node with this `role`, or closes it if there are too many.
+    pub(crate) fn serve_transfer(&self, stream: impl TransferStream, role: NodeRole) {
+        let permits = match role {
+            NodeRole::Voter => &self.connection_permits,
+            NodeRole::Learner => &self.learner_connection_permits,
+        };
+        let Ok(permit) = permits.clone().try_acquire_owned() else { return };
         let context = self.context.clone();
         self.runtime.spawn(async move {
-            if let Err(error) = transfer::serve_connection(context, stream).await {
+            if let Err(error) = transfer::serve_connection(context, stream, role).await {
                 tracing::debug!(%error, "a transfer connection ended");
             }
             drop(permit);

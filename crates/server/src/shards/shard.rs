@@ -127,6 +127,9 @@ impl Shard {
         let (mut store, version) = CheckpointStore::open_or_create(&location, empty.version())?;
         let log = store.log.clone();
         let window_file = WindowFile::new(location.directory);
+        if node.is_unverified {
+            window_file.remove_file()?;
+        }
         let mut machine = match StateMachine::restore_from_snapshot(
             config.clone(),
             Arc::new(version),

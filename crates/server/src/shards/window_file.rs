@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 
 use freshledger_replica::state_machine::WindowSnapshot;
-use freshledger_storage::file::FileFormat;
+use freshledger_storage::StorageError;
+use freshledger_storage::file::{FileFormat, sync_parent_directory};
 use parking_lot::Mutex;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGWNDW", version: 3 };
@@ -19,6 +20,16 @@ pub(super) struct WindowFile {
 impl WindowFile {
     pub(super) fn new(shard_directory: &Path) -> Self {
         Self { path: shard_directory.join(FILE_NAME), pending: Mutex::default() }
+    }
+
+    /// No root covers the file, so that of another node cannot be verified.
+    pub(super) fn remove_file(&self) -> Result<(), StorageError> {
+        match std::fs::remove_file(&self.path) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
+                Err(StorageError::Io { path: self.path.clone(), error })
+            }
+            _ => sync_parent_directory(&self.path),
+        }
     }
 
     pub(super) fn load_snapshot(&self) -> Option<WindowSnapshot> {

@@ -327,7 +327,7 @@ fn certify_request(handle: RequestHandle, request: &ClientRequest, size: u64) ->
     };
     CertifiedShards {
         handle,
-        round: Arc::new(CertifiedRound { certificate, nonce_tree, heads_tree }),
+        round: Arc::new(CertifiedRound { certificate, nonce_tree, heads_tree, subtree_path: None }),
         nonce_index: 0,
         versions,
         write_leaf_indexes: vec![size.checked_sub(1); request.writes.len()],

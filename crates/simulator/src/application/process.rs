@@ -60,11 +60,19 @@ impl ClientProcess {
             environment.origin + environment.now,
             environment.random.random(),
         );
+        let runtime = runtime.expect("the coordinator is a member");
+        // Any other process hears of the learners from a voter.
+        let learners = environment
+            .learners
+            .learners
+            .iter()
+            .filter(|it| coordinators.iter().flatten().any(|node| *node == it.id));
+        runtime.client.add_learners(&Vec::from_iter(learners.cloned()));
         Self {
             address,
             sockets: Sockets::new(address, coordinators),
             heads,
-            runtime: runtime.expect("the coordinator is a member"),
+            runtime,
             calls: BTreeMap::new(),
             wake_time: Duration::MAX,
             last_coordinator: None,

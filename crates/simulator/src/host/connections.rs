@@ -130,7 +130,7 @@ impl Connections {
         backend: &NodeBackend,
         certified: CertifiedShards,
     ) -> Result<(), Violation> {
-        self.requests.check_majority(certified.handle)?;
+        self.requests.check_majority(certified.handle, backend)?;
         let shards = certified.versions.iter().map(|version| version.head.shard).collect();
         let id = self.requests.complete_shards(certified.handle, shards);
         let connection = self.wake_connection(id).expect("closing cancels the requests");

@@ -72,10 +72,22 @@ impl NodeRequests {
     }
 
     /// Checks P5 from the network's record, independently of the signatures.
-    pub(super) fn check_majority(&self, handle: RequestHandle) -> Result<(), Violation> {
+    pub(super) fn check_majority(
+        &self,
+        handle: RequestHandle,
+        backend: &NodeBackend,
+    ) -> Result<(), Violation> {
         let request = self.requests.get(&handle).expect("only live requests are answered");
-        let peer_count =
-            self.peer_send_times.values().filter(|time| **time >= request.true_time).count();
+        let is_recent = |time: &&Duration| **time >= request.true_time;
+        let mut peer_count = self.peer_send_times.values().filter(is_recent).count();
+        if backend.machine.is_learner() {
+            // A voter that it has heard from is the coordinator, and its peers count.
+            let delegates = self.peer_send_times.iter().filter(|(_, time)| is_recent(time));
+            let times =
+                delegates.filter_map(|(node, _)| backend.environment.voter_send_times.get(node));
+            peer_count =
+                times.map(|times| times.values().filter(is_recent).count()).max().unwrap_or(0);
+        }
         check_property!(
             Majority,
             peer_count + 1 >= QUORUM,

@@ -16,6 +16,7 @@ use crate::account_races::*;
 use crate::commit_positions::*;
 use crate::freshness_races::*;
 use crate::late_writes::*;
+use crate::learners::*;
 use crate::records::*;
 use crate::recovery_traces::*;
 use crate::restores::*;
@@ -312,4 +313,22 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
         let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
         assert!((0..1_000).any(is_found), "{variant:?}");
     }
+}
+
+#[test]
+fn a_learner_depends_on_the_floors_and_sizes_of_voters() {
+    let script = one_floor_overrides_a_lagging_learner_and_its_delegate;
+    assert_violation(BrokenVariant::NoFloorCheck, Property::Revocation, script);
+    let script = a_learners_greeting_omits_a_write_that_only_two_voters_have_applied;
+    assert_violation(BrokenVariant::LearnerSizesAsQuorumSizes, Property::AtomicAllow, script);
+    let script = a_learners_forged_greeting_does_not_make_a_later_membership_look_old;
+    assert_violation(UnverifiedSizes, Property::AtomicAllow, script);
+}
+
+#[test]
+fn a_learners_lease_never_ends_unless_it_needs_three_current_voters() {
+    let script = a_learner_that_hears_only_two_voters_loses_its_lease;
+    assert_violation(BrokenVariant::LearnerLeaseFromTwoVoters, Property::Progress, script);
+    let script = a_superseded_voter_does_not_extend_a_learners_lease;
+    assert_violation(BrokenVariant::LearnerIgnoresIncarnations, Property::Progress, script);
 }

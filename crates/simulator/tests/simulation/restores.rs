@@ -132,11 +132,14 @@ fn certificates_rarely_need_a_fourth_signature_with_all_nodes_up() -> ScriptResu
 
 /// Delays the group's shard until the account is deleted, and the user has then joined the group.
 fn assert_denied_after_race(seed: u64, fault: Option<CoordinatorFault>) -> ScriptResult {
-    let mut world = start_with_group_grant(seed)?;
-    world.inject_fault(Fault::SetCoordinatorFault(COORDINATOR, fault))?;
+    run_race(start_with_group_grant(seed)?, COORDINATOR, fault)
+}
+
+fn run_race(mut world: World, coordinator: u32, fault: Option<CoordinatorFault>) -> ScriptResult {
+    world.inject_fault(Fault::SetCoordinatorFault(coordinator, fault))?;
     let held_shard = build_membership().compute_shard(SHARD_COUNT);
     world.inject_fault(Fault::HoldRequests(READER, held_shard.into()))?;
-    let restore = world.start_call(READER, &[COORDINATOR], build_restore([(0, 0)]), CALL_TIMEOUT);
+    let restore = world.start_call(READER, &[coordinator], build_restore([(0, 0)]), CALL_TIMEOUT);
     world.run_for(Duration::from_millis(6 * ROUND_TRIP_MS))?;
     for write in [WriteBody::DeleteAccount(build_user(0)), build_membership()] {
         complete_change(&mut world, &[1], Call::Write(vec![write]))?;
@@ -170,4 +173,16 @@ pub(crate) fn a_greeting_omits_a_write_that_only_two_replicas_have_applied() -> 
     let result = world.complete_call(READER, &[2], build_restore([(0, 0)]))?;
     assert_eq!(result, CallResult::Restored(vec![Decision::Denied]));
     Ok(())
+}
+
+#[test]
+pub(crate) fn a_learners_forged_greeting_does_not_make_a_later_membership_look_old() -> ScriptResult
+{
+    (0..20).try_for_each(|seed| {
+        let mut world = start_with_group_grant(seed)?;
+        let learner = world.add_learner()?;
+        world.wait_until_active(&[learner])?;
+        world.run_for(Duration::from_millis(200))?;
+        run_race(world, learner, Some(CoordinatorFault::Lying))
+    })
 }

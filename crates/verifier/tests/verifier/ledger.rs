@@ -269,7 +269,11 @@ impl TestLedger {
             certificate.signatures.push(sign_round(&certificate, member.id.0, shard_mask));
         }
         certificate.signatures.sort_by_key(|signer| signer.node);
-        build_response(&CertifiedRound { certificate, nonce_tree, heads_tree }, 1, answers)
+        build_response(
+            &CertifiedRound { certificate, nonce_tree, heads_tree, subtree_path: None },
+            1,
+            answers,
+        )
     }
 
     pub(crate) fn answer_request(&mut self, request: &CertifiedRequest) -> CertifiedResponse {

@@ -2,6 +2,7 @@
 
 mod account_filter;
 mod certificates;
+mod learners;
 mod replace;
 mod restart;
 mod start;
@@ -24,6 +25,10 @@ pub(crate) enum ClusterCommand {
     Status(DirectoryArgument),
     /// Replace a member with one that has a new key, online; repeat the command to resume
     Replace(replace::ReplaceArguments),
+    /// Add a node that serves a cell's clients without a vote, online
+    AddLearner(learners::AddArguments),
+    /// Remove a learner, online
+    RemoveLearner(learners::RemoveArguments),
     /// Restart the nodes one at a time
     Restart(restart::RestartArguments),
     /// Give nodes new TLS keys and certificates, which they reload without a restart
@@ -42,6 +47,8 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
             Ok(status::build_report(directory.open_cluster()?.get_status()?))
         }
         ClusterCommand::Replace(arguments) => replace::run_replace(arguments),
+        ClusterCommand::AddLearner(arguments) => learners::add_learner(arguments),
+        ClusterCommand::RemoveLearner(arguments) => learners::remove_learner(&arguments),
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),
         ClusterCommand::RenewCertificates(arguments) => {
             certificates::renew_certificates(&arguments)

@@ -28,21 +28,33 @@ pub(crate) struct ReplaceArguments {
     /// The new node's zone [default: the same zone]
     #[arg(long)]
     zone: Option<String>,
+    /// Promote this learner of the same cell: the new node takes over its address and its data
+    #[arg(long, value_name = "ID", value_parser = parse_node_id)]
+    #[arg(conflicts_with_all = ["address", "peer_address", "zone"])]
+    learner: Option<NodeId>,
     /// How long to wait for the new node to copy the cell's data
     #[arg(long, default_value = "1h", value_parser = parse_duration)]
     timeout: Duration,
 }
 
 pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report> {
-    let ReplaceArguments { directory, node: retired, address, peer_address, zone, timeout } =
-        arguments;
+    let ReplaceArguments {
+        directory,
+        node: retired,
+        address,
+        peer_address,
+        zone,
+        learner,
+        timeout,
+    } = arguments;
     let cluster = directory.open_cluster()?;
-    let options = SuccessorOptions { address, peer_address, zone };
+    let options = SuccessorOptions { address, peer_address, zone, learner };
     let successor = cluster.begin_replacement(retired, &options, timeout)?;
     let Member { id, address, .. } = &successor;
     if !address.parse::<Address>()?.is_loopback() {
+        let data = learner.map_or("an empty data directory".to_owned(), |learner| format!("the data directory of learner {learner}, after stopping that and deleting its TLS key"));
         print_diagnostic(&format!(
-            "Waiting for node {id}. Copy {:?} to its host, and start it at {address} with an empty data directory.",
+            "Waiting for node {id}. Copy {:?} to its host, and start it at {address} with {data}.",
             cluster.node_directory(*id)
         ));
     }

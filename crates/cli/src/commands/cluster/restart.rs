@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use clap::Args;
 use freshledger_cluster::{Address, ClusterError};
-use freshledger_protocol::Member;
+use freshledger_protocol::{Endpoint, NodeLocation};
 use serde_json::json;
 
 use crate::cluster_arguments::{DirectoryArgument, build_launcher};
@@ -28,7 +28,7 @@ pub(crate) struct RestartArguments {
 pub(super) fn run_restart(arguments: &RestartArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     if arguments.command.is_none() {
-        for Member { id, address, .. } in cluster.load_manifest()?.members() {
+        for NodeLocation { id, address, .. } in cluster.list_nodes(&*cluster.load_manifest()?)? {
             ensure!(
                 address.parse::<Address>()?.is_loopback(),
                 "node {id} is at {address}, not on loopback; pass --command to restart it"
@@ -48,7 +48,7 @@ pub(super) fn run_restart(arguments: &RestartArguments) -> anyhow::Result<Report
     Ok(Report::new("Every node is restarted and active.", json!({ "restarted": restarted })))
 }
 
-fn run_restart_command(command: &str, member: &Member) -> Result<(), ClusterError> {
+fn run_restart_command(command: &str, member: &Endpoint) -> Result<(), ClusterError> {
     let status = Command::new("/bin/sh")
         .args(["-c", command])
         .env("NODE_ID", member.id.to_string())

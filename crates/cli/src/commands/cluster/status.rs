@@ -15,16 +15,16 @@ pub(crate) fn build_report(status: ClusterStatus) -> Report {
 
 fn format_status(status: &ClusterStatus) -> String {
     let node_rows = status.nodes.iter().map(|node| {
-        let NodeReport { id, cell, zone, address, state, .. } = node;
+        let NodeReport { id, role, cell, zone, address, state, .. } = node;
         let leader_count = status.shards.iter().filter(|shard| shard.leader == Some(*id)).count();
         let (pid, detail) = (format_value(node.pid), node.detail.as_deref().unwrap_or_default());
         let versions = format_versions(&node.details);
         format!(
-            "{id}\t{cell}\t{zone}\t{address}\t{pid}\t{versions}\t{leader_count}\t{state}\t{detail}"
+            "{id}\t{cell}\t{role}\t{zone}\t{address}\t{pid}\t{versions}\t{leader_count}\t{state}\t{detail}"
         )
     });
     let nodes = format_table(
-        "NODE\tCELL\tZONE\tADDRESS\tPID\tRELEASE\tFORMAT\tLEADERS\tSTATE\t",
+        "NODE\tCELL\tROLE\tZONE\tADDRESS\tPID\tRELEASE\tFORMAT\tLEADERS\tSTATE\t",
         node_rows,
     );
     let problems =

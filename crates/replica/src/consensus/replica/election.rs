@@ -71,7 +71,8 @@ impl Replica {
             self.count_leaderless_tick();
         }
         self.tick_flow_control(context);
-        self.compact_log(self.replicated_index, u64::MAX);
+        let received_index = context.learners.find_received_index(self.shard());
+        self.compact_log(self.replicated_index.min(received_index), u64::MAX);
     }
 
     pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {

@@ -143,6 +143,12 @@ impl Replica {
         self.raft.raft_log.committed
     }
 
+    /// Returns the log, and the last committed index in it.
+    pub(super) fn get_committed_log(&self) -> (&MemoryLog, u64) {
+        let log = self.raft.store();
+        (log, self.commit_index().min(log.last_position().index.0))
+    }
+
     pub(super) fn last_position(&self) -> RaftPosition {
         let log = &self.raft.raft_log;
         RaftPosition { term: log.last_term(), index: RaftIndex(log.last_index()) }

@@ -8,7 +8,7 @@ use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
 use crate::consensus::wal_record::ShardUpdate;
-use crate::{CommittedEntry, Output, RaftIndex, RaftPosition};
+use crate::{Output, RaftIndex, RaftPosition};
 
 /// Entries that the state machine may have been handed and not yet applied.
 const DISPATCHED_ENTRIES_MAX: u64 = 1024;
@@ -106,10 +106,8 @@ impl Replica {
         if last_index <= self.dispatched_index || self.fetch.blocks_apply() {
             return None;
         }
-        let entries = (self.dispatched_index + 1..=last_index).map(|index| {
-            let LogEntry { term, data, .. } = log.store.get_entry(index).clone();
-            CommittedEntry { position: RaftPosition { term, index: RaftIndex(index) }, data }
-        });
+        let entries =
+            (self.dispatched_index + 1..=last_index).map(|index| log.store.get_committed(index));
         let entries: Vec<_> = entries.collect();
         if !self.is_leader() {
             // A follower that becomes the leader then knows the shard's usual rate.

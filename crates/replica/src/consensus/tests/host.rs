@@ -161,7 +161,7 @@ impl Host {
                     Output::FetchSnapshot { shard, from, index_min } => {
                         self.fetches.push((shard, from, index_min.0));
                     }
-                    Output::StoreManifest(_) => {}
+                    Output::StoreManifest(_) | Output::StoreLearners(_) => {}
                     _ => panic!("unexpected output {output:?}"),
                 }
             }

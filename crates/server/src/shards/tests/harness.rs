@@ -44,7 +44,10 @@ impl PeerConnector for Peers {
         // The last reference to `Shards` must not be dropped inside a runtime.
         std::thread::spawn(move || {
             if let Some(shards) = shards.upgrade() {
-                shards.serve_transfer(tokio::io::join(request_receiver, response_sender));
+                shards.serve_transfer(
+                    tokio::io::join(request_receiver, response_sender),
+                    freshledger_protocol::NodeRole::Voter,
+                );
             }
         });
         tokio::spawn(forward_responses(proxy_input, proxy_output, link));
@@ -98,6 +101,8 @@ impl Disk {
 
     pub(super) fn open_node(&self) -> Result<TestNode, ShardError> {
         let config = ShardsConfig {
+            learners: &[],
+            is_unverified: false,
             node: NodeId(1),
             data_directory: self.directory.path(),
             root_key: PublicKey([0; 32]),

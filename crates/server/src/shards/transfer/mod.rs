@@ -18,7 +18,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 pub(super) use self::client::{PeerClient, try_each_peer};
 pub(super) use self::messages::HeldSegments;
-pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot};
+pub(super) use self::snapshot::{SnapshotRequest, fetch_snapshot, verify_checkpoint};
 pub(super) use self::source::{PinnedVersions, serve_connection};
 use super::cancelled::Cancelled;
 use super::disk_space::NoSpace;

@@ -1,5 +1,6 @@
 //! Brings a shard to a peer's applied version when Raft no longer has the entries.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -13,10 +14,10 @@ use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use super::TransferError;
 use super::client::{PeerClient, try_each_peer};
 use super::messages::{CHUNK_RECORD_COUNT_MAX, PinnedHead};
-use crate::shards::ShardEvent;
 use crate::shards::cancelled::Cancelled;
 use crate::shards::context::StorageContext;
 use crate::shards::shard::{Shard, free_retired_versions};
+use crate::shards::{ShardError, ShardEvent};
 
 /// Replaying a leaf changes a random page, which may have to be read and must be written. That is
 /// taken to cost as much as copying this many records or leaves in order.
@@ -25,6 +26,10 @@ const REPLAY_COST_FACTOR: u64 = 16;
 const DIRTY_BYTES_MAX: u64 = 8 << 20;
 /// The pause before another attempt at a snapshot that did not fit.
 const NO_SPACE_DELAY: Duration = Duration::from_secs(5);
+
+/// A voter that is behind the checkpoint cannot confirm it, so a verification is repeated.
+const VERIFICATION_ATTEMPT_COUNT: usize = 20;
+const VERIFICATION_DELAY: Duration = Duration::from_millis(250);
 
 pub(in crate::shards) struct SnapshotRequest {
     pub(in crate::shards) shard: ShardId,
@@ -44,7 +49,7 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
         let current = shard.get_version();
         let pinned =
             client.pin_version(request.index_min.max(current.position.index), &current.head)?;
-        Snapshot { context, shard, client, pinned }.build_machine(&current)
+        Snapshot { context, shard, client, pinned }.build_machine(&current, false)
     });
     let result = result.map(|machine| shard.install_machine(machine));
     space.snapshot_count.fetch_sub(1, Relaxed);
@@ -86,6 +91,34 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
     }
 }
 
+/// Replays a voter's newer leaves on a checkpoint of unknown quality, and installs the result once
+/// both roots equal that voter's. A state that differs is replaced by a copy.
+pub(in crate::shards) fn verify_checkpoint(
+    context: &StorageContext,
+    shard: &Shard,
+) -> Result<Arc<ShardVersion>, ShardError> {
+    for _ in 0..VERIFICATION_ATTEMPT_COUNT {
+        let current = shard.get_version();
+        if current.position.index == RaftIndex(0) && shard.log.size() == 0 {
+            return Ok(current);
+        }
+        let result = try_each_peer(context, shard, None, |client| {
+            let pinned = client.pin_version(RaftIndex(0), &current.head)?;
+            let prefers_replay = current.head.size > pinned.head.size / 2;
+            Snapshot { context, shard, client, pinned }.build_machine(&current, prefers_replay)
+        });
+        if let Ok(machine) = result {
+            let version = shard.install_machine(machine)?;
+            // The log may have held leaves beyond the checkpoint.
+            if shard.log.get_size_and_root() == (version.head.size, version.head.log_root) {
+                return Ok(version);
+            }
+        }
+        let _ = context.sleep(VERIFICATION_DELAY);
+    }
+    Err(ShardError::UnverifiedCheckpoint(shard.id))
+}
+
 fn discard_partial_copy(shard: &Shard) -> Result<(), StorageError> {
     // The store retains the tree that it wrote last.
     shard.store.lock().state.write_dirty_pages(&StateTree::new())?;
@@ -111,10 +144,14 @@ struct Snapshot<'a, 'b> {
 }
 
 impl Snapshot<'_, '_> {
-    fn build_machine(&mut self, current: &ShardVersion) -> Result<StateMachine, TransferError> {
+    fn build_machine(
+        &mut self,
+        current: &ShardVersion,
+        prefers_replay: bool,
+    ) -> Result<StateMachine, TransferError> {
         let PinnedHead { position, head, record_count, .. } = self.pinned;
         let copy_cost = record_count.saturating_add(head.size.min(self.shard.get_window()));
-        if head.size - current.head.size <= copy_cost / REPLAY_COST_FACTOR
+        if (prefers_replay || head.size - current.head.size <= copy_cost / REPLAY_COST_FACTOR)
             && let Some(machine) = self.shard.take_machine()
         {
             match self.replay_leaves(machine, current.head.size) {

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use borsh::BorshSerialize;
 use freshledger_merkle::log::{LeafReader, prove_consistency, prove_leaves};
 use freshledger_merkle::state::{PageAccess, Query};
-use freshledger_protocol::{ShardId, encode};
+use freshledger_protocol::{NodeRole, ShardId, encode};
 use freshledger_replica::{RaftIndex, ShardVersion};
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_transport::{FrameReader, FrameWriter};
@@ -59,13 +59,15 @@ impl PinnedVersions {
 pub(in crate::shards) async fn serve_connection(
     context: Arc<StorageContext>,
     stream: impl TransferStream,
+    role: NodeRole,
 ) -> Result<(), AnyError> {
     let (reader, writer) = tokio::io::split(stream);
     let (mut reader, mut writer) =
         (FrameReader::new(reader, REQUEST_BYTES_MAX), FrameWriter::new(writer));
     while let Some(request) = timeout(IDLE_TIMEOUT, reader.read_message()).await?? {
         let context = context.clone();
-        let result = tokio::task::spawn_blocking(move || answer_request(&context, request)).await?;
+        let result =
+            tokio::task::spawn_blocking(move || answer_request(&context, request, role)).await?;
         writer.queue_frame(
             &result.unwrap_or_else(|error| encode(&TransferResponse::<()>::Err(error.to_string()))),
         );
@@ -74,7 +76,11 @@ pub(in crate::shards) async fn serve_connection(
     Ok(())
 }
 
-fn answer_request(context: &StorageContext, request: TransferRequest) -> Result<Vec<u8>, AnyError> {
+fn answer_request(
+    context: &StorageContext,
+    request: TransferRequest,
+    role: NodeRole,
+) -> Result<Vec<u8>, AnyError> {
     let shard = context.find_shard(request.shard).ok_or("the shard is not on this node")?;
     let reader = shard.log.blocking_reader();
     match request.operation {
@@ -118,7 +124,7 @@ fn answer_request(context: &StorageContext, request: TransferRequest) -> Result<
             }))
         }),
         Operation::ReportFullDisk { must_stop_growth } => {
-            if must_stop_growth {
+            if must_stop_growth && role == NodeRole::Voter {
                 context.full_members.stop_growth();
             }
             Ok(encode_success(context.disk_space.is_nearly_full()))

@@ -1,0 +1,175 @@
+//! Learners: nodes that follow a cell and serve clients, with no vote and no signing key.
+//!
+//! They are listed apart from the manifest, so a change starts no epoch and outdates no client.
+
+use std::collections::HashSet;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ClusterId, InputError, Manifest, ManifestError, Member, NodeId, PublicKey, Signable, Signed,
+};
+
+/// The most learners of one cell.
+pub const CELL_LEARNER_COUNT_MAX: usize = 64;
+
+/// What a node does in its cell.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeRole {
+    /// A member: it votes, signs and serves clients.
+    #[default]
+    Voter,
+    /// It only serves clients.
+    Learner,
+}
+
+impl fmt::Display for NodeRole {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Serialize::serialize(self, formatter)
+    }
+}
+
+/// What a client needs in order to connect to a node of either role.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Endpoint {
+    /// The id that the node's TLS certificate must name.
+    pub id: NodeId,
+    /// The node's failure domain.
+    pub zone: String,
+    /// `host:port` for clients.
+    pub address: String,
+}
+
+impl From<&Member> for Endpoint {
+    fn from(member: &Member) -> Self {
+        Self { id: member.id, zone: member.zone.clone(), address: member.address.clone() }
+    }
+}
+
+impl From<&NodeLocation> for Endpoint {
+    fn from(node: &NodeLocation) -> Self {
+        Self { id: node.id, zone: node.zone.clone(), address: node.address.clone() }
+    }
+}
+
+/// Where a node of either role runs.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NodeLocation {
+    /// The node's id.
+    pub id: NodeId,
+    /// The index of its cell in the manifest.
+    pub cell: usize,
+    /// Its failure domain.
+    pub zone: String,
+    /// `host:port` for clients.
+    pub address: String,
+    /// `host:port` for other nodes.
+    pub peer_address: String,
+}
+
+impl NodeLocation {
+    /// Returns the location of a `member` of the cell with index `cell`.
+    pub fn from_member(member: &Member, cell: usize) -> Self {
+        let Member { id, zone, address, peer_address, .. } = member.clone();
+        Self { id, cell, zone, address, peer_address }
+    }
+}
+
+/// The learners of a cluster. Voters send data to no other node outside their cell.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LearnerList {
+    /// The cluster.
+    pub cluster_id: ClusterId,
+    /// Rises by one with each change. It is 0 in a cluster that has never had a learner.
+    pub version: u64,
+    /// The highest id that a learner has had. No later node gets it or a lower one, because the
+    /// TLS certificate of a removed learner stays valid.
+    pub last_node_id: NodeId,
+    /// In ascending order of id.
+    pub learners: Vec<NodeLocation>,
+}
+
+impl Signable for LearnerList {
+    const DOMAIN: &[u8] = b"freshledger/v3/learners\0";
+}
+
+impl LearnerList {
+    /// Returns the list of a cluster that has never had a learner.
+    pub fn new(cluster_id: ClusterId) -> Self {
+        Self { cluster_id, version: 0, last_node_id: NodeId(0), learners: Vec::new() }
+    }
+
+    /// Returns the learner with id `node`.
+    pub fn find_learner(&self, node: NodeId) -> Option<&NodeLocation> {
+        self.learners.iter().find(|learner| learner.id == node)
+    }
+
+    /// Iterates over the learners of the cell with index `cell`.
+    pub fn list_cell_learners(&self, cell: usize) -> impl Iterator<Item = &NodeLocation> {
+        self.learners.iter().filter(move |learner| learner.cell == cell)
+    }
+
+    /// Returns an id that no learner and no member of `manifest` has ever had.
+    pub fn compute_unused_node_id(&self, manifest: &Manifest) -> NodeId {
+        manifest.compute_unused_node_id().max(NodeId(self.last_node_id.0 + 1))
+    }
+
+    /// Returns the next version, which includes `learner`.
+    pub fn add_learner(
+        &self,
+        learner: NodeLocation,
+        manifest: &Manifest,
+    ) -> Result<Self, InputError> {
+        let NodeLocation { id, cell, .. } = learner;
+        manifest.get_cell(cell)?;
+        let learner_count = self.list_cell_learners(cell).count() + 1;
+        InputError::check_limit("cell", learner_count, "learners", CELL_LEARNER_COUNT_MAX)?;
+        if id < self.compute_unused_node_id(manifest) {
+            return Err(InputError::new(
+                "id",
+                format!("node id {id} is not above all earlier ids"),
+            ));
+        }
+        let members = manifest.members().flat_map(|it| [&it.address, &it.peer_address]);
+        let learners = self.learners.iter().flat_map(|it| [&it.address, &it.peer_address]);
+        let mut addresses: HashSet<_> = members.chain(learners).collect();
+        for address in [&learner.address, &learner.peer_address] {
+            if !addresses.insert(address) {
+                return Err(InputError::new("address", format!("{address:?} is used twice")));
+            }
+        }
+        let mut list = Self { version: self.version + 1, last_node_id: id, ..self.clone() };
+        list.learners.push(learner);
+        Ok(list)
+    }
+
+    /// Returns the next version, which lacks `node`.
+    #[must_use]
+    pub fn remove_learner(&self, node: NodeId) -> Self {
+        let mut list = Self { version: self.version + 1, ..self.clone() };
+        list.learners.retain(|learner| learner.id != node);
+        list
+    }
+}
+
+/// A list of learners signed by the root key.
+pub type SignedLearnerList = Signed<LearnerList>;
+
+impl SignedLearnerList {
+    /// Returns the list without checking its signature. That suffices for a client, which
+    /// authenticates each learner by TLS.
+    pub fn into_unverified(self) -> LearnerList {
+        self.value
+    }
+
+    /// Returns the list if `root_key` signed it for its cluster.
+    pub fn open(&self, root_key: &PublicKey) -> Result<&LearnerList, ManifestError> {
+        let list = self.verify(root_key).ok();
+        let reason = "the list does not belong to this cluster's root key";
+        list.filter(|list| list.cluster_id == root_key.to_cluster_id())
+            .ok_or_else(|| InputError::new("learners", reason).into())
+    }
+}

@@ -1,0 +1,421 @@
+//! A learner's counterpart of [`Consensus`](crate::consensus::Consensus): it follows committed logs.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::{
+    AvoidedShares, Cell, FormatVersion, Greeting, NodeId, NodeStatus, PublicKey, ShardId,
+    SignedLearnerList, SignedManifest, StatusDetails, encode,
+};
+
+use super::LearnerMetrics;
+use super::feed::Feed;
+use super::followed_shard::FollowedShard;
+use super::message::{
+    GreetingSizes, LearnerMessage, LearnerOutbox, Ping, PingId, Subscription, VoterReport,
+    decode_frame,
+};
+use super::roster::Roster;
+use super::source::Sources;
+use super::voters::Voters;
+use crate::certification::{DelegateAccess, DelegatedRound, DelegationReply, LogAccess};
+use crate::consensus::membership::open_newer_manifest;
+use crate::consensus::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS, LEASE_TICKS};
+use crate::consensus::{FrameError, MembershipError, Startup, StartupError, Tuning, format_record};
+use crate::{BrokenVariant, Mark, Output, ShardVersion, Time};
+
+/// A learner retains this fraction of `retained_bytes_max`, for those that it may come to relay to.
+const RETENTION_DIVISOR: u64 = 16;
+
+pub(crate) struct Follower {
+    node: NodeId,
+    root_key: PublicKey,
+    manifest: SignedManifest,
+    manifest_version: u64,
+    cell: Cell,
+    tuning: Tuning,
+    now: Duration,
+    tick: u64,
+    next_tick_time: Duration,
+    /// Random, so that no answer to a ping of an earlier process gives a lease.
+    process_id: u64,
+    /// Changes whenever the source must start again at this node's cursors.
+    stream_id: u64,
+    shards: BTreeMap<ShardId, FollowedShard>,
+    roster: Roster,
+    voters: Voters,
+    sources: Sources,
+    feed: Feed,
+    outbox: LearnerOutbox,
+    /// From the delegate.
+    sizes: GreetingSizes,
+    /// The WAL's only record, until it is written. It keeps any other node from using the directory.
+    owner_record: Option<Output>,
+    is_manifest_dirty: bool,
+    /// Whether every shard had a lease at the last heartbeat.
+    is_serving: bool,
+    has_new_shares: bool,
+    is_stopping: bool,
+}
+
+impl Follower {
+    pub(crate) fn new(startup: Startup<()>, list: SignedLearnerList) -> Result<Self, StartupError> {
+        let Startup { node, root_key, .. } = startup;
+        let manifest = startup.manifest.open(&root_key)?;
+        startup.wal.check_owner(manifest.cluster_id, node)?;
+        let cell_index = list.open(&root_key)?.find_learner(node).map(|learner| learner.cell);
+        let cell_index = cell_index.filter(|index| *index < manifest.cells.len());
+        let cell_index = cell_index.ok_or(StartupError::NotLearner(node))?;
+        let (cell, mut roster) =
+            (manifest.cells[cell_index].clone(), Roster::new(root_key, cell_index));
+        roster.adopt_list(list).map_err(|_| StartupError::NotLearner(node))?;
+        let digest = hash_leaf(&encode(&("process id", startup.seed)));
+        let process_id = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
+        let shards = startup.checkpoints.iter().map(|it| (it.head.shard, FollowedShard::new(it)));
+        Ok(Self {
+            node,
+            root_key,
+            manifest: startup.manifest.clone(),
+            manifest_version: manifest.version,
+            tuning: startup.tuning,
+            now: startup.now.monotonic,
+            tick: 0,
+            next_tick_time: startup.now.monotonic,
+            process_id,
+            stream_id: process_id,
+            shards: shards.collect(),
+            roster,
+            voters: Voters::default(),
+            sources: Sources::new(node, cell.members[0].id),
+            cell,
+            feed: Feed::default(),
+            outbox: LearnerOutbox::default(),
+            sizes: GreetingSizes::default(),
+            owner_record: startup.wal.node_state.is_none().then(|| Output::Persist {
+                sequence: startup.next_wal_sequence,
+                record: format_record(manifest.cluster_id, node),
+                mark: Mark::default(),
+            }),
+            is_manifest_dirty: false,
+            is_serving: false,
+            has_new_shares: false,
+            is_stopping: false,
+        })
+    }
+
+    pub(crate) fn handle_time(&mut self, Time { monotonic: now, .. }: Time) {
+        self.now = now;
+        if now < self.next_tick_time {
+            return;
+        }
+        self.next_tick_time = now + self.tuning.tick_interval();
+        let tick = self.tick;
+        let bytes_max =
+            self.tuning.retained_bytes_max / RETENTION_DIVISOR / self.shards.len() as u64;
+        self.shards.values_mut().for_each(|shard| shard.compact_log(bytes_max));
+        self.feed.handle_tick(tick, |node| self.roster.find_learner(node).is_some());
+        if tick.is_multiple_of(ELECTION_TICKS) {
+            // A voter whose list lacks this node cannot answer it.
+            for voter in Vec::from_iter(self.list_silent_voters()) {
+                self.roster.send_list(&mut self.outbox, voter);
+            }
+        }
+        if tick.is_multiple_of(HEARTBEAT_TICKS) {
+            self.handle_heartbeat();
+        }
+        self.tick += 1;
+    }
+
+    pub(crate) fn next_deadline(&self) -> Duration {
+        self.next_tick_time
+    }
+
+    fn handle_heartbeat(&mut self) {
+        for (&id, shard) in &mut self.shards {
+            if shard.detect_starvation(self.voters.find_commit_index(id, self.tick)) {
+                self.sources.handle_starvation(self.tick);
+            }
+        }
+        self.choose_sources();
+        let report = self.voters.find_report(self.sources.delegate, self.tick);
+        self.roster
+            .update_serving(|node| report.is_some_and(|it| it.serving_learners.contains(&node)));
+        let id =
+            PingId { process_id: self.process_id, monotonic_micros: self.now.as_micros() as u64 };
+        self.is_serving = !self.is_stopping
+            && self.shards.keys().all(|shard| self.now < self.get_lease_expiry(*shard));
+        let ping =
+            Ping { id, manifest_version: self.manifest_version, is_serving: self.is_serving };
+        let mut nodes = Vec::from_iter(self.cell.members.iter().map(|member| member.id));
+        for &voter in &nodes {
+            self.outbox.send(voter, LearnerMessage::ListVersion(self.roster.get_version()));
+            self.outbox.send(voter, LearnerMessage::Ping(ping));
+        }
+        nodes.extend(Some(self.sources.source).filter(|source| !nodes.contains(source)));
+        self.send_subscriptions(&nodes);
+        self.has_new_shares = true;
+    }
+
+    fn send_subscriptions(&mut self, nodes: &[NodeId]) {
+        let cursors = self.shards.iter().map(|(id, shard)| (*id, shard.get_cursor()));
+        let cursors = Arc::new(BTreeMap::from_iter(cursors));
+        for &node in nodes {
+            let stream_id = (node == self.sources.source).then_some(self.stream_id);
+            let subscription = Subscription { stream_id, cursors: Arc::clone(&cursors) };
+            self.outbox.send(node, LearnerMessage::Subscription(subscription));
+        }
+    }
+
+    fn restart_stream(&mut self) {
+        self.stream_id = self.stream_id.wrapping_add(1);
+        self.send_subscriptions(&[self.sources.source]);
+    }
+
+    fn choose_sources(&mut self) {
+        let Self { sources, cell, voters, roster, tick, .. } = self;
+        if let Some(previous) = sources.choose_nodes(cell, voters, roster, *tick) {
+            self.send_subscriptions(&[previous]);
+            self.restart_stream();
+        }
+    }
+
+    /// Handles a frame from the authenticated node `from`, and returns its replies to rounds.
+    pub(crate) fn handle_frame(
+        &mut self,
+        from: NodeId,
+        frame: &[u8],
+    ) -> Result<Vec<DelegationReply>, FrameError> {
+        let mut replies = Vec::new();
+        for message in decode_frame(frame)? {
+            let is_voter = self.cell.find_member(from).is_some();
+            match message {
+                LearnerMessage::ListVersion(version) => {
+                    self.roster.handle_version(&mut self.outbox, from, version);
+                }
+                LearnerMessage::List(list) => drop(self.handle_learner_list(*list)?),
+                LearnerMessage::Manifest(manifest) => self.handle_manifest(*manifest)?,
+                LearnerMessage::Subscription(subscription)
+                    if self.roster.find_learner(from).is_some() =>
+                {
+                    self.feed.handle_subscription(from, &subscription, self.cell.shards, self.tick);
+                }
+                _ if !is_voter && from != self.sources.source => {}
+                LearnerMessage::Entries { stream_id, shard, previous_index, entries } => {
+                    let shard =
+                        self.shards.get_mut(&shard).ok_or(FrameError::UnknownShard(shard))?;
+                    if !shard.append_entries(previous_index, entries) && stream_id == self.stream_id
+                    {
+                        self.restart_stream();
+                    }
+                }
+                LearnerMessage::Compacted { stream_id, .. } if stream_id != self.stream_id => {}
+                LearnerMessage::Compacted { shard, base_index, .. } => {
+                    let shard =
+                        self.shards.get_mut(&shard).ok_or(FrameError::UnknownShard(shard))?;
+                    match shard.get_cursor().last_index < base_index {
+                        true if is_voter => shard.request_snapshot(base_index),
+                        true => self.report_failure(from),
+                        false => {}
+                    }
+                }
+                _ if !is_voter => {}
+                LearnerMessage::Report(report) => self.handle_report(from, *report),
+                LearnerMessage::Sizes(sizes) => self.sizes = sizes,
+                LearnerMessage::RoundReply(reply) => replies.push(*reply),
+                _ => return Err(FrameError::UnexpectedMessage(from)),
+            }
+        }
+        Ok(replies)
+    }
+
+    fn handle_report(&mut self, from: NodeId, report: VoterReport) {
+        if (report.ping_id.process_id, report.epoch) != (self.process_id, self.cell.epoch) {
+            return;
+        }
+        if from == self.sources.delegate {
+            self.sizes = report.sizes.clone();
+        }
+        let duration = self.tuning.tick_interval() * LEASE_TICKS as u32;
+        let get_size = |shard| self.shards.get(&shard).map_or(0, |shard| shard.head.size);
+        self.voters.record_report(from, report, (self.now, self.tick), duration, get_size);
+        for (&id, shard) in self.shards.iter_mut().filter(|(_, shard)| !shard.has_caught_up) {
+            shard.has_caught_up =
+                !shard.is_fetching() && self.now < self.voters.get_lease_expiry(id);
+        }
+    }
+
+    /// Adopts `manifest` if it is newer. A learner passes it to no voter, so it starts no epoch.
+    pub(crate) fn handle_manifest(
+        &mut self,
+        manifest: SignedManifest,
+    ) -> Result<(), MembershipError> {
+        let current = (&self.manifest, self.manifest_version, &self.cell);
+        if let Some((version, cell)) = open_newer_manifest(&manifest, &self.root_key, current)? {
+            if cell.epoch != self.cell.epoch {
+                (self.voters, self.sizes) = Default::default();
+            }
+            (self.manifest, self.manifest_version, self.cell) = (manifest, version, cell);
+            self.is_manifest_dirty = true;
+            self.handle_heartbeat();
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_learner_list(
+        &mut self,
+        list: SignedLearnerList,
+    ) -> Result<u64, MembershipError> {
+        self.roster.adopt_list(list)
+    }
+
+    pub(crate) fn manifest(&self) -> &SignedManifest {
+        &self.manifest
+    }
+
+    pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {
+        self.voters.record_disconnection(peer);
+        self.report_failure(peer);
+    }
+
+    fn get_shard_mut(&mut self, shard: ShardId) -> &mut FollowedShard {
+        self.shards.get_mut(&shard).expect("the node follows the shard")
+    }
+
+    pub(crate) fn handle_applied(&mut self, version: &ShardVersion) {
+        self.get_shard_mut(version.head.shard).handle_applied(version);
+    }
+
+    pub(crate) fn handle_snapshot_installed(&mut self, version: &ShardVersion) {
+        self.get_shard_mut(version.head.shard).handle_snapshot_installed(version);
+        self.send_subscriptions(&[self.sources.source]);
+    }
+
+    pub(crate) fn handle_snapshot_failed(&mut self, shard: ShardId) {
+        let tick = self.tick;
+        self.get_shard_mut(shard).handle_snapshot_failed(tick);
+    }
+
+    pub(crate) fn handle_snapshot_required(&mut self, shard: ShardId) {
+        self.get_shard_mut(shard).request_snapshot(0);
+    }
+
+    pub(crate) fn begin_shutdown(&mut self) {
+        self.is_stopping = true;
+        self.handle_heartbeat();
+    }
+
+    pub(crate) fn flush(&mut self, outputs: &mut Vec<Output>) {
+        outputs.extend(self.owner_record.take());
+        outputs.extend(self.roster.poll_output());
+        if std::mem::take(&mut self.is_manifest_dirty) {
+            outputs.push(Output::StoreManifest(Box::new(self.manifest.clone())));
+        }
+        let Self { feed, outbox, shards, sources, tick, .. } = self;
+        feed.send_entries(outbox, |id| (&shards[&id].log, shards[&id].get_cursor().last_index));
+        outbox.emit_frames(FormatVersion::V3, outputs);
+        outputs
+            .extend(shards.values_mut().filter_map(|it| it.poll_output(sources.delegate, *tick)));
+    }
+
+    pub(crate) fn get_lease_expiry(&self, shard: ShardId) -> Duration {
+        if self.is_active(shard) { self.voters.get_lease_expiry(shard) } else { Duration::ZERO }
+    }
+
+    pub(crate) fn get_peer_round_trip(&self) -> Duration {
+        self.voters.find_shortest_round_trip(self.tick).unwrap_or(self.tuning.election_timeout)
+    }
+
+    pub(crate) fn list_silent_voters(&self) -> impl Iterator<Item = NodeId> {
+        let voters = self.cell.members.iter().map(|member| member.id);
+        voters.filter(|voter| self.voters.find_report(*voter, self.tick).is_none())
+    }
+
+    fn find_delegate_report(&self) -> Option<&VoterReport> {
+        self.voters.find_report(self.sources.delegate, self.tick)
+    }
+
+    fn list_voter_shares(&self) -> AvoidedShares {
+        self.find_delegate_report().map(|report| report.shares.clone()).unwrap_or_default()
+    }
+
+    pub(crate) fn poll_avoided_shares(&mut self) -> Option<AvoidedShares> {
+        std::mem::take(&mut self.has_new_shares)
+            .then(|| self.roster.add_avoided_learners(self.list_voter_shares()))
+    }
+
+    pub(crate) fn is_growth_stopped(&self) -> bool {
+        self.find_delegate_report().is_some_and(|report| report.is_growth_stopped)
+    }
+
+    /// Repeats the delegate's greeting. The learner's own sizes may exceed what a quorum has applied.
+    pub(crate) fn build_greeting(&self) -> Greeting {
+        let GreetingSizes { mut sizes, statement } = self.sizes.clone();
+        if BrokenVariant::LearnerSizesAsQuorumSizes.is_enabled() {
+            sizes = self.shards.values().map(|shard| shard.head.size).collect();
+        }
+        let mut shares = self.list_voter_shares();
+        shares.0.extend(self.list_silent_voters().map(|voter| (voter, AvoidedShares::DOWN)));
+        if !self.is_serving {
+            shares.0.push((self.node, AvoidedShares::PERCENT_MAX));
+        }
+        let learners = self.roster.find_advertised();
+        Greeting { sizes, statement, shares: Some(shares), has_complete_filter: None, learners }
+    }
+
+    pub(crate) fn status(&self) -> NodeStatus {
+        let replicas = self
+            .shards
+            .iter()
+            .map(|(&id, it)| it.build_status(self.is_active(id), self.leader(id)));
+        let needs_voters = self.shards.values().any(|shard| !shard.has_caught_up);
+        NodeStatus {
+            node: self.node,
+            incarnation: 0,
+            manifest_version: self.manifest_version,
+            waiting_for: self.list_silent_voters().filter(|_| needs_voters).collect(),
+            missing_segment_count: 0,
+            replicas: replicas.collect(),
+            details: StatusDetails::new(FormatVersion::V3),
+        }
+    }
+
+    pub(crate) fn get_learner_metrics(&self) -> LearnerMetrics {
+        let metrics = LearnerMetrics::collect(&self.roster, &self.feed);
+        LearnerMetrics { source_change_count: self.sources.change_count, ..metrics }
+    }
+}
+
+impl LogAccess for Follower {
+    fn is_active(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|shard| shard.has_caught_up && !shard.has_diverged)
+            && self.roster.find_learner(self.node).is_some()
+    }
+
+    fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.voters.find_leader(shard, self.tick)
+    }
+
+    /// A voter that is not the leader passes the command on.
+    fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
+        let voter = self.leader(shard).unwrap_or(self.sources.delegate);
+        self.outbox.send(voter, LearnerMessage::Forward(shard, command));
+    }
+}
+
+impl DelegateAccess for Follower {
+    fn send_round(&mut self, round: DelegatedRound) -> NodeId {
+        self.outbox.send(self.sources.delegate, LearnerMessage::Round(round));
+        self.sources.delegate
+    }
+
+    fn report_divergence(&mut self, shard: ShardId) {
+        self.get_shard_mut(shard).has_diverged = true;
+    }
+
+    fn report_failure(&mut self, node: NodeId) {
+        self.sources.penalize_node(node, self.tick);
+        self.choose_sources();
+    }
+}

@@ -1,0 +1,148 @@
+//! The frames that concern learners. They share the peer connections with Raft's frames.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::{
+    AvoidedShares, Epoch, FormatVersion, NodeId, ShardId, SignedLearnerList, SignedManifest,
+    SignedSizes, decode, encode,
+};
+
+use crate::Output;
+use crate::certification::{DelegatedRound, DelegationReply};
+use crate::consensus::FrameError;
+use crate::consensus::incarnation::IncarnationVector;
+use crate::consensus::log::LogEntry;
+use crate::consensus::outbox::FRAME_BYTES_TARGET;
+
+/// Raft's frames begin with a manifest version, which is never zero.
+const FRAME_PREFIX: [u8; 8] = [0; 8];
+
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum LearnerMessage {
+    /// The version of the sender's list. The receiver answers if its own differs.
+    ListVersion(u64),
+    List(Box<SignedLearnerList>),
+    /// To a learner whose ping names an older manifest.
+    Manifest(Box<SignedManifest>),
+    /// From a learner to each voter, once in a heartbeat interval.
+    Ping(Ping),
+    Report(Box<VoterReport>),
+    /// A voter's greeting between two reports.
+    Sizes(GreetingSizes),
+    Subscription(Subscription),
+    /// Committed entries. Without any, it lets the receiver detect lost ones.
+    Entries {
+        stream_id: u64,
+        shard: ShardId,
+        previous_index: u64,
+        entries: Vec<LogEntry>,
+    },
+    /// The sender no longer has the entries up to `base_index`.
+    Compacted {
+        stream_id: u64,
+        shard: ShardId,
+        base_index: u64,
+    },
+    /// A command for the shard's leader.
+    Forward(ShardId, Vec<u8>),
+    Round(DelegatedRound),
+    RoundReply(Box<DelegationReply>),
+}
+
+/// Identifies a ping, and tells its sender when it was sent.
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct PingId {
+    pub(super) process_id: u64,
+    pub(super) monotonic_micros: u64,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Ping {
+    pub(super) id: PingId,
+    pub(super) manifest_version: u64,
+    /// Whether clients should use the sender.
+    pub(super) is_serving: bool,
+}
+
+/// A voter's state at the instant at which it answers a ping.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct VoterReport {
+    pub(super) ping_id: PingId,
+    pub(super) epoch: Epoch,
+    pub(super) incarnations: IncarnationVector,
+    /// Its active replicas.
+    pub(super) replicas: BTreeMap<ShardId, ActiveReplica>,
+    pub(super) sizes: GreetingSizes,
+    pub(super) shares: AvoidedShares,
+    pub(super) serving_learners: Vec<NodeId>,
+    /// Whether nearly full disks make the cell refuse writes that add records.
+    pub(super) is_growth_stopped: bool,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct ActiveReplica {
+    pub(super) applied_size: u64,
+    pub(super) commit_index: u64,
+    pub(super) is_leader: bool,
+}
+
+/// The fields of a voter's [`Greeting`](freshledger_protocol::Greeting) that R4 uses.
+#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct GreetingSizes {
+    pub(super) sizes: Vec<u64>,
+    pub(super) statement: Option<SignedSizes>,
+}
+
+/// Tells a node which entries to retain for the sender, and whether to send them.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Subscription {
+    /// `None` unless the receiver is the source. With a new id it starts again at the `cursors`.
+    pub(super) stream_id: Option<u64>,
+    pub(super) cursors: Arc<BTreeMap<ShardId, Cursor>>,
+}
+
+#[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct Cursor {
+    pub(super) applied_index: u64,
+    pub(super) last_index: u64,
+}
+
+/// Returns whether the encoded peer `frame` concerns learners, and so holds no message of Raft.
+pub fn is_learner_frame(frame: &[u8]) -> bool {
+    frame.starts_with(&FRAME_PREFIX)
+}
+
+pub(super) fn decode_frame(frame: &[u8]) -> Result<Vec<LearnerMessage>, FrameError> {
+    if let Some(&version) = frame.get(FRAME_PREFIX.len())
+        && !FormatVersion(version).is_supported()
+    {
+        return Err(FrameError::UnsupportedVersion(version));
+    }
+    Ok(decode::<([u8; 8], FormatVersion, _)>(frame)?.2)
+}
+
+/// The messages of the next flush, by receiver.
+#[derive(Default)]
+pub(super) struct LearnerOutbox(BTreeMap<NodeId, Vec<LearnerMessage>>);
+
+impl LearnerOutbox {
+    pub(super) fn send(&mut self, to: NodeId, message: LearnerMessage) {
+        self.0.entry(to).or_default().push(message);
+    }
+
+    pub(super) fn emit_frames(&mut self, version: FormatVersion, outputs: &mut Vec<Output>) {
+        for (to, messages) in std::mem::take(&mut self.0) {
+            let mut byte_count = 0;
+            let frames = messages.split_inclusive(|message| {
+                byte_count += borsh::object_length(message).expect("lengths fit in a u32");
+                let is_full = byte_count >= FRAME_BYTES_TARGET;
+                byte_count = if is_full { 0 } else { byte_count };
+                is_full
+            });
+            let frames = frames.map(|messages| encode(&(FRAME_PREFIX, version, messages)));
+            outputs.extend(frames.map(|frame| Output::Send { to, frame }));
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! Replication to learners, outside Raft.
+//!
+//! A learner receives only committed entries, so any replica can be its source, and no leader,
+//! election or flow control depends on it. It keeps no WAL: after a restart it continues from its
+//! checkpoints. `docs/learners.md` describes the design.
+
+mod feed;
+mod followed_shard;
+mod follower;
+mod message;
+mod roster;
+mod source;
+mod voter_side;
+mod voters;
+
+pub(crate) use self::follower::Follower;
+pub use self::message::is_learner_frame;
+pub(super) use self::voter_side::LearnerPeers;
+
+/// Totals and gauges of a node's work for learners, or as one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct LearnerMetrics {
+    /// The cell's learners in the node's list.
+    pub listed_count: u64,
+    /// Those that serve clients, as far as the node knows.
+    pub serving_count: u64,
+    /// Bytes of entries that the node has sent to learners.
+    pub sent_entry_bytes: u64,
+    /// Times that this learner has changed the source of its entries.
+    pub source_change_count: u64,
+}
+
+impl LearnerMetrics {
+    fn collect(roster: &roster::Roster, feed: &feed::Feed) -> Self {
+        Self {
+            listed_count: roster.list_learners().len() as u64,
+            serving_count: roster.list_serving().len() as u64,
+            sent_entry_bytes: feed.sent_bytes,
+            source_change_count: 0,
+        }
+    }
+}

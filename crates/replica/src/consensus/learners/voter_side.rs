@@ -1,0 +1,202 @@
+//! What a voter does for its cell's learners: reports, entries, forwarded writes and their list.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshledger_protocol::{
+    AvoidedShares, Command, Endpoint, Greeting, NodeId, PublicKey, ShardId, SignedLearnerList,
+    decode,
+};
+
+use super::LearnerMetrics;
+use super::feed::Feed;
+use super::message::{
+    ActiveReplica, GreetingSizes, LearnerMessage, LearnerOutbox, Ping, VoterReport, decode_frame,
+};
+use super::roster::Roster;
+use crate::Output;
+use crate::certification::{DelegatedRound, DelegationReply};
+use crate::consensus::tuning::HEARTBEAT_TICKS;
+use crate::consensus::{Consensus, FrameError, MembershipError};
+
+/// A learner counts as serving for this many ticks after a ping that says so.
+const SERVING_TICKS: u64 = 4 * HEARTBEAT_TICKS;
+/// The least time between two updates of a busy learner's greeting.
+const SIZES_INTERVAL: Duration = Duration::from_millis(4);
+
+pub(in crate::consensus) struct LearnerPeers {
+    roster: Roster,
+    feed: Feed,
+    outbox: LearnerOutbox,
+    learners: BTreeMap<NodeId, LearnerState>,
+    is_growth_stopped: bool,
+    shard_count: u8,
+}
+
+#[derive(Default)]
+struct LearnerState {
+    serving_until_tick: u64,
+    sizes_sent_at: Duration,
+}
+
+impl LearnerPeers {
+    pub(in crate::consensus) fn new(
+        root_key: PublicKey,
+        cell_index: usize,
+        shard_count: u8,
+    ) -> Self {
+        let (feed, outbox, learners) = Default::default();
+        let roster = Roster::new(root_key, cell_index);
+        Self { roster, feed, outbox, learners, is_growth_stopped: false, shard_count }
+    }
+
+    /// Returns the index up to which no learner needs the entries of `shard`.
+    pub(in crate::consensus) fn find_received_index(&self, shard: ShardId) -> u64 {
+        self.feed.find_received_index(shard)
+    }
+
+    pub(in crate::consensus) fn find_advertised(&self) -> Option<Arc<[Endpoint]>> {
+        self.roster.find_advertised()
+    }
+
+    pub(in crate::consensus) fn handle_disconnected(&mut self, node: NodeId) {
+        self.learners.remove(&node);
+    }
+}
+
+impl Consensus {
+    /// Adopts `list` if it is newer, and returns the version that the node then holds.
+    pub(crate) fn handle_learner_list(
+        &mut self,
+        list: SignedLearnerList,
+    ) -> Result<u64, MembershipError> {
+        let version = self.context.learners.roster.adopt_list(list)?;
+        self.update_learners();
+        Ok(version)
+    }
+
+    pub(in crate::consensus) fn update_learners(&mut self) {
+        let (LearnerPeers { roster, feed, learners, .. }, tick) =
+            (&mut self.context.learners, self.context.tick);
+        learners.retain(|node, _| roster.find_learner(*node).is_some());
+        feed.handle_tick(tick, |node| roster.find_learner(node).is_some());
+        roster.update_serving(|node| {
+            learners.get(&node).is_some_and(|it| tick < it.serving_until_tick)
+        });
+    }
+
+    /// A cell that has never had a learner sends nothing.
+    pub(in crate::consensus) fn announce_learner_list(&mut self) {
+        let LearnerPeers { roster, outbox, .. } = &mut self.context.learners;
+        for &peer in self.peers.iter().filter(|_| roster.get_version() > 0) {
+            outbox.send(peer, LearnerMessage::ListVersion(roster.get_version()));
+        }
+    }
+
+    /// Handles a frame for which [`is_learner_frame`](super::is_learner_frame) holds, and returns
+    /// the rounds that it delegates.
+    pub(crate) fn handle_learner_frame(
+        &mut self,
+        from: NodeId,
+        frame: &[u8],
+    ) -> Result<Vec<DelegatedRound>, FrameError> {
+        let mut rounds = Vec::new();
+        for message in decode_frame(frame)? {
+            let (shards, tick) = (self.context.cell.shards, self.context.tick);
+            let LearnerPeers { roster, feed, outbox, .. } = &mut self.context.learners;
+            match message {
+                LearnerMessage::ListVersion(version) => {
+                    roster.handle_version(outbox, from, version)
+                }
+                LearnerMessage::List(list) => drop(self.handle_learner_list(*list)?),
+                _ if roster.find_learner(from).is_none() => {}
+                LearnerMessage::Ping(ping) => self.answer_ping(from, ping),
+                LearnerMessage::Subscription(subscription) => {
+                    feed.handle_subscription(from, &subscription, shards, tick);
+                }
+                LearnerMessage::Forward(shard, command)
+                    if shards.contains(shard)
+                        && is_client_write(&command, shard, self.context.learners.shard_count) =>
+                {
+                    self.propose(shard, command);
+                }
+                LearnerMessage::Round(round) if round.is_well_formed(shards) => rounds.push(round),
+                _ => return Err(FrameError::UnexpectedMessage(from)),
+            }
+        }
+        Ok(rounds)
+    }
+
+    fn answer_ping(&mut self, from: NodeId, ping: Ping) {
+        let serving_ticks = if ping.is_serving { SERVING_TICKS } else { 0 };
+        let context = &mut self.context;
+        context.learners.learners.entry(from).or_default().serving_until_tick =
+            context.tick + serving_ticks;
+        if ping.manifest_version < self.manifest_stamp.version {
+            let manifest = Box::new(context.manifest.clone());
+            context.learners.outbox.send(from, LearnerMessage::Manifest(manifest));
+        }
+        let replicas = self.replicas.iter().filter(|replica| self.is_active(replica.shard()));
+        let replicas = replicas.map(|replica| {
+            let (applied_size, commit_index) = (replica.applied_size(), replica.commit_index());
+            let is_leader = replica.is_leader();
+            (replica.shard(), ActiveReplica { applied_size, commit_index, is_leader })
+        });
+        let learners = &self.context.learners;
+        let report = VoterReport {
+            ping_id: ping.id,
+            epoch: self.context.cell.epoch,
+            incarnations: self.node_state.incarnations.clone(),
+            replicas: replicas.collect(),
+            sizes: self.build_greeting_sizes(),
+            shares: self.context.slow_members.list_shares(),
+            serving_learners: learners.roster.list_serving().iter().map(|it| it.id).collect(),
+            is_growth_stopped: learners.is_growth_stopped,
+        };
+        self.context.learners.outbox.send(from, LearnerMessage::Report(Box::new(report)));
+    }
+
+    fn build_greeting_sizes(&self) -> GreetingSizes {
+        let Greeting { sizes, statement, .. } = self.build_greeting();
+        GreetingSizes { sizes, statement }
+    }
+
+    pub(crate) fn send_delegation_reply(&mut self, to: NodeId, reply: DelegationReply) {
+        let now = self.context.now.monotonic;
+        let learner = self.context.learners.learners.entry(to).or_default();
+        if now >= learner.sizes_sent_at + SIZES_INTERVAL {
+            learner.sizes_sent_at = now;
+            let sizes = self.build_greeting_sizes();
+            self.context.learners.outbox.send(to, LearnerMessage::Sizes(sizes));
+        }
+        self.context.learners.outbox.send(to, LearnerMessage::RoundReply(Box::new(reply)));
+    }
+
+    /// Must follow the flush of the replicas, so that learners' frames leave after Raft's.
+    pub(in crate::consensus) fn flush_learners(&mut self, outputs: &mut Vec<Output>) {
+        let LearnerPeers { roster, feed, outbox, .. } = &mut self.context.learners;
+        outputs.extend(roster.poll_output());
+        feed.send_entries(outbox, |shard| self.replicas.get(shard).get_committed_log());
+        outbox.emit_frames(self.context.format_version, outputs);
+    }
+
+    pub(crate) fn add_avoided_learners(&self, shares: AvoidedShares) -> AvoidedShares {
+        self.context.learners.roster.add_avoided_learners(shares)
+    }
+
+    pub(crate) fn set_growth_stopped(&mut self, is_stopped: bool) {
+        self.context.learners.is_growth_stopped = is_stopped;
+    }
+
+    pub(crate) fn get_learner_metrics(&self) -> LearnerMetrics {
+        let LearnerPeers { roster, feed, .. } = &self.context.learners;
+        LearnerMetrics::collect(roster, feed)
+    }
+}
+
+/// A learner may forward only what a client could have written, and no command of the protocol.
+fn is_client_write(command: &[u8], shard: ShardId, shard_count: u8) -> bool {
+    matches!(decode(command), Ok(Command::Write(_, write))
+        if write.body.validate().is_ok() && write.body.compute_shard(shard_count) == shard)
+}

@@ -1,0 +1,132 @@
+//! A member of a cell: consensus and certification, and the rounds that learners delegate to it.
+
+use std::time::Duration;
+
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{Cell, FormatVersion, NodeId, ShardId, SignedManifest};
+
+use crate::certification::{
+    Certification, CertificationMessage, CertificationTuning, Delegate, LogAccess, RaftAccess,
+};
+use crate::consensus::{
+    Consensus, FrameError, MembershipError, Startup, StartupError, is_learner_frame,
+};
+use crate::{BrokenVariant, Output, RaftPosition};
+
+pub(crate) struct Voter {
+    pub(crate) consensus: Consensus,
+    pub(crate) certification: Certification,
+    pub(crate) delegate: Delegate,
+}
+
+impl Voter {
+    pub(crate) fn new(startup: Startup, tuning: CertificationTuning) -> Result<Self, StartupError> {
+        let identity = startup.build_identity()?;
+        let certification =
+            Certification::new(identity, tuning, startup.seed, startup.now, &startup.checkpoints);
+        Ok(Self {
+            consensus: Consensus::new(startup)?,
+            certification,
+            delegate: Delegate::default(),
+        })
+    }
+
+    pub(crate) fn handle_frame(&mut self, from: NodeId, frame: &[u8]) -> Result<(), FrameError> {
+        if is_learner_frame(frame) {
+            for round in self.consensus.handle_learner_frame(from, frame)? {
+                self.delegate.handle_round(&self.certification, from, round);
+            }
+            return Ok(());
+        }
+        for message in self.track_signers(|consensus| consensus.handle_peer_frame(from, frame))? {
+            self.certification.handle_message(&mut self.consensus, from, message);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn handle_manifest(
+        &mut self,
+        manifest: SignedManifest,
+    ) -> Result<(), MembershipError> {
+        self.track_signers(|consensus| consensus.handle_manifest(manifest))
+    }
+
+    pub(crate) fn flush(&mut self, outputs: &mut Vec<Output>) {
+        let first_index = outputs.len();
+        self.delegate.submit_rounds(&mut self.certification, &mut self.consensus);
+        self.certification.flush(&mut self.consensus, outputs);
+        for (learner, reply) in self.delegate.take_replies(outputs) {
+            self.consensus.send_delegation_reply(learner, reply);
+        }
+        if self.consensus.is_retired() {
+            for output in &mut outputs[first_index..] {
+                if let Output::Refused { refusal, .. } = output {
+                    *refusal =
+                        Refusal::ManifestOutdated(Box::new(self.consensus.manifest().clone()));
+                }
+            }
+        }
+        self.consensus.flush(outputs);
+    }
+
+    /// Runs an input that may reveal a newer epoch, or a newer incarnation of any member.
+    fn track_signers<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
+        let tracks_incarnations = !BrokenVariant::KeepRoundsAcrossIncarnations.is_enabled();
+        let identify_signers = |consensus: &Consensus| {
+            (consensus.cell().epoch, tracks_incarnations.then(|| consensus.sum_incarnations()))
+        };
+        let previous_signers = identify_signers(&self.consensus);
+        let result = handle_input(&mut self.consensus);
+        if identify_signers(&self.consensus) != previous_signers {
+            self.certification.handle_signer_change();
+        }
+        result
+    }
+}
+
+impl LogAccess for Consensus {
+    fn is_active(&self, shard: ShardId) -> bool {
+        Consensus::is_active(self, shard)
+    }
+
+    fn leader(&self, shard: ShardId) -> Option<NodeId> {
+        Consensus::leader(self, shard)
+    }
+
+    fn propose(&mut self, shard: ShardId, command: Vec<u8>) {
+        Consensus::propose(self, shard, command);
+    }
+}
+
+impl RaftAccess for Consensus {
+    fn cell(&self) -> &Cell {
+        Consensus::cell(self)
+    }
+
+    fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition) {
+        Consensus::handle_commit_hint(self, shard, position);
+    }
+
+    fn send(&mut self, to: NodeId, message: CertificationMessage) {
+        Consensus::send(self, to, message);
+    }
+
+    fn find_sole_pair(&self) -> Option<[NodeId; 2]> {
+        Vec::from_iter(self.list_answering_peers()).try_into().ok()
+    }
+
+    fn find_dispensable_slow_peer(&self) -> Option<NodeId> {
+        let last_peer = self.list_answering_peers().max_by_key(|peer| self.rank_peer(*peer))?;
+        let (_, is_slow, _) = self.rank_peer(last_peer);
+        (is_slow && self.list_answering_peers().count() >= QUORUM).then_some(last_peer)
+    }
+
+    fn get_quorum_delay(&self) -> Duration {
+        Consensus::get_quorum_delay(self)
+    }
+
+    fn can_exchange_floors(&self) -> bool {
+        self.format_version() >= FormatVersion::V3
+    }
+}
