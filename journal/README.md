@@ -30,6 +30,7 @@ An entry whose decision was replaced says so below its title.
 - [write-path](write-path.md): pacing Raft's frames and syncs.
 - [recovery](recovery.md): rejoining with an old or empty disk.
 - [rollback-evidence](rollback-evidence.md): what proves a disk old, and what does not.
+- [fencing](fencing.md): how a client's evidence stops a rolled-back shard, and where the fence is stored.
 - [membership](membership.md): replacing a member while retired nodes keep their keys.
 
 ## Trees and storage

@@ -15,6 +15,12 @@ groups:
         annotations:
           summary: "Cell {{ $labels.cell }} has no majority and refuses requests."
 
+      - alert: FreshledgerShardFenced
+        expr: sum by (cell, shard) (freshledger_replica_fenced) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes have fenced shard {{ $labels.shard }} after a proven rollback or fork."
+
       - alert: FreshledgerCellToleratesNoFailure
         expr: cell:freshledger_active_replicas:min == 3
         for: 5m

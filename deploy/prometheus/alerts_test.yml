@@ -28,6 +28,19 @@ tests:
           - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
           - {labels: '{alertname="FreshledgerNodeNotActive"}', value: 1}
 
+  - name: a shard is fenced
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_replica_fenced{cell="0",instance="a",shard="0"}', values: 0 0 1}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 1m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerShardFenced"}', value: 1}
+
   - name: no node can be scraped
     interval: 1m
     input_series:

@@ -122,7 +122,7 @@ def test_unacknowledged_write_has_an_unknown_outcome(document):
 
 def test_rollback_of_every_disk_is_reported_with_evidence(document):
     access = {"document": document, "principal": "user:ann"}
-    with start_cluster() as cluster, start_agent(cluster.config_path) as agent:
+    with start_cluster() as cluster, start_agent(cluster.config_path, "--no-fork-report") as agent:
         agent.post("/v1/grant", **access, role="owner")
         nodes = cluster.list_nodes()
         run_program("cluster", "down", "--dir", cluster.directory)
@@ -144,5 +144,8 @@ def test_rollback_of_every_disk_is_reported_with_evidence(document):
         result = cluster.run_client("verify", evidence_path, exit_codes=(4,))
         assert result["evidence"] == "reported_rollback"
         agent.stop()
+        assert not any(node["fenced_shards"] for node in cluster.list_nodes())
         with start_agent(cluster.config_path) as restarted:
+            restarted.post("/v1/check", 502, **access)
+            wait_until(lambda: all(it["fenced_shards"] == [shard] for it in cluster.list_nodes()))
             restarted.post("/v1/check", 502, **access)

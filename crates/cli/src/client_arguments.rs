@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use freshledger_client::{
-    Client, ClientConfig, ClientOptions, Error, ForkEvidence, SavedHeads, load_cursor,
+    Client, ClientConfig, ClientOptions, Error, ForkEvidence, ForkReport, SavedHeads, load_cursor,
 };
 use freshledger_protocol::{InputError, NodeId, Principal};
 use freshledger_transport::{FileAccess, write_file_atomically};
@@ -26,6 +26,9 @@ pub(crate) struct ClientArguments {
     /// Use only this node as the coordinator for its cell
     #[arg(long, global = true, value_name = "ID", value_parser = parse_node_id)]
     node: Option<NodeId>,
+    /// Do not report a detected rollback or fork to the nodes, which would fence its shard
+    #[arg(long)]
+    no_fork_report: bool,
 }
 
 /// The option of every command that writes.
@@ -50,7 +53,7 @@ impl ActorArgument {
 
 impl ClientArguments {
     pub(crate) fn new(config: PathBuf, timeout: Duration) -> Self {
-        Self { config: Some(config), timeout, node: None }
+        Self { config: Some(config), timeout, node: None, no_fork_report: false }
     }
 
     pub(crate) fn load_config(&self) -> anyhow::Result<ClientConfig> {
@@ -115,6 +118,9 @@ impl ClientArguments {
         let runtime = builder.enable_all().build()?;
         let result = runtime.block_on(async {
             let client = Client::open(&config, options).await?;
+            if self.no_fork_report {
+ client.disable_fork_reports();
+}
             let result = operation(&client).await;
             if let Some(offset_ms) = client.find_clock_offset_ms() {
                 let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
@@ -123,12 +129,17 @@ impl ClientArguments {
                     offset_ms.unsigned_abs()
                 ));
             }
-            match (result, client.flush().await) {
+            let result = match (result, client.flush().await) {
                 (Ok(_), Err(error)) => Err(error)
                     .context("the operation completed, but the trusted heads cannot be stored"),
                 (_, Err(fork @ Error::Fork(_))) => Err(fork.into()),
                 (result, _) => result,
+            };
+            let error = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
+            if let Some(evidence) = error.and_then(find_fork_evidence) {
+                report_fork(&client, evidence).await;
             }
+            result
         });
         // Dropping the runtime would wait for DNS lookups that have already timed out.
         runtime.shutdown_background();
@@ -154,6 +165,18 @@ fn find_fork_evidence(error: &Error) -> Option<&ForkEvidence> {
         Error::OutcomeUnknown(cause) => find_fork_evidence(cause),
         _ => None,
     }
+}
+
+async fn report_fork(client: &Client, evidence: &ForkEvidence) {
+    let shard = evidence.heads().larger().shard;
+    print_diagnostic(&match client.report_fork(evidence).await {
+        Ok(ForkReport::Fenced) => {
+            format!("The nodes verified the evidence and fenced shard {shard}.")
+        }
+        Ok(ForkReport::Consistent) => format!("The nodes found no conflict on shard {shard}."),
+        Ok(ForkReport::Disabled) => return,
+        Err(error) => format!("The evidence cannot be reported to the nodes: {error}"),
+    });
 }
 
 pub(crate) fn save_fork_evidence(head_file: &Path, evidence: &ForkEvidence) {

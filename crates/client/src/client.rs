@@ -12,6 +12,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::call::CallContext;
 use crate::credential::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
+use crate::fork_reports::report_recorded_forks;
 use crate::frontier_file::load_frontiers;
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
@@ -20,6 +21,9 @@ use crate::{CallTrace, ClientConfig, ClientOptions, Error, Statistics};
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
+
+/// How long a flush waits for the reports of forks.
+const FLUSH_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns whether the caller of a write still waits for its result.
 pub(crate) type CallerCheck = dyn Fn() -> bool + Send + Sync;
@@ -257,15 +261,20 @@ impl Client {
     /// The client also does this about once a second. Call it before the process exits. It contacts
     /// the cluster only to link heads that another process stored in the same file. The timeout
     /// begins anew if other processes have written the file while this one waited.
+    ///
+    /// It also makes one attempt to [report](Self::report_fork) each fork that is not yet reported.
     pub async fn flush(&self) -> Result<(), Error> {
         let Some((head_store, _)) = &self.head_store else { return Ok(()) };
-        loop {
+        let result = loop {
             let progress = head_store.get_progress();
             match head_store.flush(self.begin_call()).await {
                 Err(Error::Unavailable(_)) if head_store.get_progress() != progress => {}
-                result => return result,
+                result => break result,
             }
-        }
+        };
+        let reports = report_recorded_forks(&self.state, self.timeout());
+        _ = tokio::time::timeout(self.timeout().min(FLUSH_REPORT_TIMEOUT), reports).await;
+        result
     }
 
     /// Like [`Self::flush`], but also writes without a new head, which proves the head file writable.

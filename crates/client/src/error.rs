@@ -79,6 +79,12 @@ pub enum Unavailable {
     /// The node refused the request.
     #[error("node {0}: {1}")]
     Refused(NodeId, Refusal),
+    /// The node no longer certifies the shard. It lasts until an operator acts.
+    #[error(
+        "the shard is fenced on node {0}, because a client proved a rollback or fork; \
+         an operator must recover the cell"
+    )]
+    Fenced(NodeId),
     /// The answer crossed with a newer one from another node.
     #[error("a newer head of shard {0} superseded the answer")]
     Superseded(ShardId),
@@ -175,6 +181,7 @@ impl Error {
         match refusal {
             Refusal::Unauthorized(reason) => Self::Unauthorized(remove_controls(reason)),
             Refusal::Invalid(reason) => InputError::new("request", remove_controls(reason)).into(),
+            _ if refusal.is_for_fenced_shard() => Unavailable::Fenced(node).into(),
             _ => Unavailable::Refused(node, refusal.clone()).into(),
         }
     }

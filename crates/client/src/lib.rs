@@ -13,6 +13,7 @@ mod config;
 mod credential;
 pub mod engine;
 mod error;
+mod fork_reports;
 mod frontier_file;
 mod head_store;
 mod job;
@@ -30,6 +31,7 @@ pub use api::{
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
 pub use error::{ConnectionFailure, Error, Unavailable};
+pub use fork_reports::ForkReport;
 pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
+use crate::fork_reports::ForkReports;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 
@@ -48,6 +49,7 @@ pub(crate) struct ClientState {
     pub(crate) dictionary: Dictionary,
     pub(crate) statistics: Mutex<Statistics>,
     pub(crate) clock_alert: ClockAlert,
+    pub(crate) fork_reports: ForkReports,
 }
 
 pub(crate) struct CellState {
@@ -99,6 +101,7 @@ impl ClientState {
             filter_state: AtomicU8::new(0),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),
+            fork_reports: ForkReports::default(),
             statistics: Mutex::default(),
         }
     }

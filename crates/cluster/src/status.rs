@@ -108,7 +108,7 @@ pub struct CellReport {
     pub cell: usize,
     /// Its epoch in the directory's manifest.
     pub epoch: Epoch,
-    /// The lowest number of active replicas that any of its shards has.
+    /// The lowest number of active replicas without a fence that any of its shards has.
     pub active_replica_count: usize,
     /// Whether every shard has a majority of replicas that sign.
     pub available: bool,
@@ -318,7 +318,11 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
     let count_weakest_shard = |is_counted: fn(&NodeReport, ReplicaState) -> bool| {
         let counts = cell.shards.iter().map(|shard| {
             let has_replica = |node: &&NodeReport| {
-                node.replicas.iter().any(|it| it.shard == shard && is_counted(node, it.state))
+                !node.details.fenced_shards.contains(&shard)
+                    && node
+                        .replicas
+                        .iter()
+                        .any(|it| it.shard == shard && is_counted(node, it.state))
             };
             nodes.iter().filter(has_replica).count()
         });

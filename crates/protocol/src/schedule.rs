@@ -78,7 +78,7 @@ pub struct Schedule {
 }
 
 /// Encodes the last field of a frame, which takes no byte if it is `None`.
-pub(crate) fn serialize_trailer<T: BorshSerialize>(
+pub fn serialize_trailer<T: BorshSerialize>(
     trailer: &Option<T>,
     writer: &mut impl io::Write,
 ) -> io::Result<()> {
@@ -86,7 +86,7 @@ pub(crate) fn serialize_trailer<T: BorshSerialize>(
 }
 
 /// The inverse of [`serialize_trailer`].
-pub(crate) fn deserialize_trailer<T: BorshDeserialize>(
+pub fn deserialize_trailer<T: BorshDeserialize>(
     reader: &mut impl io::Read,
 ) -> io::Result<Option<T>> {
     let mut first_byte = [0];

@@ -102,6 +102,8 @@ pub struct StatusDetails {
     pub slow_members: Vec<SlowMember>,
     /// The recent age of its oldest unfinished sync or read.
     pub disk_wait_ms: u64,
+    /// The shards that it no longer certifies, because a client has proven a rollback or fork.
+    pub fenced_shards: Vec<ShardId>,
 }
 
 impl StatusDetails {

@@ -15,8 +15,8 @@ use crate::schedule::{
     serialize_trailer,
 };
 use crate::{
-    Certificate, Head, InputError, LeafRead, NodeId, NodeStatus, Nonce, Read, ShardId, ShardMask,
-    SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
+    Certificate, Head, HeadEvidence, InputError, LeafRead, NodeId, NodeStatus, Nonce, Read,
+    ShardId, ShardMask, SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
 };
 
 /// The version of these messages.
@@ -109,6 +109,8 @@ pub enum Request {
     WatchMemberSpeed(NodeId),
     /// Gives the node a newer list of learners. Needs an admin credential.
     InstallLearners(Box<SignedLearnerList>),
+    /// Gives a voter a certified head. It fences the shard if the committed log lacks that head.
+    ReportHead(Box<HeadEvidence>),
 }
 
 /// Reads at the heads that the node certifies for a request of the restore class on this connection.
@@ -275,6 +277,11 @@ pub enum Response {
     MemberSlow,
     /// Answers [`Request::InstallLearners`] with the version of the node's list.
     LearnerListVersion(u64),
+    /// Answers [`Request::ReportHead`].
+    HeadChecked {
+        /// Whether the log lacks the head, so that the node has durably fenced the shard.
+        is_conflict: bool,
+    },
 }
 
 /// Answers for one or more shards under one certificate.

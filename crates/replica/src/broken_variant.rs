@@ -97,6 +97,22 @@ define_variants! {
     LearnerLeaseFromTwoVoters,
     /// A learner's lease counts a voter's process that a newer incarnation has superseded.
     LearnerIgnoresIncarnations,
+    /// A node believes a client's head without its proof and signatures.
+    UnverifiedEvidence,
+    /// A node believes a client's head that only retired members have signed.
+    EvidenceFromRetiredKeys,
+    /// A node compares a client's head at its own commit index.
+    FenceWithoutReadIndex,
+    /// A node compares a client's head before it has applied up to the ReadIndex.
+    FenceBeforeApply,
+    /// A client's head shares a ReadIndex that began before it arrived.
+    EvidenceJoinsEarlierRead,
+    /// A node forgets its fences when it restarts.
+    VolatileFence,
+    /// A node ignores the fences of its peers.
+    UnsharedFence,
+    /// A node adopts the fence of a single peer.
+    FenceFromOneWitness,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

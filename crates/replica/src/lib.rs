@@ -6,6 +6,7 @@
 mod broken_variant;
 pub mod certification;
 pub mod consensus;
+mod evidence;
 mod input;
 mod node;
 mod output;
@@ -15,6 +16,7 @@ mod version;
 mod voter;
 
 pub use broken_variant::BrokenVariant;
+pub use evidence::{HeadComparison, HeadConflict, VerifiedHead};
 pub use input::{ClientRequest, EncodedWrite, Mark, RequestHandle, Time};
 pub use node::{Node, NodeMetrics};
 pub use output::{CertifiedRound, CertifiedShards, CoreTimes, NoncePath, Output};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     AvoidedShares, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedLearnerList,
     SignedManifest,
@@ -14,7 +15,10 @@ use crate::consensus::{
     Startup, StartupError,
 };
 use crate::voter::Voter;
-use crate::{AppliedEntry, ClientRequest, Output, RaftPosition, RequestHandle, ShardVersion, Time};
+use crate::{
+    AppliedEntry, ClientRequest, HeadComparison, HeadConflict, Output, RaftPosition, RequestHandle,
+    ShardVersion, Time, VerifiedHead,
+};
 
 /// The deterministic core of a node.
 ///
@@ -147,6 +151,40 @@ impl Node {
             }
             Role::Learner(follower, _) => follower.is_growth_stopped(),
         }
+    }
+
+    /// Begins a ReadIndex for a client's `head`. Unless this fails, [`Self::poll_head_comparison`]
+    /// returns one result for `handle` within 20 election timeouts.
+    pub fn handle_evidence(
+        &mut self,
+        handle: RequestHandle,
+        head: VerifiedHead,
+    ) -> Result<(), Refusal> {
+        match &mut self.role {
+            Role::Voter(voter) => voter.consensus.handle_evidence(handle, head),
+            Role::Learner(..) => Err(Refusal::Invalid("only a voter takes evidence".to_owned())),
+        }
+    }
+
+    /// Returns the next result of [`Self::handle_evidence`]. Call it after each flush.
+    pub fn poll_head_comparison(
+        &mut self,
+    ) -> Option<(RequestHandle, Result<HeadComparison, Refusal>)> {
+        let Role::Voter(voter) = &mut self.role else { return None };
+        voter.consensus.poll_head_comparison()
+    }
+
+    /// Fences the shard of `conflict`: the node never signs for it again.
+    pub fn handle_head_conflict(&mut self, conflict: HeadConflict) {
+        if let Role::Voter(voter) = &mut self.role {
+            voter.consensus.handle_head_conflict(conflict);
+        }
+    }
+
+    /// Returns whether the synced WAL holds all of the node's fences.
+    pub fn are_fences_durable(&self) -> bool {
+        let Role::Voter(voter) = &self.role else { return true };
+        voter.consensus.are_fences_durable()
     }
 
     /// Returns the newest manifest that the node holds.

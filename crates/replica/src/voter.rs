@@ -56,6 +56,7 @@ impl Voter {
         let first_index = outputs.len();
         self.delegate.submit_rounds(&mut self.certification, &mut self.consensus);
         self.certification.flush(&mut self.consensus, outputs);
+        self.replace_fenced_refusals(outputs, first_index);
         for (learner, reply) in self.delegate.take_replies(outputs) {
             self.consensus.send_delegation_reply(learner, reply);
         }
@@ -68,6 +69,30 @@ impl Voter {
             }
         }
         self.consensus.flush(outputs);
+    }
+
+    /// Certification takes a fenced shard for an inactive one. This gives its refusals their cause.
+    fn replace_fenced_refusals(&self, outputs: &mut Vec<Output>, first_index: usize) {
+        let fenced_shards = self.consensus.get_fenced_shards();
+        if fenced_shards.is_empty() {
+            return;
+        }
+        for output in outputs.split_off(first_index) {
+            let Output::Refused { handle, shards, refusal } = output else {
+                outputs.push(output);
+                continue;
+            };
+            let parts = [
+                (shards & fenced_shards, Refusal::for_fenced_shard()),
+                (shards - fenced_shards, refusal),
+            ];
+            let parts = parts.into_iter().filter(|(shards, _)| !shards.is_empty());
+            outputs.extend(parts.map(|(shards, refusal)| Output::Refused {
+                handle,
+                shards,
+                refusal,
+            }));
+        }
     }
 
     /// Runs an input that may reveal a newer epoch, or a newer incarnation of any member.
@@ -87,7 +112,7 @@ impl Voter {
 
 impl LogAccess for Consensus {
     fn is_active(&self, shard: ShardId) -> bool {
-        Consensus::is_active(self, shard)
+        Consensus::is_active(self, shard) && !self.get_fenced_shards().contains(shard)
     }
 
     fn leader(&self, shard: ShardId) -> Option<NodeId> {

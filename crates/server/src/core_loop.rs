@@ -17,6 +17,7 @@ use crate::NodeError;
 use crate::context::NodeContext;
 use crate::core_requests::CoreRequests;
 use crate::events::{CoreStatus, Event};
+use crate::evidence::EvidenceReplies;
 use crate::peers::PeerChannels;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;
@@ -54,6 +55,7 @@ pub(crate) struct CoreLoop {
     channels: PeerChannels,
     wal: std::sync::mpsc::Sender<WalCommand>,
     requests: CoreRequests,
+    evidence: EvidenceReplies,
     /// As last reported to the service.
     silent_peers: Vec<NodeId>,
     /// As of the last heartbeat.
@@ -76,6 +78,7 @@ impl CoreLoop {
             channels,
             wal,
             requests: CoreRequests::default(),
+            evidence: EvidenceReplies::default(),
             silent_peers: Vec::new(),
             run_queue_time: None,
             stop_deadline: None,
@@ -100,6 +103,7 @@ impl CoreLoop {
             events.drain(..).try_for_each(|event| self.handle_event(event))?;
             self.node.flush(&mut outputs);
             self.execute_outputs(&mut outputs);
+            self.evidence.send_replies(&mut self.node);
             self.context.shards.set_format_version(self.node.get_format_version());
             *self.context.greeting.lock() = self.node.build_greeting();
             self.publish_leases();
@@ -203,6 +207,7 @@ impl CoreLoop {
             Event::InstallLearners(list, reply) => {
                 drop(reply.send(self.node.handle_learner_list(*list)))
             }
+            Event::Evidence(event) => self.evidence.handle_event(&mut self.node, *event),
             Event::Stop => {
                 self.stop_deadline.get_or_insert(Instant::now() + DRAIN_TIMEOUT);
                 self.node.begin_shutdown();

@@ -9,6 +9,7 @@ use freshledger_service::Completion;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::NodeError;
+use crate::evidence::EvidenceEvent;
 use crate::shards::ShardEvent;
 
 /// Admission bounds this queue.
@@ -28,6 +29,7 @@ pub(crate) enum Event {
     InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
     /// The reply is the version of the node's list afterward.
     InstallLearners(Box<SignedLearnerList>, oneshot::Sender<Result<u64, MembershipError>>),
+    Evidence(Box<EvidenceEvent>),
     Stop,
     Failed(NodeError),
 }

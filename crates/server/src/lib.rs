@@ -11,6 +11,7 @@ mod core_requests;
 mod data_directory;
 mod error;
 mod events;
+mod evidence;
 mod learner_store;
 mod listener;
 mod logging;

@@ -29,6 +29,7 @@ fn get_reason(refusal: &Refusal) -> &'static str {
         Refusal::NotActive => "not_active",
         Refusal::Lagging => "lagging",
         Refusal::NoQuorum => "no_quorum",
+        _ if refusal.is_for_fenced_shard() => "fenced",
         Refusal::Storage(_) => "storage",
         Refusal::ManifestOutdated(_) => "manifest_outdated",
         Refusal::Unauthorized(_) => "unauthorized",

@@ -156,6 +156,9 @@ fn register_status(registry: &mut Registry, status: &NodeStatus, role: NodeRole)
     register_by_shard("replica_leader", "1 on the leader", &|replica| {
         (replica.leader == Some(status.node)).into()
     });
+    register_by_shard("replica_fenced", "1 after a proven rollback or fork", &|replica| {
+        status.details.fenced_shards.contains(&replica.shard).into()
+    });
     register_by_shard("replica_size", "Commit position", &|replica| replica.size);
     register_by_shard("replica_unapplied_entries", "Committed, not applied", &|replica| {
         replica.unapplied_entry_count

@@ -5,8 +5,8 @@ use std::sync::atomic::Ordering;
 use freshledger_protocol::schedule::{Class, REQUEST_COST};
 use freshledger_protocol::wire::{CertifiedRequest, FollowUpRequest, Refusal, ShardRequest};
 use freshledger_protocol::{
-    Command, Credential, CredentialRole, Nonce, Read, ShardId, ShardMask, SignedLearnerList,
-    SignedManifest, Write, encode,
+    Command, Credential, CredentialRole, HeadEvidence, Nonce, Read, ShardId, ShardMask,
+    SignedLearnerList, SignedManifest, Write, encode,
 };
 use freshledger_replica::{ClientRequest, EncodedWrite};
 
@@ -34,6 +34,8 @@ pub enum Query {
     InstallManifest(Box<SignedManifest>),
     /// A list of learners to adopt.
     InstallLearners(Box<SignedLearnerList>),
+    /// A certified head to compare with the shard's log.
+    ReportHead(Box<HeadEvidence>),
 }
 
 /// One shard of a request, until it is certified.
@@ -120,6 +122,9 @@ impl Work {
                 return Err(Refusal::Lagging);
             }
         }
+        if let Self::Query(Query::ReportHead(evidence)) = self {
+            check_hosted(evidence.shard)?;
+        }
         self.list_uncertified_shards().iter().try_for_each(check_hosted)
     }
 
@@ -140,7 +145,7 @@ impl Work {
         match (self, stated) {
             (Self::Query(query), _)
                 if role >= CredentialRole::Writer
-                    && !matches!(query, Query::ConsistencyProof { .. }) =>
+                    && !matches!(query, Query::ConsistencyProof { .. } | Query::ReportHead(_)) =>
             {
                 Class::Narrowing
             }

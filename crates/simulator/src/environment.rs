@@ -26,6 +26,8 @@ pub(crate) struct Environment {
     pub(crate) random: Random,
     pub(crate) network: Network,
     pub(crate) observer: Observer,
+    /// Whether a script has reported a head from another world.
+    pub(crate) has_lost_history: bool,
     /// For each voter, when each other voter sent the newest of its frames that has arrived.
     pub(crate) voter_send_times: BTreeMap<NodeId, BTreeMap<NodeId, Duration>>,
     /// Ordered by time in nanoseconds, then by creation.
@@ -46,6 +48,7 @@ impl Environment {
             random,
             network: Network::default(),
             observer,
+            has_lost_history: false,
             voter_send_times: BTreeMap::new(),
             events: BTreeMap::new(),
             last_id: 0,

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use freshledger_protocol::wire::{RequestFrame, ResponseFrame};
-use freshledger_protocol::{Greeting, NodeId, ShardId, SignedLearnerList, SignedManifest};
+use freshledger_protocol::{
+    Greeting, HeadEvidence, NodeId, ShardId, SignedLearnerList, SignedManifest,
+};
 use freshledger_replica::{RaftIndex, RequestHandle, ShardVersion};
 use freshledger_service::{AnswerJob, BatchId, Query};
 use freshledger_verifier::TrustedManifest;
@@ -33,6 +35,8 @@ pub(crate) enum HostEvent {
     ManifestRequested(ClientAddress),
     StateUnreadable(ShardId),
     LogRootsCorrupted,
+    /// A client reports a certified head.
+    Evidence(Box<HeadEvidence>),
     /// The operator installs a manifest.
     Manifest(TrustedManifest),
     /// The operator's list of learners.

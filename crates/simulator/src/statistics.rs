@@ -50,6 +50,10 @@ pub enum Counter {
     FilterActivation,
     /// An account was checked after a deletion that a held shard had stopped.
     InterruptedDeletion,
+    /// A node found a reported head in its log.
+    ConsistentEvidence,
+    /// A node refused to judge a reported head.
+    RefusedEvidence,
     /// A leader was elected.
     Election,
     /// A snapshot was installed.

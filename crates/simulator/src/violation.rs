@@ -48,6 +48,8 @@ pub enum Property {
     RevokeAll,
     /// A term has one leader, and all replicas apply the same entries with the same results.
     Agreement,
+    /// Evidence fences a shard only if it has lost a certified head, and then for good.
+    Fencing,
     /// An unaltered response verifies.
     ValidResponse,
     /// Requests end in bounded time, and a healed majority serves.

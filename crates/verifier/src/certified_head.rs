@@ -7,7 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::{Hash, log};
 use freshledger_protocol::wire::Request;
-use freshledger_protocol::{Certificate, Head};
+use freshledger_protocol::{Certificate, Head, HeadEvidence};
 
 use crate::quorum::verify_quorum;
 use crate::{InvalidProof, SignatureCache, TrustedManifest, VerifyError};
@@ -91,6 +91,12 @@ impl CertifiedHead {
     ) -> Result<(Hash, &'a [Hash]), InvalidProof> {
         log::verify_prefix(size, self.size, &self.log_root, proof)
             .map_err(|error| InvalidProof::Consistency(self.shard, error))
+    }
+
+    /// Returns the form in which a node takes this head.
+    pub fn to_evidence(&self) -> HeadEvidence {
+        let Certification { certificate, heads, heads_proof } = self.certification().clone();
+        HeadEvidence { shard: self.shard, certificate, heads, heads_proof }
     }
 
     pub(crate) fn certification(&self) -> &Certification {

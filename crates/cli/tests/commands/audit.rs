@@ -247,7 +247,8 @@ fn copy_data_directories(cluster: &TestCluster, copy: fn(PathBuf, PathBuf)) {
 /// Returns the kind of the evidence that the failed command saved, as `verify` reports it.
 #[track_caller]
 fn verify_evidence(cluster: &TestCluster, arguments: &str) -> Value {
-    let output = cluster.run_json(arguments).expect_error(4, "signed heads are saved");
+    let arguments = format!("{arguments} --no-fork-report");
+    let output = cluster.run_json(&arguments).expect_error(4, "signed heads are saved");
     let path = output.stderr.split('"').find(|text| text.contains("fork-shard-0")).unwrap();
     let root_key = hex::encode(cluster.root_key().0);
     let verify = format!("verify {path} --root-key {root_key} --config missing.toml");

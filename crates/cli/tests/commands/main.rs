@@ -11,6 +11,7 @@ mod copied_directory;
 mod credentials;
 mod deploy;
 mod disk_space;
+mod fencing;
 mod import;
 mod import_formats;
 mod import_records;

@@ -36,7 +36,11 @@ impl<'a> CallContext<'a> {
         self,
         unlinked: Result<UnlinkedHeads, VerifyError>,
     ) -> Result<SavedHeads, Error> {
-        let unlinked = self.state.trust.lock().tracker.record_fork(unlinked)?;
+        let unlinked = self.state.trust.lock().tracker.record_fork(unlinked);
+        if let Err(VerifyError::Fork(evidence)) = &unlinked {
+            self.state.fork_reports.schedule_report(evidence.heads().larger().shard);
+        }
+        let unlinked = unlinked?;
         let mut call = Call::new(self);
         for pair in unlinked.pairs() {
             call.add_job(pair.smaller().shard, (), |reply| {

@@ -19,8 +19,8 @@ use super::queue::{Batch, JobQueue};
 use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;
 use super::tuning::{
-    BATCH_COST_MAX, BATCH_DELAY, INITIAL_CREDIT, QUEUED_JOBS_MAX, RETRY_BACKOFF,
-    SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
+    BATCH_COST_MAX, BATCH_DELAY, FENCED_RETRIES_MAX, INITIAL_CREDIT, QUEUED_JOBS_MAX,
+    RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
 };
 use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
@@ -272,6 +272,7 @@ impl CellClient {
             VerifyError::Fork(evidence) => {
                 tracing::error!(%evidence, "certified heads conflict");
                 let shard = evidence.heads().smaller().shard;
+                context.state.fork_reports.schedule_report(shard);
                 jobs.extract_if(.., |job| job.shard == shard)
                     .for_each(|job| context.fail_job(&job, error.clone()));
                 // Other shards of the response may be intact. If they are not, each retry finds a fork.
@@ -291,14 +292,21 @@ impl CellClient {
     ) {
         // One node's refusal is not proof, so these fail a job only on a second attempt.
         let is_final = matches!(error, Error::Unauthorized(_) | Error::InvalidInput(_));
+        let is_fenced = matches!(error, Error::Unavailable(Unavailable::Fenced(..)));
         let error = Arc::new(error);
         jobs.retain_mut(|job| {
+            // The client's own proof takes precedence over a node's claim.
+            let find_fork = || context.state.trust.lock().tracker.find_fork(job.shard);
+            if let Some(evidence) = is_fenced.then(find_fork).flatten() {
+                context.fail_job(job, Error::Fork(evidence));
+            }
             // Only its caller can build a recorded request again under a newer manifest.
             let is_outdated = matches!(&job.work, Work::Record(pending, _)
                 if pending.request().manifest_version < context.state.get_manifest().version);
             if is_outdated
                 || matches!(job.work, Work::FollowUp(..))
                 || (is_final && job.failure_count > 0)
+                || (is_fenced && job.failure_count >= FENCED_RETRIES_MAX)
             {
                 context.fail_job(job, Error::clone(&error));
             }

@@ -98,3 +98,5 @@ const _: () = {
     // A notice that TCP must send again, after 200 ms, still arrives in time.
     assert!(SILENCE_BACKOFF.initial.as_millis() > SILENCE_MAX.as_millis() + 200);
 };
+/// Retries after which a refusal for a fenced shard ends a job. A single member may be fenced alone.
+pub(super) const FENCED_RETRIES_MAX: u32 = 3;

@@ -16,14 +16,15 @@ pub(crate) use self::discovery::{discover_manifest, send_request};
 use self::driver::run_driver;
 pub(crate) use self::lookup::resolve_names;
 use crate::engine::{Engine, Runtime, Step};
+use crate::fork_reports::report_forks_persistently;
 use crate::state::ClientState;
 
 /// Dropping it closes the connections.
 pub(crate) struct TokioRuntime {
     state: Arc<ClientState>,
-    /// The task starts with the first call, so a client can be created outside a runtime. Its queue
+    /// The tasks start with the first call, so a client can be created outside a runtime. The queue
     /// holds at most one step for each waiting call.
-    driver: OnceLock<(UnboundedSender<Step>, AbortOnDropHandle<()>)>,
+    driver: OnceLock<(UnboundedSender<Step>, [AbortOnDropHandle<()>; 2])>,
 }
 
 impl TokioRuntime {
@@ -57,14 +58,9 @@ impl Runtime for TokioRuntime {
             let (sender, receiver) = unbounded_channel();
             let engine =
                 Engine::new(Arc::clone(&self.state), self.get_time(), Box::new(generate_seed));
-            (
-                sender,
-                AbortOnDropHandle::new(tokio::spawn(run_driver(
-                    Arc::clone(&self.state),
-                    engine,
-                    receiver,
-                ))),
-            )
+            let driver = tokio::spawn(run_driver(Arc::clone(&self.state), engine, receiver));
+            let reporter = tokio::spawn(report_forks_persistently(Arc::clone(&self.state)));
+            (sender, [driver, reporter].map(AbortOnDropHandle::new))
         });
         // The task ends only with its runtime. The step's jobs then time out.
         drop(steps.send(step));

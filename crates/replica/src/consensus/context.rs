@@ -1,5 +1,6 @@
 //! The state that all replicas of a node share.
 
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     Cell, ClockStatus, FormatVersion, NodeId, PublicKey, SignedManifest, SigningKey,
 };
@@ -14,7 +15,7 @@ use super::pacing::Pacer;
 use super::placement::FailureDetector;
 use super::slow_members::SlowMembers;
 use super::wal_tracker::WalTracker;
-use crate::Time;
+use crate::{HeadComparison, RequestHandle, Time};
 
 /// Totals for metrics.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -59,6 +60,8 @@ pub(super) struct Context {
     pub(super) delays: DelayMeter,
     pub(super) slow_members: SlowMembers,
     pub(super) counters: ConsensusCounters,
+    /// The results for clients' evidence that the runtime has yet to poll.
+    pub(super) head_comparisons: Vec<(RequestHandle, Result<HeadComparison, Refusal>)>,
     /// Bytes of the commands in all replicas' queues.
     pub(super) queued_bytes: u64,
     pub(super) is_stopping: bool,

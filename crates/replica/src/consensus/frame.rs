@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
     Epoch, FormatVersion, ShardId, ShardMask, Signature, SignedManifest, SignedSizes, decode,
 };
@@ -85,6 +86,9 @@ pub(super) struct Frame {
     /// It has no tag: a frame of version 1 ends after `messages`.
     #[borsh(serialize_with = "serialize_stamp", deserialize_with = "deserialize_stamp")]
     pub(super) versions: Option<VersionStamp>,
+    /// The sender's fences, if it has any. They need format version 3.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub(super) fenced_shards: Option<ShardMask>,
 }
 
 fn serialize_stamp(stamp: &Option<VersionStamp>, writer: &mut impl io::Write) -> io::Result<()> {
@@ -112,6 +116,8 @@ impl Frame {
             true if !is_valid => Err(FrameError::InvalidPosition(shard)),
             true => Ok(()),
         };
+        let fenced_shards = frame.fenced_shards.unwrap_or_default();
+        fenced_shards.iter().try_for_each(|shard| check_shard(shard, true))?;
         for message in &frame.messages {
             match message {
                 PeerMessage::Raft(shard, message) => check_shard(*shard, message.is_valid())?,

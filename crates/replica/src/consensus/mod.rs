@@ -9,6 +9,7 @@ mod configuration;
 mod context;
 mod delays;
 mod error;
+mod fences;
 mod frame;
 mod frame_access;
 mod gate1;
@@ -91,6 +92,7 @@ pub struct Consensus {
     peer_support: PeerSupport,
     size_reports: SizeReports,
     leases: Leases,
+    fences: fences::Fences,
     /// Whether the runtime has yet to be told of the manifest.
     is_manifest_dirty: bool,
 }
@@ -158,6 +160,7 @@ impl Consensus {
         if let Some(stamp) = frame.versions {
             self.handle_version_stamp(from, stamp);
         }
+        self.handle_peer_fences(from, frame.fenced_shards);
         if !self.admit_frame(from, &frame) {
             return Ok(Vec::new());
         }
@@ -309,6 +312,7 @@ impl Consensus {
         }
         if std::mem::take(&mut self.is_node_state_dirty) || is_base {
             record.node_state = Some(self.node_state.clone());
+            record.fenced_shards = self.fences.to_trailer();
         }
         if record.node_state.is_some() || !record.updates.is_empty() {
             self.emit_record(&record, outputs);
@@ -324,6 +328,7 @@ impl Consensus {
                 self.manifest_stamp,
                 self.context.format_version,
                 &self.node_state.incarnations,
+                self.fences.to_trailer(),
                 outputs,
             );
         }
@@ -398,6 +403,7 @@ impl Consensus {
                 clock: self.context.get_clock_status(),
                 slow_members: self.context.slow_members.list_slow_members(),
                 disk_wait_ms: self.context.delays.get_disk_wait_ms(),
+                fenced_shards: self.get_fenced_shards().iter().collect(),
                 ..StatusDetails::new(self.format_version())
             },
         }

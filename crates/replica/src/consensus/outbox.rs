@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshledger_protocol::{FormatVersion, NodeId, encode};
+use freshledger_protocol::{FormatVersion, NodeId, ShardMask, encode};
 
 use super::frame::{ManifestStamp, PeerMessage, VersionStamp};
 use super::incarnation::IncarnationVector;
@@ -142,12 +142,14 @@ impl Outbox {
         manifest: ManifestStamp,
         active: FormatVersion,
         vector: &IncarnationVector,
+        fenced_shards: Option<ShardMask>,
         outputs: &mut Vec<Output>,
     ) {
         let stamp = VersionStamp { active, supported: FormatVersion::NEWEST };
-        let encode_frame = |messages: &[PeerMessage], has_stamp| match has_stamp {
-            true => encode(&(manifest, vector, messages, stamp)),
-            false => encode(&(manifest, vector, messages)),
+        let encode_frame = |messages: &[PeerMessage], has_stamp| match (has_stamp, fenced_shards) {
+            (true, Some(shards)) => encode(&(manifest, vector, messages, stamp, shards)),
+            (true, None) => encode(&(manifest, vector, messages, stamp)),
+            (false, _) => encode(&(manifest, vector, messages)),
         };
         for (&to, queue) in &mut self.queues {
             if std::mem::take(&mut queue.is_stamp_due) {

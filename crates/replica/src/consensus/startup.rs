@@ -10,6 +10,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::context::Context;
+use super::fences::Fences;
 use super::frame::ManifestStamp;
 use super::incarnation::Incarnation;
 use super::learners::LearnerPeers;
@@ -163,6 +164,7 @@ impl Startup {
             slow_members: Default::default(),
             clock: Default::default(),
             counters: Default::default(),
+            head_comparisons: Vec::new(),
             queued_bytes: 0,
             is_stopping: false,
         };
@@ -200,6 +202,7 @@ impl Consensus {
             peer_support: Default::default(),
             size_reports: Default::default(),
             leases: Default::default(),
+            fences: Fences::restore(startup.wal.fenced_shards),
             is_manifest_dirty: context.manifest != configured_manifest,
             context,
             replicas,

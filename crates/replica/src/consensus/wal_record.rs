@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_protocol::schedule::{deserialize_trailer, serialize_trailer};
 use freshledger_protocol::{
     ClusterId, DecodeError, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest, decode,
     encode,
@@ -59,6 +60,9 @@ pub(super) struct WalRecord {
     /// The newest manifest, in base records once a member has been replaced.
     pub(super) manifest: Option<SignedManifest>,
     pub(super) updates: Vec<ShardUpdate>,
+    /// The node's fences, if it has any, in each record with `node_state`.
+    #[borsh(serialize_with = "serialize_trailer", deserialize_with = "deserialize_trailer")]
+    pub(super) fenced_shards: Option<ShardMask>,
 }
 
 impl WalRecord {
@@ -105,6 +109,7 @@ pub struct WalReplay {
     /// The highest version of any record.
     pub(super) format_version: FormatVersion,
     pub(super) is_rolled_back: bool,
+    pub(super) fenced_shards: ShardMask,
     pub(super) node_state: Option<NodeState>,
     pub(super) manifest: Option<SignedManifest>,
     pub(super) shards: BTreeMap<ShardId, ReplayedShard>,
@@ -129,6 +134,7 @@ impl WalReplay {
         }
         self.format_version = self.format_version.max(version);
         self.has_base |= record.is_base;
+        self.fenced_shards = self.fenced_shards | record.fenced_shards.unwrap_or_default();
         self.node_state = record.node_state.or(self.node_state.take());
         self.manifest = record.manifest.or(self.manifest.take());
         for update in record.updates {

@@ -21,6 +21,7 @@ use tokio::task::spawn_blocking;
 use super::credentials::Credentials;
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
+use crate::evidence::check_evidence;
 
 /// The node as one connection sees it.
 pub(super) struct NodeBackend {
@@ -179,6 +180,9 @@ impl NodeBackend {
                 let status = self.get_status().await?;
                 let details = status.details.to_json();
                 Ok(Response::DetailedStatus(status, details))
+            }
+            Query::ReportHead(evidence) => {
+                check_evidence(Arc::clone(&self.context), &evidence).await
             }
             Query::InstallLearners(list) => {
                 let (reply, result) = oneshot::channel();

@@ -233,6 +233,7 @@ impl<Address: Clone> Session<Address> {
             Request::GetManifest => Ok(Work::Query(Query::Manifest)),
             Request::GetStatus => Ok(Work::Query(Query::Status)),
             Request::GetDetailedStatus => Ok(Work::Query(Query::DetailedStatus)),
+            Request::ReportHead(evidence) => Ok(Work::Query(Query::ReportHead(evidence))),
             Request::InstallLearners(list) => Ok(Work::Query(Query::InstallLearners(list))),
             Request::InstallManifest(manifest) => {
                 Ok(Work::Query(Query::InstallManifest(Box::new(manifest))))

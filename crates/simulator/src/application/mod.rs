@@ -50,7 +50,7 @@ impl Application {
     }
 
     /// Returns the heads of the most advanced process, with which a new one starts.
-    fn find_newest_heads(&self) -> SavedHeads {
+    pub(crate) fn find_newest_heads(&self) -> SavedHeads {
         let heads = self.processes.iter().map(|process| &process.heads);
         let newest = heads.max_by_key(|heads| {
             (heads.manifest().version, heads.heads().iter().map(|head| head.size).sum::<u64>())

@@ -35,7 +35,11 @@ fn run_with_variant<T>(
 }
 
 #[track_caller]
-fn assert_violation(variant: impl Into<Variant>, expected: Property, script: fn() -> ScriptResult) {
+pub(crate) fn assert_violation(
+    variant: impl Into<Variant>,
+    expected: Property,
+    script: fn() -> ScriptResult,
+) {
     assert_eq!(run_with_variant(variant, script), Some(expected));
 }
 

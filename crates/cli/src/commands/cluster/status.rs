@@ -2,7 +2,7 @@
 
 use freshledger_cluster::{CellReport, ClusterStatus, NodeReport, NodeState};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
-use freshledger_protocol::{ClockStatus, SlowCause, SlowMember, StatusDetails};
+use freshledger_protocol::{ClockStatus, ShardId, SlowCause, SlowMember, StatusDetails};
 
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, format_value};
@@ -29,7 +29,9 @@ fn format_status(status: &ClusterStatus) -> String {
     );
     let problems =
         status.nodes.iter().flat_map(|node| [describe_clock(node), describe_slowness(node)]);
-    let cells: Vec<_> = problems.flatten().chain(status.cells.iter().map(describe_cell)).collect();
+    let fences = status.shards.iter().map(|shard| describe_fence(shard.shard, &status.nodes));
+    let cells: Vec<_> =
+        problems.chain(fences).flatten().chain(status.cells.iter().map(describe_cell)).collect();
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
     format!(
@@ -84,6 +86,14 @@ fn describe_slowness(node: &NodeReport) -> Option<String> {
     };
     Some(format!(
         "node {node}: slow, by its {delay} (now {delay_ms} ms); {avoided_percent}% of its clients avoid it"
+    ))
+}
+
+fn describe_fence(shard: ShardId, nodes: &[NodeReport]) -> Option<String> {
+    let fenced = nodes.iter().filter(|node| node.details.fenced_shards.contains(&shard));
+    let ids = fenced.map(|node| node.id.to_string()).reduce(|all, id| format!("{all}, {id}"))?;
+    Some(format!(
+        "shard {shard}: FENCED on nodes {ids}, because a client proved a rollback or fork"
     ))
 }
 

@@ -6,6 +6,7 @@
 pub(super) mod contention;
 mod election;
 mod epoch;
+mod evidence_reads;
 mod flow_control;
 mod gates;
 mod inbound;
@@ -22,6 +23,7 @@ use raft::{Config, INVALID_ID, Raft, StateRole};
 use self::contention::Contention;
 use self::election::{LEASE_TICKS, Timers};
 use self::epoch::EpochProgress;
+use self::evidence_reads::EvidenceReads;
 use self::flow_control::{AppendLimiter, CommitHistory};
 use self::gates::Gate;
 use self::snapshot::SnapshotFetch;
@@ -40,6 +42,7 @@ const APPEND_BYTES_MAX: u64 = 32 << 10;
 pub(super) struct Replica {
     raft: Raft<MemoryLog>,
     gate: Gate,
+    evidence_reads: EvidenceReads,
     timers: Timers,
     fetch: SnapshotFetch,
     /// The newest applied head.
@@ -104,6 +107,7 @@ impl Replica {
             written_hard_state: get_hard_state(&raft),
             raft,
             gate: Gate::Waiting,
+            evidence_reads: EvidenceReads::default(),
             timers: Timers::default(),
             fetch: SnapshotFetch::default(),
             head: checkpoint.head,

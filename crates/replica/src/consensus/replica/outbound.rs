@@ -27,6 +27,7 @@ impl Replica {
         self.flush_commands(context);
         let is_forced = std::mem::take(&mut self.is_commit_dirty) || is_base;
         let update = self.take_update(context.wal.next_sequence(), is_forced);
+        self.advance_evidence_reads(context);
         self.advance_gates(context);
         self.announce_commit(context);
         self.send_messages(context);

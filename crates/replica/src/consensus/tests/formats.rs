@@ -24,6 +24,7 @@ fn encode_message(cluster: &Cluster, message: PeerMessage) -> Vec<u8> {
         incarnations,
         messages,
         versions: None,
+        fenced_shards: None,
     })
 }
 

@@ -135,6 +135,7 @@ fn conflicting_manifests_are_refused_and_their_holders_ignore_each_other() {
     }
     let frame = Frame {
         versions: None,
+        fenced_shards: None,
         manifest: cluster.driver(3).manifest_stamp,
         incarnations: cluster.driver(3).node_state.incarnations.clone(),
         messages: vec![PeerMessage::Ping { tick: 0 }],

@@ -1,0 +1,98 @@
+//! A client that has seen a newer head fences a cell whose five disks were restored.
+
+use std::path::Path;
+
+use freshledger_client::{Client, Error, Unavailable};
+use freshledger_protocol::{Identifier, NodeId, Principal};
+use serde_json::json;
+use tokio::task::block_in_place;
+
+use crate::raw_connection::fetch_endpoint;
+use crate::support::{TestCluster, copy_directory, list_field, wait_until};
+
+const READER_CHECK: &str = "check plan user:alice --config reader.toml";
+const FENCED_ERROR: &str = "because a client proved a rollback or fork";
+
+/// Reboots all hosts, and meanwhile calls `copy` with each data directory and its backup.
+fn reboot_cell(cluster: &TestCluster, copy: impl Fn(&Path, &Path)) {
+    cluster.simulate_power_loss();
+    for node in cluster.list_node_ids().unwrap() {
+        let data_directory = cluster.load_node_config(node).unwrap().data_directory;
+        copy(&data_directory, &data_directory.with_extension("backup"));
+    }
+    cluster.start_stopped_nodes().unwrap();
+    cluster.wait_until_active(crate::support::TIMEOUT).unwrap();
+}
+
+/// Makes the cell lose a revocation that the writer has seen, and returns its shard.
+fn lose_revocation(cluster: &TestCluster) -> u64 {
+    cluster.run_successfully("grant plan user:alice editor");
+    reboot_cell(cluster, copy_directory);
+    let receipt = cluster.run_successfully("revoke plan user:alice");
+    reboot_cell(cluster, |data, backup| {
+        copy_directory(data, &data.with_extension("current"));
+        copy_directory(backup, data);
+    });
+    assert_eq!(cluster.run_successfully(READER_CHECK)["role"], "editor");
+    receipt["shard"].as_u64().unwrap()
+}
+
+fn wait_until_fenced(cluster: &TestCluster, shard: u64) {
+    wait_until(|| {
+        list_field(&cluster.read_status()["nodes"], "fenced_shards") == [&json!([shard]); 5]
+    });
+}
+
+#[test]
+fn a_command_fences_a_restored_cell_across_a_reboot_and_a_replacement() {
+    let cluster = TestCluster::start();
+    let shard = lose_revocation(&cluster);
+    cluster.run_json("check plan user:alice --no-fork-report").expect_code(4);
+    cluster.run_successfully(READER_CHECK);
+
+    cluster.run_json("check plan user:alice").expect_error(4, &format!("and fenced shard {shard}"));
+    cluster.run_command(&format!("{READER_CHECK} --timeout 2m")).expect_error(3, FENCED_ERROR);
+    wait_until_fenced(&cluster, shard);
+    let status = cluster.run_command("cluster status --dir .").expect_code(3).stdout;
+    assert!(status.contains(&format!("shard {shard}: FENCED on nodes ")), "{status}");
+    let (_, metrics) = fetch_endpoint(&cluster, NodeId(1), "/metrics").unwrap();
+    assert!(metrics.contains(&format!("freshledger_replica_fenced{{shard=\"{shard}\"}} 1")));
+    let check_other = |index| cluster.run_json(&format!("acl other-{index} --config reader.toml"));
+    assert!((0..20).any(|index| check_other(index).code == Some(0)), "other shards still serve");
+
+    reboot_cell(&cluster, |_, _| {});
+    cluster.run_successfully("cluster replace --dir . --node 1");
+    wait_until_fenced(&cluster, shard);
+    let check = format!("{READER_CHECK} --node 6 --timeout 2m");
+    cluster.run_command(&check).expect_error(3, FENCED_ERROR);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_running_client_fences_after_each_restore_until_the_current_disks_return() {
+    let cluster = block_in_place(|| {
+        let cluster = TestCluster::start_one_shard();
+        lose_revocation(&cluster);
+        // The log outgrows the writer's head, so only its roots conflict.
+        cluster.run_script("delete a --config admin.toml; delete b --config admin.toml");
+        cluster
+    });
+    let document = Identifier::parse("document", "plan").unwrap();
+    let check_access = async |client: &Client| client.check(&document, &Principal::Anyone).await;
+    let client = cluster.open_client().await;
+    assert!(matches!(check_access(&client).await, Err(Error::Fork(_))));
+    block_in_place(|| {
+        wait_until_fenced(&cluster, 0);
+        reboot_cell(&cluster, |data, backup| copy_directory(backup, data));
+    });
+    for _ in 0..2 {
+        assert!(matches!(check_access(&client).await, Err(Error::Fork(_))));
+        block_in_place(|| wait_until_fenced(&cluster, 0));
+    }
+    let result = check_access(&cluster.open_client().await).await;
+    assert!(matches!(result, Err(Error::Unavailable(Unavailable::Fenced(_)))), "{result:?}");
+
+    block_in_place(|| {
+        reboot_cell(&cluster, |data, _| copy_directory(&data.with_extension("current"), data));
+    });
+    assert_eq!(block_in_place(|| cluster.check_access("plan user:alice")), "denied");
+}
