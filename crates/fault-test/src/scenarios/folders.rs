@@ -8,11 +8,12 @@ use freshledger_protocol::{ObjectStatus, Role};
 use super::check_races::{
     DELAYED_READ_COUNT, DELETION, GROUP_GRANT, TENANT_SEARCH_COUNT_MAX, run_delayed_check,
 };
-use super::harness::Harness;
+use super::harness::{Harness, wait_until};
 use super::late_writes::deliver_late_writes;
 use super::probes::{ALLOWED, GRANT, MEMBERSHIP, PUBLIC_GRANT, REVOCATION, USER_SLOT};
+use super::proxy::{deliver_write, hold_write};
 use crate::injection::Tampering;
-use crate::model::{Change, Expiry, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId};
+use crate::model::{Change, Expiry, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, WriteCall};
 
 /// The kind and the index of one of a tenant's objects.
 type Target = (Kind, u8);
@@ -66,6 +67,20 @@ fn run_race(
         run_delayed_check(harness, document, delay, |it| send_writes(it, &racing_writes))?;
     }
     Ok(())
+}
+
+/// A delayed move completes a cycle, which denies until another move repairs it.
+pub(super) fn form_cycle(harness: &mut Harness) -> Result<()> {
+    let (document, nodes) = (harness.create_granted_document()?, harness.shuffle_members());
+    let folder = document.to_sibling(FOLDER.0, FOLDER.1);
+    let request = hold_write(harness, nodes[0], WriteCall::new(document, ENTRY))?;
+    harness.write_change(None, folder, Change::SetParent(Some(document.index)))?;
+    wait_until("the delayed move reaches the log", || {
+        harness.runtime.block_on(deliver_write(harness, nodes[0], &request))
+    })?;
+    harness.expect_denial(&nodes, document)?;
+    harness.write_change(None, folder, EXIT)?;
+    harness.expect_answer(&harness.create_client(None), document, ALLOWED)
 }
 
 /// Moves, later expiries and a resumption arrive after a narrowing, and grants after a move or an expiry.

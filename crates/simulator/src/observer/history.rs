@@ -122,6 +122,11 @@ impl ShardHistory {
     ) -> Result<(), Violation> {
         let logged = match leaf.content {
             LeafContent::Write { ref write, outcome, .. } => {
+                check_property!(
+                    Agreement,
+                    write.required_version() <= leaf.format_version,
+                    "a replica of an earlier release cannot apply {leaf:?}"
+                );
                 let entry = &self.entries[&raft_index];
                 let conflict_start = find_conflict_start(&self.leaves, window, entry, &leaf, write);
                 let effect = self.check_outcome(write, outcome, window, conflict_start)?;

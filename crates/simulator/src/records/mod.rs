@@ -7,7 +7,7 @@ mod objects;
 use std::time::Duration;
 
 pub use check_races::{CheckRace, Delay, run_check_race};
-use freshledger_protocol::{DocumentChange, FormatVersion, GroupChange, Role, UnixTime, WriteBody};
+use freshledger_protocol::{DocumentChange, GroupChange, Role, UnixTime, WriteBody};
 pub use late_writes::{LateWrite, run_late_write};
 use rand::RngExt;
 
@@ -42,7 +42,6 @@ impl RecordGenerator {
     /// Returns the generator of `seed`, if it has one, and then adapts `config` to it.
     pub(crate) fn new(seed: u64, config: &mut Config) -> Option<Self> {
         let mut random = (seed & RECORD_SEED_BIT != 0).then(|| Random::new(seed.reverse_bits()))?;
-        config.format_version = FormatVersion::NEWEST;
         config.shard_count = config.shard_count.max(random.choose_from(&[1, 3, 3]));
         config.client_clock_offset_ms = random.choose_from(&CLIENT_CLOCK_OFFSETS_MS);
         config.has_actors = random.random();
