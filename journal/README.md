@@ -125,6 +125,7 @@ The earlier designs:
 
 - [simulator](simulator.md): deterministic simulation, and the defects that it found.
 - [simulated-write-races](simulated-write-races.md): role changes, cancellations and `revoke_all`, with their hit rates on the faulty client.
+- [checked-records](checked-records.md): parents, expiries and suspensions in the simulator and the fault test, and a recovering node that refused them.
 - [commit-position-checks](commit-position-checks.md): how the simulator and the model check R1 to R4.
 - [fault-test](fault-test.md): an independent check on real processes.
 - [fault-test-requirements](fault-test-requirements.md): how the fault test checks R1 to R7, and what it reports on the first release.

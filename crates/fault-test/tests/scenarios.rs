@@ -116,6 +116,7 @@ define_scenario_tests! {
     delayed_read_never_combines_a_folder_with_a_document_that_has_left_it: MoveDuringCheck,
     no_late_move_extension_or_resumption_follows_a_narrowing: LateMove,
     cycle_of_parents_denies_until_it_is_repaired: ParentCycle,
+    empty_node_does_not_refuse_a_move_as_invalid: MoveThroughEmptyNode,
     one_signers_clock_ends_an_expired_entry: ExpiryByOneClock,
     role_change_by_hash_never_recreates_a_revoked_link: RoleChangeRace,
     canceled_reissue_expires_however_slow_its_first_attempt_was: CanceledReissue,

@@ -106,6 +106,8 @@ pub enum Scenario {
     MoveDuringCheck,
     /// Deliver expired moves, extensions and a resumption after a narrowing and a restart
     LateMove,
+    /// Send a move to a node with an empty disk, while all its peers are paused
+    MoveThroughEmptyNode,
     /// Deliver a delayed move that completes a cycle of parents
     ParentCycle,
     /// Kill two nodes, and check entries that have expired by only one signer's clock
@@ -201,6 +203,7 @@ impl Scenario {
             Self::SkewedClock => clocks::skew_one_clock(harness),
             Self::MoveDuringCheck => folders::move_during_check(harness),
             Self::ParentCycle => folders::form_cycle(harness),
+            Self::MoveThroughEmptyNode => folders::move_through_empty_node(harness),
             Self::LateMove => folders::deliver_late_moves(harness),
             Self::ExpiryByOneClock => folders::expire_by_one_clock(harness),
             Self::RoleChangeRace => write_races::revoke_link_during_role_change(harness),

@@ -10,9 +10,12 @@ use super::check_races::{
 };
 use super::harness::{Harness, wait_until};
 use super::late_writes::deliver_late_writes;
-use super::probes::{ALLOWED, GRANT, MEMBERSHIP, PUBLIC_GRANT, REVOCATION, USER_SLOT};
+use super::probes::{
+    ALLOWED, GRANT, MEMBERSHIP, PROBE_TIMEOUT, PUBLIC_GRANT, REVOCATION, USER_SLOT,
+};
 use super::proxy::{deliver_write, hold_write};
-use crate::injection::Tampering;
+use crate::history::Call;
+use crate::injection::{Damage, Tampering};
 use crate::model::{Change, Expiry, FIRST_GROUP_SLOT, Kind, MEMBER_ROLE, ObjectId, WriteCall};
 
 /// The kind and the index of one of a tenant's objects.
@@ -81,6 +84,21 @@ pub(super) fn form_cycle(harness: &mut Harness) -> Result<()> {
     harness.expect_denial(&nodes, document)?;
     harness.write_change(None, folder, EXIT)?;
     harness.expect_answer(&harness.create_client(None), document, ALLOWED)
+}
+
+/// A node with an empty disk gets a move before any peer has told it the cell's format version. The
+/// checker reports a refusal of that write as invalid.
+pub(super) fn move_through_empty_node(harness: &mut Harness) -> Result<()> {
+    let (document, nodes) = (harness.allocate_document(), harness.shuffle_members());
+    let base_size = Some(harness.fetch_size(&harness.create_client(None), document)?);
+    harness.damage_disks(&nodes[..1], Damage::Empty)?;
+    harness.pause_nodes(&nodes[1..])?;
+    harness.start_nodes(&nodes[..1])?;
+    wait_until("the empty node answers", || Ok(harness.fetch_status(nodes[0])))?;
+    let client = harness.create_client(Some(nodes[0])).with_timeout(PROBE_TIMEOUT);
+    let call = Call::Write(WriteCall { base_size, ..WriteCall::new(document, EXIT) });
+    let reply = harness.runtime.block_on(client.execute_call(call));
+    harness.log_action(&format!("move through {:?}: {reply:?}", nodes[0]))
 }
 
 /// Moves, later expiries and a resumption arrive after a narrowing, and grants after a move or an expiry.

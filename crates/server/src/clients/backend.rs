@@ -55,9 +55,7 @@ impl Backend for NodeBackend {
         if !self.context.shards.has_format_version_3()
             && write.required_version() >= FormatVersion::V3
         {
-            let reason = "a parent, an expiry, a suspension or an actor needs format version 3; \
-                upgrade all nodes of the cell";
-            return Err(Refusal::Invalid(reason.to_owned()));
+            self.check_cell_version()?;
         }
         if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
             return Ok(());
@@ -118,6 +116,20 @@ impl NodeBackend {
     ) -> Self {
         let credential_key = ObjectKey::for_credential(credential.id).to_header_key();
         Self { context, completions, credentials, credential, credential_key, wire_version }
+    }
+
+    /// Refuses a write of format version 3 unless the cell has that version. A node without a lease
+    /// may have just started, or lost its disk, and so may not know the cell's version.
+    fn check_cell_version(&self) -> Result<(), Refusal> {
+        // Read first, because the core publishes the version before the leases.
+        let has_lease =
+            self.context.hosted_shards.iter().any(|shard| self.context.has_lease(shard));
+        if self.context.shards.has_format_version_3() {
+            return Ok(());
+        }
+        let reason = "a parent, an expiry, a suspension or an actor needs format version 3; \
+            upgrade all nodes of the cell";
+        Err(if has_lease { Refusal::Invalid(reason.to_owned()) } else { Refusal::Lagging })
     }
 
     /// Its reads end at `deadline`, or when the connection closes.
