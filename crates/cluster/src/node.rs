@@ -51,7 +51,8 @@ pub fn get_node_pid(config: &NodeConfig) -> Result<u32, ClusterError> {
 }
 
 /// States that the data directory of the running node of `config_path` holds everything that the
-/// node ever wrote. **If that is false, the cluster's promises are void.**
+/// node ever wrote, or accepts the loss of what it lacks. **If it lacks anything, or three other disks
+/// of its cell are damaged, acknowledged writes can be lost.**
 pub fn vouch_for_node(config_path: &Path) -> Result<(), ClusterError> {
     let config = NodeConfig::load(config_path)?;
     let node = config.id;

@@ -1,15 +1,20 @@
 //! The commands that run on a node's own host.
 
 use std::io::{self, IsTerminal};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use clap::Args;
 use freshledger_cluster::{get_node_pid, run_node_process, vouch_for_node};
+use freshledger_protocol::NodeId;
 use freshledger_server::NodeConfig;
 use serde_json::json;
 
 use crate::output::{Report, print_diagnostic};
+
+const DATA_LOSS_WARNING: &str = "you are accepting the loss of every write that no answering node holds,\n\
+    acknowledged ones included. Revoked access can then be certified as fresh, and clients that\n\
+    have seen a lost write report a rollback or a fork.";
 
 #[derive(Debug, Args)]
 pub(crate) struct NodeArguments {
@@ -22,7 +27,10 @@ pub(crate) struct NodeArguments {
 pub(crate) struct VouchArguments {
     #[command(flatten)]
     node: NodeArguments,
-    /// Confirm without a prompt: node-ID-pid-PID-disk-is-current
+    /// For a disk that is not current: accept the loss of every write that no answering node holds
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Confirm without a prompt: node-ID-pid-PID-disk-is-current, or node-ID-pid-PID-accept-data-loss
     #[arg(long, value_name = "STATEMENT")]
     confirm: Option<String>,
 }
@@ -36,15 +44,16 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     let config = NodeConfig::load(&arguments.node.config)?;
     let pid = get_node_pid(&config)?;
     let NodeConfig { id, data_directory, .. } = config;
+    let (claim, warning) = match arguments.accept_data_loss {
+        true => ("accept-data-loss", DATA_LOSS_WARNING.to_owned()),
+        false => ("disk-is-current", format_current_disk_warning(id, &data_directory)),
+    };
     print_diagnostic(&format!(
-        "WARNING: you are stating that {data_directory:?} holds everything that node {id}\n\
-         ever wrote. The node cannot check this. If the disk was restored from a backup or a\n\
-         snapshot, or lost synced writes, the cluster's promises are void: acknowledged writes can\n\
-         be lost, revoked access can be certified as fresh, and the log can fork.\n\
-         The safe alternative is to start the peers that `cluster status` says it waits for."
+        "WARNING: {warning}\n\
+         The safe alternative is to start the peers that `cluster status` names, on current disks."
     ));
     // With the pid, a command that stays in a script or a history cannot vouch for a later start.
-    let expected = format!("node-{id}-pid-{pid}-disk-is-current");
+    let expected = format!("node-{id}-pid-{pid}-{claim}");
     let mut statement = arguments.confirm.clone().unwrap_or_default();
     if arguments.confirm.is_none() && io::stdin().is_terminal() {
         print_diagnostic(&format!("To continue, type {expected}"));
@@ -57,4 +66,15 @@ pub(crate) fn run_vouch(arguments: &VouchArguments) -> anyhow::Result<Report> {
     vouch_for_node(&arguments.node.config)?;
     let text = format!("Node {id} restarted with the voucher, which applies to no later start.");
     Ok(Report::new(text, json!({ "vouched": id })))
+}
+
+fn format_current_disk_warning(id: NodeId, data_directory: &Path) -> String {
+    format!(
+        "you are stating that {data_directory:?} holds everything that node {id}\n\
+         ever wrote. The node cannot check this. If the disk was restored from a backup or a\n\
+         snapshot, or lost synced writes, the cluster's promises are void: acknowledged writes can\n\
+         be lost, revoked access can be certified as fresh, and the log can fork.\n\
+         If three or more disks of the cell are damaged, even true vouchers for the others discard\n\
+         every write that only the damaged disks held."
+    )
 }

@@ -19,6 +19,7 @@ mod init;
 mod late_writes;
 mod learners;
 mod listings;
+mod lost_disks;
 mod mock_s3;
 mod name_lookup;
 mod node_process;

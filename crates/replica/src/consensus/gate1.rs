@@ -2,13 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::{NodeId, ReplicaState, ShardMask};
+use freshledger_protocol::{FormatVersion, NodeId, ReplicaState, ShardId, ShardMask};
 use rand::RngExt;
 
 use super::Consensus;
 use super::frame::{Frame, PeerMessage};
 use super::incarnation::Incarnation;
-use super::recovery::{RecoveryNonce, RecoveryRound, ReplicaReport};
+use super::recovery::{DiskState, RecoveryNonce, RecoveryRound, ReplicaReport};
 use crate::BrokenVariant;
 
 impl Consensus {
@@ -110,20 +110,28 @@ impl Consensus {
             return;
         }
         let rng = &mut self.context.rng;
-        let round = self.recovery.get_or_insert_with(|| RecoveryRound::new(rng.random()));
+        let mut round = self.recovery.take().unwrap_or_else(|| RecoveryRound::new(rng.random()));
         for replica in self.replicas.iter().filter(|replica| replica.needs_target()) {
-            round.record_report(
-                self.context.node,
-                replica.build_report(self.node_state.damaged_shards),
-            );
+            round.record_report(self.context.node, self.build_replica_report(replica.shard()));
         }
-        let nonce = round.nonce;
+        let nonce = self.recovery.insert(round).nonce;
         self.broadcast(&PeerMessage::RecoveryRequest(nonce));
     }
 
+    fn build_replica_report(&self, shard: ShardId) -> ReplicaReport {
+        let disk = if self.node_state.damaged_shards.contains(shard) {
+            DiskState::Damaged
+        } else if self.vouched_shards.contains(shard) && self.format_version() >= FormatVersion::V3
+        {
+            DiskState::Vouched
+        } else {
+            DiskState::Undamaged
+        };
+        self.replicas.get(shard).build_report(disk)
+    }
+
     pub(super) fn answer_recovery_request(&mut self, from: NodeId, nonce: RecoveryNonce) {
-        let damaged_shards = self.node_state.damaged_shards;
-        let reports = self.replicas.iter().map(|replica| replica.build_report(damaged_shards));
+        let reports = self.replicas.iter().map(|it| self.build_replica_report(it.shard()));
         let answer = PeerMessage::RecoveryAnswer(nonce, reports.collect());
         // The asker's incarnation and everything reported must be durable first.
         self.context.outbox.send_after_flush(from, answer);
@@ -135,25 +143,27 @@ impl Consensus {
         nonce: RecoveryNonce,
         reports: Vec<ReplicaReport>,
     ) {
-        let Some(round) = self.recovery.as_mut().filter(|round| round.nonce == nonce) else {
+        let Some(mut round) = self.recovery.take_if(|round| round.nonce == nonce) else {
             return;
         };
         let own_id = self.context.node;
         for report in reports {
-            let replica = self.replicas.get_mut(report.shard);
-            if !replica.needs_target() {
+            if !self.replicas.get(report.shard).needs_target() {
                 continue;
             }
             round.record_report(from, report);
-            round.record_report(own_id, replica.build_report(self.node_state.damaged_shards));
-            let is_vouched = self.vouched_shards.contains(report.shard);
+            round.record_report(own_id, self.build_replica_report(report.shard));
+            // A voucher shortens only the first recovery of the process.
+            let is_vouched = self.vouched_shards.contains(report.shard)
+                && self.unproven_shards.contains(report.shard);
             if let Some(target) =
                 round.find_target(own_id, report.shard, &self.context.cell, is_vouched)
             {
-                replica.adopt_target(target);
+                self.replicas.get_mut(report.shard).adopt_target(target);
                 round.discard_reports(report.shard);
             }
         }
+        self.recovery = Some(round);
     }
 
     /// Returns the peers that keep a replica from obtaining its recovery target.

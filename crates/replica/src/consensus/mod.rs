@@ -83,7 +83,7 @@ pub struct Consensus {
     passed_shards: ShardMask,
     /// The shards that have never passed gate 1 in this process.
     unproven_shards: ShardMask,
-    /// The shards for which the operator's voucher is still unused.
+    /// The shards that the operator vouched for, and that have not been active since.
     vouched_shards: ShardMask,
     recovery: Option<RecoveryRound>,
     is_base_record_due: bool,
@@ -302,11 +302,13 @@ impl Consensus {
                 true => passed_shards.insert(replica.shard()),
                 false => passed_shards.remove(replica.shard()),
             }
+            if replica.state() == ReplicaState::Active {
+                self.vouched_shards.remove(replica.shard());
+            }
         }
         if passed_shards != self.passed_shards {
             self.passed_shards = passed_shards;
             self.unproven_shards = self.unproven_shards - passed_shards;
-            self.vouched_shards = self.vouched_shards - passed_shards;
             self.node_state.damaged_shards = self.node_state.damaged_shards - passed_shards;
             self.is_node_state_dirty = true;
         }

@@ -5,6 +5,9 @@
 //! its answer, and at that instant at most two disks were bad. Any vote or commit involved three
 //! nodes, hence two peers of the asker. Three peers that have passed gate 1 include one of those
 //! two (case b), and all five disks include a good one of the three (case c).
+//!
+//! With three or more damaged disks no such argument exists, so only an operator ends the wait
+//! (case d). The target is then the most advanced of all five logs: nothing better survives.
 
 use std::collections::BTreeMap;
 
@@ -18,13 +21,24 @@ use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
 pub(super) type RecoveryNonce = [u8; 16];
 
+/// What is known about a replica's disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) enum DiskState {
+    /// No loss of data is known.
+    Undamaged,
+    /// It is known to have lost data.
+    Damaged,
+    /// It is undamaged, an operator vouched for it, and the replica has not been active since.
+    /// Programs below format version 3 cannot decode this.
+    Vouched,
+}
+
 /// What a replica tells a recovering peer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ReplicaReport {
     pub(super) shard: ShardId,
     pub(super) has_passed_gate_1: bool,
-    /// Whether the replica is known to have lost data.
-    pub(super) is_damaged: bool,
+    pub(super) disk: DiskState,
     pub(super) term: u64,
     pub(super) last: RaftPosition,
     /// The newest applied configuration.
@@ -95,7 +109,8 @@ impl RecoveryRound {
         if voters.iter().any(is_missing) {
             return voters.into_iter().filter(is_missing).collect();
         }
-        let damaged = self.list_reports(shard, &voters).filter(|(_, report)| report.is_damaged);
+        let damaged =
+            self.list_reports(shard, &voters).filter(|(_, it)| it.disk == DiskState::Damaged);
         damaged.map(|(node, _)| node).collect()
     }
 
@@ -125,18 +140,21 @@ impl RecoveryRound {
                 report.has_passed_gate_1 || BrokenVariant::CountRecoveringPeers.is_enabled();
             report_count += 1;
             passed_count += usize::from(has_passed && node != asker);
-            damaged_count += usize::from(report.is_damaged);
+            damaged_count += usize::from(report.disk == DiskState::Damaged);
         }
         let is_complete = report_count == CELL_SIZE;
         let is_case_b = passed_count >= QUORUM;
         let is_case_c = is_complete && damaged_count < QUORUM;
         // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
-        let has_ledger = self
-            .list_reports(shard, voters)
-            .any(|(_, report)| !report.is_damaged || report.last.index > RaftIndex(0));
+        let has_ledger = self.list_reports(shard, voters).any(|(_, report)| {
+            report.disk != DiskState::Damaged || report.last.index > RaftIndex(0)
+        });
         let is_case_d =
             is_vouched && (report_count - damaged_count >= QUORUM || is_complete && has_ledger);
-        is_case_b || is_case_c || is_case_d
+        let has_disk = |disk| self.list_reports(shard, voters).any(|(_, it)| it.disk == disk);
+        let are_survivors_vouched =
+            is_complete && has_disk(DiskState::Vouched) && !has_disk(DiskState::Undamaged);
+        is_case_b || is_case_c || is_case_d || are_survivors_vouched
     }
 
     fn list_reports(

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use freshledger_protocol::{NodeId, ReplicaState, ShardMask};
+use freshledger_protocol::{NodeId, ReplicaState};
 use raft::{INVALID_ID, Progress, StateRole};
 use rand::RngExt;
 
 use super::{INFLIGHT_APPENDS_MAX, Replica};
 use crate::consensus::context::Context;
 use crate::consensus::raft_message::{RaftBody, RaftMessage, ReadContext};
-use crate::consensus::recovery::{RecoveryTarget, ReplicaReport};
+use crate::consensus::recovery::{DiskState, RecoveryTarget, ReplicaReport};
 use crate::consensus::tuning::{ELECTION_TICKS, RETRY_TICKS};
 use crate::{BrokenVariant, RaftIndex, RaftPosition};
 
@@ -89,7 +89,7 @@ impl Replica {
         }
     }
 
-    pub(crate) fn build_report(&self, damaged_shards: ShardMask) -> ReplicaReport {
+    pub(crate) fn build_report(&self, disk: DiskState) -> ReplicaReport {
         let last = match self.gate {
             Gate::Recovering { target, .. } if BrokenVariant::PassOnRecoveryTarget.is_enabled() => {
                 target
@@ -99,7 +99,7 @@ impl Replica {
         ReplicaReport {
             shard: self.shard(),
             has_passed_gate_1: self.has_passed_gate_1(),
-            is_damaged: damaged_shards.contains(self.shard()),
+            disk,
             term: self.raft.term,
             last,
             configuration: self.configuration,

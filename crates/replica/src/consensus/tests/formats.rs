@@ -1,12 +1,12 @@
 //! Rejection of malformed frames, WAL records and data directories.
 
-use freshledger_protocol::{ClusterId, NodeId, ShardId, ShardMask, Signature, encode};
+use freshledger_protocol::{ClusterId, NodeId, ShardId, Signature, encode};
 
 use super::cluster::{Cluster, SHARD, derive_key};
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::log::LogEntry;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
-use crate::consensus::recovery::ReplicaReport;
+use crate::consensus::recovery::{DiskState, ReplicaReport};
 use crate::consensus::{
     Consensus, FrameError, StartupError, Tuning, WalError, WalReplay, format_record,
 };
@@ -65,7 +65,7 @@ fn a_message_of_any_kind_for_another_cells_shard_is_rejected() {
     let (mut cluster, shard) = (Cluster::start(), ShardId(9));
     let report = ReplicaReport {
         shard,
-        ..cluster.driver(1).replicas.get(SHARD).build_report(ShardMask::EMPTY)
+        ..cluster.driver(1).replicas.get(SHARD).build_report(DiskState::Undamaged)
     };
     for message in [
         PeerMessage::Commit(shard, RaftPosition::default()),

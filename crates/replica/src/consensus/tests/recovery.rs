@@ -87,6 +87,44 @@ fn three_empty_disks_wait_across_restarts_until_an_operator_vouches() {
     assert_recovers(&mut cluster, &NODES);
 }
 
+fn vouch_for_node(cluster: &mut Cluster, node: u32) {
+    cluster.kill_nodes(&[node]);
+    cluster.host_mut(node).is_vouched = true;
+    cluster.start_nodes(&[node]);
+}
+
+#[test]
+fn three_empty_disks_recover_once_both_current_disks_are_vouched() {
+    for rebooted_nodes in [&[][..], &[4], &[5], &[4, 5]] {
+        let mut cluster = start_with_revocation();
+        cluster.wait_until(|cluster| cluster.has_applied(4, "revoke"));
+        (1..=3).for_each(|node| cluster.restart_wiped(node));
+        cluster.cut_power(rebooted_nodes);
+        cluster.start_nodes(rebooted_nodes);
+        vouch_for_node(&mut cluster, 4);
+        assert_stays_waiting(&mut cluster, 1, &[2, 3]);
+        vouch_for_node(&mut cluster, 5);
+        assert_recovers(&mut cluster, &NODES);
+        // The vouchers are spent, so the next loss needs the operator again.
+        (1..=3).for_each(|node| cluster.restart_wiped(node));
+        assert_stays_waiting(&mut cluster, 1, &[2, 3]);
+    }
+}
+
+#[test]
+fn vouchers_of_peers_do_not_replace_the_only_node_that_holds_a_write() {
+    let mut cluster = Cluster::start();
+    cluster.partition_network(&[4, 5]);
+    cluster.commit_command(1, "revoke");
+    cluster.kill_nodes(&[3]);
+    (1..=2).for_each(|node| cluster.restart_wiped(node));
+    cluster.heal_network();
+    (4..=5).for_each(|node| vouch_for_node(&mut cluster, node));
+    assert_stays_waiting(&mut cluster, 1, &[3]);
+    cluster.start_nodes(&[3]);
+    assert_recovers(&mut cluster, &NODES);
+}
+
 #[test]
 fn five_empty_disks_never_found_a_ledger_even_if_vouched() {
     let mut cluster = start_with_revocation();

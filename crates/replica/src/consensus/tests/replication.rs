@@ -8,6 +8,7 @@ use super::cluster::{Cluster, NODES, SHARD};
 use crate::consensus::Tuning;
 use crate::consensus::frame::{Frame, PeerMessage};
 use crate::consensus::raft_message::RaftBody;
+use crate::consensus::recovery::DiskState;
 use crate::{RaftIndex, RaftPosition};
 
 #[test]
@@ -104,7 +105,7 @@ fn truncation_keeps_terms_incarnations_and_entries_above_the_checkpoint() {
     let get_durable_state = |cluster: &Cluster| {
         let driver = cluster.driver(2);
         let reports =
-            driver.replicas.iter().map(|replica| replica.build_report(Default::default()));
+            driver.replicas.iter().map(|replica| replica.build_report(DiskState::Undamaged));
         (driver.node_state.clone(), reports.collect::<Vec<_>>())
     };
     let expected = get_durable_state(&cluster);

@@ -1,0 +1,64 @@
+//! The runbook's procedures for the loss of three or more disks.
+
+use std::fs;
+
+use freshledger_protocol::NodeId;
+use serde_json::json;
+
+use crate::support::{TIMEOUT, TestCluster, copy_directory, wait_until};
+
+fn build_vouch_command(cluster: &TestCluster, node: NodeId, claim: &str) -> String {
+    let pid = cluster.find_pid(node).unwrap().unwrap();
+    format!("vouch --config nodes/{node}/node.toml --confirm node-{node}-pid-{pid}-{claim}")
+}
+
+#[test]
+fn vouchers_for_the_two_current_disks_recover_three_empty_ones() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("grant plan user:alice editor --node 4");
+    let lost_nodes = [1, 2, 3].map(NodeId);
+    cluster.kill_nodes(&lost_nodes).unwrap();
+    for node in lost_nodes {
+        let data_directory = cluster.load_node_config(node).unwrap().data_directory;
+        fs::remove_dir_all(&data_directory).unwrap();
+        fs::create_dir(data_directory).unwrap();
+        cluster.start_node(node).unwrap();
+    }
+    wait_until(|| cluster.read_status()["nodes"][0]["waiting_for"] == json!([2, 3]));
+    for node in [4, 5].map(NodeId) {
+        let command = build_vouch_command(&cluster, node, "disk-is-current");
+        cluster.run_command(&command).expect_error(0, "only the damaged disks held");
+    }
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    assert_eq!(cluster.check_access("plan user:alice --node 1"), "editor");
+}
+
+#[test]
+fn five_restored_disks_serve_after_the_loss_is_accepted() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully("grant plan user:alice editor");
+    let nodes = cluster.list_node_ids().unwrap();
+    let copy_disks = |source: &str, destination: &str| {
+        cluster.stop_all_nodes().unwrap();
+        for directory in nodes.iter().map(|node| cluster.node_directory(*node)) {
+            copy_directory(&directory.join(source), &directory.join(destination));
+        }
+        nodes.iter().for_each(|node| cluster.start_node(*node).unwrap());
+    };
+    copy_disks("data", "backup");
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    cluster.run_successfully("grant plan user:bob editor");
+    copy_disks("backup", "data");
+    wait_until(|| {
+        let status = cluster.read_status();
+        status["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "waiting")
+    });
+    for node in &nodes {
+        let command = build_vouch_command(&cluster, *node, "accept-data-loss");
+        cluster.run_command(&command).expect_error(2, "not confirmed");
+        cluster.run_command(&format!("{command} --accept-data-loss")).expect_code(0);
+    }
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "editor");
+    cluster.run_json("check plan user:alice").expect_code(4);
+}
