@@ -114,6 +114,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has damaged files that it cannot repair, and may not survive a restart."
 
+      - alert: FreshledgerRuntimeMarkMissing
+        expr: freshledger_runtime_mark_missing == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot use its runtime directory, so its restart needs three peers."
+
       - alert: FreshledgerDiskLosingData
         expr: |
           sum by (instance) (

@@ -175,6 +175,19 @@ tests:
           - {labels: '{alertname="FreshledgerDiskHung"}', value: 1}
           - {labels: '{alertname="FreshledgerNodeSlow"}', value: 1}
 
+  - name: a node loses its runtime directory
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_runtime_mark_missing{instance="a"}', values: 0x2 1x9}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerRuntimeMarkMissing"}', value: 1}
+
   - name: the clock of node a is skewed, and later node b cannot bound the cell's time
     interval: 1m
     input_series:

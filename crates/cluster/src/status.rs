@@ -113,7 +113,8 @@ pub struct CellReport {
     /// Whether every shard has a majority of replicas that sign.
     pub available: bool,
     /// How many more nodes can fail before a shard loses its active majority or its last whole log.
-    /// A node with a hung disk counts as failed.
+    /// A node with a hung disk counts as failed. So does one of the nodes without a runtime mark,
+    /// which could not restart as one of the last three.
     pub tolerated_failure_count: usize,
 }
 
@@ -336,6 +337,9 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
         state == ReplicaState::Active && node.missing_segment_count == Some(0)
     });
     let active_replica_count = count_weakest_shard(|_, state| state == ReplicaState::Active);
+    let unmarked_count = count_weakest_shard(|node, state| {
+        state == ReplicaState::Active && node.details.lacks_runtime_mark
+    });
     CellReport {
         cell: index,
         epoch: cell.epoch,
@@ -343,7 +347,7 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
         available: signer_count >= QUORUM,
         // A backfilling replica signs, but its disk may not survive a restart.
         tolerated_failure_count: working_count
-            .saturating_sub(QUORUM)
+            .saturating_sub(QUORUM + unmarked_count.min(1))
             .min(whole_log_count.saturating_sub(1)),
     }
 }

@@ -104,6 +104,8 @@ pub struct StatusDetails {
     pub disk_wait_ms: u64,
     /// The shards that it no longer certifies, because a client has proven a rollback or fork.
     pub fenced_shards: Vec<ShardId>,
+    /// Whether it cannot keep its runtime mark, so that a restart needs answers from three peers.
+    pub lacks_runtime_mark: bool,
 }
 
 impl StatusDetails {

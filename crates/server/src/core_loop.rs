@@ -237,6 +237,7 @@ impl CoreLoop {
     fn build_status(&self) -> NodeStatus {
         let (mut status, shards) = (self.node.status(), &self.context.shards);
         status.missing_segment_count = shards.count_missing_segments();
+        status.details.lacks_runtime_mark = self.context.metrics.runtime_mark_missing.get() == 1;
         for replica in
             status.replicas.iter_mut().filter(|replica| !shards.is_disk_good(replica.shard))
         {

@@ -65,6 +65,7 @@ pub(crate) struct Metrics {
     pub(crate) send_seconds: Histogram,
     pub(crate) wal_fsync_seconds: Histogram,
     pub(crate) wal_bytes: Gauge,
+    pub(crate) runtime_mark_missing: Gauge,
     pub(crate) disk_free_bytes: Gauge,
     pub(crate) disk_size_bytes: Gauge,
     pub(crate) tls_expiry_unix_seconds: Gauge,
@@ -94,6 +95,7 @@ impl Metrics {
             send_seconds: build_latency_histogram(),
             wal_fsync_seconds: build_latency_histogram(),
             wal_bytes: Gauge::default(),
+            runtime_mark_missing: Gauge::default(),
             disk_free_bytes: Gauge::default(),
             disk_size_bytes: Gauge::default(),
             tls_expiry_unix_seconds: Gauge::default(),
@@ -139,6 +141,11 @@ impl Metrics {
         registry.register("refused_connections", "Closed at the limit", self.refused_connections);
         registry.register("wal_fsync_seconds", "Duration of a commit", self.wal_fsync_seconds);
         registry.register("wal_bytes", "Size of the WAL", self.wal_bytes);
+        registry.register(
+            "runtime_mark_missing",
+            "1 if a restart needs recovery from peers",
+            self.runtime_mark_missing,
+        );
         registry.register("disk_free_bytes", "Available to data_directory", self.disk_free_bytes);
         registry.register("disk_size_bytes", "File system of data_directory", self.disk_size_bytes);
         registry.register(

@@ -1,7 +1,7 @@
 //! The thread that group-commits the WAL and keeps the runtime mark.
 
-use std::sync::mpsc;
-use std::time::Instant;
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use std::{io, iter, thread};
 
 use freshledger_replica::Mark;
@@ -15,6 +15,7 @@ use crate::metrics::Metrics;
 /// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.
 /// The regular checkpoint cycle is half as long, so this only happens when it falls behind.
 const CHECKPOINT_TRIGGER_BYTES: usize = 512 << 20;
+const MARK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) enum WalCommand {
     Append { sequence: u64, record: Vec<u8>, mark: Mark },
@@ -35,15 +36,39 @@ impl WalWriter {
     /// bytes are unsynced.
     pub(crate) fn spawn(mut self) -> io::Result<mpsc::Sender<WalCommand>> {
         let (sender, commands) = mpsc::channel();
+        self.metrics.runtime_mark_missing.set((!self.mark_file.is_enabled()).into());
         thread::Builder::new().name("wal".into()).spawn(move || {
-            while let Ok(first) = commands.recv() {
-                if let Err(error) = self.commit_group(iter::once(first).chain(commands.try_iter()))
-                {
-                    return self.core.send(Event::Failed(error.into()));
-                }
+            if let Err(error) = self.run_commands(&commands) {
+                self.core.send(Event::Failed(error.into()));
             }
         })?;
         Ok(sender)
+    }
+
+    fn run_commands(&mut self, commands: &mpsc::Receiver<WalCommand>) -> Result<(), StorageError> {
+        let mut checked_at = Instant::now();
+        loop {
+            match commands.recv_timeout(MARK_CHECK_INTERVAL.saturating_sub(checked_at.elapsed())) {
+                Ok(first) => self.commit_group(iter::once(first).chain(commands.try_iter()))?,
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return Ok(()),
+            }
+            if checked_at.elapsed() >= MARK_CHECK_INTERVAL {
+                self.repair_mark();
+                checked_at = Instant::now();
+            }
+        }
+    }
+
+    /// A failure does not stop the node: without a mark, its next start recovers from its peers.
+    fn repair_mark(&mut self) {
+        let result = self.mark_file.repair_file();
+        let is_missing = !matches!(result, Ok(true));
+        let was_missing = self.metrics.runtime_mark_missing.set(is_missing.into()) == 1;
+        if is_missing && !was_missing {
+            let error = result.err().map(|error| error.to_string());
+            tracing::error!(error, "runtime_directory can no longer hold the runtime mark");
+        }
     }
 
     fn commit_group(

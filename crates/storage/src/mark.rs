@@ -74,6 +74,8 @@ pub struct MarkFile {
     path: PathBuf,
     /// `None` if the directory cannot hold a valid mark.
     output: Option<(File, Identity)>,
+    /// The bytes of the last [`Self::write`].
+    last_record: Vec<u8>,
     last_passed_position: Option<WalPosition>,
 }
 
@@ -88,13 +90,8 @@ impl MarkFile {
         node_id: u64,
         wal_contains: impl Fn(&WalPosition) -> bool,
     ) -> Result<(Self, DiskEvidence), StorageError> {
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(runtime_directory)
-            .with_path(runtime_directory)?;
         let path = runtime_directory.join(FILE_NAME);
-        if !is_memory_backed(runtime_directory) || !is_private(runtime_directory)? {
+        if !prepare_directory(runtime_directory)? {
             tracing::warn!(
                 ?runtime_directory,
                 "runtime_directory is not memory-backed, or another user can write to it; \
@@ -103,7 +100,7 @@ impl MarkFile {
             // This process will not update an existing mark, so it must not become valid again.
             remove_file_if_present(&path)?;
             return Ok((
-                Self { path, output: None, last_passed_position: None },
+                Self { path, output: None, last_record: Vec::new(), last_passed_position: None },
                 DiskEvidence::Unknown,
             ));
         }
@@ -122,7 +119,7 @@ impl MarkFile {
             _ => DiskEvidence::Unknown,
         };
         let output = Some((open_for_writing(&path)?, identity));
-        Ok((Self { path, output, last_passed_position }, evidence))
+        Ok((Self { path, output, last_record: Vec::new(), last_passed_position }, evidence))
     }
 
     /// Replaces the mark with one system call. The node must stop if this fails.
@@ -134,14 +131,42 @@ impl MarkFile {
         self.last_passed_position = mark.get_passed_position().or(self.last_passed_position);
         let record =
             Record { identity, mark: *mark, last_passed_position: self.last_passed_position };
+        self.last_record = FORMAT.encode_record(&record);
         // A record is never shorter than the one that it overwrites.
-        file.write_all_at(&FORMAT.encode_record(&record), 0).with_path(&self.path)
+        file.write_all_at(&self.last_record, 0).with_path(&self.path)
+    }
+
+    /// Writes the last mark to a new file if the open one was deleted or replaced. Returns whether
+    /// the next process would find this one's marks.
+    pub fn repair_file(&mut self) -> Result<bool, StorageError> {
+        let Self { path, output: Some((file, _)), last_record, .. } = self else {
+            return Ok(false);
+        };
+        let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let open_inode = get_inode(file.metadata().with_path(path)?);
+        if !prepare_directory(path.parent().expect("the mark is in a directory"))? {
+            return Ok(false);
+        }
+        if fs::metadata(&path).ok().map(get_inode) != Some(open_inode) {
+            remove_file_if_present(path)?;
+            let new_file = open_for_writing(path)?;
+            new_file.write_all_at(last_record, 0).with_path(path)?;
+            *file = new_file;
+            tracing::warn!(?path, "rewrote the runtime mark, which was deleted or replaced");
+        }
+        Ok(true)
     }
 
     /// Returns whether the directory can hold a valid mark. If not, [`Self::write`] does nothing.
     pub fn is_enabled(&self) -> bool {
         self.output.is_some()
     }
+}
+
+/// Creates `directory` if it is missing, and returns whether it can hold a valid mark.
+fn prepare_directory(directory: &Path) -> Result<bool, StorageError> {
+    DirBuilder::new().recursive(true).mode(0o700).create(directory).with_path(directory)?;
+    Ok(is_memory_backed(directory) && is_private(directory)?)
 }
 
 fn read_record(path: &Path) -> Option<Record<Identity>> {
@@ -203,6 +228,24 @@ mod tests {
         let directory = create_mark();
         assert_eq!(read_mark(directory.path()), Current(MARK));
         assert_eq!(read_mark(directory.path()), Current(MARK));
+    }
+
+    #[test]
+    fn repair_restores_a_deleted_mark_and_overwrites_an_old_copy() {
+        let directory = create_mark();
+        let (directory, path) = (directory.path(), directory.path().join(FILE_NAME));
+        let old_copy = fs::read(&path).unwrap();
+        let (mut file, _) = MarkFile::open(directory, b"cluster", 1, |_| true).unwrap();
+        file.write(&WAITING_MARK).unwrap();
+        fs::remove_file(&path).unwrap();
+        fs::write(&path, old_copy).unwrap();
+        assert!(file.repair_file().unwrap());
+        assert_eq!(read_record(&path).unwrap().mark, WAITING_MARK);
+        fs::remove_dir_all(directory).unwrap();
+        assert!(file.repair_file().unwrap());
+        assert_eq!(open_with_another_wal(directory).1, RolledBack);
+        file.write(&MARK).unwrap();
+        assert_eq!(read_mark(directory), Current(MARK));
     }
 
     #[test]

@@ -31,6 +31,7 @@ mod reconcile_records;
 mod records;
 mod replace;
 mod rollback;
+mod runtime_directory;
 mod slow_node;
 mod storage;
 mod stored_formats;

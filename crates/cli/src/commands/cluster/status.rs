@@ -27,8 +27,10 @@ fn format_status(status: &ClusterStatus) -> String {
         "NODE\tCELL\tROLE\tZONE\tADDRESS\tPID\tRELEASE\tFORMAT\tLEADERS\tSTATE\t",
         node_rows,
     );
-    let problems =
-        status.nodes.iter().flat_map(|node| [describe_clock(node), describe_slowness(node)]);
+    let problems = status
+        .nodes
+        .iter()
+        .flat_map(|node| [describe_clock(node), describe_slowness(node), describe_mark(node)]);
     let fences = status.shards.iter().map(|shard| describe_fence(shard.shard, &status.nodes));
     let cells: Vec<_> =
         problems.chain(fences).flatten().chain(status.cells.iter().map(describe_cell)).collect();
@@ -95,6 +97,12 @@ fn describe_fence(shard: ShardId, nodes: &[NodeReport]) -> Option<String> {
     Some(format!(
         "shard {shard}: FENCED on nodes {ids}, because a client proved a rollback or fork"
     ))
+}
+
+/// Returns a line for a node that cannot keep its runtime mark.
+fn describe_mark(node: &NodeReport) -> Option<String> {
+    let problem = "its runtime_directory is not private, writable and memory-backed; a restart needs three peers";
+    node.details.lacks_runtime_mark.then(|| format!("node {}: {problem}", node.id))
 }
 
 fn describe_cell(report: &CellReport) -> String {
