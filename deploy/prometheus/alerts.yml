@@ -107,6 +107,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write, read or identify its archive, so its disk may fill."
 
+      # A divergence does not heal, so the alert lasts until the process restarts.
+      - alert: FreshledgerReplicasDiverged
+        expr: freshledger_diverging_heads_total > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} and a peer hold different heads of one size."
+
       - alert: FreshledgerFilesDamaged
         expr: sum by (instance) (freshledger_damaged_files) > 0
         for: 5m

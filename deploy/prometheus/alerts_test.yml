@@ -188,6 +188,19 @@ tests:
         exp_samples:
           - {labels: '{alertname="FreshledgerRuntimeMarkMissing"}', value: 1}
 
+  - name: a single diverging head keeps alerting
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_diverging_heads_total{instance="a"}', values: 0x2 1x90}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerReplicasDiverged"}', value: 1}
+
   - name: the clock of node a is skewed, and later node b cannot bound the cell's time
     interval: 1m
     input_series:
