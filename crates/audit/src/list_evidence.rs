@@ -44,6 +44,15 @@ pub enum IncompleteReconciliation {
         /// The first such unlisted document.
         document: Identifier,
     },
+    /// The credential may not read the log, which would rule out [`Self::UnlistedDocument`].
+    #[error(
+        "the ledger has no record of {unknown_count} of the ids, and the role checker cannot \
+         search the log for their documents"
+    )]
+    UnreadableLog {
+        /// The number of listed ids that the ledger has never seen.
+        unknown_count: u64,
+    },
     /// The cursor is too old to rule out [`Self::UnlistedDocument`].
     #[error(
         "the ledger has no record of {unknown_count} of the ids, and the {leaf_count} writes \
@@ -82,7 +91,12 @@ impl ListEvidence {
             return Ok(());
         }
         let leaf_count = list_leaf_ranges(cursor, target).map(|(_, it)| it.end - it.start).sum();
-        let mut result = self.check_search_length(leaf_count);
+        let mut result = match leaf_count == 0 || client.may_read_log() {
+            true => self.check_search_length(leaf_count),
+            false => {
+                Err(IncompleteReconciliation::UnreadableLog { unknown_count: self.unknown_count })
+            }
+        };
         let mut reader = RangeReader::new(client);
         list_leaf_ranges(cursor, target).for_each(|(shard, range)| reader.add_range(shard, range));
         while result.is_ok()

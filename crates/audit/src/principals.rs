@@ -130,7 +130,13 @@ impl PrincipalReader {
     }
 
     async fn read_leaves(&mut self) -> Result<Option<Vec<Principal>>, Error> {
-        let Some((_, changes)) = self.leaves.read_changes().await? else { return Ok(None) };
+        let page = self.leaves.read_changes().await.map_err(|error| match error {
+            Error::Unauthorized(reason) if !self.client.may_read_log() => Error::Unauthorized(format!(
+                "{reason}, or a list of principals, because the cursor precedes the principal index"
+            )),
+            error => error,
+        });
+        let Some((_, changes)) = page? else { return Ok(None) };
         let writes = changes.iter().filter_map(Change::get_effective_write);
         Ok(Some(writes.filter_map(|body| body.to_principal()).collect()))
     }

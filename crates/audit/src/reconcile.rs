@@ -205,14 +205,15 @@ async fn select_changed_objects(
     Ok(selected.into_iter().flatten().collect())
 }
 
-/// Returns the object of `read`, whose version is at least `cursor_size`, unless it was only trashed.
+/// Returns the object of `read`, whose version is at least `cursor_size`, unless the log shows that
+/// it was only trashed.
 async fn select_changed(
     client: &Client,
     read: &ProvenRead,
     cursor_size: u64,
 ) -> Result<Option<ObjectKey>, Error> {
     let object = *read.read().object();
-    if read.status() == ObjectStatus::Active {
+    if read.status() == ObjectStatus::Active || !client.may_read_log() {
         return Ok(Some(object));
     }
     // Pages start at one leaf, because leaves before the cursor may be in the archive.

@@ -14,7 +14,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct CurrentCredential {
     pub(crate) signed: SignedCredential,
-    /// `None` if the root key did not sign the credential. Only writers pay for that check.
+    /// `None` if the root key did not sign the credential. An access check never computes it.
     role: OnceLock<Option<CredentialRole>>,
 }
 

@@ -157,7 +157,8 @@ impl ClientState {
         Ok(manifest)
     }
 
-    /// Checks the credential locally. A node's refusal would leave a write's outcome unknown.
+    /// Checks the credential locally. A node's refusal would leave a write's outcome unknown, and fail
+    /// the other calls in the same request.
     pub(crate) fn check_role(&self, required: CredentialRole) -> Result<(), Error> {
         let role = self.get_credential().get_role(&self.root_key);
         Err(Error::Unauthorized(match role {

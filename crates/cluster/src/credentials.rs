@@ -74,6 +74,9 @@ impl ClusterDirectory {
     /// The configuration keeps its trusted heads.
     pub fn set_default_credential(&self, record: &CredentialRecord) -> Result<(), ClusterError> {
         let path = match record.role {
+            CredentialRole::Checker => {
+                return Err(InputError::new("role", "checker has no default configuration").into());
+            }
             CredentialRole::Reader => self.reader_config_path(),
             CredentialRole::Writer => self.client_config_path(),
             CredentialRole::Admin => self.admin_config_path(),

@@ -1,5 +1,6 @@
 //! Client credentials.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -7,15 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CredentialId, Signable, Signed};
 
-/// What a credential permits. Each role includes the ones before it.
+/// What a credential permits. A greater role includes all lesser ones, and `Checker` is the least.
 #[derive(
     Debug,
     Clone,
     Copy,
     PartialEq,
     Eq,
-    PartialOrd,
-    Ord,
     Hash,
     BorshSerialize,
     BorshDeserialize,
@@ -24,17 +23,34 @@ use crate::{CredentialId, Signable, Signed};
 )]
 #[serde(rename_all = "lowercase")]
 pub enum CredentialRole {
-    /// May read records, the log and node status.
+    /// May also list records and read the log.
     Reader,
     /// May also write documents, groups and accounts.
     Writer,
     /// May also revoke credentials and change membership.
     Admin,
+    /// May check access, read single records and the principal index, and get heads and node status.
+    Checker,
+}
+
+impl Ord for CredentialRole {
+    fn cmp(&self, other: &Self) -> Ordering {
+        // The order of declaration is that of the encoding, in which `Checker` came last.
+        let get_rank = |role: Self| (role != Self::Checker, role as u8);
+        get_rank(*self).cmp(&get_rank(*other))
+    }
+}
+
+impl PartialOrd for CredentialRole {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl fmt::Display for CredentialRole {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(match self {
+            Self::Checker => "checker",
             Self::Reader => "reader",
             Self::Writer => "writer",
             Self::Admin => "admin",

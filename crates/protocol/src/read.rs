@@ -6,7 +6,7 @@ use freshledger_proof::state::{Key, Query};
 
 use crate::account_filter::{FilterStage, Fingerprint};
 use crate::limits::ACCESS_RECORD_LIMIT;
-use crate::{ObjectKey, ObjectKind, Principal};
+use crate::{CredentialRole, ObjectKey, ObjectKind, Principal, principal_index};
 
 /// The position of a record inside its object: the last 33 bytes of its state key.
 #[derive(
@@ -107,6 +107,19 @@ impl Read {
         match *self {
             Self::List { limit, .. } | Self::Accounts { limit, .. } => Some(limit),
             _ => None,
+        }
+    }
+
+    /// Returns the least role that may send this read.
+    pub fn get_required_role(&self) -> CredentialRole {
+        match *self {
+            Self::Header { .. }
+            | Self::Entry { .. }
+            | Self::Access { .. }
+            | Self::Mark { .. }
+            | Self::Time { .. }
+            | Self::List { object: principal_index::OBJECT, .. } => CredentialRole::Checker,
+            Self::List { .. } | Self::Accounts { .. } => CredentialRole::Reader,
         }
     }
 

@@ -129,12 +129,16 @@ impl Work {
     }
 
     pub(crate) fn find_required_role(&self) -> CredentialRole {
-        let roles = self.list_writes().map(|write| write.body.required_role());
+        let roles = self.list_shard_requests().flat_map(|request| {
+            let write_roles = request.writes.iter().map(|write| write.body.required_role());
+            let log_role = request.leaf_read.map(|_| CredentialRole::Reader);
+            request.reads.iter().map(Read::get_required_role).chain(write_roles).chain(log_role)
+        });
         match self {
             Self::Query(Query::InstallManifest(_) | Query::InstallLearners(_)) => {
                 CredentialRole::Admin
             }
-            _ => roles.max().unwrap_or(CredentialRole::Reader),
+            _ => roles.max().unwrap_or(CredentialRole::Checker),
         }
     }
 

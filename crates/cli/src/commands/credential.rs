@@ -36,7 +36,7 @@ pub(crate) enum CredentialCommand {
 pub(crate) struct IssueArguments {
     /// A new name for the credential and its directory
     name: String,
-    /// reader, writer or admin
+    /// checker (no listings and no log), reader, writer or admin
     #[arg(long, value_parser = parse_keyword::<CredentialRole>)]
     role: CredentialRole,
     /// Also switch DIR/reader.toml, DIR/client.toml or DIR/admin.toml to it, according to its role
@@ -75,6 +75,10 @@ pub(crate) fn run_credential_command(command: CredentialCommand) -> anyhow::Resu
 
 fn issue_credential(arguments: &IssueArguments) -> anyhow::Result<Report> {
     let IssueArguments { name, role, .. } = arguments;
+    ensure!(
+        !arguments.default || *role != CredentialRole::Checker,
+        "--default needs the role reader, writer or admin"
+    );
     let cluster = arguments.directory.open_cluster()?;
     let record = cluster.issue_credential(name, *role)?;
     if arguments.default {

@@ -4,6 +4,7 @@ mod account_filter;
 mod archive;
 mod audit;
 mod changes;
+mod checker_role;
 mod client;
 mod clocks;
 mod cluster;

@@ -2,8 +2,8 @@
 
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
-    CredentialId, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus, Principal, Read,
-    ShardId,
+    CredentialId, CredentialRole, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus,
+    Principal, Read, ShardId,
 };
 use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
 use std::time::Instant;
@@ -106,16 +106,19 @@ impl CallContext<'_> {
         unwrap_single(self.read_many(&[read]).await)
     }
 
+    fn validate_listing(self, read: &Read) -> Result<(), Error> {
+        let Some(limit) = read.get_limit() else { return Ok(()) };
+        validate_count("limit", limit, SHARD_LIST_ENTRIES_MAX as u32)?;
+        self.state.check_role(read.get_required_role())
+    }
+
     async fn read_on_shards(self, reads: Vec<(ShardId, Read)>) -> Vec<Result<ProvenRead, Error>> {
         let mut results = vec![None; reads.len()];
         let mut call = ReadCall::new(self, reads.len());
         for (index, (shard, read)) in reads.into_iter().enumerate() {
-            if let Some(limit) = read.get_limit()
-                && let Err(error) = validate_count("limit", limit, SHARD_LIST_ENTRIES_MAX as u32)
-            {
-                results[index] = Some(Err(error.into()));
-            } else {
-                call.add_read(shard, read, index);
+            match self.validate_listing(&read) {
+                Ok(()) => call.add_read(shard, read, index),
+                Err(error) => results[index] = Some(Err(error)),
             }
         }
         call.submit_reads();
@@ -136,6 +139,7 @@ impl CallContext<'_> {
     ) -> Result<LeafPage, Error> {
         let (LeafRead::Range { count, .. } | LeafRead::History { count, .. }) = read;
         validate_count("count", count, LEAF_READ_COUNT_MAX)?;
+        self.state.check_role(CredentialRole::Reader)?;
         let request = ShardRequest {
             leaf_read: Some(read),
             ..ShardRequest::new(self.validate_shard(shard)?, 0)
@@ -179,6 +183,12 @@ impl Client {
             }
         }
         Ok(context.read_on_shards(reads).await)
+    }
+
+    /// Returns `false` if the credential is a checker's, which [`Self::read_leaves`] refuses.
+    pub fn may_read_log(&self) -> bool {
+        let state = self.begin_call().state;
+        state.get_credential().get_role(&state.root_key) != Some(CredentialRole::Checker)
     }
 
     /// Reads leaves of the log of `shard`.

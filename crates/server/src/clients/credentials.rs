@@ -66,6 +66,6 @@ impl Credentials {
         if header.status == ObjectStatus::Deleted {
             self.revoked.write().insert(credential.id);
         }
-        Ok(self.authorize(credential, CredentialRole::Reader))
+        Ok(self.authorize(credential, CredentialRole::Checker))
     }
 }
