@@ -37,7 +37,7 @@ def parse_reply(operation, response):
     if media_type == "application/x-ndjson":
         body = values = [json.loads(line) for line in text.splitlines()]
     else:
-        body = text if media_type == "text/plain" else json.loads(text)
+        body = json.loads(text) if media_type == "application/json" else text
         values = [body]
     for value in values:
         validate_value(value, described["content"][media_type])

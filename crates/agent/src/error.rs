@@ -1,5 +1,6 @@
 //! Why a request has no answer, and the HTTP status of each cause.
 
+use std::fmt;
 use std::sync::Arc;
 
 use freshledger_client::{Error, ForkEvidence};
@@ -26,6 +27,12 @@ pub(crate) enum ErrorKind {
     Unavailable,
     Overloaded,
     OutcomeUnknown,
+}
+
+impl fmt::Display for ErrorKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 impl ErrorKind {

@@ -14,6 +14,7 @@ mod input;
 mod json_types;
 mod limits;
 mod listener;
+mod metrics;
 mod readiness;
 mod request_body;
 mod request_head;

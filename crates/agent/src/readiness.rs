@@ -47,12 +47,12 @@ struct Progress {
 #[derive(Serialize)]
 pub(crate) struct ReadinessReport {
     pub(crate) ready: bool,
-    uncertified_shards: Vec<ShardId>,
-    forked_shards: BTreeSet<ShardId>,
+    pub(crate) uncertified_shards: Vec<ShardId>,
+    pub(crate) forked_shards: BTreeSet<ShardId>,
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    clock_offset_ms: Option<i64>,
+    pub(crate) clock_offset_ms: Option<i64>,
 }
 
 impl Readiness {

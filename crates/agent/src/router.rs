@@ -1,6 +1,7 @@
 //! Authenticates a request and passes it to its endpoint.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use hyper::body::Incoming;
 use hyper::header::{ALLOW, HeaderName, HeaderValue};
@@ -10,6 +11,7 @@ use crate::caller::Caller;
 use crate::endpoints::writes::Writer;
 use crate::endpoints::{State, acls, authzen, changes, checks, reads, restore, revoke_all, writes};
 use crate::error::{ApiError, ErrorKind};
+use crate::metrics::METRICS_MEDIA_TYPE;
 use crate::request_body::receive_json;
 use crate::request_head::{validate_get, validate_post};
 use crate::response::{
@@ -24,6 +26,7 @@ pub(crate) async fn handle_request(
     caller: &Caller,
     request: Request<Incoming>,
 ) -> Response {
+    let (start, uri) = (Instant::now(), request.uri().clone());
     let request_id = request.headers().get(REQUEST_ID).cloned();
     // AuthZEN defines the body of an error as a message string.
     let has_text_errors = request.uri().path().starts_with("/access/");
@@ -33,6 +36,8 @@ pub(crate) async fn handle_request(
         let message = "expected the header Authorization: Bearer TOKEN, with the agent's token";
         Err(ApiError::new(ErrorKind::Unauthenticated, message))
     };
+    let error_kind = result.as_ref().err().map(|error| error.kind);
+    state.metrics.record_request(uri.path(), error_kind, start.elapsed());
     let mut response = result.unwrap_or_else(|error| {
         state.readiness.record_error(&error);
         if has_text_errors {
@@ -111,6 +116,7 @@ async fn route_request(
             get!(authzen::build_metadata(state, request.headers()))
         }
         "/ready" => get!(report_readiness(state).await),
+        "/metrics" => get!(report_metrics(state).await),
         "/openapi.json" => {
             get!(build_full_response(StatusCode::OK, JSON_MEDIA_TYPE, OPENAPI_DESCRIPTION))
         }
@@ -123,6 +129,12 @@ async fn report_readiness(state: &State) -> Response {
     let report = state.readiness.build_report(&state.client);
     let status = if report.ready { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE };
     build_json_response(status, &report)
+}
+
+async fn report_metrics(State { client, readiness, metrics, .. }: &State) -> Response {
+    readiness.wait_for_update(client).await;
+    let text = metrics.render_text(&readiness.build_report(client), client.statistics());
+    build_full_response(StatusCode::OK, METRICS_MEDIA_TYPE, text)
 }
 
 fn refuse_method(allowed_methods: &'static str) -> Response {

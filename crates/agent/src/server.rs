@@ -23,6 +23,7 @@ use crate::endpoints::State;
 use crate::error::{ApiError, ErrorKind};
 use crate::limits::{CONNECTION_BUFFER_BYTES_MAX, IDLE_TIMEOUT, compute_connection_limit};
 use crate::listener::{Listener, StartError, Stream};
+use crate::metrics::Metrics;
 use crate::readiness::{ForkHandler, Readiness};
 use crate::request_body::BodyBudget;
 use crate::restore::Restore;
@@ -68,6 +69,7 @@ impl Agent {
         let state = Arc::new(State {
             access: AccessControl::open(&options.token_path)?,
             readiness: Readiness::new(options.fork_handler),
+            metrics: Metrics::new(),
             restore: Restore::new(&client),
             client,
             root_key: options.root_key,
@@ -114,6 +116,7 @@ async fn serve_listener(
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, _)) if connections.len() >= connection_limit => {
+                state.metrics.record_error(ErrorKind::Overloaded);
                 refuse_connection(stream, connection_limit).await
             }
             Ok((stream, peer_uid)) => {

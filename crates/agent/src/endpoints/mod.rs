@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::access::AccessControl;
 use crate::check_limiter::CheckLimiter;
+use crate::metrics::Metrics;
 use crate::readiness::Readiness;
 use crate::request_body::BodyBudget;
 use crate::restore::Restore;
@@ -30,6 +31,7 @@ pub(crate) struct State {
     pub(crate) public_url: Option<String>,
     pub(crate) access: AccessControl,
     pub(crate) readiness: Readiness,
+    pub(crate) metrics: Metrics,
     pub(crate) restore: Restore,
     pub(crate) body_budget: BodyBudget,
     pub(crate) check_limiter: CheckLimiter,
