@@ -50,12 +50,13 @@ impl Address {
     /// Returns the socket address that a node binds in order to be reached at this address.
     ///
     /// A real host binds all interfaces, because behind NAT no interface has the advertised address.
+    /// A name may resolve to either IP version, and a node accepts both on `[::]`.
     pub(crate) fn to_listen_address(&self) -> SocketAddr {
         let ip = match self.to_string().parse().map(|address: SocketAddr| address.ip()) {
             Ok(ip) if ip.is_loopback() => ip,
-            Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+            Ok(IpAddr::V4(_)) => Ipv4Addr::UNSPECIFIED.into(),
             _ if self.host == "localhost" => Ipv4Addr::LOCALHOST.into(),
-            _ => Ipv4Addr::UNSPECIFIED.into(),
+            _ => Ipv6Addr::UNSPECIFIED.into(),
         };
         SocketAddr::new(ip, self.port)
     }
@@ -108,7 +109,7 @@ mod tests {
             ("LocalHost:80", "127.0.0.1:80"),
             ("[::1]:80", "[::1]:80"),
             ("192.0.2.1:80", "0.0.0.0:80"),
-            ("ledger.example:80", "0.0.0.0:80"),
+            ("ledger.example:80", "[::]:80"),
             ("[2001:db8::1]:80", "[::]:80"),
         ] {
             assert_eq!(text.parse::<Address>().unwrap().to_listen_address().to_string(), expected);
