@@ -23,7 +23,7 @@ What raft-rs costs us:
 - It depends on `protobuf` 2, which must not parse untrusted bytes. Peer frames are Borsh, and even membership entries
   bypass raft-rs's proposal path, so protobuf parses nothing at run time.
 - Its build script runs a `protoc` binary that ships inside `protobuf-build`. Nothing has to be installed on x86-64 or
-  AArch64 Linux. There is no bundled binary for AArch64 macOS.
+  AArch64 Linux. There is no bundled binary for AArch64 macOS. We later replaced that crate, because it panics on a modern `PROTOC`.
 - The driver assigns public fields (`raft_log.applied`, `unstable`, `vote`), so an upgrade of raft-rs needs a review.
 
 ## Decisions
