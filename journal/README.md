@@ -119,6 +119,7 @@ The earlier designs:
 - [unknown-targets](unknown-targets.md): how a write knows that its target was unknown, and how ids are printed.
 - [stray-characters](stray-characters.md): refusing a narrowing that a padded id would make miss.
 - [copied-directories-and-hosts](copied-directories-and-hosts.md): the owner of a runtime directory, and hosts with a majority.
+- [operator-signals](operator-signals.md): three lost disks, a deleted runtime mark, the checker role, and why CI has no dependency audit.
 - [process-identity](process-identity.md): finding a node's process, and vouching for it.
 
 ## Verification and measurement
