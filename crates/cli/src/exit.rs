@@ -65,6 +65,7 @@ pub(crate) fn classify_error(error: &anyhow::Error) -> ExitStatus {
     }
     match error.downcast_ref() {
         Some(ClusterError::Client(error)) => classify_client_error(error),
+        Some(ClusterError::InvalidBackup { .. }) => ExitStatus::VerificationFailed,
         Some(error) if error.is_unavailable() => ExitStatus::Unavailable,
         _ => ExitStatus::BadInput,
     }

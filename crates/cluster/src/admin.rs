@@ -36,7 +36,7 @@ impl ClusterDirectory {
     }
 
     /// The client has no head file, so no trusted head can change.
-    fn create_admin_client(
+    pub(crate) fn create_admin_client(
         &self,
         manifest: &TrustedManifest,
         timeout: Duration,

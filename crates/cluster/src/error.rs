@@ -22,6 +22,10 @@ pub enum ClusterError {
     NodeConfig(#[from] ConfigError),
     #[error(transparent)]
     Node(#[from] NodeError),
+    #[error(transparent)]
+    Storage(#[from] freshledger_storage::StorageError),
+    #[error("the backup is invalid: {path:?}: {reason}")]
+    InvalidBackup { path: PathBuf, reason: String },
     #[error("{path:?} already exists; refusing to overwrite it")]
     AlreadyExists { path: PathBuf },
     #[error("{path:?} holds no cluster; create one with `freshledger cluster init`")]
@@ -63,6 +67,7 @@ impl ClusterError {
         match self {
             Self::Node(error) => !error.is_configuration_error(),
             Self::Locked { .. }
+            | Self::Storage(_)
             | Self::NodeExited { .. }
             | Self::VoucherDiscarded { .. }
             | Self::NoFreePorts { .. }

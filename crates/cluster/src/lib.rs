@@ -5,6 +5,7 @@
 
 mod address;
 mod admin;
+mod backup;
 mod credentials;
 mod directory;
 mod error;
@@ -28,6 +29,7 @@ mod topology;
 mod wait;
 
 pub use address::Address;
+pub use backup::{BackupStore, BackupSummary, RestoreSummary, VerifiedBackup};
 pub use credentials::CredentialRecord;
 pub use directory::ClusterDirectory;
 pub use error::ClusterError;

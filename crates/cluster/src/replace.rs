@@ -24,7 +24,7 @@ use crate::node_files::{NewNode, SIGNING_KEY_FILE, TLS_IDENTITY_FILE};
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
 
-const NEXT_MANIFEST_FILE: &str = "manifest.next";
+pub(crate) const NEXT_MANIFEST_FILE: &str = "manifest.next";
 
 impl ClusterDirectory {
     /// Performs steps 1 and 2 for the member `retired`, and returns its successor.
@@ -180,8 +180,15 @@ impl ClusterDirectory {
     fn distribute_manifest(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         // A node of another cell that misses this still answers correctly for its own shards.
         self.install_manifest(manifest, &self.list_node_ids()?)?;
+        self.copy_manifest_to_clients(manifest.signed())
+    }
+
+    pub(crate) fn copy_manifest_to_clients(
+        &self,
+        manifest: &SignedManifest,
+    ) -> Result<(), ClusterError> {
         for directory in self.list_client_directories()? {
-            manifest.signed().save(&directory.join(MANIFEST_FILE))?;
+            manifest.save(&directory.join(MANIFEST_FILE))?;
         }
         Ok(())
     }

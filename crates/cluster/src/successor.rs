@@ -102,7 +102,16 @@ impl ClusterDirectory {
             let reason = format!("{learner} is not a learner in the cell of node {retired}");
             return Err(InputError::new("learner", reason).into());
         };
-        let config = read_toml::<NodeConfig>(&self.node_config_path(learner))?;
+        self.load_placement(location, learner)
+    }
+
+    /// Combines `location` with the directories and the metrics port of `configured_node`.
+    pub(crate) fn load_placement(
+        &self,
+        location: &NodeLocation,
+        configured_node: NodeId,
+    ) -> Result<Placement, ClusterError> {
+        let config = read_toml::<NodeConfig>(&self.node_config_path(configured_node))?;
         Ok(Placement {
             cell: location.cell,
             zone: location.zone.clone(),

@@ -122,6 +122,11 @@ pub struct EpochStatement {
     pub epoch: Epoch,
 }
 
+impl EpochStatement {
+    /// The signer id of the root key, which activates the epochs of a restored cluster. No node has it.
+    pub const ROOT_SIGNER: NodeId = NodeId(0);
+}
+
 impl Signable for EpochStatement {
     const DOMAIN: &[u8] = b"freshledger/v1/epoch\0";
 }

@@ -29,4 +29,4 @@ pub use config::{ClientSettings, ConfigError, NodeConfig};
 pub use data_directory::{LOCK_TIMEOUT, format_node};
 pub use error::NodeError;
 pub use process::run_node;
-pub use shards::{ArchiveSettings, ShardError, StorageSettings};
+pub use shards::{ArchiveSettings, ShardBuildError, ShardBuilder, ShardError, StorageSettings};

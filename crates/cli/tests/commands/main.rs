@@ -3,6 +3,7 @@
 mod account_filter;
 mod archive;
 mod audit;
+mod backup;
 mod changes;
 mod checker_role;
 mod client;

@@ -6,8 +6,8 @@ use freshledger_merkle::state::{Key, PageError, StateTree};
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    EntryPosition, Epoch, EpochStatement, Head, LeafContent, NodeId, ObjectKey, PublicKey,
-    Signature, SignedManifest, decode, encode,
+    EntryPosition, Epoch, EpochStatement, FormatVersion, Head, LeafContent, NodeId, ObjectKey,
+    PublicKey, Signature, SignedManifest, decode, encode,
 };
 
 use super::{Batch, StateMachine};
@@ -50,6 +50,7 @@ impl StateMachine {
     }
 
     /// Activates `epoch` if a quorum of outgoing members, in ascending order, signed its statement.
+    /// From format version 3 on, the root key may sign instead.
     pub(super) fn execute_activation(
         &self,
         batch: &mut Batch,
@@ -66,7 +67,11 @@ impl StateMachine {
             && signatures.iter().all(|(node, signature)| {
                 outgoing.get(node).is_some_and(|key| key.verify(&statement, signature).is_ok())
             });
-        if !is_valid {
+        let is_root_signed = epoch == batch.epoch
+            && batch.format_version >= FormatVersion::V3
+            && matches!(&signatures[..], [(EpochStatement::ROOT_SIGNER, signature)]
+                if self.config.root_key.verify(&statement, signature).is_ok());
+        if !is_valid && !is_root_signed {
             return Ok(None);
         }
         batch.editor.remove(&get_record_key())?;

@@ -5,6 +5,7 @@ mod model;
 mod principal_index;
 mod records;
 mod recovery;
+mod root_activation;
 mod rules;
 mod send_times;
 mod shard;

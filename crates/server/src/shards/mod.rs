@@ -22,6 +22,7 @@ mod segment_maintenance;
 mod segment_scrub;
 mod settings;
 mod shard;
+mod shard_builder;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -58,6 +59,7 @@ use self::rate_limit::RateLimit;
 use self::retention_clock::RetentionClock;
 use self::settings::convert_mib_to_bytes;
 pub use self::settings::{ArchiveSettings, StorageSettings};
+pub use self::shard_builder::{ShardBuildError, ShardBuilder};
 use self::transfer::SnapshotRequest;
 pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
 

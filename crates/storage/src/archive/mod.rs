@@ -191,6 +191,11 @@ impl Archive {
         self.write_object(name, &mut source, WriteMode::Create)
     }
 
+    /// Creates or replaces the object `name`, atomically and durably. Nodes never use it.
+    pub fn replace_object(&self, name: &str, mut contents: &[u8]) -> Result<(), StorageError> {
+        self.write_object(name, &mut contents, WriteMode::Overwrite)
+    }
+
     /// Replaces the damaged object `name`, after it has copied it to `damaged/NAME.SHA256`.
     pub(crate) fn repair_object(
         &self,
@@ -243,9 +248,14 @@ impl Archive {
 
     /// Returns the first [`SMALL_OBJECT_BYTES_MAX`] bytes of `name`, or `None` if it is missing.
     pub(crate) fn read_small_object(&self, name: &str) -> Result<Option<Vec<u8>>, StorageError> {
+        self.read_object(name, SMALL_OBJECT_BYTES_MAX)
+    }
+
+    /// Returns the first `bytes_max` bytes of `name`, or `None` if it is missing.
+    pub fn read_object(&self, name: &str, bytes_max: u64) -> Result<Option<Vec<u8>>, StorageError> {
         let Some(object) = self.find_object(name)? else { return Ok(None) };
         let mut bytes = Vec::new();
-        let result = object.take(SMALL_OBJECT_BYTES_MAX).read_to_end(&mut bytes);
+        let result = object.take(bytes_max).read_to_end(&mut bytes);
         result.map(|_| Some(bytes)).with_path(&self.get_location(name))
     }
 

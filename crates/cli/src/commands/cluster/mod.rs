@@ -1,6 +1,7 @@
 //! The `cluster` commands.
 
 mod account_filter;
+mod backup;
 mod certificates;
 mod learners;
 mod replace;
@@ -35,6 +36,10 @@ pub(crate) enum ClusterCommand {
     RenewCertificates(certificates::RenewArguments),
     /// Let checks prove an account's status beside the document; repeat the command to resume
     ActivateFilter(account_filter::ActivateArguments),
+    /// Copy the verified log to a directory or S3, online; a later backup adds only what is new
+    Backup(backup::BackupArguments),
+    /// Return the whole stopped cluster to a backup, on empty disks and with new keys
+    Restore(backup::RestoreArguments),
     /// Stop the nodes and keep the data
     Down(DirectoryArgument),
 }
@@ -54,6 +59,8 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
             certificates::renew_certificates(&arguments)
         }
         ClusterCommand::ActivateFilter(arguments) => account_filter::activate_filter(&arguments),
+        ClusterCommand::Backup(arguments) => backup::run_backup(&arguments),
+        ClusterCommand::Restore(arguments) => backup::run_restore(&arguments),
         ClusterCommand::Down(directory) => {
             let stopped_count =
                 ClusterDirectory::open_to_stop(&directory.path)?.stop_all_nodes()?;

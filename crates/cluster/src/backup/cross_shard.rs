@@ -1,0 +1,74 @@
+//! Completes the operations that span shards.
+//!
+//! A backup's heads are not from one instant. One shard can hold an account's deletion while another
+//! lacks the earlier mark, and would allow that account. So a restore gives every shard the highest
+//! filter stage, every mark and every credential's revocation. None of those widens access.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshledger_protocol::account_filter::{
+    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
+};
+use freshledger_protocol::limits::WRITE_CHANGES_MAX;
+use freshledger_protocol::{
+    CredentialId, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectKind, Outcome, ShardId,
+    ShardMask, WriteBody,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct CrossShardState {
+    stage: FilterStage,
+    marks: BTreeSet<Fingerprint>,
+    /// The shards that have revoked each credential.
+    revocations: BTreeMap<CredentialId, ShardMask>,
+}
+
+impl CrossShardState {
+    /// The order of the leaves does not matter.
+    pub(super) fn record_leaf(&mut self, leaf: &Leaf) {
+        let LeafContent::Write { write, outcome: Outcome::Changed | Outcome::Unchanged, .. } =
+            &leaf.content
+        else {
+            return;
+        };
+        if let WriteBody::RevokeCredential { shard, credential } = write.body {
+            self.revocations.entry(credential).or_default().insert(shard);
+        }
+        let account = write.body.find_disabled_account().map(ObjectKey::for_account);
+        self.marks.extend(account.as_ref().map(Fingerprint::for_account));
+        for change in FilterChange::list_changes(&write.body) {
+            match change {
+                FilterChange::Raise(_) if leaf.format_version < FormatVersion::V3 => {}
+                FilterChange::Raise(stage) => self.stage = self.stage.max(stage),
+                FilterChange::Mark(marks) => self.marks.extend(marks),
+                FilterChange::Permit(digest) => {
+                    let account = ObjectKey { kind: ObjectKind::Account, digest };
+                    self.marks.insert(Fingerprint::for_account(&account));
+                }
+            }
+        }
+    }
+
+    /// Returns the id that the restore's writes record: the highest that no shard rejects.
+    pub(super) fn choose_credential(&self) -> CredentialId {
+        let mut ids = (0..=u32::MAX).rev().map(CredentialId);
+        ids.find(|id| !self.revocations.contains_key(id)).expect("some id is not revoked")
+    }
+
+    /// Lists the writes that give this state to `shard`.
+    pub(super) fn list_writes(&self, shard: ShardId, shard_count: u8) -> Vec<WriteBody> {
+        let missing = self.revocations.iter().filter(|(_, shards)| !shards.contains(shard));
+        let mut writes = Vec::from_iter(
+            missing.map(|(&credential, _)| WriteBody::RevokeCredential { shard, credential }),
+        );
+        if self.stage > FilterStage::Absent {
+            let marks = Vec::from_iter(self.marks.iter().copied());
+            let marks = marks.chunks(CHANGE_FINGERPRINTS_MAX);
+            let mut changes = vec![FilterChange::Raise(self.stage)];
+            changes.extend(marks.map(|chunk| FilterChange::Mark(chunk.to_vec())));
+            let chunks = changes.chunks(WRITE_CHANGES_MAX);
+            writes.extend(chunks.map(|it| FilterChange::build_write(shard, shard_count, it)));
+        }
+        writes
+    }
+}

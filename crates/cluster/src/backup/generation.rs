@@ -1,0 +1,107 @@
+//! Builds the data directories of a new generation: the backup's logs, and the leaves that the root
+//! key appends to them.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use freshledger_protocol::{
+    Cell, Command, EpochStatement, Head, RequestId, SignedManifest, SigningKey, Write,
+};
+use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
+
+use super::store::LogPrefix;
+use super::{VerifiedBackup, map_in_parallel};
+use crate::ClusterError;
+use crate::error::WithPath;
+use crate::files::create_private_directory;
+
+pub(super) struct Generation<'a> {
+    pub(super) backup: &'a VerifiedBackup<'a>,
+    /// It replaces every member of the backup's manifest.
+    pub(super) manifest: &'a SignedManifest,
+    pub(super) root: SigningKey,
+}
+
+impl Generation<'_> {
+    /// Fills the empty data directories of `members`, which are those of `cell`.
+    pub(super) fn build_cell(
+        &self,
+        cell: &Cell,
+        members: &[NodeConfig],
+    ) -> Result<(), ClusterError> {
+        members.iter().try_for_each(|member| create_private_directory(&member.data_directory))?;
+        let source = &members[0].data_directory;
+        let heads = self.backup.heads.heads().iter();
+        let heads = Vec::from_iter(heads.filter(|head| cell.shards.contains(head.shard)));
+        map_in_parallel(&heads, |head| self.build_shard(cell, head, source))?;
+        map_in_parallel(&members[1..], |member| {
+            copy_directory(source, &member.data_directory).with_path(&member.data_directory)
+        })?;
+        // A node with a new key has acknowledged nothing, which is what the format asserts.
+        Ok(members.iter().try_for_each(format_node)?)
+    }
+
+    fn build_shard(&self, cell: &Cell, head: &Head, directory: &Path) -> Result<(), ClusterError> {
+        let VerifiedBackup { store, heads, shards, .. } = self.backup;
+        let (root_key, runtime) = (self.root.public_key(), store.runtime.handle().clone());
+        let mut builder =
+            ShardBuilder::create(directory, root_key, heads.manifest(), head.shard, runtime)
+                .with_path(directory)?;
+        for end in &shards[head.shard.index()].chunk_ends {
+            match builder.replay_leaves(&store.load_chunk(*end)?.leaves) {
+                Err(ShardBuildError::Replay(error)) => Err(store.build_chunk_error(*end, error)),
+                result => result.with_path(directory),
+            }?;
+        }
+        if builder.get_head() != *head {
+            let reason = "the replay does not give the certified head";
+            return Err(store.build_chunk_error(LogPrefix::from_head(head), reason));
+        }
+        self.append_leaves(cell, &mut builder).with_path(directory)?;
+        builder.save_checkpoint().with_path(directory)
+    }
+
+    /// Brings the shard to the epoch of `cell`, and completes the operations that span shards.
+    fn append_leaves(
+        &self,
+        cell: &Cell,
+        builder: &mut ShardBuilder,
+    ) -> Result<(), ShardBuildError> {
+        let VerifiedBackup { heads, shards, cross_shard, .. } = self.backup;
+        let Head { shard, mut epoch, .. } = builder.get_head();
+        // No cell has checked the clock of this machine, so it must not enter the log.
+        let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
+        let cluster_id = heads.manifest().cluster_id;
+        while epoch < cell.epoch {
+            epoch = epoch.next();
+            let signature = self.root.sign(&EpochStatement { cluster_id, shard, epoch });
+            let signatures = vec![(EpochStatement::ROOT_SIGNER, signature)];
+            builder.append_command(&Command::Epoch(self.manifest.clone()), timestamp_ms)?;
+            builder.append_command(&Command::Activation(epoch, signatures), timestamp_ms)?;
+        }
+        let credential = cross_shard.choose_credential();
+        for body in cross_shard.list_writes(shard, heads.manifest().shard_count) {
+            let (request_id, base_size) = (RequestId(rand::random()), builder.get_head().size);
+            let write = Write { request_id, base_size, if_version: None, actor: None, body };
+            builder.append_command(&Command::Write(credential, write), timestamp_ms)?;
+        }
+        Ok(())
+    }
+}
+
+/// Durably copies the contents of `source` into the existing `destination`.
+fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let path = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            fs::create_dir(&path)?;
+            copy_directory(&entry.path(), &path)?;
+        } else {
+            fs::copy(entry.path(), &path)?;
+            File::open(&path)?.sync_all()?;
+        }
+    }
+    File::open(destination)?.sync_all()
+}

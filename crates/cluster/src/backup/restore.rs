@@ -1,0 +1,209 @@
+//! Replaces every member of a stopped cluster by one that holds a backup.
+//!
+//! Saving the directory's manifest commits a restore. No client or member holds the new manifest
+//! before that, so an interrupted restore can be repeated.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
+use freshledger_protocol::{InputError, Manifest, NodeId, NodeLocation, SignedManifest};
+use freshledger_server::NodeConfig;
+use freshledger_transport::{FileError, PrivateKey, TextFile};
+
+use super::VerifiedBackup;
+use super::generation::Generation;
+use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NODES_DIRECTORY};
+use crate::error::WithPath;
+use crate::lifecycle::require_loopback;
+use crate::node_files::{DATA_DIRECTORY, NewNode};
+use crate::replace::NEXT_MANIFEST_FILE;
+use crate::{ClusterDirectory, ClusterError};
+
+/// The result of [`ClusterDirectory::restore_backup`].
+#[derive(Debug)]
+pub struct RestoreSummary {
+    /// The manifest of the new generation.
+    pub manifest: Manifest,
+    /// The head files in the directory that prove the loss of a write.
+    pub newer_head_files: Vec<PathBuf>,
+}
+
+/// A member of the new generation, and the node whose settings it takes.
+struct Successor {
+    node: NewNode,
+    retired: NodeId,
+}
+
+impl ClusterDirectory {
+    /// Starts a new generation at `backup`, and deletes the old members' keys in this directory.
+    ///
+    /// **The caller asserts that every other copy of those keys is destroyed.**
+    pub fn restore_backup(&self, backup: &VerifiedBackup) -> Result<RestoreSummary, ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let root = self.load_root_private_key()?;
+        let previous = self.select_newest_manifest(backup)?;
+        self.require_stopped_and_empty(&previous)?;
+        let (manifest, successors) = self.replace_all_members(&previous)?;
+        let signed = SignedManifest::new(manifest.clone(), &root.to_signing_key());
+        let generation = Generation { backup, manifest: &signed, root: root.to_signing_key() };
+        for (cell_index, cell) in manifest.cells.iter().enumerate() {
+            let members = successors.iter().filter(|it| it.node.placement.cell == cell_index);
+            let configs = members
+                .map(|member| self.write_successor_files(member, &root, &signed, manifest.version));
+            generation.build_cell(cell, &configs.collect::<Result<Vec<_>, _>>()?)?;
+        }
+        for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
+            self.decommission_node(replacement.retired.id)?;
+        }
+        self.commit_manifest(&signed)?;
+        Ok(RestoreSummary { manifest, newer_head_files: self.list_newer_head_files(backup)? })
+    }
+
+    /// The backup's manifest is the newest if this directory is itself an old copy.
+    fn select_newest_manifest(
+        &self,
+        backup: &VerifiedBackup,
+    ) -> Result<TrustedManifest, ClusterError> {
+        let mut manifests = vec![backup.heads.manifest().clone(), self.load_manifest()?];
+        let next_path = self.path.join(NEXT_MANIFEST_FILE);
+        if next_path.exists() {
+            manifests.push(self.load_manifest_file(&next_path)?);
+        }
+        manifests.sort_by_key(|manifest| manifest.version);
+        let newest = manifests.pop().expect("there are two or more manifests");
+        for older in manifests {
+            if !newest.cells.iter().zip(&older.cells).all(|(cell, older)| cell.extends(older)) {
+                let reason =
+                    "its manifest and this directory's have different histories of members";
+                return Err(InputError::new("backup", reason).into());
+            }
+        }
+        Ok(newest)
+    }
+
+    fn require_stopped_and_empty(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
+        let nodes = self.list_nodes(manifest)?;
+        for report in self.query_nodes(manifest, &Vec::from_iter(nodes.iter().map(|it| it.id)))? {
+            if !report.replicas.is_empty() || self.find_pid(report.id)?.is_some() {
+                let reason = format!("node {} is running; stop every node first", report.id);
+                return Err(InputError::new("cluster state", reason).into());
+            }
+        }
+        let local_nodes = nodes.iter().filter(|node| require_loopback(*node).is_ok());
+        local_nodes
+            .filter_map(|node| self.load_node_config(node.id).ok())
+            .try_for_each(|config| require_empty_directory(&config.data_directory))
+    }
+
+    fn replace_all_members(
+        &self,
+        previous: &Manifest,
+    ) -> Result<(Manifest, Vec<Successor>), ClusterError> {
+        let (mut manifest, mut successors) = (previous.clone(), Vec::new());
+        let learners = self.load_learners()?;
+        for member in previous.members() {
+            let id = learners.compute_unused_node_id(&manifest);
+            if self.has_hosted_node(id) {
+                return Err(ClusterError::AlreadyExists { path: self.node_directory(id) });
+            }
+            let retired = self.find_configured_predecessor(previous, member.id)?;
+            // The addresses stay, so that a client with an old manifest finds the new one.
+            let cell = previous.find_node_cell(member.id).expect("a member has a cell");
+            let placement =
+                self.load_placement(&NodeLocation::from_member(member, cell), retired)?;
+            let node = NewNode::generate(id, placement);
+            manifest = manifest.replace_member(member.id, node.to_member())?;
+            successors.push(Successor { node, retired });
+        }
+        Ok((manifest, successors))
+    }
+
+    /// Returns `member`, or else the newest node that it succeeds whose configuration is here.
+    fn find_configured_predecessor(
+        &self,
+        manifest: &Manifest,
+        member: NodeId,
+    ) -> Result<NodeId, ClusterError> {
+        let mut nodes = std::iter::successors(Some(member), |node| {
+            let mut replacements = manifest.cells.iter().flat_map(|cell| &cell.replacements);
+            Some(replacements.find(|it| it.successor == *node)?.retired.id)
+        });
+        let node = nodes.find(|node| self.node_config_path(*node).exists());
+        node.ok_or("a restore needs this configuration").with_path(&self.node_config_path(member))
+    }
+
+    /// Returns a configuration whose data directory is empty and on this machine.
+    fn write_successor_files(
+        &self,
+        Successor { node, retired }: &Successor,
+        root: &PrivateKey,
+        manifest: &SignedManifest,
+        manifest_version: u64,
+    ) -> Result<NodeConfig, ClusterError> {
+        let own_directory = self.node_directory(node.id).join(DATA_DIRECTORY);
+        // Only an interrupted restore can have written it, since no node has run there.
+        if own_directory.exists() {
+            fs::remove_dir_all(&own_directory).with_path(&own_directory)?;
+        }
+        let mut settings = self.load_node_settings(*retired)?;
+        // The old archive may hold segments of the lost history, under the names of future ones.
+        if let Some(toml::Value::String(location)) = find_archive_location(&mut settings) {
+            *location = format!("{}/generation-{manifest_version}", location.trim_end_matches('/'));
+        }
+        let mut config = self.write_node_files(node, root, manifest, &settings)?;
+        if !node.placement.address.is_loopback() {
+            config.data_directory = own_directory;
+        }
+        require_empty_directory(&config.data_directory).map(|()| config)
+    }
+
+    fn commit_manifest(&self, manifest: &SignedManifest) -> Result<(), ClusterError> {
+        // This also ends an unfinished replacement, whose manifest the new one extends.
+        manifest.save(&self.path.join(MANIFEST_FILE))?;
+        let next_path = self.path.join(NEXT_MANIFEST_FILE);
+        if next_path.exists() {
+            fs::remove_file(&next_path).with_path(&next_path)?;
+        }
+        for node in self.list_node_ids()? {
+            let directory = self.node_directory(node);
+            if directory.exists() {
+                manifest.save(&directory.join(MANIFEST_FILE))?;
+                self.copy_learners(&directory)?;
+            }
+        }
+        self.copy_manifest_to_clients(manifest)
+    }
+
+    fn list_newer_head_files(&self, backup: &VerifiedBackup) -> Result<Vec<PathBuf>, ClusterError> {
+        let find_newer_file = |directory: PathBuf| {
+            let path = ClientConfig::load(directory.join(CLIENT_CONFIG_FILE)).ok()?.head_file;
+            let saved = load_cursor(&path, &self.root_key).ok()?;
+            let get_size = |shard| backup.heads.get_head(shard).map_or(0, |head| head.size);
+            saved.heads().iter().any(|head| head.size > get_size(head.shard)).then_some(path)
+        };
+        Ok(self.list_client_directories()?.into_iter().filter_map(find_newer_file).collect())
+    }
+}
+
+fn find_archive_location(settings: &mut toml::Table) -> Option<&mut toml::Value> {
+    let archive = settings.get_mut("storage")?.get_mut("archive")?;
+    match archive.get("s3") {
+        Some(_) => archive.get_mut("s3")?.get_mut("url"),
+        None => archive.get_mut("directory"),
+    }
+}
+
+fn require_empty_directory(path: &Path) -> Result<(), ClusterError> {
+    if !path.try_exists().with_path(path)? {
+        return Ok(());
+    }
+    for entry in fs::read_dir(path).with_path(path)? {
+        if entry.with_path(path)?.file_name() != "lost+found" {
+            let reason =
+                "the data directory is not empty; it may hold newer writes, so move it away";
+            return Err(FileError::new(path, reason).into());
+        }
+    }
+    Ok(())
+}

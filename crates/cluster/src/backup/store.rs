@@ -1,0 +1,154 @@
+//! The objects of a backup: certified heads, and for each shard a chain of chunks of leaves.
+//!
+//! A chunk is named by the log's size and root after it, and holds the frontier before it. So a head
+//! names and authenticates the last chunk, and each chunk the previous one. No interrupted backup and
+//! no other history can give a name another meaning.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use freshledger_client::SavedHeads;
+use freshledger_proof::Hash;
+use freshledger_proof::log::{Frontier, hash_leaf};
+use freshledger_protocol::{Head, InputError, PublicKey, ShardId, decode, encode};
+use freshledger_storage::archive::Archive;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::ClusterError;
+use crate::error::WithPath;
+
+const HEADS_OBJECT: &str = "heads.json";
+/// The last byte is the version of the format.
+const CHUNK_MAGIC: [u8; 8] = *b"FLDGBAK1";
+/// A chunk ends with the leaf that reaches this length.
+pub(super) const CHUNK_BYTES_TARGET: usize = 4 << 20;
+const OBJECT_BYTES_MAX: u64 = 64 << 20;
+
+/// The magic, the size and hashes of the frontier, and the leaves.
+type StoredChunk = ([u8; 8], u64, Vec<Hash>, Vec<Vec<u8>>);
+
+/// A prefix of a shard's log.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct LogPrefix {
+    pub(super) shard: ShardId,
+    pub(super) size: u64,
+    root: Hash,
+}
+
+impl LogPrefix {
+    pub(super) fn from_head(head: &Head) -> Self {
+        Self { shard: head.shard, size: head.size, root: head.log_root }
+    }
+
+    pub(super) fn from_frontier(shard: ShardId, frontier: &Frontier) -> Self {
+        Self { shard, size: frontier.size(), root: frontier.root() }
+    }
+
+    fn to_object_name(self) -> String {
+        format!("{:020}-{}.chunk", self.size, hex::encode(self.root))
+    }
+}
+
+/// Consecutive leaves, and the log's frontier before them.
+#[derive(Default)]
+pub(super) struct Chunk {
+    pub(super) start: Frontier,
+    pub(super) leaves: Vec<Vec<u8>>,
+}
+
+impl Chunk {
+    pub(super) fn compute_end(&self) -> Frontier {
+        let mut frontier = self.start.clone();
+        self.leaves.iter().for_each(|leaf| frontier.append(hash_leaf(leaf)));
+        frontier
+    }
+
+    /// Returns `None` unless `bytes` hold one or more leaves, which are the last ones of `end`.
+    fn decode_verified(bytes: &[u8], end: LogPrefix) -> Option<Self> {
+        let (magic, start_size, hashes, leaves): StoredChunk = decode(bytes).ok()?;
+        let has_size = end.size.checked_sub(start_size) == Some(leaves.len() as u64);
+        let chunk = Self { start: Frontier::from_hashes(start_size, hashes).ok()?, leaves };
+        let is_well_formed = magic == CHUNK_MAGIC && has_size && !chunk.leaves.is_empty();
+        (is_well_formed && chunk.compute_end().root() == end.root).then_some(chunk)
+    }
+}
+
+/// The location of a backup. It must be used and dropped outside any async task.
+#[derive(Debug)]
+pub struct BackupStore {
+    archive: Archive,
+    pub(super) runtime: Runtime,
+}
+
+impl BackupStore {
+    /// Opens a directory or `s3://BUCKET/PREFIX` without accessing it.
+    pub fn open(location: &str) -> Result<Self, ClusterError> {
+        let path = Path::new(location);
+        let mut builder = Builder::new_multi_thread();
+        let runtime = builder.worker_threads(2).enable_all().build().with_path(path)?;
+        let handle = runtime.handle().clone();
+        let archive = match location.split_once("://") {
+            Some(("s3", _)) => Archive::open_s3(location, &BTreeMap::new(), handle),
+            None => Archive::open_directory(path, handle),
+            Some(_) => {
+                let reason = format!("{location:?} is not a directory or s3://BUCKET/PREFIX");
+                return Err(InputError::new("location", reason).into());
+            }
+        };
+        Ok(Self { archive: archive.with_path(path)?, runtime })
+    }
+
+    pub(super) fn location(&self) -> &Path {
+        self.archive.location()
+    }
+
+    /// Returns the verified head of every shard, or `None` if no backup here has completed.
+    pub(super) fn load_heads(
+        &self,
+        root_key: &PublicKey,
+    ) -> Result<Option<SavedHeads>, ClusterError> {
+        let Some(bytes) = self.archive.read_object(HEADS_OBJECT, OBJECT_BYTES_MAX)? else {
+            return Ok(None);
+        };
+        let reason = match SavedHeads::from_json(&String::from_utf8_lossy(&bytes), root_key) {
+            Ok(saved) if saved.heads().len() == usize::from(saved.manifest().shard_count) => {
+                return Ok(Some(saved));
+            }
+            Ok(_) => "it lacks the head of a shard".to_owned(),
+            Err(error) => error.to_string(),
+        };
+        Err(ClusterError::InvalidBackup { path: self.location().join(HEADS_OBJECT), reason })
+    }
+
+    /// Completes a backup. The store must hold every chunk of `heads`.
+    pub(super) fn save_heads(&self, heads: &SavedHeads) -> Result<(), ClusterError> {
+        Ok(self.archive.replace_object(HEADS_OBJECT, heads.to_json().as_bytes())?)
+    }
+
+    /// Returns the verified last chunk of `end`.
+    pub(super) fn load_chunk(&self, end: LogPrefix) -> Result<Chunk, ClusterError> {
+        let archive = self.archive.join_shard(end.shard.0);
+        let bytes = archive.read_object(&end.to_object_name(), OBJECT_BYTES_MAX)?;
+        let bytes = bytes.ok_or_else(|| self.build_chunk_error(end, "the chunk is missing"))?;
+        Chunk::decode_verified(&bytes, end)
+            .ok_or_else(|| self.build_chunk_error(end, "the chunk is truncated or altered"))
+    }
+
+    /// Stores `chunk`, verifies the stored copy, and returns the frontier after it.
+    pub(super) fn save_chunk(
+        &self,
+        shard: ShardId,
+        chunk: &Chunk,
+    ) -> Result<Frontier, ClusterError> {
+        let frontier = chunk.compute_end();
+        let end = LogPrefix::from_frontier(shard, &frontier);
+        let bytes = encode(&(CHUNK_MAGIC, chunk.start.size(), chunk.start.hashes(), &chunk.leaves));
+        self.archive.join_shard(shard.0).replace_object(&end.to_object_name(), &bytes)?;
+        self.load_chunk(end).map(|_| frontier)
+    }
+
+    pub(super) fn build_chunk_error(&self, end: LogPrefix, reason: impl ToString) -> ClusterError {
+        let path = self.archive.join_shard(end.shard.0).location().join(end.to_object_name());
+        ClusterError::InvalidBackup { path, reason: reason.to_string() }
+    }
+}
