@@ -26,7 +26,7 @@ mod trace;
 
 pub use api::{
     AncestorHeaders, FilterActivation, LeafPage, ListingStream, ObjectSummary, Receipt, Restored,
-    RevocationSummary, TargetStatus, load_cursor, save_cursor,
+    RevocationSummary, TargetStatus, is_fence_principal, load_cursor, save_cursor,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};

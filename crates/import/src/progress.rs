@@ -27,12 +27,16 @@ pub struct Summary {
     pub already_imported_count: u64,
     /// Rows skipped because their value was removed or set by another writer, or may widen an imported one.
     pub superseded_count: u64,
+    /// New entries and parents skipped because `revoke-all` or `remove-all` has emptied their object.
+    pub emptied_object_count: u64,
     /// Rows skipped because their document is deleted.
     pub deleted_document_count: u64,
     /// Rows whose write would give a document too many group grants or ancestors, or form a cycle.
     pub rejected_count: u64,
     /// The line numbers of the first superseded rows.
     pub superseded_lines: Vec<u64>,
+    /// The line numbers of the first rows of emptied objects.
+    pub emptied_object_lines: Vec<u64>,
     /// The line numbers of the first rejected rows.
     pub rejected_lines: Vec<u64>,
 }
@@ -43,6 +47,7 @@ pub(crate) enum RowOutcome {
     Imported,
     AlreadyImported,
     Superseded,
+    ObjectEmptied,
     DocumentDeleted,
     Rejected,
 }
@@ -57,6 +62,10 @@ impl Summary {
                 self.superseded_count += 1;
                 keep_first_lines(&mut self.superseded_lines, [line_number]);
             }
+            RowOutcome::ObjectEmptied => {
+                self.emptied_object_count += 1;
+                keep_first_lines(&mut self.emptied_object_lines, [line_number]);
+            }
             RowOutcome::Rejected => {
                 self.rejected_count += 1;
                 keep_first_lines(&mut self.rejected_lines, [line_number]);
@@ -70,6 +79,8 @@ impl Summary {
         self.superseded_count += other.superseded_count;
         self.deleted_document_count += other.deleted_document_count;
         self.rejected_count += other.rejected_count;
+        self.emptied_object_count += other.emptied_object_count;
+        keep_first_lines(&mut self.emptied_object_lines, other.emptied_object_lines);
         keep_first_lines(&mut self.superseded_lines, other.superseded_lines);
         keep_first_lines(&mut self.rejected_lines, other.rejected_lines);
         self

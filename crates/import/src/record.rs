@@ -1,6 +1,7 @@
 //! The sortable form of a value in the file, and of a change in the log.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use freshledger_client::is_fence_principal;
 use freshledger_protocol::{
     Access, Assignment, DocumentChange, GroupChange, Identifier, NewParent, ObjectKey,
     ObjectStatus, Principal, Role, UnixTime, WriteBody, decode,
@@ -45,9 +46,11 @@ impl Object {
     }
 }
 
-/// A part of an object. The status and the parent sort first, so no grant is written before them.
+/// A part of an object. The status and the parent sort before the entries, so none is written before them.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Attribute {
+    /// Only in the log: the object was emptied by `revoke-all` or `remove-all`.
+    Fence,
     Status,
     Parent,
     Entry(Principal),
@@ -92,6 +95,9 @@ pub(crate) fn split_assignment(assignment: Assignment<'_>) -> (Attribute, Option
         Assignment::Parent(parent) => {
             (Attribute::Parent, Some(Value::Parent(parent.map(|it| it.document.clone().into()))))
         }
+        Assignment::Entry(principal, None) if is_fence_principal(principal) => {
+            (Attribute::Fence, None)
+        }
         Assignment::Entry(principal, access) => {
             let value = access.map(|access| Value::Entry(access.role, access.expires_at));
             (Attribute::Entry(principal.clone()), value)
@@ -128,11 +134,20 @@ impl RecordKey {
     }
 
     pub(crate) fn has_same_object(&self, other: &Self) -> bool {
+        other.encoding.starts_with(self.split_encoding().0)
+    }
+
+    pub(crate) fn is_fence(&self) -> bool {
+        matches!(self.split_encoding().1, tag @ [_] if decode(tag) == Ok(Attribute::Fence))
+    }
+
+    /// Returns the encodings of the object and of the attribute.
+    fn split_encoding(&self) -> (&[u8], &[u8]) {
         let prefix: [u8; 5] =
             *self.encoding.first_chunk().expect("an object has a tag and a length");
         let [_tag, length @ ..] = prefix;
         let object_bytes = prefix.len() + u32::from_le_bytes(length) as usize;
-        other.encoding.starts_with(&self.encoding[..object_bytes])
+        self.encoding.split_at(object_bytes)
     }
 }
 

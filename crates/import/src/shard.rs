@@ -5,6 +5,9 @@
 //! For a revocation at or above it, the state machine rejects the write, however late that arrives;
 //! the import then reads the log further and finds the revocation. The same holds for a member's
 //! removal, a shortened expiry and a move. No import writes an untrash or a resumption.
+//!
+//! `revoke-all` cannot revoke a row that is not written yet. So its fence below `checked_size` skips
+//! every new entry and parent of its object.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -68,6 +71,7 @@ struct PendingRow {
     imported_value: Option<(u64, Value)>,
     is_history_read: bool,
     is_superseded: bool,
+    is_object_emptied: bool,
     is_sent: bool,
     outcome: Option<RowOutcome>,
 }
@@ -97,6 +101,8 @@ pub(crate) struct ShardImport<C> {
     batch: Vec<PendingRow>,
     /// The latest row that deletes its object, whose other rows follow it and are not written.
     deletion_key: Option<RecordKey>,
+    /// The highest key of a fence so far. Later batches may have further rows of its object.
+    fence_key: Option<RecordKey>,
     summary: Summary,
     context: Arc<ImportContext>,
 }
@@ -121,6 +127,7 @@ impl<C: ShardClient> ShardImport<C> {
             batch: Vec::new(),
             summary: Summary::default(),
             deletion_key: None,
+            fence_key: None,
             context,
         }
     }
@@ -167,6 +174,10 @@ impl<C: ShardClient> ShardImport<C> {
                 self.deletion_key = Some(row.key.clone());
             }
             self.batch.push(PendingRow {
+                is_object_emptied: self
+                    .fence_key
+                    .as_ref()
+                    .is_some_and(|it| it.has_same_object(&row.key)),
                 row,
                 imported_value: None,
                 is_history_read: self.unscanned_range.is_empty(),
@@ -238,7 +249,10 @@ impl<C: ShardClient> ShardImport<C> {
     fn apply_changes(&mut self) -> Result<(), ImportError> {
         let last_key = self.batch.last().expect("the batch has a row").row.key.clone();
         while let Some(change) = self.changes.pop_if(|change| change.key <= last_key)? {
-            if let Ok(index) = self.batch.binary_search_by(|it| it.row.key.cmp(&change.key)) {
+            if change.key.is_fence() {
+                self.apply_fence(change.key);
+            } else if let Ok(index) = self.batch.binary_search_by(|it| it.row.key.cmp(&change.key))
+            {
                 let pending = &mut self.batch[index];
                 pending.is_superseded |= change.value.is_none();
                 let value = change.value.map(|value| (change.position, value));
@@ -252,6 +266,10 @@ impl<C: ShardClient> ShardImport<C> {
             let is_widening = value.zip(imported).is_some_and(|(new, old)| new.may_widen(old));
             if pending.is_superseded || is_widening {
                 pending.outcome = Some(RowOutcome::Superseded);
+            } else if pending.is_object_emptied
+                && matches!((imported, value), (None, Some(Value::Entry(..) | Value::Parent(_))))
+            {
+                pending.outcome = Some(RowOutcome::ObjectEmptied);
             } else if imported == value {
                 pending.outcome = Some(if pending.is_sent {
                     RowOutcome::Imported
@@ -261,6 +279,13 @@ impl<C: ShardClient> ShardImport<C> {
             }
         }
         Ok(())
+    }
+
+    fn apply_fence(&mut self, key: RecordKey) {
+        let start = self.batch.partition_point(|pending| pending.row.key < key);
+        let rows = self.batch[start..].iter_mut().take_while(|it| key.has_same_object(&it.row.key));
+        rows.for_each(|pending| pending.is_object_emptied = true);
+        self.fence_key = self.fence_key.take().max(Some(key));
     }
 
     /// Gives each row the outcome that its write would have, unless that exceeds a limit.

@@ -135,6 +135,11 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
             &summary.superseded_lines,
         ),
         (
+            "skipped, emptied by revoke-all or remove-all",
+            summary.emptied_object_count,
+            &summary.emptied_object_lines,
+        ),
+        (
             "rejected, too many group grants or ancestors, or a cycle",
             summary.rejected_count,
             &summary.rejected_lines,

@@ -90,6 +90,54 @@ fn repeated_import_undoes_no_move_expiry_removal_or_status() {
 }
 
 #[test]
+fn resumed_import_adds_no_access_to_an_emptied_document_or_group() {
+    let cluster = TestCluster::start_one_shard();
+    let build_grant = |user, role| {
+        format!(
+            "{}\n",
+            json!({"document": "memo", "principal": format!("user:{user}"), "role": role})
+        )
+    };
+    cluster.write_file("first", build_grant(0, "owner") + &build_grant(1, "owner"));
+    // The grants of `memo` fill several batches.
+    let grants = String::from_iter((0..10_000).map(|user| build_grant(user, "viewer")));
+    cluster.write_file("all", RECORDS.to_owned() + &grants);
+    cluster.write_file("records", RECORDS);
+    cluster.run_successfully("import first");
+    std::thread::scope(|scope| {
+        let commands = [
+            "revoke-all memo --except user:0",
+            "revoke-all plan",
+            "revoke-all draft",
+            "group remove-all group:staff",
+        ];
+        cluster.run_script(
+            "grant plan anyone viewer; grant draft anyone viewer; group add group:staff user:0",
+        );
+        for command in commands {
+            scope.spawn(|| cluster.run_successfully(command));
+        }
+    });
+    // The short file reads its objects' histories, and the long one scans the log.
+    import_documents(&cluster, 100);
+    let summary = import_after_dry_run(&cluster, "records");
+    assert_eq!(summary["emptied_object_lines"], json!([3, 4, 5, 6, 7]));
+    let summary = import_after_dry_run(&cluster, "all");
+    let counts = ["emptied_object_count", "superseded_count", "imported_count"];
+    assert_eq!(counts.map(|field| &summary[field]), [10_003, 1, 1]);
+    for (arguments, expected) in [
+        ("memo user:0", "viewer"),
+        ("memo user:2", "denied"),
+        ("root user:ann", "denied"),
+        ("draft anyone", "trashed"),
+    ] {
+        assert_eq!(cluster.check_access(arguments), expected, "{arguments}");
+    }
+    cluster.run_script("heads --save cursor; import records --since cursor");
+    assert_eq!(cluster.check_access("plan user:ann"), "editor");
+}
+
+#[test]
 fn edited_file_only_narrows_an_earlier_import() {
     let cluster = TestCluster::start_one_shard();
     cluster.write_file("records", RECORDS);

@@ -26,7 +26,7 @@ pub use listings::ListingStream;
 pub use parents::AncestorHeaders;
 pub use reads::LeafPage;
 pub use restore::Restored;
-pub use revoke_all::RevocationSummary;
+pub use revoke_all::{RevocationSummary, is_fence_principal};
 pub use summaries::ObjectSummary;
 pub use target::TargetStatus;
 pub use writes::Receipt;

@@ -23,6 +23,8 @@ use super::{Receipt, TargetStatus};
 use crate::call::CallContext;
 use crate::{Client, Error, Unavailable};
 
+const FENCE_ID_PREFIX: &str = "revoke-all-fence-";
+
 /// The result of [`Client::revoke_all`] and [`Client::remove_all_members`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub struct RevocationSummary {
@@ -192,7 +194,13 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
 /// Any principal outside `except` is correct. This one names the operation in the object's history.
 fn select_fence_principal(except: &BTreeSet<&Principal>) -> Principal {
     (1..)
-        .map(|number| format!("service:revoke-all-fence-{number}").parse().expect("a valid id"))
+        .map(|number| format!("service:{FENCE_ID_PREFIX}{number}").parse().expect("a valid id"))
         .find(|principal| !except.contains(principal))
         .expect("except is finite")
+}
+
+/// Returns whether a logged revocation of `principal` is a fence of [`Client::revoke_all`] or
+/// [`Client::remove_all_members`].
+pub fn is_fence_principal(principal: &Principal) -> bool {
+    matches!(principal, Principal::Service(id) if id.as_str().starts_with(FENCE_ID_PREFIX))
 }
