@@ -17,6 +17,7 @@ mod fork_reports;
 mod frontier_file;
 mod head_store;
 mod job;
+mod parent_hints;
 mod runtime;
 mod shard_growth;
 mod state;

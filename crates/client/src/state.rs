@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_reports::ForkReports;
+use crate::parent_hints::ParentHints;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};
 
@@ -46,6 +47,7 @@ pub(crate) struct ClientState {
     pub(crate) manifest_version: AtomicU64,
     /// 0 while [`Self::is_filter_complete`] is `None`, 1 for `false` and 2 for `true`.
     filter_state: AtomicU8,
+    pub(crate) parent_hints: ParentHints,
     pub(crate) dictionary: Dictionary,
     pub(crate) statistics: Mutex<Statistics>,
     pub(crate) clock_alert: ClockAlert,
@@ -99,6 +101,7 @@ impl ClientState {
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
             filter_state: AtomicU8::new(0),
+            parent_hints: ParentHints::default(),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),
             fork_reports: ForkReports::default(),

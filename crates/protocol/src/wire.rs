@@ -282,6 +282,9 @@ pub enum Response {
         /// Whether the log lacks the head, so that the node has durably fenced the shard.
         is_conflict: bool,
     },
+    /// May precede a [`Self::Certified`] outside the restore class. For each of its documents with
+    /// several ancestors, it lists their object digests, nearest first. It proves nothing.
+    AncestorHints(Vec<Vec<Hash>>),
 }
 
 /// Answers for one or more shards under one certificate.

@@ -364,6 +364,10 @@ fn messages_of_a_restore_match_their_vectors() {
         encode(&Response::StateProofs(vec![(ShardId(9), vec![10])])),
         "080100000009010000000a",
     );
+    assert_hex(
+        encode(&Response::AncestorHints(vec![vec![[3; 32]]])),
+        &format!("0d0100000001000000{}", "03".repeat(32)),
+    );
     assert_hex(encode(&Refusal::NotRetained), "08");
 }
 

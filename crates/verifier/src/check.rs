@@ -13,10 +13,11 @@
 //!
 //! A document that is written all the time cannot starve a check. Its new state makes only the reads
 //! of other records early, and stays the newest proven one meanwhile. Without a parent or an expiry, a
-//! check takes at most two steps, or four with groups. Each ancestor adds one. Only changes to the
-//! records that the decision rests on add more.
+//! check takes at most two steps, or four with groups. Each ancestor adds one, unless it was
+//! predicted. Only changes to the records that the decision rests on add more.
 
 use freshledger_protocol::account_filter::Fingerprint;
+use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{
     EntryPosition, Identifier, Nonce, ObjectKey, ObjectKind, Principal, Read, ShardId, UnixTime,
 };
@@ -124,6 +125,37 @@ impl Check {
         let mut reads = self.draw_conclusion(results).missing_reads;
         reads.retain(|read| !matches!(read, Read::Time { .. }));
         reads
+    }
+
+    /// Returns the index in [`Self::reads`] of the document or ancestor that no earlier step has read.
+    pub fn find_unread_document(&self) -> Option<usize> {
+        let index = self.reads.iter().rposition(|read| matches!(read, Read::Access { .. }))?;
+        (!self.has_earlier_result(&self.reads[index])).then_some(index)
+    }
+
+    /// Lists the reads of the ancestors that `predict_parent` expects above that document, nearest
+    /// first. It repeats no read, so a prediction cannot keep the check from ending.
+    pub fn list_predicted_reads(
+        &self,
+        predict_parent: impl Fn(&ObjectKey) -> Option<ObjectKey>,
+    ) -> Vec<Read> {
+        let mut reads = Vec::new();
+        let mut child = self.find_unread_document().map(|index| self.reads[index]);
+        while reads.len() < ANCESTORS_MAX
+            && let Some(object) = child.and_then(|read| predict_parent(read.object()))
+        {
+            child = Some(Read::Access { object, position: self.position }).filter(|read| {
+                !(reads.contains(read)
+                    || self.reads.contains(read)
+                    || self.has_earlier_result(read))
+            });
+            reads.extend(child);
+        }
+        reads
+    }
+
+    fn has_earlier_result(&self, read: &Read) -> bool {
+        self.earlier_records.iter().any(|record| record.read() == read)
     }
 
     /// Appends a read that is or may become one of [`Self::list_dependent_reads`] to the current step.

@@ -327,6 +327,32 @@ class StateProofs:
     proofs: list[StateProof]
 
 
+@dataclass
+class DetailedStatus:
+    status: NodeStatus
+    details: str
+
+
+@dataclass
+class MemberSlow:
+    pass
+
+
+@dataclass
+class LearnerListVersion:
+    version: U64
+
+
+@dataclass
+class HeadChecked:
+    is_conflict: bool
+
+
+@dataclass
+class AncestorHints:
+    chains: list[list[Hash]]
+
+
 Response = (
     CertifiedResponse
     | Refused
@@ -337,6 +363,11 @@ Response = (
     | MemberState
     | GroupHints
     | StateProofs
+    | DetailedStatus
+    | MemberSlow
+    | LearnerListVersion
+    | HeadChecked
+    | AncestorHints
 )
 
 

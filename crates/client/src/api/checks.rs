@@ -8,9 +8,11 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
+use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{Identifier, Principal};
 use freshledger_verifier::{Check, CheckResult, ProvenRead};
 
+use super::hinted_ancestors::HintedAncestors;
 use super::reads::{JobTags, ReadCall};
 use super::{unwrap_results, unwrap_single};
 use crate::call::CallContext;
@@ -25,15 +27,60 @@ const INITIAL_CHECKS_MAX: usize = 1_024;
 /// The first round of a larger batch is an evenly spaced sample of about this many checks.
 const SAMPLE_CHECK_COUNT: usize = 32;
 
-/// The index of a check, and the index of a read in that check's current step.
-type ReadTag = (usize, usize);
+#[derive(Clone, Copy)]
+pub(super) struct ReadTag {
+    check_index: usize,
+    step_index: u32,
+    /// The index among the step's reads, which its hinted ancestors follow.
+    read_index: u32,
+}
 
 /// A check with the results of its current step.
 struct RunningCheck {
     check: Check,
     reads: Vec<Option<ProvenRead>>,
     missing_count: usize,
-    is_first_step: bool,
+    ancestors: HintedAncestors,
+    step_index: u32,
+}
+
+impl RunningCheck {
+    /// Records `result`, and returns the step's results if it has ended.
+    fn record_read(
+        &mut self,
+        tag: ReadTag,
+        result: Result<ProvenRead, Error>,
+    ) -> Option<Result<Vec<ProvenRead>, Error>> {
+        // The read of a wrong hint can outlast its step.
+        if tag.step_index != self.step_index || self.reads.is_empty() {
+            return None;
+        }
+        let read_index = tag.read_index as usize;
+        match (read_index.checked_sub(self.reads.len()), result) {
+            (Some(index), result) => self.ancestors.record_result(index, result),
+            (None, Err(error)) => return Some(Err(error)),
+            (None, Ok(read)) => {
+                self.reads[read_index] = Some(read);
+                self.missing_count -= 1;
+            }
+        }
+        if self.missing_count > 0 {
+            return None;
+        }
+        let ancestors = match self.ancestors.is_empty() {
+            true => Ok(Vec::new()),
+            false => {
+                let index = self.check.find_unread_document().expect("hints start at a document");
+                self.ancestors.take_chain(self.reads[index].as_ref()?)?
+            }
+        };
+        Some(ancestors.map(|ancestors| {
+            ancestors.iter().for_each(|result| self.check.add_dependent_read(*result.read()));
+            let mut results = unwrap_results(std::mem::take(&mut self.reads));
+            results.extend(ancestors);
+            results
+        }))
+    }
 }
 
 enum CheckState {
@@ -68,6 +115,7 @@ pub(super) struct CheckCall<'a> {
     /// The first steps that have finished, and the reads of all later steps of their checks.
     first_step_count: usize,
     dependent_read_count: usize,
+    decided_count: usize,
 }
 
 impl<'a> CheckCall<'a> {
@@ -77,7 +125,8 @@ impl<'a> CheckCall<'a> {
                 check,
                 reads: Vec::new(),
                 missing_count: 0,
-                is_first_step: true,
+                ancestors: HintedAncestors::default(),
+                step_index: 0,
             })
         }));
         let (sample_stride, next_index) = match checks.len() {
@@ -95,6 +144,7 @@ impl<'a> CheckCall<'a> {
             waiting_indexes: VecDeque::new(),
             first_step_count: 0,
             dependent_read_count: 0,
+            decided_count: 0,
         };
         sample_indexes.for_each(|check_index| _ = call.start_step(check_index));
         call.reads.submit_reads();
@@ -153,10 +203,18 @@ impl<'a> CheckCall<'a> {
         let context = self.reads.call.context;
         running.missing_count = running.check.reads().len();
         running.reads = vec![None; running.missing_count];
-        for (read_index, read) in running.check.reads().iter().enumerate() {
-            self.reads.add_read(context.compute_shard(read), *read, (check_index, read_index));
+        // A restore's follow-ups add the ancestors to its first step.
+        let hinted_reads = match (context.class, running.step_index) {
+            (Class::Restore, 0) => Vec::new(),
+            _ => context.state.parent_hints.list_reads(&running.check),
+        };
+        running.ancestors = HintedAncestors::new(&hinted_reads);
+        for (read_index, read) in (0..).zip(running.check.reads().iter().chain(&hinted_reads)) {
+            let tag = ReadTag { check_index, step_index: running.step_index, read_index };
+            self.reads.add_read(context.compute_shard(read), *read, tag);
         }
-        running.missing_count
+        self.dependent_read_count += hinted_reads.len();
+        running.missing_count + hinted_reads.len()
     }
 
     /// Records one job's `reads`, and calls `handle_step` for each check whose step they complete.
@@ -166,17 +224,21 @@ impl<'a> CheckCall<'a> {
         reads: Result<Vec<ProvenRead>, Error>,
         mut handle_step: impl FnMut(&mut Self, usize, Vec<ProvenRead>),
     ) {
-        let reads = reads.unwrap_or_else(|error| {
-            tags.iter().for_each(|&(check_index, _)| self.fail_check(check_index, error.clone()));
-            Vec::new()
-        });
-        for ((check_index, read_index), read) in tags.into_iter().zip(reads) {
-            let CheckState::Running(running) = &mut self.checks[check_index] else { continue };
-            running.reads[read_index] = Some(read);
-            running.missing_count -= 1;
-            if running.missing_count == 0 {
-                let reads = unwrap_results(std::mem::take(&mut running.reads));
-                handle_step(self, check_index, reads);
+        let mut reads = reads.map(Vec::into_iter);
+        for tag in tags {
+            let read = match &mut reads {
+                Ok(reads) => Ok(reads.next().expect("a job has a result for each read")),
+                Err(error) => Err(error.clone()),
+            };
+            let step = match &mut self.checks[tag.check_index] {
+                CheckState::Running(running) => running.record_read(tag, read),
+                CheckState::Finished(Ok(_)) => None,
+                CheckState::Finished(Err(_)) => read.err().map(Err),
+            };
+            match step {
+                Some(Ok(results)) => handle_step(self, tag.check_index, results),
+                Some(Err(error)) => self.fail_check(tag.check_index, error),
+                None => {}
             }
         }
     }
@@ -195,9 +257,11 @@ impl<'a> CheckCall<'a> {
             self.reads.call.context.state.record_filter_state(is_complete);
         }
         let running = self.checks[check_index].unwrap_running();
-        let is_first_step = std::mem::take(&mut running.is_first_step);
+        let is_first_step = running.step_index == 0;
+        running.step_index += 1;
         self.first_step_count += usize::from(is_first_step);
         let CallContext { runtime, state, .. } = self.reads.call.context;
+        state.parent_hints.record_results(reads);
         let now = runtime.get_unix_time();
         running.check.set_client_time(now);
         if let Some(result) = running.check.handle_reads(reads) {
@@ -209,6 +273,7 @@ impl<'a> CheckCall<'a> {
                 );
             }
             self.checks[check_index] = CheckState::Finished(Ok(result));
+            self.decided_count += 1;
             return;
         }
         self.dependent_read_count += running.check.reads().len();
@@ -224,7 +289,7 @@ impl<'a> CheckCall<'a> {
     }
 
     pub(super) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
-        loop {
+        while self.decided_count < self.checks.len() {
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
                 self.start_round();
             }

@@ -5,6 +5,7 @@ mod checks;
 mod entry_sorter;
 mod follow_ups;
 mod heads;
+mod hinted_ancestors;
 mod listings;
 mod nodes;
 mod parents;

@@ -200,7 +200,8 @@ impl Engine {
         cell.pool.record_frame(context);
         let is_notice = matches!(frame.response, Response::Pending);
         // Hints need no quorum and end no wait, so an earlier notice stays in force.
-        let is_hint = matches!(frame.response, Response::GroupHints(_));
+        let is_hint =
+            matches!(frame.response, Response::GroupHints(_) | Response::AncestorHints(_));
         let unverified = handle_response(context, cell, node, frame);
         if let Some(connection) = cell.pool.find_connection(node).filter(|_| !is_hint) {
             connection.record_response(context.now, is_notice, cell.requests.has_request(node));
@@ -334,6 +335,10 @@ fn handle_response(
         Response::Pending => return None,
         Response::GroupHints(reads) => {
             deliver_hints(cell.requests.find_request(node, id)?, reads);
+            return None;
+        }
+        Response::AncestorHints(chains) => {
+            context.state.parent_hints.record_chains(&chains);
             return None;
         }
         _ => cell.requests.take_answered(node, id, &response)?,

@@ -25,6 +25,7 @@ pub use self::decoder::ResponseDecoder;
 pub use self::dictionary::{Declaration, Dictionary, Frontiers};
 pub use self::encoder::ResponseEncoder;
 pub use self::leaves::{WriteLocation, locate_writes};
+pub use self::state_proof::may_prove_parent;
 use crate::limits::SHARD_COUNT_MAX;
 use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask, UnixTime};
 
@@ -44,8 +45,8 @@ static ABSENT_SUBTREE_HASHES: LazyLock<Vec<Hash>> = LazyLock::new(|| {
     hashes.take(SHARD_COUNT_MAX.ilog2() as usize).collect()
 });
 
-/// What a prover knows beyond its answer that lets the encoder shorten it. Hints are never
-/// transmitted or stored, and all compare equal.
+/// What a prover knows beyond its answer that lets the encoder shorten it, or saves the client a step.
+/// Hints are no part of the answer's encoding, and all compare equal.
 #[derive(Debug, Clone, Default, Eq)]
 pub struct EncodingHints {
     /// The frontier of the log at the answer's head.
@@ -54,6 +55,8 @@ pub struct EncodingHints {
     pub state_proof_parts: Vec<ProofPart>,
     /// The result of [`locate_writes`].
     pub write_locations: Vec<Option<WriteLocation>>,
+    /// The answer's part of a [`Response::AncestorHints`](crate::wire::Response::AncestorHints).
+    pub ancestor_chains: Vec<Vec<Hash>>,
 }
 
 impl PartialEq for EncodingHints {

@@ -96,9 +96,8 @@ fn write_value(
     input: &[u8],
     cache: Option<&mut SentCache>,
 ) -> Option<usize> {
-    let (length, rest) = input.split_first_chunk()?;
-    let value = rest.get(..u16::from_le_bytes(*length).into())?;
-    let bytes = &input[..length.len() + value.len()];
+    let value = parse_value(input)?;
+    let bytes = &input[..size_of::<u16>() + value.len()];
     if value.len() < CACHED_VALUE_BYTES_MIN {
         return None;
     }
@@ -106,6 +105,21 @@ fn write_value(
         Some(()) => Some(bytes.len()),
         None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
     }
+}
+
+/// Returns the value that follows its length at the start of `input`.
+fn parse_value(input: &[u8]) -> Option<&[u8]> {
+    let (length, rest) = input.split_first_chunk()?;
+    rest.get(..u16::from_le_bytes(*length).into())
+}
+
+/// Returns `false` if no value among the `parts` of `proof` is a header with a parent. It decodes none.
+pub fn may_prove_parent(proof: &[u8], parts: &[ProofPart]) -> bool {
+    parts.iter().any(|part| {
+        let ProofPart::Value { offset } = *part else { return false };
+        let value = proof.get(offset..).and_then(parse_value);
+        value.is_some_and(|value| value.len() > HEADER_BYTES && may_be_header(value))
+    })
 }
 
 /// Compares the length of `value` with that of any parent's id, which spares entries a failed decoding.

@@ -1,11 +1,12 @@
 //! Predicts the reads of ancestors, memberships and accounts that checks will need. A wrong prediction
 //! costs only time.
 
+use freshledger_merkle::Hash;
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
 use freshledger_protocol::account_filter::{Bucket, FilterStage};
 use freshledger_protocol::limits::GROUP_HINTS_MAX;
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, ObjectKey, ObjectKind, Principal, Read, decode,
+    Entry, EntryPosition, Header, ObjectKey, ObjectKind, Parent, Principal, Read, decode,
 };
 
 /// Appends to `hints` the reads that depend on each [`Read::Access`] among `reads`, and the hints for
@@ -58,16 +59,35 @@ fn append_access_hints(
             .map(|(group, _)| Read::Entry { object: ObjectKey::for_group(group), position }),
     );
     let Some(parent) = parent else { return Ok(()) };
-    hints.push(Read::Access { object: ObjectKey::for_document(&parent.document), position });
-    let digests =
-        state.get_with_access(&document.to_entry_key(&EntryPosition::ANCESTOR_HINTS), access)?;
-    for &digest in digests.as_deref().unwrap_or_default().as_chunks().0 {
-        hints.push(Read::Access {
-            object: ObjectKey { kind: ObjectKind::Document, digest },
-            position,
-        });
-    }
+    hints.extend(list_ancestors(document, &parent, state).into_iter().map(|digest| Read::Access {
+        object: ObjectKey { kind: ObjectKind::Document, digest },
+        position,
+    }));
     Ok(())
+}
+
+/// Lists the digests of `parent`, and of the further ancestors that the last move of `document` stated.
+fn list_ancestors(document: &ObjectKey, parent: &Parent, state: &StateTree) -> Vec<Hash> {
+    let mut ancestors = vec![ObjectKey::for_document(&parent.document).digest];
+    let key = document.to_entry_key(&EntryPosition::ANCESTOR_HINTS);
+    if let Ok(Some(digests)) = state.get_with_access(&key, PageAccess::CachedOnly) {
+        ancestors.extend_from_slice(digests.as_chunks().0);
+    }
+    ancestors
+}
+
+/// Lists the distinct chains of several ancestors above the documents of each [`Read::Access`].
+pub(super) fn list_ancestor_chains(reads: &[Read], state: &StateTree) -> Vec<Vec<Hash>> {
+    let mut chains = Vec::from_iter(reads.iter().filter_map(|read| {
+        let Read::Access { object, .. } = read else { return None };
+        let header =
+            state.get_with_access(&object.to_header_key(), PageAccess::CachedOnly).ok()??;
+        let parent = decode::<Header>(&header).ok()?.parent?;
+        Some(list_ancestors(object, &parent, state)).filter(|chain| chain.len() > 1)
+    }));
+    chains.sort_unstable();
+    chains.dedup();
+    chains
 }
 
 /// Appends each [`Read::Mark`] of `reads` that is marked, or one hint that the filter is incomplete.

@@ -9,7 +9,7 @@ mod older_clients;
 
 use freshledger_merkle::log::{self, LeafReader, ReadError};
 use freshledger_merkle::state::{PageAccess, PageError};
-use freshledger_protocol::compact::{EncodingHints, locate_writes};
+use freshledger_protocol::compact::{EncodingHints, locate_writes, may_prove_parent};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
 pub use self::hints::append_hints;
@@ -61,6 +61,10 @@ pub fn prove_shard(
     } else {
         version.state.prove_with_parts(&queries, access)?
     };
+    let ancestor_chains = match may_prove_parent(&state_proof, &state_proof_parts) {
+        true => hints::list_ancestor_chains(&request.reads, &version.state),
+        false => Vec::new(),
+    };
 
     let leaves = leaves::collect_leaves(write_leaf_indexes, request.leaf_read, head.size, reader)?;
     let leaf_indexes: Vec<u64> = leaves.iter().map(|(index, _)| *index).collect();
@@ -77,6 +81,7 @@ pub fn prove_shard(
             frontier: version.frontier.clone(),
             state_proof_parts,
             write_locations,
+            ancestor_chains,
         },
     })
 }

@@ -232,7 +232,7 @@ impl<Address: Clone> Session<Address> {
         if self.disk_job_count > 0 {
             self.disk_busy_at = Some(now);
         }
-        let (handle, shards, response) =
+        let (handle, shards, mut response) =
             self.answers.poll_response(|handle, batch, job, is_overtaken| {
                 let answer = if is_overtaken { None } else { backend.prove_cached(job) };
                 if answer.is_none() {
@@ -252,6 +252,27 @@ impl<Address: Clone> Session<Address> {
             admission.in_progress.reserve(class, bytes),
             admission.response_bytes.reserve(class, bytes),
         ));
-        Some(self.answer_shards(now, backend, handle, shards, response))
+        let hints = self.take_ancestor_hints(handle, &mut response);
+        let frame = self.answer_shards(now, backend, handle, shards, response);
+        let Some(hints) = hints else { return Some(frame) };
+        self.responses.push_front(frame);
+        Some(hints)
+    }
+
+    /// Returns the frame that precedes `response`, if that has hints and its client can use them.
+    fn take_ancestor_hints(
+        &self,
+        handle: RequestHandle,
+        response: &mut Response,
+    ) -> Option<ResponseFrame> {
+        let Response::Certified(response) = response else { return None };
+        let mut chains = Vec::new();
+        response.answers.iter_mut().for_each(|it| chains.append(&mut it.hints.ancestor_chains));
+        if chains.is_empty() || !self.is_client_current {
+            return None;
+        }
+        let LiveRequest { id, class, deadline, .. } = self.requests[&handle];
+        (class != Class::Restore && deadline.is_some())
+            .then(|| ResponseFrame::new(id, Response::AncestorHints(chains)))
     }
 }

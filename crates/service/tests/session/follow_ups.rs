@@ -153,3 +153,25 @@ fn follow_up_for_an_ancestor_gets_hints_before_the_certificate() {
     let id = harness.send_request(0, Request::FollowUp(request), build_schedule(Class::Restore));
     assert_eq!(harness.take_responses(0), [(id, Response::GroupHints(Vec::new()))]);
 }
+
+#[test]
+fn ancestor_hints_precede_only_the_answers_of_current_clients_outside_a_restore() {
+    for (wire_version, class, is_hinted) in [
+        (3, Some(Class::Read), true),
+        (3, Some(Class::Restore), false),
+        (3, None, false),
+        (2, Some(Class::Read), false),
+    ] {
+        let (mut harness, chains) = (Harness::new(1), vec![vec![[1; 32], [2; 32]]]);
+        let Connection { session, backend, .. } = &mut harness.connections[0];
+        *session = session.take().map(|session| session.with_wire_version(wire_version));
+        backend.hints.ancestor_chains.clone_from(&chains);
+        harness.send_request(0, build_request([build_reads(0, 1)]), class.and_then(build_schedule));
+        harness.take_responses(0);
+        harness.complete_action(0, 0, Some(5));
+        let mut responses = harness.take_responses(0);
+        assert!(matches!(responses.pop(), Some((1, Response::Certified(_)))));
+        let expected = is_hinted.then_some((1, Response::AncestorHints(chains)));
+        assert_eq!(responses, expected.as_slice());
+    }
+}

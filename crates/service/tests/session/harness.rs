@@ -59,6 +59,7 @@ pub(crate) struct FakeBackend {
     pub(crate) cached_reads: Vec<Read>,
     pub(crate) read_ahead_shards: RefCell<Vec<(Class, ShardId)>>,
     pub(crate) answer_bytes: usize,
+    pub(crate) hints: freshledger_protocol::compact::EncodingHints,
     /// The applied version of every shard, or `None` without a lease.
     pub(crate) leased_version: Option<Arc<ShardVersion>>,
 }
@@ -73,7 +74,7 @@ impl FakeBackend {
             write_leaf_indexes: job.write_leaf_indexes.clone(),
             leaves: Vec::new(),
             leaves_proof: Vec::new(),
-            hints: Default::default(),
+            hints: self.hints.clone(),
         }
     }
 }
@@ -171,6 +172,7 @@ impl Harness {
                 cached_reads: Vec::new(),
                 read_ahead_shards: RefCell::default(),
                 answer_bytes: 0,
+                hints: Default::default(),
                 leased_version: None,
             },
             is_reading: true,

@@ -45,7 +45,7 @@ impl Forger {
         };
     }
 
-    /// Replaces hints with random ones, and half of the follow-up proofs with the previous one.
+    /// Replaces hints with wrong ones, and half of the follow-up proofs with the previous one.
     pub(super) fn forge_response(
         &mut self,
         environment: &mut Environment,
@@ -57,6 +57,7 @@ impl Forger {
                 let read_count = random.random_range(0..3);
                 *reads = (0..read_count).map(|_| generate_membership_read(random)).collect();
             }
+            Response::AncestorHints(chains) => chains.iter_mut().for_each(|chain| chain.reverse()),
             Response::StateProofs(proofs) if random.random() => {
                 std::mem::swap(&mut self.last_proof, &mut proofs[0].1);
             }

@@ -1,6 +1,8 @@
 //! Runs checks of a document and two folders under every interleaving of their reads with moves and
 //! other writes, and compares each result with the true history.
 
+use std::collections::BTreeMap;
+
 use freshledger_protocol::{EntryPosition, ObjectKey, Read, Role};
 use freshledger_verifier::{Check, CheckResult, Decision, DenialReason};
 
@@ -110,6 +112,8 @@ struct Scenario {
     history: History,
     documents: Vec<String>,
     states: Vec<State>,
+    /// The parents that the client predicts in every step, whether or not they are right.
+    predicted_parents: BTreeMap<ObjectKey, ObjectKey>,
 }
 
 impl Scenario {
@@ -122,12 +126,25 @@ impl Scenario {
             (Vec::from_iter(scripts).join(";"), state.clone())
         });
         let (scripts, states): (Vec<_>, _) = batches.unzip();
-        Self { history: History::from_scripts(ids, &scripts), documents, states }
+        let history = History::from_scripts(ids, &scripts);
+        Self { history, documents, states, predicted_parents: BTreeMap::new() }
     }
 
     fn explore_check(&mut self, check: &Check, schedule: &Schedule) {
-        for (schedule, results) in schedule.list_steps(&mut self.history, check.reads()) {
-            let mut check = check.clone();
+        let predicted = check.list_predicted_reads(|it| self.predicted_parents.get(it).copied());
+        let reads = [check.reads(), &predicted].concat();
+        for (schedule, mut results) in schedule.list_steps(&mut self.history, &reads) {
+            let (mut child_index, mut check) = (check.find_unread_document(), check.clone());
+            // A client uses the predicted reads as far as the proven parents confirm them.
+            for read in &predicted {
+                let parent = results[child_index.unwrap()].parent();
+                if parent.map(|it| ObjectKey::for_document(&it.document)) != Some(*read.object()) {
+                    break;
+                }
+                child_index = Some(check.reads().len());
+                check.add_dependent_read(*read);
+            }
+            results.truncate(check.reads().len());
             match check.handle_reads(&results) {
                 Some(result) => self.assert_result(&result, &schedule),
                 None => self.explore_check(&check, &schedule),
@@ -155,12 +172,24 @@ impl Scenario {
         assert!(schedule.step_count <= step_limit, "step limit: {schedule:?}, {states:?}");
     }
 
-    /// Explores a client without heads, a running one, and a restore that hints lead to both folders.
+    /// Explores a client without heads, a running one with and without predicted parents, and a restore
+    /// that hints lead to both folders.
     fn explore_clients(mut self) {
         let (document, user) = (build_id(&self.documents[0]), self.history.ids.user.clone());
         for head_source in [HeadSource::None, HeadSource::BeforeCheck] {
             self.explore_check(&Check::new(&document, user.clone()), &Schedule::new(head_source));
         }
+        for pairs in [&[(0, 1), (1, 2)][..], &[(1, 2)]] {
+            let compute_key =
+                |index: usize| ObjectKey::for_document(&build_id(&self.documents[index]));
+            self.predicted_parents = pairs
+                .iter()
+                .map(|&(child, parent)| (compute_key(child), compute_key(parent)))
+                .collect();
+            let schedule = Schedule::new(HeadSource::BeforeCheck);
+            self.explore_check(&Check::new(&document, user.clone()), &schedule);
+        }
+        self.predicted_parents.clear();
         self.history.record_greetings();
         let (position, mut check) =
             (EntryPosition::for_principal(&user), Check::for_restore(&document, user));

@@ -1,0 +1,133 @@
+//! Ordinary checks of a document in the first cell, whose three ancestors are in the second.
+
+use freshledger_client::{Decision, Error};
+use freshledger_protocol::wire::Response;
+use freshledger_protocol::*;
+
+use crate::harness::{Harness, TIMEOUT_MS};
+use crate::ledger::build_id;
+use crate::runtime::CallResult;
+
+const ALLOWED: Decision = Decision::Allowed(Role::Viewer);
+
+fn list_documents(shard: u8) -> impl Iterator<Item = Identifier> {
+    let ids = (0..).map(build_id);
+    ids.filter(move |id| ObjectKey::for_document(id).compute_shard(3) == ShardId(shard))
+}
+
+fn compute_digests(ids: &[Identifier]) -> Vec<[u8; 32]> {
+    ids.iter().map(|id| ObjectKey::for_document(id).digest).collect()
+}
+
+fn write_change(harness: &mut Harness, document: &Identifier, change: DocumentChange) {
+    harness.ledger.write(WriteBody::Document { document: document.clone(), changes: vec![change] });
+}
+
+/// Returns a client with fresh heads, and the document with its ancestors. The root is public.
+fn build_chain() -> (Harness, Vec<Identifier>) {
+    let mut harness = Harness::new(0);
+    let chain = Vec::from_iter(list_documents(0).take(1).chain(list_documents(2).take(3)));
+    for depth in 0..3 {
+        let ancestor_hints = compute_digests(&chain[depth + 2..]);
+        let parent = NewParent { document: chain[depth + 1].clone(), ancestor_hints };
+        write_change(&mut harness, &chain[depth], DocumentChange::SetParent(parent.into()));
+    }
+    write_change(&mut harness, &chain[3], DocumentChange::Grant(Principal::Anyone, Role::Viewer));
+    let _results = [0, 2].map(|shard| harness.start_head_call(shard));
+    harness.answer_requests();
+    (harness, chain)
+}
+
+fn start_check(
+    harness: &mut Harness,
+    document: &Identifier,
+) -> CallResult<Result<Decision, Error>> {
+    let id = document.clone();
+    harness
+        .start_call(async move |client| Ok(client.check(&id, &Principal::Anyone).await?.decision))
+}
+
+/// Answers with the prover's hints if `has_hints`. Returns the decision and the number of steps.
+fn run_check(harness: &mut Harness, document: &Identifier, has_hints: bool) -> (Decision, usize) {
+    let (result, mut step_count) = (start_check(harness, document), 0);
+    while !harness.requests.is_empty() {
+        step_count += 1;
+        for request in std::mem::take(&mut harness.requests) {
+            let response = harness.build_response(&request);
+            if has_hints && let Response::Certified(response) = &response {
+                let chains = response.answers[0].hints.ancestor_chains.clone();
+                harness.send_response(&request, Response::AncestorHints(chains), None);
+            }
+            harness.send_response(&request, response, None);
+        }
+    }
+    (result.take().unwrap().unwrap(), step_count)
+}
+
+#[test]
+fn chain_takes_two_steps_with_the_hints_of_a_node_and_one_step_after_an_earlier_check() {
+    for (has_hints, expected_count) in [(false, 4), (true, 2)] {
+        let (mut harness, chain) = build_chain();
+        assert_eq!(run_check(&mut harness, &chain[0], has_hints), (ALLOWED, expected_count));
+        assert_eq!(run_check(&mut harness, &chain[0], has_hints), (ALLOWED, 1));
+    }
+}
+
+#[test]
+fn stale_hints_give_no_access_and_a_proven_parent_replaces_them() {
+    for depth in 0..3 {
+        let (mut harness, chain) = build_chain();
+        run_check(&mut harness, &chain[0], true);
+        let change = DocumentChange::for_parent(list_documents(2).nth(3));
+        write_change(&mut harness, &chain[depth], change);
+        assert_eq!(run_check(&mut harness, &chain[0], true), (Decision::Denied, 2));
+        assert_eq!(run_check(&mut harness, &chain[0], true), (Decision::Denied, 1));
+    }
+}
+
+#[test]
+fn forged_cycle_in_the_hints_changes_no_decision() {
+    let (mut harness, chain) = build_chain();
+    let (result, request) = (start_check(&mut harness, &chain[0]), harness.take_request());
+    let cycle = compute_digests(&[1, 3, 2, 3].map(|depth| chain[depth].clone()));
+    harness.send_response(&request, Response::AncestorHints(vec![cycle]), None);
+    harness.send_answer(&request);
+    harness.answer_requests();
+    assert_eq!(result.take(), Some(Ok(ALLOWED)));
+}
+
+#[test]
+fn silent_cell_fails_a_check_only_if_it_holds_a_proven_ancestor() {
+    for is_moved in [false, true] {
+        let (mut harness, chain) = build_chain();
+        run_check(&mut harness, &chain[0], true);
+        if is_moved {
+            write_change(&mut harness, &chain[0], DocumentChange::ClearParent);
+        }
+        let result = start_check(&mut harness, &chain[0]);
+        assert_eq!(harness.requests.len(), 2);
+        let request = harness.requests.pop_front().unwrap();
+        harness.send_answer(&request);
+        harness.advance_ms(if is_moved { 0 } else { TIMEOUT_MS });
+        assert_eq!(result.take().unwrap().ok(), is_moved.then_some(Decision::Denied));
+    }
+}
+
+#[test]
+fn late_result_of_a_wrong_hint_does_not_answer_a_later_step() {
+    let (mut harness, chain) = build_chain();
+    run_check(&mut harness, &chain[0], true);
+    write_change(&mut harness, &chain[0], DocumentChange::for_parent(list_documents(1).next()));
+    let result = start_check(&mut harness, &chain[0]);
+    let [first, hinted] = [(); 2].map(|()| harness.requests.pop_front().unwrap());
+    harness.send_answer(&first);
+    for _ in 0..TIMEOUT_MS / 4 {
+        harness.send_response(&hinted, Response::Pending, None);
+        harness.advance_ms(1);
+    }
+    let second = harness.take_request();
+    harness.send_answer(&hinted);
+    assert_eq!(result.take(), None);
+    harness.send_answer(&second);
+    assert_eq!(result.take(), Some(Ok(Decision::Denied)));
+}
