@@ -64,6 +64,6 @@ Against nodes without that refusal, they report the same 16 answers as malformed
 - Hints for a follow-up first went to clients of wire version 2 as well, which may not expect them.
 
 ## Costs elsewhere
-- A single check takes one step for each ancestor. A client could remember parents as hints and read a chain in one step. That is not built.
+- A single check took one step for each ancestor, until it got [hints](ancestor-hints.md).
 - A check of a trashed document reads its groups, to give the role that would apply.
 - A check can time out if its grant is from format version 1, and both that document and a root without an indexed entry change during every step.

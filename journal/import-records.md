@@ -47,3 +47,8 @@ Headers are read level by level. If a document leaves its parent between two lev
 suggest a deletion that never applied, and the application would erase the document. Confirming each inherited status with a check
 reads its chain again. Instead, links and statuses that predate the reconciliation's heads are known to have held together, and only other chains
 are confirmed. Without that condition, `document_that_leaves_before_its_parent_is_deleted_is_not_reported_as_deleted` fails.
+
+## Rows that follow a `revoke-all`
+The first rule was for each key, so a resumed import added its unwritten grants and parent to a document that `revoke-all` had made private. The import now recognizes that call's
+fence in the log, and skips the object's new entries and parent. Skipping them after any revocation was rejected: one removed user would cost all others their grants.
+A trash, a deletion and a lower role are still written. A write that is in flight during the `revoke-all` can still apply, because the client reissues it.
