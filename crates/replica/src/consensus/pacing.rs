@@ -16,7 +16,12 @@ use super::Tuning;
 const BURST_COMMAND_COUNT: f64 = 250.0;
 /// A burst multiplies the spacing of appends by the square of its relative rate, up to this factor.
 const BURST_FACTOR_MAX: f64 = 6.0;
-/// The time constant of that rate. It spans several of the longest spacings.
+/// On a node that lacks CPU time, writes wait longer in queues than for an append. There the factor
+/// is squared again, up to this one. See `journal/burst.md`.
+const SATURATED_FACTOR_MAX: f64 = 12.0;
+/// A node lacks CPU time if its threads wait this long between two heartbeats, on average.
+const SATURATED_THREAD_WAIT: Duration = Duration::from_millis(3);
+/// The time constant of the rate. It spans several of the longest spacings.
 const AVERAGE_TICKS: f64 = 8.0;
 
 #[derive(Debug, Default)]
@@ -27,6 +32,7 @@ pub(super) struct Pacer {
     /// Commands that the node has appended as a leader since the last tick, and their moving average.
     appended_count: usize,
     average_appended_count: f64,
+    average_thread_wait: Duration,
     /// At least `spacing`.
     append_spacing: Duration,
     /// When the node last appended. All shards append at that instant, and share its frames.
@@ -48,6 +54,18 @@ impl Pacer {
         self.appended_count += command_count;
     }
 
+    pub(super) fn record_thread_wait(&mut self, thread_wait: Duration) {
+        // The limit keeps one pause of the process from counting for long.
+        let thread_wait = thread_wait.min(SATURATED_THREAD_WAIT * 4);
+        self.average_thread_wait = (self.average_thread_wait * 3 + thread_wait) / 4;
+    }
+
+    /// Returns whether the node is in a burst and lacks CPU time.
+    pub(super) fn is_saturated(&self) -> bool {
+        self.average_appended_count > BURST_COMMAND_COUNT
+            && self.average_thread_wait > SATURATED_THREAD_WAIT
+    }
+
     pub(super) fn handle_tick(&mut self, tuning: &Tuning) {
         let excess_count =
             std::mem::take(&mut self.command_count).saturating_sub(tuning.unpaced_command_count);
@@ -57,7 +75,11 @@ impl Pacer {
         self.average_appended_count +=
             (appended_count - self.average_appended_count) / AVERAGE_TICKS;
         let relative_rate = self.average_appended_count / BURST_COMMAND_COUNT;
-        let factor = (relative_rate * relative_rate).clamp(1.0, BURST_FACTOR_MAX);
+        let square = relative_rate * relative_rate;
+        let factor = match self.is_saturated() {
+            true => (square * square).min(SATURATED_FACTOR_MAX),
+            false => square.clamp(1.0, BURST_FACTOR_MAX),
+        };
         self.append_spacing = self.spacing.mul_f64(factor);
     }
 
@@ -101,6 +123,21 @@ mod tests {
             let factor = pacer.next_deadline().unwrap().div_duration_f64(tuning.batch_spacing_max);
             assert!((factor - expected_factor).abs() < 0.01, "{appended_count} commands: {factor}");
             assert_eq!(pacer.spacing(), tuning.batch_spacing_max);
+        }
+    }
+
+    #[test]
+    fn waiting_threads_widen_the_spacing_only_in_a_burst() {
+        let (tuning, mut pacer) = (Tuning::default(), Pacer::default());
+        for (appended_count, wait_ms, expected_ms) in [(240, 20, 4), (600, 20, 48), (600, 1, 23)] {
+            for _ in 0..80 {
+                pacer.command_count = 5_000;
+                pacer.record_append(appended_count);
+                pacer.record_thread_wait(Duration::from_millis(wait_ms));
+                pacer.handle_tick(&tuning);
+            }
+            assert_eq!(pacer.append_spacing.as_millis(), expected_ms);
+            assert_eq!(pacer.is_saturated(), expected_ms == 48);
         }
     }
 }

@@ -189,6 +189,7 @@ impl Consensus {
 
     /// Takes the runtime's measurements for the next heartbeat.
     pub fn handle_service_delays(&mut self, delays: ServiceDelays) {
+        self.context.pacer.record_thread_wait(delays.thread_wait);
         self.context.delays.record_service_delays(delays);
     }
 

@@ -152,7 +152,7 @@ impl Contention {
         self.may_have_due_commands
     }
 
-    fn has_deferred_commands(&self) -> bool {
+    pub(super) fn has_deferred_commands(&self) -> bool {
         self.deferred_bytes > 0
     }
 

@@ -64,7 +64,14 @@ impl Replica {
             timestamp_ms: context.now.unix_ms,
             has_quorum_delay: !context.slow_members.quorum_delay.is_zero(),
         };
-        if self.contention.has_narrowed_object() || commands.len() <= TRACKED_BATCH_LENGTH_MAX {
+        // On a saturated node, a reissue takes longer than a revocation would wait for it.
+        let is_tracked = match context.pacer.is_saturated() && !entry.has_quorum_delay {
+            true => self.contention.has_deferred_commands(),
+            false => {
+                self.contention.has_narrowed_object() || commands.len() <= TRACKED_BATCH_LENGTH_MAX
+            }
+        };
+        if is_tracked {
             commands.retain(|command| self.contention.admit_command(command, entry));
         }
         commands.extend(self.contention.take_due_commands(entry));
