@@ -24,7 +24,12 @@ fn build_frame(kind: usize) -> RequestFrame {
         }),
     ];
     let schedule = Class::ALL.get(kind % 6).copied().and_then(build_schedule);
-    RequestFrame { id: 1, request: requests[kind / 6 % requests.len()].clone(), schedule, declaration: None }
+    RequestFrame {
+        id: 1,
+        request: requests[kind / 6 % requests.len()].clone(),
+        schedule,
+        declaration: None,
+    }
 }
 
 libfuzzer_sys::fuzz_target!(|steps: Vec<(u8, Vec<Edit>, u8, Option<u8>)>| {
