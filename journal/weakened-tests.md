@@ -139,3 +139,18 @@ A model that did not write the commit read the three scenarios that hold a write
 They are as strict as before. Each already repeated its request until it had a leaf, so a refusal never counted as a pass, and the checks of that leaf are unchanged.
 The write keeps its base, its expiry and its request id, and the schedule never reaches the log. Without a schedule, the node's own guards against late writes do not apply, so R7 alone must reject it.
 They no longer send a late write *with* a schedule. `pause_coordinator_with_grant` still does, both for the node's refusal and for the log's rejection.
+
+## A review of `8b12a53` to `17b37f2`
+
+A model that wrote none of these changes read each hunk of a test or checker that removed a line. It ran no mutation, and restored nothing.
+
+| Change | Verdict |
+| --- | --- |
+| The OpenAPI schema admits a batch's result without `version` | **Weaker.** The tests validate replies against it, even without `omit_versions`. `test_agent_restore.py` still requires the default's versions. |
+| The new test of `omit_versions` repeats until it sees its count of nonces | **Weak.** One attempt with that count passes it, however many had another. |
+| `test_wire_protocol.py` skips a frame of hints before a follow-up's answer | Slightly looser: it accepts one empty frame or none. The proof's assertions are unchanged. |
+| The state machine's model | As strict for versions 1 and 2. Only the new test of version 3 excludes the principal index. |
+| Three signatures with a filter; the default cache sizes; the quickstarts' output; the independent verifier's root comparisons | As strict. Each stays exact. |
+| The fleet with a delayed node and a zone down; the sizes of packed grants; the client's slow and unreachable nodes; idle monitoring connections | Stricter. |
+
+Two `herds_restore_beside_…` tests failed on a busy machine with `send_time_count` 0. Their scenario leaves that case, and an allow without a version, to the random workload.
