@@ -222,7 +222,7 @@ impl Follower {
                 }
                 _ if !is_voter => {}
                 LearnerMessage::Report(report) => self.handle_report(from, *report),
-                LearnerMessage::Sizes(sizes) => self.sizes = sizes,
+                LearnerMessage::Sizes(sizes) => self.sizes = sizes.remove_own_statement(from),
                 LearnerMessage::RoundReply(reply) => replies.push(*reply),
                 _ => return Err(FrameError::UnexpectedMessage(from)),
             }
@@ -235,7 +235,7 @@ impl Follower {
             return;
         }
         if from == self.sources.delegate {
-            self.sizes = report.sizes.clone();
+            self.sizes = report.sizes.clone().remove_own_statement(from);
         }
         let duration = self.tuning.tick_interval() * LEASE_TICKS as u32;
         let get_size = |shard| self.shards.get(&shard).map_or(0, |shard| shard.head.size);

@@ -95,6 +95,14 @@ pub(super) struct GreetingSizes {
     pub(super) statement: Option<SignedSizes>,
 }
 
+impl GreetingSizes {
+    /// Removes a statement that `sender` signed itself. R4 needs the sizes of two members, and a
+    /// learner's client cannot tell which member supplied the unsigned ones.
+    pub(super) fn remove_own_statement(self, sender: NodeId) -> Self {
+        Self { statement: self.statement.filter(|it| it.signer != sender), ..self }
+    }
+}
+
 /// Tells a node which entries to retain for the sender, and whether to send them.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct Subscription {

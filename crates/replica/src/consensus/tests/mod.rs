@@ -9,6 +9,7 @@ mod formats;
 mod host;
 mod incarnations;
 mod leadership;
+mod learners;
 mod lease;
 mod membership;
 mod quorum_sizes;

@@ -1,0 +1,52 @@
+//! What a learner accepts from one voter.
+
+use freshledger_protocol::wire::Refusal;
+use freshledger_protocol::{LearnerList, NodeId, NodeLocation, ShardMask, Signed, decode, encode};
+
+use super::cluster::{Cluster, build_manifest, build_member, derive_key};
+use crate::Output;
+use crate::consensus::Startup;
+use crate::consensus::learners::Follower;
+
+const LEARNER: NodeId = NodeId(6);
+
+fn start_learner(cluster: &Cluster) -> Follower {
+    let manifest = build_manifest(1);
+    let location = NodeLocation::from_member(&build_member(LEARNER.0), 0);
+    let list = LearnerList::new(manifest.cluster_id).add_learner(location, &manifest).unwrap();
+    let voter = cluster.build_startup(1);
+    let startup = Startup {
+        node: LEARNER,
+        signing_key: (),
+        root_key: voter.root_key,
+        manifest: voter.manifest,
+        tuning: voter.tuning,
+        seed: voter.seed,
+        now: voter.now,
+        wal: Default::default(),
+        next_wal_sequence: 1,
+        checkpoints: voter.checkpoints,
+        mark: None,
+        is_vouched: false,
+    };
+    Follower::new(startup, Signed::new(list, &derive_key(0))).unwrap()
+}
+
+#[test]
+fn greeting_of_a_learner_omits_a_statement_that_its_signer_sent() {
+    let mut cluster = Cluster::start();
+    cluster.wait_until(|cluster| cluster.driver(1).build_greeting().statement.is_some());
+    let (mut learner, mut outputs) = (start_learner(&cluster), Vec::new());
+    let voter = cluster.driver_mut(1);
+    let statement = voter.build_greeting().statement.unwrap();
+    // Any reply to a round carries the sizes. Its fields are private to certification.
+    let reply = encode(&([0_u8; 32], Err::<(), _>((ShardMask::EMPTY, Refusal::Lagging))));
+    voter.send_delegation_reply(LEARNER, decode(&reply).unwrap());
+    voter.flush_learners(&mut outputs);
+    let [Output::Send { frame, .. }] = &outputs[..] else { panic!("expected one frame") };
+
+    for (sender, expected) in [(NodeId(1), Some(&statement)), (statement.signer, None)] {
+        learner.handle_frame(sender, frame).unwrap();
+        assert_eq!(learner.build_greeting().statement.as_ref(), expected, "sender is {sender}");
+    }
+}
