@@ -15,21 +15,21 @@ use crate::mock_s3::MockS3;
 use crate::raw_connection::{SHARD_COUNT, find_document};
 use crate::support::{TIMEOUT, TestCluster, build_command, collect_output};
 
-const BACKUP: &str = "cluster backup --dir . --to backup";
+pub(crate) const BACKUP: &str = "cluster backup --dir . --to backup";
 const RESTORE: &str = "cluster restore --dir . --from backup --yes";
 
 fn remove_data_directory(cluster: &TestCluster, node: NodeId) {
     fs::remove_dir_all(cluster.load_node_config(node).unwrap().data_directory).unwrap();
 }
 
-fn lose_all_disks(cluster: &TestCluster) {
+pub(crate) fn lose_all_disks(cluster: &TestCluster) {
     let nodes = cluster.list_node_ids().unwrap();
     cluster.kill_nodes(&nodes).unwrap();
     nodes.into_iter().for_each(|node| remove_data_directory(cluster, node));
 }
 
 #[track_caller]
-fn restore_and_start(cluster: &TestCluster) -> Value {
+pub(crate) fn restore_and_start(cluster: &TestCluster) -> Value {
     let report = cluster.run_command(&format!("{RESTORE} --json")).expect_json(0);
     cluster.run_successfully("cluster up --dir .");
     report
@@ -238,4 +238,27 @@ fn backup_in_s3_restores_with_a_new_archive_prefix() {
     assert_eq!(url, "s3://ledger/prefix/generation-6");
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(cluster.check_access("plan user:alice"), "editor");
+}
+
+#[test]
+fn learner_shares_the_new_archive_of_the_voters_after_a_restore() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script("grant plan user:alice editor; cluster add-learner --dir . --cell 0");
+    cluster.run_successfully(BACKUP);
+    lose_all_disks(&cluster);
+    let directory = cluster.path().join("archive");
+    fs::create_dir_all(directory.join("00")).unwrap();
+    for path in (1..=6).map(|node| format!("nodes/{node}/node.toml")) {
+        let settings = format!("[storage.archive]\ndirectory = {directory:?}\n");
+        cluster.write_file(&path, cluster.read_file(&path) + &settings);
+    }
+    restore_and_start(&cluster);
+    for node in cluster.list_node_ids().unwrap() {
+        let archive = cluster.load_node_config(node).unwrap().storage.archive;
+        let Some(ArchiveSettings::Directory(path)) = archive else {
+            panic!("archive is {archive:?}")
+        };
+        assert_eq!(path, directory.join("generation-6"), "node {node}");
+    }
+    assert_eq!(cluster.check_access("plan user:alice --node 6"), "editor");
 }

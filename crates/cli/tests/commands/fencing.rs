@@ -7,6 +7,7 @@ use freshledger_protocol::{Identifier, NodeId, Principal};
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::raw_connection::fetch_endpoint;
 use crate::support::{TestCluster, copy_directory, list_field, wait_until};
 
@@ -95,4 +96,43 @@ async fn a_running_client_fences_after_each_restore_until_the_current_disks_retu
         reboot_cell(&cluster, |data, _| copy_directory(&data.with_extension("current"), data));
     });
     assert_eq!(block_in_place(|| cluster.check_access("plan user:alice")), "denied");
+}
+
+#[test]
+fn a_fence_holds_through_a_learner_and_ends_with_the_restore_of_a_backup() {
+    let (cluster, learner) = (TestCluster::start_one_shard(), NodeId(6));
+    cluster.run_script(&format!("grant plan user:alice editor; {BACKUP}"));
+    cluster.run_command("credential issue old --role reader --dir .").expect_code(0);
+    let old_check = "plan user:alice --config clients/old/client.toml";
+    assert_eq!(cluster.check_access(old_check), "editor");
+    lose_revocation(&cluster);
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+
+    let output = cluster.run_json("check plan user:alice --node 6");
+    output.expect_error(4, "and fenced shard 0").expect_error(4, "signed heads are saved");
+    for command in [READER_CHECK, "delete plan --config admin.toml"] {
+        let command = format!("{command} --node 6 --timeout 2m");
+        cluster.run_command(&command).expect_error(3, FENCED_ERROR);
+    }
+    cluster.run_json(BACKUP).expect_error(3, FENCED_ERROR);
+
+    cluster.stop_all_nodes().unwrap();
+    let data_directory = cluster.load_node_config(learner).unwrap().data_directory;
+    copy_directory(&data_directory, &data_directory.with_extension("lost"));
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    for command in ["check plan user:alice", READER_CHECK] {
+        cluster.run_json(&format!("{command} --node 6")).expect_code(4);
+    }
+    assert_eq!(cluster.check_access(&format!("{old_check} --node 6")), "editor");
+
+    // The learner returns with the lost history, in which the grant is never revoked.
+    cluster.kill_node(learner).unwrap();
+    copy_directory(&data_directory.with_extension("lost"), &data_directory);
+    std::fs::remove_file(cluster.load_client_config().head_file).unwrap();
+    cluster.run_successfully("revoke plan user:alice");
+    cluster.start_node(learner).unwrap();
+    let output = cluster.run_command(&format!("check {old_check} --node 6 --timeout 2s"));
+    assert!(matches!(output.code, Some(1 | 3)), "{output:?}");
+    assert_eq!(cluster.check_access(old_check), "denied");
 }

@@ -15,6 +15,7 @@ use super::VerifiedBackup;
 use super::generation::Generation;
 use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
+use crate::files::{read_toml, write_toml};
 use crate::lifecycle::require_loopback;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::replace::NEXT_MANIFEST_FILE;
@@ -53,6 +54,7 @@ impl ClusterDirectory {
                 .map(|member| self.write_successor_files(member, &root, &signed, manifest.version));
             generation.build_cell(cell, &configs.collect::<Result<Vec<_>, _>>()?)?;
         }
+        self.update_learner_archives(manifest.version)?;
         for replacement in manifest.cells.iter().flat_map(|cell| &cell.replacements) {
             self.decommission_node(replacement.retired.id)?;
         }
@@ -147,15 +149,25 @@ impl ClusterDirectory {
             fs::remove_dir_all(&own_directory).with_path(&own_directory)?;
         }
         let mut settings = self.load_node_settings(*retired)?;
-        // The old archive may hold segments of the lost history, under the names of future ones.
-        if let Some(toml::Value::String(location)) = find_archive_location(&mut settings) {
-            *location = format!("{}/generation-{manifest_version}", location.trim_end_matches('/'));
-        }
+        append_archive_generation(&mut settings, manifest_version);
         let mut config = self.write_node_files(node, root, manifest, &settings)?;
         if !node.placement.address.is_loopback() {
             config.data_directory = own_directory;
         }
         require_empty_directory(&config.data_directory).map(|()| config)
+    }
+
+    /// A learner keeps its id and its configuration, but must use the new generation's archive.
+    fn update_learner_archives(&self, manifest_version: u64) -> Result<(), ClusterError> {
+        let learners = self.load_learners()?.learners;
+        let paths = learners.iter().map(|learner| self.node_config_path(learner.id));
+        for path in paths.filter(|path| path.exists()) {
+            let mut config = read_toml(&path)?;
+            if append_archive_generation(&mut config, manifest_version) {
+                write_toml(&path, &config)?;
+            }
+        }
+        Ok(())
     }
 
     fn commit_manifest(&self, manifest: &SignedManifest) -> Result<(), ClusterError> {
@@ -183,6 +195,20 @@ impl ClusterDirectory {
             saved.heads().iter().any(|head| head.size > get_size(head.shard)).then_some(path)
         };
         Ok(self.list_client_directories()?.into_iter().filter_map(find_newer_file).collect())
+    }
+}
+
+/// Returns whether `settings` changed, which they do not when an interrupted restore is repeated.
+///
+/// The old archive may hold segments of the lost history, under the names of future ones.
+fn append_archive_generation(settings: &mut toml::Table, manifest_version: u64) -> bool {
+    let suffix = format!("/generation-{manifest_version}");
+    match find_archive_location(settings) {
+        Some(toml::Value::String(location)) if !location.ends_with(&suffix) => {
+            *location = format!("{}{suffix}", location.trim_end_matches('/'));
+            true
+        }
+        _ => false,
     }
 }
 
