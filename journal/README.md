@@ -134,6 +134,7 @@ The earlier designs:
 - [fault-test-slow-nodes](fault-test-slow-nodes.md): how the fault test slows a node, and which detections it can require on a busy machine.
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [format-3-review](format-3-review.md): a model's verdicts on the new records, deferred revocations, the page heap, relocation and signature tables.
+- [learners-fencing-backup-review](learners-fencing-backup-review.md): a model's verdicts on those three features, their combinations and the generalised checkers.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [weakened-tests](weakened-tests.md): tests that were weakened or deleted, what they hid, and what stands now.
 - [checkpoint-wait](checkpoint-wait.md): a test that restarted a node before its checkpoint had committed.
