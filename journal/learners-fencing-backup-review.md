@@ -31,7 +31,7 @@ Delegated rounds, fences and the root key's activation still have no exhaustive 
 
 | Assertion | Verdict |
 | --- | --- |
-| Simulator, `check_instants` | Stricter, since it demands the reported grant and its expiry. One exception: an allow that also states a true reason for a denial is not compared with its grant. `is_role_possible` still judges that allow, but not at one instant. |
+| Simulator, `check_instants` | Stricter, since it demands the reported grant and its expiry. One exception: an allow that also states a true reason for a denial was not compared with its grant. It now is. |
 | Simulator, `is_role_possible`; fault test, `is_role_valid` | Equal for histories without parents, expiries and suspensions. They accept any time of the call for an inherited grant, whose instant `check_instants` and `has_path` check. |
 | Fault test, `has_path` | Equal for those histories. The comparison with the newest proven state skips a document that has a parent and shares its shard with a possible ancestor, so it covers fewer of a run's allows. |
 | Agent's rollback test | Stricter. It keeps its assertions, and checks the fence with and without `--no-fork-report`. |

@@ -57,7 +57,9 @@ impl<'a> Snapshot<'a> {
         let source = chain.find_document(result.ancestor.as_ref().unwrap_or(chain.0[0].0));
         let (status, account_status) =
             (source.map(|it| it.status), self.get_account_status(principal));
+        let granted_role = result.grant.as_ref().map(|grant| grant.role);
         match (result.decision, result.reason) {
+            (Decision::Allowed(role), _) => granted_role == Some(role),
             (Decision::Deleted, _) => status == Some(ObjectStatus::Deleted),
             (Decision::Trashed, _) => status == Some(ObjectStatus::Trashed),
             (_, Some(DenialReason::ParentCycle)) => chain.is_cycle(),
@@ -66,7 +68,7 @@ impl<'a> Snapshot<'a> {
             }
             (_, Some(DenialReason::AccountSuspended)) => account_status == ObjectStatus::Suspended,
             (_, Some(DenialReason::AccountDeleted)) => account_status == ObjectStatus::Deleted,
-            (decision, _) => decision.role() == result.grant.as_ref().map(|grant| grant.role),
+            (Decision::Denied, _) => granted_role.is_none(),
         }
     }
 }
