@@ -42,6 +42,7 @@ An entry whose decision was replaced says so below its title.
 - [compact-state](compact-state.md): packed blocks, a cache of hot blocks, shared slots and patches.
 - [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
+- [burst](burst.md): designs for batched writes on saturated cores, and what each costs.
 - [throughput](throughput.md): checks and writes on saturated cores, beside earlier releases.
 - [wal](wal.md): one frame for each fsync.
 - [torn-blocks](torn-blocks.md): every in-place write against torn 4 KiB blocks.

@@ -3,7 +3,7 @@
 ## Problem
 Batched writes must be as fast as in `3582383`, and the goals beside etcd are in [the benchmarks](../docs/benchmarks.md#one-machine-beside-etcd).
 Neither had been measured since the [compact state](compact-state.md) and the [account filter](account-filter.md). At `8b12a53`, batched writes ran at 0.54 times that rate.
-**They now run at 0.61, so the requirement is missed, as are all four goals.**
+**These changes reached 0.61, so the requirement is missed, as are all four goals.** [Later designs](burst.md) have their own entry.
 
 ## Method
 The commands are those of the benchmarks, in runs of 3 to 5 s. Each table ran on its own VM with nothing else on it, unless a row says otherwise. VMs differed by up to 20%.
