@@ -40,6 +40,7 @@ An entry whose decision was replaced says so below its title.
 - [state-tree-tuning](state-tree-tuning.md): the CPU cost of its proofs and updates.
 - [state-page-store](state-page-store.md): a file of fixed slots against embedded databases.
 - [compact-state](compact-state.md): packed blocks, a cache of hot blocks, shared slots and patches.
+- [reference-runs](reference-runs.md): every run on 15 machines, up to a billion records.
 - [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [burst](burst.md): designs for batched writes on saturated cores, and what each costs.

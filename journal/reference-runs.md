@@ -1,0 +1,94 @@
+# Every run on the reference deployment
+
+Commit `550c24a` on one set of 31 VMs, within one hour. [Benchmarks](../docs/benchmarks.md#reference-deployment) has the setup and the medians.
+Times are p50/p99 in ms. *Floor* is four bare round trips with a restore's bytes. *Steal* is the highest of any node, then of any load machine, in cores of 8.
+No call failed unless stated. Two further runs missed their start time, and gave no result. The herd's backups held [frontiers](declared-data.md), which save 16 KB of a restore.
+
+## The headline, in the order of the runs
+
+| Version, records | Herd | Checks | Writes | Floor | Steal |
+| --- | --- | --- | --- | --- | --- |
+| dddd2cd, 50 million | 158/483 | 78/307 | 73/367 | 38/91 | 2.1, 3.3 |
+| new | 60/198 | 37/238 | 40/211 | 24/114 | 2.3, 2.4 |
+| dddd2cd | 112/371 | 60/246 | 54/301 | 33/136 | 2.7, 3.2 |
+| new | 95/377 | 61/606 | 72/287 | 50/153 | 2.8, 3.3 |
+| dddd2cd | 109/860 | 55/2,458 | 53/610 | 32/199 | 2.1, 3.2 |
+| new | 88/293 | 54/383 | 44/295 | 32/160 | 2.7, 2.1 |
+| new | 55/156 | 34/158 | 43/147 | 21/85 | 1.8, 1.9 |
+| new | 47/132 | 28/109 | 36/102 | 22/68 | 1.4, 2.5 |
+| new, 1 billion | 72/338 | 44/283 | 52/184 | 34/94 | 2.1, 4.4 |
+| new, 50 million | 90/401 | 54/365 | 57/243 | 33/129 | 3.0, 3.8 |
+| new, 1 billion | 75/254 | 44/403 | 50/172 | 32/120 | 2.5, 2.5 |
+| new, 50 million | 55/178 | 35/145 | 45/129 | 29/104 | 1.6, 2.5 |
+| new, 1 billion | 65/485 | 40/234 | 49/191 | 28/70 | 1.4, 4.4 |
+| new, 50 million | 58/182 | 37/197 | 44/148 | 28/121 | 2.7, 1.8 |
+
+- The median p99 is 0.51 of dddd2cd's best run, where a third is required. Against the floor of the same run it is 1.8 times (1.5 to 3.1), where 2 is required.
+- A billion records cost 1.9 times the p99 of the three runs between them, where 1.5 is required, and 1.2 times the median. In the two worse runs a load machine lost 4.4 cores,
+  and the p99 of the time before a restore's first request was 198 and 283 ms, against 104. The p99 of the wait for responses was 159 to 189 ms, and 142 to 198 in the first three runs with 50 million.
+  So the load machines are the likely cause, but no run without steal confirms it.
+- At the median, a restore spent 18 to 31 ms before its first request, 38 to 62 ms waiting for responses, and 1.5 ms after the last one.
+
+## Variants with a zone down
+
+| | Herd | Floor | Steal of a node |
+| --- | --- | --- | --- |
+| Alone | 31/81, 24/97, 20/53, 23/59 | 19/44, 11/35, 11/28, 9/20 | 2.2, 2.2, 0.4, 1.4 |
+| With the fleet | 63/117, 58/160, 73/174 | 31/65, 27/68, 37/85 | 2.1, 2.2, 3.0 |
+| 400,000 checks/s | 121/528, 90/174, 100/266 | 52/183, 40/96, 35/80 | 2.6, 3.1, 3.1 |
+| Through the agent, with versions | 141/762, 73/303, 102/232 | 43/120, 24/55, 33/64 | 3.6, 1.7, 2.8 |
+| `--folder-share 0.5` | 229/1,098, 134/549 | 65/319, 43/80 | 3.4, 1.4 |
+
+The fleet raises the herd's median 2.7 times, and the floor's 2.8 times. [The fleet's packets](fleet-packets.md) are already at their roofline.
+
+The instant herd's last client was ready after 4.2, 5.4 and 5.8 s, alternating with 8.4, 4.6 and 5.0 s for dddd2cd. In each pair the run with more steal on a node lost.
+Hedges, probes and retries were 7.7 to 9.1% of the new version's requests there, which was not traced.
+
+## A slow node
+
+The p99 of each run. Each run slowed another node, so that none was still avoided from its last turn.
+
+| All zones up | Herd | Checks | Writes |
+| --- | --- | --- | --- |
+| none | 403, 70, 69 | 283, 66, 59 | 270, 63, 57 |
+| one core | 167, 418, 173 | 154, 217, 98 | 115, 185, 86 |
+| stops | 156, 165, 104 | 195, 103, 88 | 152, 96, 83 |
+| slow disk | 118, 101, 106 | 104, 117, 128 | 99, 96, 112 |
+| frozen file system | 89, 139, 344 | 152, 90, 199 | 117, 79, 159 |
+| delay | 173, 141, 264 | 144, 104, 117 | 144, 109, 422 |
+| loss | 124, 233, 169 | 93, 172, 160 | 96, 98, 145 |
+
+The herd's p99 follows the load machines' steal more than the fault: the three runs above 300 ms are those in which one lost at least 4 cores, and the two good runs without a fault had 1.5 and 2.3.
+Two effects are the product's. A delayed node kept leaderships into the herd in two runs, so its cell's write p99 was 390 to 870 ms. A node with 5% loss was not fully avoided: restores that began there had a p99 of 295 to 350 ms.
+
+| A zone down | Herd | Checks | Writes | Check p99 of clients that began at the slow node, against its best peer's |
+| --- | --- | --- | --- | --- |
+| one core | 243, 123, 188 | 434, 106, 144 | 169, 100, 140 | 3.0, 1.2, 1.0 |
+| stops | 268, 266, 167 | 189, 297, 193 | 172, 221, 200 | 1.0, 1.1, 1.2 |
+| slow disk | 248, 161, 121 | 762, 262, 91 | 1,565, 569, 492 | 5.1, 1.2, 1.0 |
+| delay | 1,221, 1,122, 1,581 | 4,456, 1,647, 1,753 | 3,670, 3,293, 3,195 | 1.1, 1.7, 1.8 |
+| loss | 391, 251, 272 | 582, 270, 146 | 330, 170, 134 | 0.8, 2.0, 2.2 |
+
+## A billion records
+
+The load of 1,001,457,854 records took 12 minutes. That includes 4 in which the S3 servers were down by a mistake in the setup. The five nodes of one cell then stopped on a full log volume,
+which they could not watch because it was linked into their data directories. They restarted, three of the 16 parts were loaded again, and no later check was wrong.
+
+After a restart of all live nodes, no restore timed out any more, against 17% [before](full-size.md) the [changes for a cold cache](cold-cache.md). But the herd took 2,130/4,325 ms
+with 26 signature checks each, so most restores were certified twice. The fleet's checks took 5.3 s at the median, and 12% of all requests were hedges, probes or retries. A node read 464 MB/s.
+The run with a fifth of the cache gave no result, because the script's barrier timed out.
+
+## Reconciliation
+
+The 100 million writes after the cursor ran at about 200,000/s, and were stopped after 39 million to stay within the machines' budget. After 34.3 million, every seventh document has changed,
+so the answers no longer grow. But the 128 writers stopped at different, unrecorded indexes, and the tool then has no exact expected result. That was a mistake: a smaller, complete preparation would have had one.
+
+| `--writes` given | Beside | Seconds | Failed | Results that differ from the expected ones |
+| --- | --- | --- | --- | --- |
+| 20 million | the fleet, for the first minute | 112 | 0 | 5,000 |
+| 38 million | nothing | 48 | 0 | 1,011 |
+
+Exactly 5,000 servers have documents beyond the first 20 million writes, whose trashed documents the model expects unchanged. The 1,011 fit a slowest writer that stopped at about 31 million.
+**That explanation was not verified**, because the tool prints no differences. The run must be repeated with a complete preparation.
+
+The servers received 122 GB. Beside the fleet, half of their requests were retries, and the fleet's checks took 131/2,023 ms.
