@@ -19,6 +19,7 @@ mod network;
 mod probes;
 mod process;
 mod proxy;
+mod rare_outcomes;
 mod slow_nodes;
 mod stalled_reads;
 mod write_races;
