@@ -23,3 +23,9 @@ Its 2.2 million operations broke no promise. About half of the checks had timed 
 In the last 90 s of that herd, the client pinned to the slow node got 52 to 89% of its checks answered in each 10 s. Those pinned to the other nodes mostly got less than 20%.
 At the end, the slow node's share was 100% all the same, for the cause `disk_sync`. So reads may avoid the only node with spare capacity because of a delay that
 mainly concerns writes. [The fleet simulator shows that effect](slow-nodes-in-overload.md).
+
+## Coverage that depended on chance
+
+The six tests require that the checker saw a write that applied by its send time. On a machine with a load average above 400, three runs had none. The scenario now provokes one
+beside the slow node, before the zone fails, and the assertion is unchanged. A model that did not write the step read it: it only adds calls, and delays the zone's failure by at least 0.5 s.
+A like script for a restore's allow without a version never produced one, so that assertion still relies on the random workload. Its count has been as low as 2.
