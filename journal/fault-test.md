@@ -212,3 +212,31 @@ cannot tell whether the code caused that.
 
 At `7ea3ab1`, an independent checker wrote a new plan of 21 faults, with an MTU of 1,500. It had 10,167,805 operations, 110,645 of them begun without a majority, and no violation. Its replacement with faults had gaps of
 98 and 385 ms. The restore window hardly changed during that recording, so four herds followed, one across a pause of three nodes. None had a wrong answer or a failed restore.
+
+## The last check of format 3
+
+A model that wrote none of the code ran all 64 scenarios at the default rates, with `--account-filter` (odd seeds) and with `--folder-rate 0` (even seeds).
+Two runs at a time shared 32 cores with other builds and tests, at a load average of up to 310. The builds were release builds without LTO. No history had a violation.
+
+| Commit | Seed | Operations | Faults | Exit code |
+| --- | --- | --- | --- | --- |
+| `e40e3a2` | 9101 | 11,883,665 | 26 | 1 |
+| `e40e3a2` | 9102 | 11,250,453 | 37 | 1 |
+| `cf1239f` | 9103 | 2,400,767 | 11 | 0 |
+| `cf1239f` | 9104 | 2,571,183 | 8 | 0 |
+| `cf1239f` | 9105 | 3,606,994 | 6 | 0 |
+| `cf1239f` | 9106 | 2,742,733 | 5 | 0 |
+| `cf1239f` | 9107 | 3,442,837 | 24 | 0 |
+| `cf1239f` | 9108 | 3,804,820 | 31 | 0 |
+
+The first two runs were too slow to finish in the available time, and `run` has no way to stop early and still check its history. So the checker killed one node of each
+after 11 minutes. That failed `move-during-check` and `replace-with-partition` with "a node exited by itself". The later runs covered those two and all remaining scenarios.
+52 scenarios ran on `cf1239f`; `hung-disk` is the only slow node that did not. Seed 9102 had the account filter from its 26th scenario on.
+Under the highest load, the recovery after `hung-disk` took 81 s of the 120 s allowed, and a herd took 26 s.
+
+No simulator seed failed. On `e40e3a2`, without debug assertions, 2,000 ran from each of 91,000,000 (plain), 2,238,483,648 (the new records), 4,385,967,296 (membership)
+and 8,680,934,592 (learners). On `f6e28b2`, with assertions, there were 500 from 17,271,869,184 (evidence) and 500 from 10,829,418,240 (learners with the new records).
+
+A reading of `628ab8d` (ancestor hints) found no defect. A hinted read counts only if a proven parent names it, and passes the same interval rule as any other (R4).
+A node computes the hints from the certified version and sends them only with that certified response, so none leaves without a quorum. The tampering proxy does not forge
+`AncestorHints`; only the simulator and the client's tests do.
