@@ -153,4 +153,6 @@ A model that wrote none of these changes read each hunk of a test or checker tha
 | Three signatures with a filter; the default cache sizes; the quickstarts' output; the independent verifier's root comparisons | As strict. Each stays exact. |
 | The fleet with a delayed node and a zone down; the sizes of packed grants; the client's slow and unreachable nodes; idle monitoring connections | Stricter. |
 
+The first and third are exact again: every batch's results need a `version` unless the request omits them, and the empty frame is required. The second replaced no earlier test, and is unchanged.
+
 Two `herds_restore_beside_…` tests failed on a busy machine with `send_time_count` 0. Their scenario leaves that case, and an allow without a version, to the random workload.

@@ -74,6 +74,9 @@ class Agent:
             reply = parse_reply(operation, connection.getresponse())
         if reply.status == 200 and isinstance(body, dict):
             validate_value(body, operation["requestBody"]["content"]["application/json"])
+        if path == "/v1/checks" and not (isinstance(body, dict) and body.get("omit_versions")):
+            for result in reply.body.get("results", []):
+                assert "version" in result or "error" in result, result
         return reply
 
     def post(self, path, expected_status=200, **fields):

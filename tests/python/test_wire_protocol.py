@@ -326,7 +326,9 @@ def test_restore_gets_hints_and_a_follow_up_under_its_certificate(client):
             ].head
             shard_reads = [messages.ShardReads(client.shard, reads[1:])]
             connection.send_request(messages.FollowUpRequest(request.nonce, shard_reads), schedule)
-            if (follow_up := next(responses)) == messages.GroupHints([]):
+            follow_up = next(responses)
+            assert not isinstance(follow_up, messages.StateProofs), "no hints preceded the proofs"
+            if follow_up == messages.GroupHints([]):
                 follow_up = next(responses)
     (state,) = verify_reads(reads[1:], client.head, follow_up.proofs[0].proof)
     assert [entry.role for entry in state.entries] == [Role.VIEWER, Role.EDITOR]
