@@ -156,3 +156,8 @@ A model that wrote none of these changes read each hunk of a test or checker tha
 The first and third are exact again: every batch's results need a `version` unless the request omits them, and the empty frame is required. The second replaced no earlier test, and is unchanged.
 
 Two `herds_restore_beside_…` tests failed on a busy machine with `send_time_count` 0. Their scenario leaves that case, and an allow without a version, to the random workload.
+
+## An open failure on two cores
+
+In one run of the command line's tests on two cores of a busy machine, `revoked_credential_is_refused_before_any_certified_request` failed: a valid credential's uncertified request was refused as `Lagging`.
+The likely cause is the rule that a node without a recent quorum gives no consistency proof. The refusal is safe, but the cause was not traced, and the test is unchanged.
