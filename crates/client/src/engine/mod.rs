@@ -3,12 +3,12 @@
 //! Programs need this module only to run a client on something other than Tokio, as the simulator
 //! does. `docs/load-control.md` describes the design.
 
+mod call_queue;
 mod cell;
 mod connection;
 mod connector;
 mod context;
 mod delivery;
-mod gate;
 mod hedges;
 mod node_choice;
 mod pool;
@@ -33,13 +33,13 @@ use freshledger_verifier::InvalidProof;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use self::call_queue::CallQueue;
 use self::cell::CellClient;
 use self::connection::Health;
 pub use self::context::Action;
 use self::context::Context;
 use self::delivery::{Deliveries, deliver_proof};
 pub use self::delivery::{UnverifiedResponse, VerifiedResponse};
-use self::gate::CallGate;
 use self::restore::{GreetingBarrier, deliver_hints, deliver_state_proofs};
 pub use self::timers::Timer;
 use self::timers::TimerTable;
@@ -61,7 +61,7 @@ pub struct Engine {
     credential: Arc<CurrentCredential>,
     cells: Vec<CellClient>,
     steps: Vec<Step>,
-    gates: PerClass<CallGate>,
+    call_queues: PerClass<CallQueue>,
     greeting_barrier: GreetingBarrier,
     deliveries: Deliveries,
 }
@@ -77,7 +77,7 @@ impl Engine {
             credential: state.get_credential(),
             cells: state.cells.iter().map(|_| CellClient::new(now)).collect(),
             steps: Vec::new(),
-            gates: PerClass::default(),
+            call_queues: PerClass::default(),
             greeting_barrier: GreetingBarrier::default(),
             deliveries: Deliveries::default(),
             context: Context {
@@ -225,13 +225,13 @@ impl Engine {
         self.context.timers = TimerTable::default();
         self.adopt_manifest();
         self.adopt_credential();
-        let Self { context, cells, gates, .. } = self;
+        let Self { context, cells, call_queues, .. } = self;
         self.deliveries.advance_links(context, cells);
         cells.iter_mut().for_each(|cell| cell.handle_timers(context));
-        gates.0.iter_mut().for_each(|gate| _ = gate.release_calls(context, cells));
+        call_queues.0.iter_mut().for_each(|queue| _ = queue.release_calls(context, cells));
         for step in self.steps.drain(..) {
             match step.jobs.first() {
-                Some(job) => gates[job.class].admit_step(context, cells, step),
+                Some(job) => call_queues[job.class].admit_step(context, cells, step),
                 None => {
                     cells.iter_mut().for_each(|cell| _ = cell.pool.route_shard(context, ShardId(0)))
                 }
@@ -240,7 +240,7 @@ impl Engine {
         let held_class = self.greeting_barrier.is_closed(context, cells).then_some(Class::Restore);
         cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
         // Sending drops canceled jobs, which frees credit without a further input.
-        while gates.0.iter_mut().any(|gate| gate.release_calls(context, cells)) {
+        while call_queues.0.iter_mut().any(|queue| queue.release_calls(context, cells)) {
             cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
         }
         *context.state.statistics.lock() += std::mem::take(&mut context.statistics);

@@ -34,7 +34,7 @@ impl WaitingCall {
 
 /// The waiting calls of one class.
 #[derive(Default)]
-pub(super) struct CallGate {
+pub(super) struct CallQueue {
     calls: VecDeque<WaitingCall>,
     job_count: usize,
     /// The cells that have blocked a call since the last one started. New calls leave their credit to
@@ -42,7 +42,7 @@ pub(super) struct CallGate {
     contended_shards: ShardMask,
 }
 
-impl CallGate {
+impl CallQueue {
     pub(super) fn admit_step(
         &mut self,
         context: &mut Context,
