@@ -21,16 +21,16 @@ pub fn describe_release() -> String {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
-    /// In gate 1, waiting for peers to answer its recovery request.
+    /// In log recovery, waiting for peers to answer its recovery request.
     Waiting,
-    /// In gate 1, copying the log up to its recovery target.
+    /// In log recovery, copying the log up to its recovery target.
     Recovering,
-    /// In gate 2, waiting for a ReadIndex and applying up to it.
+    /// In ReadIndex catch-up, waiting for a ReadIndex and applying up to it.
     CatchingUp,
-    /// Past both gates, so it records floors, signs and answers. Its disk still counts as bad,
-    /// because it lacks a log segment that fewer than three peers are known to hold.
+    /// Has recovered and caught up, so it records floors, signs and answers. Its disk still counts
+    /// as bad, because it lacks a log segment that fewer than three peers are known to hold.
     Backfilling,
-    /// Past both gates, and its disk no longer counts as bad.
+    /// Has recovered and caught up, and its disk no longer counts as bad.
     Active,
 }
 
@@ -73,7 +73,7 @@ pub struct NodeStatus {
     pub incarnation: u64,
     /// The version of the newest manifest that it holds.
     pub manifest_version: u64,
-    /// The peers whose answers gate 1 still needs.
+    /// The peers whose answers log recovery still needs.
     pub waiting_for: Vec<NodeId>,
     /// Old log segments that the node has yet to backfill or repair. Until this is 0, the cell has
     /// fewer than five copies of them.

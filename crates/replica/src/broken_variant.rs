@@ -41,11 +41,11 @@ define_variants! {
     ClosedRounds,
     /// Floors and collected signatures are kept when a newer incarnation becomes known.
     KeepRoundsAcrossIncarnations,
-    /// A replica is active as soon as it has passed gate 1.
-    NoGate2,
-    /// A replica passes gate 1 without reaching its recovery target.
+    /// A replica is active as soon as it has completed log recovery.
+    NoReadIndexCatchUp,
+    /// A replica completes log recovery without reaching its recovery target.
     NoRecoveryTarget,
-    /// Peers that have not passed gate 1 count in case b.
+    /// Peers that have not completed log recovery count in case b.
     CountRecoveringPeers,
     /// The incarnation vector of a frame neither drops it nor cancels acknowledgements.
     NoIncarnationVector,
@@ -71,7 +71,7 @@ define_variants! {
     UncheckedSendTimes,
     /// A leader takes its own clock as the cell's time.
     UncomparedClocks,
-    /// A node that sees a higher incarnation of itself does not repeat gate 1.
+    /// A node that sees a higher incarnation of itself does not repeat log recovery.
     IgnoreHigherOwnIncarnation,
     /// A disk that is provably old does not count as damaged.
     IgnoreRollbackEvidence,

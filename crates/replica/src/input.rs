@@ -19,8 +19,8 @@ pub struct Time {
 pub struct Mark {
     /// The node's incarnation.
     pub incarnation: u64,
-    /// The shards that have passed gate 1.
-    pub passed_shards: ShardMask,
+    /// The shards that have completed log recovery.
+    pub recovered_shards: ShardMask,
 }
 
 /// The runtime's name for a [`ClientRequest`], unique during the life of the process.

@@ -97,7 +97,7 @@ pub(crate) fn recover_wal(config: &NodeConfig) -> Result<RecoveredWal, NodeError
         DiskEvidence::Unknown => None,
         DiskEvidence::Current(mark) => Some(Mark {
             incarnation: mark.incarnation,
-            passed_shards: ShardMask(mark.passed_shard_mask),
+            recovered_shards: ShardMask(mark.recovered_shard_mask),
         }),
         DiskEvidence::RolledBack => {
             tracing::error!(

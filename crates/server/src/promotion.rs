@@ -1,7 +1,8 @@
 //! The first start of a voter on the data directory of a learner.
 //!
-//! The learner's WAL is discarded, so the voter counts as one that has lost its disk and passes both
-//! recovery gates. Before that, each checkpoint must lead to the head of another voter.
+//! The learner's WAL is discarded, so the voter counts as one that has lost its disk and needs log
+//! recovery and ReadIndex catch-up. Before that, each checkpoint must lead to the head of another
+//! voter.
 
 use std::path::PathBuf;
 

@@ -93,14 +93,14 @@ impl WalWriter {
             }
         }
         let previous_bytes = self.count_bytes();
-        if let Some(Mark { incarnation, passed_shards }) = newest_mark {
+        if let Some(Mark { incarnation, recovered_shards }) = newest_mark {
             let start = Instant::now();
             let wal_position = self.wal.sync()?;
             self.metrics.wal_fsync_seconds.observe(start.elapsed().as_secs_f64());
             // The mark precedes the event, because the event releases dependent messages.
             self.mark_file.write(&mark::Mark {
                 incarnation,
-                passed_shard_mask: passed_shards.0,
+                recovered_shard_mask: recovered_shards.0,
                 wal_position,
             })?;
             self.core.send(Event::WalSynced(wal_position.sequence));

@@ -39,7 +39,7 @@ pub enum GreetingRule {
     /// Only reports of one epoch are combined.
     CountOneEpoch,
     /// A restarted replica applies up to a ReadIndex before it is active.
-    PassGate2,
+    AwaitCatchUp,
     /// The client verifies the statement's signature.
     VerifySignature,
     /// The signer is not the node that sends the greeting.
@@ -59,7 +59,8 @@ pub struct GreetingModel {
     pub log: &'static [Leaf],
     /// The number of members that may lie.
     pub liar_count_max: u32,
-    /// The number of replicas that may be in gate 2 at a time. Restarts are not limited otherwise.
+    /// The number of replicas that may be in ReadIndex catch-up at a time. Restarts are not limited
+    /// otherwise.
     pub recovering_count_max: usize,
     /// The rule to break, if any.
     pub broken_rule: Option<GreetingRule>,
@@ -95,7 +96,7 @@ struct Replica {
     is_member: [bool; 2],
     is_lying: bool,
     applied_size: u8,
-    /// The ReadIndex that gate 2 waits for, or 0 once the replica has passed it.
+    /// The ReadIndex that catch-up waits for, or 0 once the replica has reached it.
     read_index: u8,
     /// The true history: whether the replica held the write while active, before the nonce.
     has_applied: [bool; 2],
@@ -116,7 +117,8 @@ pub enum Action {
     SendNonce,
     /// The replica applies the next committed leaf.
     Apply(usize),
-    /// The replica crashes, restarts from an empty disk, and obtains the ReadIndex of gate 2.
+    /// The replica crashes, restarts from an empty disk, and obtains the ReadIndex for its
+    /// catch-up.
     Restart(usize),
     /// The node signs a quorum size that covers the write.
     SignStatement(usize, usize),
@@ -318,7 +320,7 @@ impl Model for GreetingModel {
             }
             Action::Restart(index) => {
                 replicas[index].applied_size = 0;
-                if !self.is_broken(GreetingRule::PassGate2) {
+                if !self.is_broken(GreetingRule::AwaitCatchUp) {
                     replicas[index].read_index = state.committed_size;
                 }
             }

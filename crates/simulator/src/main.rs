@@ -54,7 +54,7 @@ enum Command {
     },
     /// Visits every state of the model of a restore's greeting
     GreetingModel {
-        /// The number of replicas that may be in gate 2 at a time
+        /// The number of replicas that may be in ReadIndex catch-up at a time
         #[arg(long, default_value_t = 2)]
         recovering: usize,
         /// Removes one rule from the model
@@ -67,7 +67,7 @@ enum Command {
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
         retired: u8,
     },
-    /// Visits every state of the model of gate 1
+    /// Visits every state of the model of log recovery
     RecoveryModel {
         /// The number of reboots and disk losses
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=4))]

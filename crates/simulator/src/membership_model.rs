@@ -24,8 +24,8 @@ pub enum MembershipRule {
     CollectStatements,
     /// The new epoch signs only after the activation leaf.
     AwaitActivation,
-    /// A restarted replica passes gate 2, even a retired one.
-    PassGate2,
+    /// A restarted replica completes ReadIndex catch-up, even a retired one.
+    AwaitCatchUp,
 }
 
 /// The parameters of the model.
@@ -51,7 +51,7 @@ struct Replica {
     is_old_member: bool,
     is_new_member: bool,
     applied_size: u8,
-    /// The ReadIndex that gate 2 waits for, or 0 if the replica is active.
+    /// The ReadIndex that catch-up waits for, or 0 if the replica is active.
     read_index: u8,
     has_stated: bool,
     /// Before the nonce, for a head of the new epoch; afterward, for the nonce in the old epoch.
@@ -107,7 +107,7 @@ impl MembershipModel {
             replica.is_new_member
                 && replica.applied_size >= if is_early { JOINT_SIZE } else { ACTIVATED_SIZE }
         };
-        is_in_epoch && (replica.read_index == 0 || self.is_broken(MembershipRule::PassGate2))
+        is_in_epoch && (replica.read_index == 0 || self.is_broken(MembershipRule::AwaitCatchUp))
     }
 }
 

@@ -16,7 +16,7 @@
 //!
 //! Raft is reduced to its guarantees: the commit index never falls, replicas apply a prefix of the
 //! committed log, and a ReadIndex is at least the commit index at the time of the request. The
-//! simulator checks that gate 1 preserves those.
+//! simulator checks that log recovery preserves those.
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_replica::BrokenVariant;
@@ -84,7 +84,7 @@ struct Replica {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Process {
     applied_size: u8,
-    /// The ReadIndex that gate 2 waits for, or `None` if the replica is active.
+    /// The ReadIndex that catch-up waits for, or `None` if the replica is active.
     read_index: Option<u8>,
     /// The floor recorded for the nonce's round.
     floor: Option<u8>,
@@ -110,7 +110,7 @@ pub enum Action {
 pub enum ReplicaAction {
     /// Applies the next committed write.
     Apply,
-    /// Restarts from an empty disk, and obtains the ReadIndex of gate 2.
+    /// Restarts from an empty disk, and obtains the ReadIndex for its catch-up.
     Restart,
     /// Receives a proposal for the nonce, and records a floor in place of any earlier one.
     RecordFloor {
@@ -145,7 +145,7 @@ impl CertificationModel {
     /// The variants that the model can express.
     pub const VARIANTS: [BrokenVariant; 6] = [
         BrokenVariant::AcknowledgeAtRaftCommit,
-        BrokenVariant::NoGate2,
+        BrokenVariant::NoReadIndexCatchUp,
         BrokenVariant::NoFloorCheck,
         BrokenVariant::FloorWhileInactive,
         BrokenVariant::SignedFloors,
@@ -186,9 +186,9 @@ impl CertificationModel {
                 process.applied_size += 1;
             }
             ReplicaAction::Restart => {
-                let has_gate = !self.is_broken(BrokenVariant::NoGate2);
+                let must_catch_up = !self.is_broken(BrokenVariant::NoReadIndexCatchUp);
                 *process = Process {
-                    read_index: has_gate.then_some(state.committed_size),
+                    read_index: must_catch_up.then_some(state.committed_size),
                     ..Process::default()
                 };
             }

@@ -1,4 +1,4 @@
-//! An exhaustive model of gate 1: incarnations with a random suffix, and cases b and c.
+//! An exhaustive model of log recovery: incarnations with a random suffix, and cases b and c.
 //!
 //! A leader collects acknowledgements of one entry, while nodes reboot or lose their disks without
 //! knowing it. Once the entry is committed, no quorum that could elect a leader may lack it.
@@ -10,7 +10,8 @@
 //!   dropped frames.
 //! - A recovery request and its answer are one transition. A delayed answer is either discarded or
 //!   has the effect of an immediate one, since adopting the target is a transition of its own.
-//! - A disk counts as good from gate 1 on, which allows more faults than the fault model does.
+//! - A disk counts as good once log recovery completes, which allows more faults than the fault
+//!   model does.
 
 use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use stateright::{Model, Property};
@@ -18,13 +19,14 @@ use stateright::{Model, Property};
 use crate::model::{ModelReport, REACHABILITY, search_model};
 
 /// The name of the safety property.
-pub const DURABILITY: &str = "no quorum past gate 1 lacks the committed entry";
+pub const DURABILITY: &str = "no quorum of recovered logs lacks the committed entry";
 /// The name of the liveness property.
-pub const CONVERGENCE: &str = "without further faults, all nodes pass gate 1 and admit each other";
+pub const CONVERGENCE: &str =
+    "without further faults, all nodes complete log recovery and admit each other";
 
 type Vector = [u8; CELL_SIZE];
 
-/// A rule of gate 1.
+/// A rule of log recovery.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum RecoveryRule {
     /// The random suffix makes every incarnation unique.
@@ -37,11 +39,11 @@ pub enum RecoveryRule {
     DropOutdatedFrames,
     /// A newer incarnation of a peer discards all answers to the recovery request.
     DiscardAnswers,
-    /// A node that sees a higher incarnation of itself repeats gate 1.
+    /// A node that sees a higher incarnation of itself repeats log recovery.
     ExceedOwnIncarnation,
-    /// Case b counts only peers that have passed gate 1.
+    /// Case b counts only peers that have completed log recovery.
     CountOnlyPassedPeers,
-    /// A node passes gate 1 only once its log has reached the target.
+    /// A node completes log recovery only once its log has reached the target.
     ReachTarget,
     /// Case c needs three disks that are not known to be damaged.
     CountDamagedDisks,
@@ -161,7 +163,7 @@ impl State {
             || self.count_nodes(|node| node.phase == Phase::Passed && !node.has_entry) < QUORUM
     }
 
-    /// Returns whether every node has passed gate 1, and no peer would drop its frames.
+    /// Returns whether every node has completed log recovery, and no peer would drop its frames.
     pub fn has_converged(&self) -> bool {
         self.nodes.iter().all(|it| it.phase == Phase::Passed && it.vector == self.nodes[0].vector)
     }

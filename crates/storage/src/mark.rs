@@ -6,9 +6,9 @@
 //! from this boot and the WAL contains that position, the disk holds everything that the node has
 //! ever acknowledged.
 //!
-//! The mark also holds the position of the last sync at which a shard had passed gate 1. A WAL that
-//! lacks both positions is provably old. Only the second counts as that proof, because a process
-//! that merely waited on a wrong or unmounted volume says nothing about the right one.
+//! The mark also holds the position of the last sync at which a shard had completed log recovery. A
+//! WAL that lacks both positions is provably old. Only the second counts as that proof, because a
+//! process that merely waited on a wrong or unmounted volume says nothing about the right one.
 
 use std::fs::{self, DirBuilder, File};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
@@ -31,8 +31,8 @@ const BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 pub struct Mark {
     /// The node's incarnation number.
     pub incarnation: u64,
-    /// One bit for each shard that has passed gate 1.
-    pub passed_shard_mask: u64,
+    /// One bit for each shard that has completed log recovery.
+    pub recovered_shard_mask: u64,
     /// The position of the WAL after its latest fsync.
     pub wal_position: WalPosition,
 }
@@ -48,12 +48,12 @@ struct Identity {
 struct Record<I> {
     identity: I,
     mark: Mark,
-    last_passed_position: Option<WalPosition>,
+    last_recovered_position: Option<WalPosition>,
 }
 
 impl Mark {
-    fn get_passed_position(&self) -> Option<WalPosition> {
-        (self.passed_shard_mask != 0).then_some(self.wal_position)
+    fn get_recovered_position(&self) -> Option<WalPosition> {
+        (self.recovered_shard_mask != 0).then_some(self.wal_position)
     }
 }
 
@@ -76,7 +76,7 @@ pub struct MarkFile {
     output: Option<(File, Identity)>,
     /// The bytes of the last [`Self::write`].
     last_record: Vec<u8>,
-    last_passed_position: Option<WalPosition>,
+    last_recovered_position: Option<WalPosition>,
 }
 
 impl MarkFile {
@@ -100,7 +100,7 @@ impl MarkFile {
             // This process will not update an existing mark, so it must not become valid again.
             remove_file_if_present(&path)?;
             return Ok((
-                Self { path, output: None, last_record: Vec::new(), last_passed_position: None },
+                Self { path, output: None, last_record: Vec::new(), last_recovered_position: None },
                 DiskEvidence::Unknown,
             ));
         }
@@ -110,8 +110,9 @@ impl MarkFile {
         if stored.is_none() {
             remove_file_if_present(&path)?;
         }
-        let last_passed_position = stored.as_ref().and_then(|record| record.last_passed_position);
-        let evidence = match (stored, last_passed_position) {
+        let last_recovered_position =
+            stored.as_ref().and_then(|record| record.last_recovered_position);
+        let evidence = match (stored, last_recovered_position) {
             (Some(Record { mark, .. }), _) if wal_contains(&mark.wal_position) => {
                 DiskEvidence::Current(mark)
             }
@@ -119,7 +120,7 @@ impl MarkFile {
             _ => DiskEvidence::Unknown,
         };
         let output = Some((open_for_writing(&path)?, identity));
-        Ok((Self { path, output, last_record: Vec::new(), last_passed_position }, evidence))
+        Ok((Self { path, output, last_record: Vec::new(), last_recovered_position }, evidence))
     }
 
     /// Replaces the mark with one system call. The node must stop if this fails.
@@ -128,9 +129,10 @@ impl MarkFile {
     /// new one. A partial write would fail the checksum and count as no mark.
     pub fn write(&mut self, mark: &Mark) -> Result<(), StorageError> {
         let Some((file, identity)) = &self.output else { return Ok(()) };
-        self.last_passed_position = mark.get_passed_position().or(self.last_passed_position);
+        self.last_recovered_position =
+            mark.get_recovered_position().or(self.last_recovered_position);
         let record =
-            Record { identity, mark: *mark, last_passed_position: self.last_passed_position };
+            Record { identity, mark: *mark, last_recovered_position: self.last_recovered_position };
         self.last_record = FORMAT.encode_record(&record);
         // A record is never shorter than the one that it overwrites.
         file.write_all_at(&self.last_record, 0).with_path(&self.path)
@@ -172,7 +174,7 @@ fn prepare_directory(directory: &Path) -> Result<bool, StorageError> {
 fn read_record(path: &Path) -> Option<Record<Identity>> {
     FORMAT.read_record(path).unwrap_or_else(|_| {
         let (identity, mark): (_, Mark) = FORMAT_V1.read_record(path).ok()??;
-        Some(Record { identity, mark, last_passed_position: mark.get_passed_position() })
+        Some(Record { identity, mark, last_recovered_position: mark.get_recovered_position() })
     })
 }
 
@@ -204,7 +206,7 @@ mod tests {
 
     const MARK: Mark = Mark {
         incarnation: 3,
-        passed_shard_mask: 0b101,
+        recovered_shard_mask: 0b101,
         wal_position: WalPosition { sequence: 9, chain: [4; 32] },
     };
 
@@ -260,7 +262,7 @@ mod tests {
 
     const WAITING_MARK: Mark = Mark {
         incarnation: 4,
-        passed_shard_mask: 0,
+        recovered_shard_mask: 0,
         wal_position: WalPosition { sequence: 2, chain: [5; 32] },
     };
 

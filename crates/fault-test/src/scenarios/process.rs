@@ -26,7 +26,7 @@ pub(super) fn kill_two(harness: &mut Harness) -> Result<()> {
     harness.expect_denial(&nodes, document)
 }
 
-/// Gate 1, case a: after all five processes crash, any three serve, and no two do.
+/// Log recovery, case a: after all five processes crash, any three serve, and no two do.
 pub(super) fn kill_all(harness: &mut Harness) -> Result<()> {
     let document = harness.create_granted_document()?;
     let nodes = harness.shuffle_members();
@@ -84,7 +84,8 @@ pub(super) fn pause_majority(harness: &mut Harness) -> Result<()> {
     harness.expect_service(&nodes[2..])
 }
 
-/// Gate 1, case b: two rebooted nodes recover from three peers, and then count toward a majority.
+/// Log recovery, case b: two rebooted nodes recover from three peers, and then count toward a
+/// majority.
 pub(super) fn cut_power_of_two(harness: &mut Harness) -> Result<()> {
     let document = harness.create_granted_document()?;
     let nodes = harness.list_members_from_leader(document)?;
@@ -105,7 +106,7 @@ pub(super) fn expect_recovery(
     harness.expect_denial(&nodes[..3], document)
 }
 
-/// Gate 1, case c: after all five hosts lose power, four serve nothing, and five serve.
+/// Log recovery, case c: after all five hosts lose power, four serve nothing, and five serve.
 pub(super) fn cut_power_of_all(harness: &mut Harness) -> Result<()> {
     let document = harness.create_granted_document()?;
     let nodes = harness.shuffle_members();
@@ -117,7 +118,7 @@ pub(super) fn cut_power_of_all(harness: &mut Harness) -> Result<()> {
     harness.expect_denial(&nodes, document)
 }
 
-/// Gate 1, case d: with two nodes down a third reboots, and serves only after a voucher.
+/// Log recovery, case d: with two nodes down a third reboots, and serves only after a voucher.
 pub(super) fn vouch_after_reboot(harness: &mut Harness) -> Result<()> {
     let document = harness.create_granted_document()?;
     let nodes = harness.shuffle_members();

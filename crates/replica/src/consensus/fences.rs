@@ -2,7 +2,7 @@
 //!
 //! A fence is not in the Raft log, which is the thing that has proven unreliable. It is in each
 //! member's WAL and in every frame that the member sends. A new or wiped node needs frames from
-//! three peers to pass gate 1, so it has adopted the cell's fences before it can sign.
+//! three peers to complete log recovery, so it has adopted the cell's fences before it can sign.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Raft for all of a node's shards, both recovery gates, WAL records and peer frames.
+//! Raft for all of a node's shards, recovery, WAL records and peer frames.
 //!
 //! Inputs only change memory. [`Consensus::flush`] turns everything since the previous flush into
 //! one WAL record and one frame for each peer. `docs/recovery.md` states the rules.
@@ -12,11 +12,11 @@ mod error;
 mod fences;
 mod frame;
 mod frame_access;
-mod gate1;
 mod incarnation;
 mod learners;
 mod lease;
 mod log;
+mod log_recovery;
 mod member_report;
 mod membership;
 mod outbox;
@@ -80,8 +80,8 @@ pub struct Consensus {
     /// The WAL record that holds the node's incarnation. No frame leaves before it is synced.
     incarnation_sequence: u64,
     /// The shards that the newest mark covers.
-    passed_shards: ShardMask,
-    /// The shards that have never passed gate 1 in this process.
+    recovered_shards: ShardMask,
+    /// The shards that have never completed log recovery in this process.
     unproven_shards: ShardMask,
     /// The shards that the operator vouched for, and that have not been active since.
     vouched_shards: ShardMask,
@@ -295,21 +295,21 @@ impl Consensus {
         }
         let now = self.context.now.monotonic;
         self.replicas.mark_dirty(self.context.pacer.take_due_shards(now));
-        let mut passed_shards = self.passed_shards;
+        let mut recovered_shards = self.recovered_shards;
         for replica in self.replicas.take_dirty(is_base) {
             record.updates.extend(replica.flush(&mut self.context, is_base, outputs));
-            match replica.has_passed_gate_1() {
-                true => passed_shards.insert(replica.shard()),
-                false => passed_shards.remove(replica.shard()),
+            match replica.has_recovered_log() {
+                true => recovered_shards.insert(replica.shard()),
+                false => recovered_shards.remove(replica.shard()),
             }
             if replica.state() == ReplicaState::Active {
                 self.vouched_shards.remove(replica.shard());
             }
         }
-        if passed_shards != self.passed_shards {
-            self.passed_shards = passed_shards;
-            self.unproven_shards = self.unproven_shards - passed_shards;
-            self.node_state.damaged_shards = self.node_state.damaged_shards - passed_shards;
+        if recovered_shards != self.recovered_shards {
+            self.recovered_shards = recovered_shards;
+            self.unproven_shards = self.unproven_shards - recovered_shards;
+            self.node_state.damaged_shards = self.node_state.damaged_shards - recovered_shards;
             self.is_node_state_dirty = true;
         }
         if std::mem::take(&mut self.is_node_state_dirty) || is_base {
@@ -337,8 +337,9 @@ impl Consensus {
         self.flush_learners(outputs);
     }
 
-    /// Returns whether the replica of `shard` may sign: it has passed both gates, and has applied
-    /// the activation of the manifest's epoch, of which this node is a member.
+    /// Returns whether the replica of `shard` may sign: it has completed log recovery and ReadIndex
+    /// catch-up, and has applied the activation of the manifest's epoch, of which this node is a
+    /// member.
     pub fn is_active(&self, shard: ShardId) -> bool {
         let configuration = Configuration::from_cell(&self.context.cell);
         !self.context.is_retired
@@ -431,7 +432,7 @@ impl Consensus {
                 .then(|| self.replicas.find_first_needed_record().unwrap_or(sequence)),
         });
         let mark =
-            Mark { incarnation: self.get_incarnation().0, passed_shards: self.passed_shards };
+            Mark { incarnation: self.get_incarnation().0, recovered_shards: self.recovered_shards };
         outputs.push(Output::Persist { sequence, record: bytes, mark });
     }
 

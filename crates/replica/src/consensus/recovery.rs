@@ -1,10 +1,10 @@
-//! Gate 1, cases b to d: the answers to one recovery request, and what they allow.
+//! Log recovery, cases b to d: the answers to one recovery request, and what they allow.
 //!
 //! All answers to one nonce come from incarnations that the asker knew when it created the nonce,
 //! since a newer one replaces the round. So no answering disk lost data between that instant and
 //! its answer, and at that instant at most two disks were bad. Any vote or commit involved three
-//! nodes, hence two peers of the asker. Three peers that have passed gate 1 include one of those
-//! two (case b), and all five disks include a good one of the three (case c).
+//! nodes, hence two peers of the asker. Three peers that have completed log recovery include one of
+//! those two (case b), and all five disks include a good one of the three (case c).
 //!
 //! With three or more damaged disks no such argument exists, so only an operator ends the wait
 //! (case d). The target is then the most advanced of all five logs: nothing better survives.
@@ -37,7 +37,7 @@ pub(super) enum DiskState {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct ReplicaReport {
     pub(super) shard: ShardId,
-    pub(super) has_passed_gate_1: bool,
+    pub(super) has_recovered_log: bool,
     pub(super) disk: DiskState,
     pub(super) term: u64,
     pub(super) last: RaftPosition,
@@ -134,16 +134,16 @@ impl RecoveryRound {
         voters: &[NodeId],
         is_vouched: bool,
     ) -> bool {
-        let (mut report_count, mut passed_count, mut damaged_count) = (0, 0, 0);
+        let (mut report_count, mut recovered_count, mut damaged_count) = (0, 0, 0);
         for (node, report) in self.list_reports(shard, voters) {
-            let has_passed =
-                report.has_passed_gate_1 || BrokenVariant::CountRecoveringPeers.is_enabled();
+            let has_recovered =
+                report.has_recovered_log || BrokenVariant::CountRecoveringPeers.is_enabled();
             report_count += 1;
-            passed_count += usize::from(has_passed && node != asker);
+            recovered_count += usize::from(has_recovered && node != asker);
             damaged_count += usize::from(report.disk == DiskState::Damaged);
         }
         let is_complete = report_count == CELL_SIZE;
-        let is_case_b = passed_count >= QUORUM;
+        let is_case_b = recovered_count >= QUORUM;
         let is_case_c = is_complete && damaged_count < QUORUM;
         // A voucher cannot make a damaged disk current, so empty disks never found a ledger.
         let has_ledger = self.list_reports(shard, voters).any(|(_, report)| {

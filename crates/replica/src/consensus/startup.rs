@@ -1,4 +1,4 @@
-//! Builds the driver from what the runtime found on disk, and decides gate 1 case a.
+//! Builds the driver from what the runtime found on disk, and decides log recovery case a.
 
 use std::sync::Arc;
 
@@ -47,7 +47,7 @@ pub struct Startup<Key = SigningKey> {
     pub checkpoints: Vec<Arc<ShardVersion>>,
     /// The runtime mark, only if it is from this boot and matches the WAL.
     pub mark: Option<Mark>,
-    /// Whether an operator asserts that the disk is current (gate 1 case d).
+    /// Whether an operator asserts that the disk is current (log recovery case d).
     pub is_vouched: bool,
 }
 
@@ -209,7 +209,7 @@ impl Consensus {
             node_state,
             is_node_state_dirty: false,
             incarnation_sequence: 0,
-            passed_shards: ShardMask::EMPTY,
+            recovered_shards: ShardMask::EMPTY,
             unproven_shards: shards,
             vouched_shards: if startup.is_vouched { shards } else { ShardMask::EMPTY },
             recovery: None,
@@ -224,12 +224,13 @@ impl Consensus {
         Ok(consensus)
     }
 
-    /// Gate 1 case a. The WAL may hold a newer incarnation than `mark`, but no frame has named it.
+    /// Log recovery case a. The WAL may hold a newer incarnation than `mark`, but no frame has
+    /// named it.
     fn resume_incarnation(&mut self, mark: Mark) {
         self.node_state.incarnations.set(self.context.node, Incarnation(mark.incarnation));
-        self.unproven_shards = self.unproven_shards - mark.passed_shards;
-        for shard in (mark.passed_shards & self.context.cell.shards).iter() {
-            self.replicas.get_mut(shard).pass_gate_1();
+        self.unproven_shards = self.unproven_shards - mark.recovered_shards;
+        for shard in (mark.recovered_shards & self.context.cell.shards).iter() {
+            self.replicas.get_mut(shard).complete_log_recovery();
         }
         self.request_recovery();
     }

@@ -23,7 +23,7 @@ pub(super) struct NodeState {
     pub(super) cluster_id: ClusterId,
     pub(super) node: NodeId,
     pub(super) incarnations: IncarnationVector,
-    /// Shards that are known to have lost data and have not passed gate 1 since.
+    /// Shards that are known to have lost data and have not completed log recovery since.
     pub(super) damaged_shards: ShardMask,
 }
 

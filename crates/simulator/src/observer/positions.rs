@@ -13,7 +13,7 @@ use super::Timestamp;
 struct Sample {
     start: Timestamp,
     /// `None` unless the replica is active. Otherwise the largest size that any process on its host
-    /// has applied, which gate 2 makes equal to its commit position.
+    /// has applied, which ReadIndex catch-up makes equal to its commit position.
     active_size: Option<u64>,
 }
 

@@ -123,14 +123,14 @@ fn an_ignored_untrash_allows_a_user_who_had_no_access_during_the_check() {
 }
 
 #[test]
-fn skipping_gate_2_shows_a_revoked_grant() {
+fn skipping_read_index_catch_up_shows_a_revoked_grant() {
     let script = a_restarted_signer_does_not_sign_below_its_earlier_signature;
-    assert_violation(BrokenVariant::NoGate2, Property::Revocation, script);
+    assert_violation(BrokenVariant::NoReadIndexCatchUp, Property::Revocation, script);
 }
 
 #[test]
 fn recording_a_floor_while_inactive_shows_a_revoked_grant() {
-    let script = a_round_first_seen_before_gate_2_gets_its_floor_after_gate_2;
+    let script = a_round_first_seen_before_read_index_catch_up_gets_its_floor_after_it;
     assert_violation(BrokenVariant::FloorWhileInactive, Property::Revocation, script);
 }
 
@@ -296,7 +296,7 @@ fn random_seeds_find_the_variants_that_need_few_steps() {
     for (variant, expected) in [
         (BrokenVariant::AcknowledgeAtRaftCommit.into(), Property::Freshness),
         (BrokenVariant::NoFloorCheck.into(), Property::Freshness),
-        (BrokenVariant::NoGate2.into(), Property::Freshness),
+        (BrokenVariant::NoReadIndexCatchUp.into(), Property::Freshness),
         (BrokenVariant::NoRecoveryTarget.into(), Property::Agreement),
         (BrokenVariant::KeepRoundsAcrossIncarnations.into(), Property::Freshness),
         (BrokenVariant::SignedFloors.into(), Property::MajorityApplied),

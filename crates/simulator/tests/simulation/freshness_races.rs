@@ -61,7 +61,8 @@ pub(crate) fn a_restarted_signer_does_not_sign_below_its_earlier_signature() -> 
 }
 
 #[test]
-pub(crate) fn a_round_first_seen_before_gate_2_gets_its_floor_after_gate_2() -> ScriptResult {
+pub(crate) fn a_round_first_seen_before_read_index_catch_up_gets_its_floor_after_it() -> ScriptResult
+{
     let mut world = start_with_revocation_on_majority()?;
     world.partition_network(&[&[3, 4, 5]])?;
     restart_nodes(&mut world, &[3], CrashKind::Kill)?;
@@ -91,7 +92,7 @@ fn resume_superseded_process() -> ScriptResult<World> {
 }
 
 #[test]
-fn a_process_that_repeats_gate_1_forgets_its_floors() -> ScriptResult {
+fn a_process_that_repeats_log_recovery_forgets_its_floors() -> ScriptResult {
     let mut world = resume_superseded_process()?;
     world.partition_network(&[&[1, 2, 3], &[3, 4, 5]])?;
     world.wait_until("the apply of node 3", |world| get_size(world, 3) == 2)?;

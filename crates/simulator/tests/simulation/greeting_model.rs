@@ -39,8 +39,8 @@ fn every_leaf_of_an_accepted_greeting_took_effect_before_the_nonce() {
 fn greeting_model_finds_a_violation_without_each_rule() {
     for &rule in GreetingRule::value_variants() {
         let model = GreetingModel { broken_rule: Some(rule), ..MODEL };
-        // Gate 2 concerns only what a replica signs after its report.
-        if rule != GreetingRule::PassGate2 {
+        // ReadIndex catch-up concerns only what a replica signs after its report.
+        if rule != GreetingRule::AwaitCatchUp {
             assert!(is_violated(model, QUORUM_APPLIED), "{rule:?}");
         }
         assert!(is_violated(model, WRITE_VISIBILITY), "{rule:?}");

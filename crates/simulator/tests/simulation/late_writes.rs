@@ -194,8 +194,9 @@ fn a_cell_upgrades_only_after_its_stopped_member_is_replaced() -> ScriptResult {
     for (is_replaced, expected) in [(false, ALLOWED), (true, DENIED)] {
         let mut world =
             World::new(Config { format_version: FormatVersion::V1, ..Config::default() }, 0)?;
-        // A first start needs all five, and passes gate 1 before the first announcement of support.
-        world.wait_for_replicas(&NODES, "gate 1", |replica| {
+        // A first start needs all five, and completes log recovery before the first announcement of
+        // support.
+        world.wait_for_replicas(&NODES, "log recovery", |replica| {
             replica.state > ReplicaState::Recovering
         })?;
         world.inject_fault(Fault::Crash(4, CrashKind::Kill))?;

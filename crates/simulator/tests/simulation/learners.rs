@@ -171,7 +171,7 @@ fn voters_send_the_log_once_to_a_zone_until_its_relay_fails() -> ScriptResult {
 }
 
 #[test]
-fn a_promoted_learner_passes_both_gates_before_it_signs() -> ScriptResult {
+fn a_promoted_learner_recovers_and_catches_up_before_it_signs() -> ScriptResult {
     let mut world = start_with_learners(1)?;
     world.inject_fault(Fault::Crash(LEARNER, CrashKind::Kill))?;
     complete_change(&mut world, &[1], build_revocation())?;

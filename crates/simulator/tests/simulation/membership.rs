@@ -51,10 +51,10 @@ fn assert_serves(world: &mut World, nodes: &[u32]) -> ScriptResult {
 
 #[test]
 fn the_model_is_fresh_and_its_broken_variants_are_stale() {
-    use MembershipRule::{AwaitActivation, CollectStatements, PassGate2, StopSigningOldEpoch};
+    use MembershipRule::{AwaitActivation, AwaitCatchUp, CollectStatements, StopSigningOldEpoch};
     let report = MembershipModel { retired_count: 1, broken_rule: None }.check_exhaustively(2);
     assert!(report.counterexample.is_none() && report.is_goal_reachable, "{report:?}");
-    for rule in [StopSigningOldEpoch, CollectStatements, AwaitActivation, PassGate2] {
+    for rule in [StopSigningOldEpoch, CollectStatements, AwaitActivation, AwaitCatchUp] {
         let model = MembershipModel { retired_count: 1, broken_rule: Some(rule) };
         assert!(model.check_exhaustively(2).counterexample.is_some(), "{rule:?} is not needed");
     }
@@ -168,7 +168,7 @@ fn a_replacement_that_would_leave_no_majority_is_refused() -> ScriptResult {
 }
 
 #[test]
-fn gate_1_needs_a_quorum_in_both_halves_of_a_joint_configuration() -> ScriptResult {
+fn log_recovery_needs_a_quorum_in_both_halves_of_a_joint_configuration() -> ScriptResult {
     let mut world = start_five_shards_with_grant()?;
     // The epoch entry is in every log, and no replica applies it.
     (1..=5)

@@ -1,4 +1,4 @@
-//! The model of gate 1 with two faults. The `recovery-model` command checks it with more.
+//! The model of log recovery with two faults. The `recovery-model` command checks it with more.
 
 use freshledger_simulator::recovery_model::Cause::*;
 use freshledger_simulator::recovery_model::RecoveryRule::*;

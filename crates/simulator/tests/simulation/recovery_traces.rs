@@ -32,7 +32,9 @@ fn run_slow_cold_start(crash_kind: CrashKind) -> ScriptResult {
     world.partition_network(&[&[1, 3], &[3, 4, 5]])?;
     set_links(&mut world, &[1], &[4], LinkState::Open)?;
     set_links(&mut world, &[4], &[1], LinkState::Held)?;
-    world.wait_for_replicas(&[3], "gate 2", |replica| replica.state == ReplicaState::CatchingUp)?;
+    world.wait_for_replicas(&[3], "ReadIndex catch-up", |replica| {
+        replica.state == ReplicaState::CatchingUp
+    })?;
     world.run_for(Duration::from_millis(60))?;
     set_links(&mut world, &[1], &[4], LinkState::Cut)?;
     set_links(&mut world, &[4], &[1], LinkState::Open)?;
@@ -81,7 +83,7 @@ fn a_disk_that_is_one_sync_old_does_not_match_the_runtime_mark() -> ScriptResult
 }
 
 #[test]
-fn the_mark_of_an_unfinished_recovery_does_not_pass_gate_1() -> ScriptResult {
+fn the_mark_of_an_unfinished_recovery_does_not_complete_log_recovery() -> ScriptResult {
     let mut world = start_with_revocation_on_majority()?;
     // Node 3 gets its target from nodes 2, 4 and 5, and is killed before it has the revocation.
     world.inject_fault(Fault::Pause(1))?;

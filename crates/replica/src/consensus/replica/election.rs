@@ -93,7 +93,7 @@ impl Replica {
     }
 
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
-        self.has_passed_gate_1()
+        self.has_recovered_log()
             && self.epoch.has_voters
             && self.raft.promotable()
             && !self.fetch.blocks_apply()

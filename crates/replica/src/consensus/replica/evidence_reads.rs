@@ -3,7 +3,7 @@
 use freshledger_protocol::wire::Refusal;
 use rand::RngExt;
 
-use super::{Gate, Replica};
+use super::{RecoveryPhase, Replica};
 use crate::consensus::context::Context;
 use crate::consensus::raft_message::{RaftBody, RaftMessage, ReadContext};
 use crate::consensus::tuning::{ELECTION_TICKS, RETRY_TICKS};
@@ -48,7 +48,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Must precede [`Self::advance_gates`], which discards the ReadIndex responses.
+    /// Must precede [`Self::advance_recovery`], which discards the ReadIndex responses.
     pub(super) fn advance_evidence_reads(&mut self, context: &mut Context) {
         let reads = &mut self.evidence_reads;
         if reads.batch.is_none() && reads.queued.is_empty() {
@@ -67,7 +67,7 @@ impl Replica {
         let is_applied = batch.read_index.is_some_and(|index| {
             self.raft.raft_log.applied >= index || BrokenVariant::FenceBeforeApply.is_enabled()
         });
-        let result = if !matches!(self.gate, Gate::Active) {
+        let result = if !matches!(self.phase, RecoveryPhase::Active) {
             Err(Refusal::NotActive)
         } else if is_applied {
             Ok(self.head)

@@ -4,7 +4,7 @@ use freshledger_protocol::NodeId;
 use raft::StateRole;
 use raft::eraftpb::Message;
 
-use super::{Gate, Replica};
+use super::{RecoveryPhase, Replica};
 use crate::consensus::context::Context;
 use crate::consensus::raft_message::{RaftBody, RaftMessage};
 use crate::{BrokenVariant, RaftPosition};
@@ -48,7 +48,7 @@ impl Replica {
 
     pub(crate) fn handle_commit_hint(&mut self, position: RaftPosition) {
         // raft-rs reports term 0 for any index outside the log.
-        if matches!(self.gate, Gate::Waiting) || position.term == 0 || self.is_leader() {
+        if matches!(self.phase, RecoveryPhase::Waiting) || position.term == 0 || self.is_leader() {
             return;
         }
         // The newly committed entries may change the voters that a candidate is counting.
@@ -64,12 +64,14 @@ impl Replica {
     }
 
     fn accepts_message(&self, context: &Context, body: &RaftBody) -> bool {
-        match (&self.gate, body) {
-            (Gate::Waiting, RaftBody::Heartbeat { .. }) => {
+        match (&self.phase, body) {
+            (RecoveryPhase::Waiting, RaftBody::Heartbeat { .. }) => {
                 BrokenVariant::AnswerHeartbeatsBeforeTerm.is_enabled()
             }
-            (Gate::Waiting, _) => false,
-            (Gate::Recovering { target, .. }, RaftBody::VoteRequest { last, .. }) => last >= target,
+            (RecoveryPhase::Waiting, _) => false,
+            (RecoveryPhase::Recovering { target, .. }, RaftBody::VoteRequest { last, .. }) => {
+                last >= target
+            }
             (_, RaftBody::TimeoutNow) => self.can_campaign(context),
             // Only the leader answers; forwarding would lose the identity of the asker.
             (_, RaftBody::ReadIndex { .. }) => self.is_leader(),

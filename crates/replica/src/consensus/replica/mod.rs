@@ -1,4 +1,4 @@
-//! One shard on one node: a raft-rs instance behind the recovery gates.
+//! One shard on one node: a raft-rs instance and its recovery phase.
 //!
 //! The replica drives `raft::Raft` directly, not through `RawNode`: it decides for each message
 //! which WAL record it depends on, and it runs the timers itself, from the node's seed.
@@ -8,10 +8,10 @@ mod election;
 mod epoch;
 mod evidence_reads;
 mod flow_control;
-mod gates;
 mod inbound;
 mod outbound;
 mod proposals;
+mod recovery_phase;
 mod snapshot;
 
 use std::collections::VecDeque;
@@ -25,7 +25,7 @@ use self::election::{LEASE_TICKS, Timers};
 use self::epoch::EpochProgress;
 use self::evidence_reads::EvidenceReads;
 use self::flow_control::{AppendLimiter, CommitHistory};
-use self::gates::Gate;
+use self::recovery_phase::RecoveryPhase;
 use self::snapshot::SnapshotFetch;
 use super::configuration::Configuration;
 use super::context::Context;
@@ -41,7 +41,7 @@ const APPEND_BYTES_MAX: u64 = 32 << 10;
 
 pub(super) struct Replica {
     raft: Raft<MemoryLog>,
-    gate: Gate,
+    phase: RecoveryPhase,
     evidence_reads: EvidenceReads,
     timers: Timers,
     fetch: SnapshotFetch,
@@ -69,8 +69,8 @@ pub(super) struct Replica {
     hard_state_sequence: u64,
     /// The last WAL record with an update for this shard.
     update_sequence: u64,
-    /// The WAL record that notes the passing of gate 1.
-    pass_sequence: u64,
+    /// The WAL record that notes the completion of log recovery.
+    log_recovery_sequence: u64,
 }
 
 impl Replica {
@@ -106,7 +106,7 @@ impl Replica {
         let mut replica = Self {
             written_hard_state: get_hard_state(&raft),
             raft,
-            gate: Gate::Waiting,
+            phase: RecoveryPhase::Waiting,
             evidence_reads: EvidenceReads::default(),
             timers: Timers::default(),
             fetch: SnapshotFetch::default(),
@@ -125,7 +125,7 @@ impl Replica {
             locations,
             hard_state_sequence: 0,
             update_sequence: 0,
-            pass_sequence: 0,
+            log_recovery_sequence: 0,
         };
         replica.update_voters(&context.cell);
         replica

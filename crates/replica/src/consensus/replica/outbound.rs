@@ -28,7 +28,7 @@ impl Replica {
         let is_forced = std::mem::take(&mut self.is_commit_dirty) || is_base;
         let update = self.take_update(context.wal.next_sequence(), is_forced);
         self.advance_evidence_reads(context);
-        self.advance_gates(context);
+        self.advance_recovery(context);
         self.announce_commit(context);
         self.send_messages(context);
         outputs.extend(self.start_fetch(context));

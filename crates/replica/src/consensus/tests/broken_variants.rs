@@ -53,8 +53,8 @@ pub(super) fn loses_revocation(cluster: &mut Cluster) -> bool {
 }
 
 #[test]
-fn gate_2_keeps_a_restarted_replica_inactive_below_what_it_had_applied() {
-    assert_rule_is_needed(BrokenVariant::NoGate2, |cluster| {
+fn read_index_catch_up_keeps_a_restarted_replica_inactive_below_what_it_had_applied() {
+    assert_rule_is_needed(BrokenVariant::NoReadIndexCatchUp, |cluster| {
         cluster.commit_command(2, "revoke");
         // The WAL holds the entry, but not the fact that it is committed.
         cluster.partition_network(&[2]);
@@ -208,7 +208,7 @@ fn a_slow_cold_start_does_not_mix_answers_from_before_and_after_a_second_rollbac
 }
 
 #[test]
-fn a_higher_incarnation_left_by_an_aborted_recovery_makes_the_node_repeat_gate_1() {
+fn a_higher_incarnation_left_by_an_aborted_recovery_makes_the_node_repeat_log_recovery() {
     assert_rule_is_needed(BrokenVariant::IgnoreHigherOwnIncarnation, |cluster| {
         // Two aborted recoveries of node 3 reach only node 5.
         let backup = cluster.host(3).disk.clone();

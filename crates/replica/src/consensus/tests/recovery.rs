@@ -1,4 +1,4 @@
-//! The four cases of gate 1, and the kinds of damaged disk.
+//! The four cases of log recovery, and the kinds of damaged disk.
 
 use freshledger_protocol::{NodeId, ReplicaState};
 
@@ -137,7 +137,7 @@ fn five_empty_disks_never_found_a_ledger_even_if_vouched() {
 }
 
 #[test]
-fn a_crash_during_recovery_does_not_skip_gate_1() {
+fn a_crash_during_recovery_does_not_skip_log_recovery() {
     let mut cluster = start_with_revocation();
     cluster.partition_network(&[1, 2]);
     cluster.restart_wiped(5);

@@ -1,4 +1,4 @@
-//! A replica's progress through the two recovery gates.
+//! A replica's progress through log recovery and ReadIndex catch-up.
 
 use std::collections::VecDeque;
 
@@ -19,7 +19,7 @@ const TARGET_TIMEOUT_TICKS: u64 = 3 * ELECTION_TICKS;
 const READ_CONTEXTS_MAX: usize = 128;
 
 #[derive(Debug)]
-pub(super) enum Gate {
+pub(super) enum RecoveryPhase {
     /// Has no recovery target, and handles no Raft message or commit hint.
     Waiting,
     /// Accepts entries and does not campaign until its durable log reaches `target`.
@@ -27,7 +27,7 @@ pub(super) enum Gate {
         target: RaftPosition,
         leaderless_ticks: u64,
     },
-    /// Has passed gate 1, and waits for the response to any of `contexts`.
+    /// Has completed log recovery, and waits for the response to any of `contexts`.
     ReadingIndex {
         contexts: VecDeque<ReadContext>,
         retry_tick: u64,
@@ -41,35 +41,37 @@ pub(super) enum Gate {
 
 impl Replica {
     pub(crate) fn state(&self) -> ReplicaState {
-        match self.gate {
-            Gate::Waiting => ReplicaState::Waiting,
-            Gate::Recovering { .. } => ReplicaState::Recovering,
-            Gate::ReadingIndex { .. } | Gate::Applying { .. } => ReplicaState::CatchingUp,
-            Gate::Active => ReplicaState::Active,
+        match self.phase {
+            RecoveryPhase::Waiting => ReplicaState::Waiting,
+            RecoveryPhase::Recovering { .. } => ReplicaState::Recovering,
+            RecoveryPhase::ReadingIndex { .. } | RecoveryPhase::Applying { .. } => {
+                ReplicaState::CatchingUp
+            }
+            RecoveryPhase::Active => ReplicaState::Active,
         }
     }
 
-    pub(crate) fn has_passed_gate_1(&self) -> bool {
+    pub(crate) fn has_recovered_log(&self) -> bool {
         self.state() >= ReplicaState::CatchingUp
     }
 
-    pub(crate) fn restart_gate_1(&mut self) {
+    pub(crate) fn restart_log_recovery(&mut self) {
         self.step_down();
         self.raft.msgs.clear();
-        self.gate = Gate::Waiting;
+        self.phase = RecoveryPhase::Waiting;
     }
 
-    pub(crate) fn pass_gate_1(&mut self) {
-        self.gate = match BrokenVariant::NoGate2.is_enabled() {
-            false => Gate::ReadingIndex { contexts: VecDeque::new(), retry_tick: 0 },
-            true => Gate::Active,
+    pub(crate) fn complete_log_recovery(&mut self) {
+        self.phase = match BrokenVariant::NoReadIndexCatchUp.is_enabled() {
+            false => RecoveryPhase::ReadingIndex { contexts: VecDeque::new(), retry_tick: 0 },
+            true => RecoveryPhase::Active,
         };
     }
 
     pub(crate) fn needs_target(&self) -> bool {
-        match self.gate {
-            Gate::Waiting => true,
-            Gate::Recovering { leaderless_ticks, .. } => {
+        match self.phase {
+            RecoveryPhase::Waiting => true,
+            RecoveryPhase::Recovering { leaderless_ticks, .. } => {
                 leaderless_ticks >= TARGET_TIMEOUT_TICKS
                     && !BrokenVariant::StoreRecoveryTarget.is_enabled()
             }
@@ -83,22 +85,24 @@ impl Replica {
         if !BrokenVariant::VoteInAdoptedTerm.is_enabled() {
             self.raft.vote = self.raft.id;
         }
-        self.gate = Gate::Recovering { target: target.position, leaderless_ticks: 0 };
+        self.phase = RecoveryPhase::Recovering { target: target.position, leaderless_ticks: 0 };
         if BrokenVariant::NoRecoveryTarget.is_enabled() {
-            self.pass_gate_1();
+            self.complete_log_recovery();
         }
     }
 
     pub(crate) fn build_report(&self, disk: DiskState) -> ReplicaReport {
-        let last = match self.gate {
-            Gate::Recovering { target, .. } if BrokenVariant::PassOnRecoveryTarget.is_enabled() => {
+        let last = match self.phase {
+            RecoveryPhase::Recovering { target, .. }
+                if BrokenVariant::PassOnRecoveryTarget.is_enabled() =>
+            {
                 target
             }
             _ => self.last_position(),
         };
         ReplicaReport {
             shard: self.shard(),
-            has_passed_gate_1: self.has_passed_gate_1(),
+            has_recovered_log: self.has_recovered_log(),
             disk,
             term: self.raft.term,
             last,
@@ -136,45 +140,45 @@ impl Replica {
 
     pub(super) fn count_leaderless_tick(&mut self) {
         let has_leader = self.leader().is_some();
-        if let Gate::Recovering { leaderless_ticks, .. } = &mut self.gate {
+        if let RecoveryPhase::Recovering { leaderless_ticks, .. } = &mut self.phase {
             *leaderless_ticks = if has_leader { 0 } else { *leaderless_ticks + 1 };
         }
     }
 
-    pub(super) fn advance_gates(&mut self, context: &mut Context) {
-        if let Gate::Recovering { target, .. } = self.gate {
+    pub(super) fn advance_recovery(&mut self, context: &mut Context) {
+        if let RecoveryPhase::Recovering { target, .. } = self.phase {
             let index = self.raft.raft_log.persisted;
             let term = self.raft.store().find_term(index).expect("the log has its durable entry");
             if (RaftPosition { term, index: RaftIndex(index) }) >= target {
-                self.pass_gate_1();
-                self.pass_sequence = context.wal.next_sequence();
+                self.complete_log_recovery();
+                self.log_recovery_sequence = context.wal.next_sequence();
             }
         }
         for read in std::mem::take(&mut self.raft.read_states) {
-            if let Gate::ReadingIndex { contexts, .. } = &self.gate
+            if let RecoveryPhase::ReadingIndex { contexts, .. } = &self.phase
                 && contexts.iter().any(|context| read.request_ctx == context)
             {
-                self.gate = Gate::Applying { read_index: read.index };
+                self.phase = RecoveryPhase::Applying { read_index: read.index };
             }
         }
-        match self.gate {
-            Gate::ReadingIndex { .. } if self.leader().is_some() => {
+        match self.phase {
+            RecoveryPhase::ReadingIndex { .. } if self.leader().is_some() => {
                 self.request_read_index(context)
             }
             // The fault model counts an active replica's disk as good, so after a crash it must
             // be neither recorded as damaged nor missing from the mark.
-            Gate::Applying { read_index }
+            RecoveryPhase::Applying { read_index }
                 if self.raft.raft_log.applied >= read_index
-                    && self.pass_sequence <= context.wal.synced_sequence() =>
+                    && self.log_recovery_sequence <= context.wal.synced_sequence() =>
             {
-                self.gate = Gate::Active;
+                self.phase = RecoveryPhase::Active;
             }
             _ => {}
         }
     }
 
     fn request_read_index(&mut self, context: &mut Context) {
-        let Gate::ReadingIndex { contexts, retry_tick } = &mut self.gate else { return };
+        let RecoveryPhase::ReadingIndex { contexts, retry_tick } = &mut self.phase else { return };
         if context.tick < *retry_tick {
             return;
         }

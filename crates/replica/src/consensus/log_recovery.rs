@@ -1,4 +1,4 @@
-//! The node's side of gate 1: the incarnation rules for frames, and recovery requests.
+//! The node's side of log recovery: the incarnation rules for frames, and recovery requests.
 
 use std::collections::BTreeSet;
 
@@ -12,7 +12,7 @@ use super::recovery::{DiskState, RecoveryNonce, RecoveryRound, ReplicaReport};
 use crate::BrokenVariant;
 
 impl Consensus {
-    /// Takes an incarnation above `known` and sends every replica through gate 1.
+    /// Takes an incarnation above `known` and sends every replica through log recovery.
     ///
     /// No replica may skip it: the answers also prove that three peers have stored the
     /// incarnation, which is what forces the next one to be higher.
@@ -24,7 +24,7 @@ impl Consensus {
         self.incarnation_sequence = self.context.wal.next_sequence();
         self.context.outbox.purge_all();
         for shard in self.context.cell.shards.iter() {
-            self.replicas.get_mut(shard).restart_gate_1();
+            self.replicas.get_mut(shard).restart_log_recovery();
         }
         self.recovery = None;
         self.request_recovery();
@@ -46,7 +46,7 @@ impl Consensus {
                 self.handle_newer_incarnation(node, incarnation);
             } else if node == own_id && !BrokenVariant::IgnoreHigherOwnIncarnation.is_enabled() {
                 // An incarnation is durable before any frame names it, so a disk has lost this one.
-                // That loss is already repaired for a shard that has passed gate 1.
+                // That loss is already repaired for a shard that has completed log recovery.
                 self.record_rollback(self.unproven_shards, "a peer knows a newer incarnation");
                 self.start_incarnation(incarnation);
             }
@@ -76,7 +76,7 @@ impl Consensus {
             })
     }
 
-    /// Counts `shards` as damaged until they pass gate 1.
+    /// Counts `shards` as damaged until they complete log recovery.
     fn record_rollback(&mut self, shards: ShardMask, evidence: &str) {
         let new_shards = shards - self.node_state.damaged_shards;
         if !new_shards.is_empty() && !BrokenVariant::IgnoreRollbackEvidence.is_enabled() {
@@ -103,7 +103,7 @@ impl Consensus {
     }
 
     /// Asks every peer for its reports if a replica needs a target. Peers that have answered are
-    /// asked again, because they may have passed gate 1 since.
+    /// asked again, because they may have completed log recovery since.
     pub(super) fn request_recovery(&mut self) {
         if !self.replicas.iter().any(|replica| replica.needs_target()) {
             self.recovery = None;
