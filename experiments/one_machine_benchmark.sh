@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs each one-machine scenario of docs/benchmarks.md once. It needs 32 CPUs and jq.
+# Runs each one-machine scenario of docs/reference/benchmarks.md once. It needs 32 CPUs and jq.
 #
 # Usage: one_machine_benchmark.sh FRESHLEDGER_BENCH [baseline]
 #

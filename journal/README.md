@@ -127,6 +127,7 @@ The earlier designs:
 
 ## Verification and measurement
 
+- [promise-tests](promise-tests.md): the tests and broken variants of each promise, and of other systems' reported failures.
 - [simulator](simulator.md): deterministic simulation, and the defects that it found.
 - [simulated-write-races](simulated-write-races.md): role changes, cancellations and `revoke_all`, with their hit rates on the faulty client.
 - [checked-records](checked-records.md): parents, expiries and suspensions in the simulator and the fault test, and a recovering node that refused them.

@@ -76,3 +76,48 @@ worker count. It comes from the client's one connection for each cell: see [bulk
 Twelve checks were removed together in one build: the required role, unknown fields, the unknown action, a `delete` with
 a principal, `if_version: null`, the listed link hash, a batch's status, authentication, the modes of the token file
 and the socket, readiness after a fork, and `outcome_unknown`. Fifteen tests failed, among them the one for each check.
+
+## Figures of the first release
+
+Measured for the first release with [`freshledger-bench agent`](../docs/reference/benchmark-tool.md) over the Unix socket, without
+link-time optimization, with five nodes on the same 8-core AMD EPYC VM. Times include the caller's JSON work. Each
+is the median of three runs, with the worst run in parentheses.
+
+| Feature | Items | Callers | Library p50 ms | Agent p50 ms | CLI p50 ms | Agent items/s | Share of library |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| check | 1 | 1 | 0.98 (1.14) | 1.30 (1.37) | 10.05 (10.05) | 741 | 0.74 |
+| check | 1 | 256 | 4.80 (4.83) | 6.02 (6.02) |  | 40968 | 0.77 |
+| check | 256 | 16 | 14.85 (15.87) | 15.55 (16.00) |  | 239171 | 0.92 |
+| check | 10000 | 1 | 48.90 (53.76) | 71.17 (71.17) |  | 120861 | 0.70 |
+| authzen | 1 | 1 | 0.91 (0.95) | 1.26 (1.30) |  | 763 | 0.75 |
+| authzen | 256 | 16 | 15.36 (15.94) | 15.23 (15.30) |  | 253937 | 1.00 |
+| acl | 10 | 1 | 1.96 (2.06) | 2.32 (2.34) | 9.41 (11.20) | 4191 | 0.84 |
+| acl | 50000 | 1 | 121.34 (144.38) | 146.43 (157.70) | 268.29 (655.36) | 330382 | 0.79 |
+| history | 10 | 1 | 1.81 (1.95) | 2.34 (2.45) | 10.30 (10.69) | 4329 | 0.80 |
+| history | 10000 | 1 | 54.78 (58.88) | 78.85 (82.43) | 130.05 (152.58) | 124005 | 0.69 |
+| heads | 64 | 1 | 1.30 (1.38) | 2.32 (2.45) | 10.56 (11.65) | 27000 | 0.56 |
+| reconcile | 10 | 1 | 4.51 (4.58) | 5.95 (6.18) | 19.07 (20.35) | 1659 | 0.76 |
+| reconcile | 20000 | 1 | 49.15 (49.92) | 54.53 (57.60) | 66.05 (74.24) | 310692 | 0.93 |
+| reconcile | 200000 | 1 | 387.07 (407.55) | 446.46 (456.70) | 497.66 (630.78) | 367721 | 0.91 |
+| changes | 10 | 1 | 3.54 (3.66) | 5.66 (5.66) | 17.28 (17.66) | 1783 | 0.65 |
+| changes | 200000 | 1 | 141.31 (156.67) | 374.78 (380.93) | 1277.95 (1318.91) | 529803 | 0.43 |
+| write | 1 | 1 | 2.85 (2.85) | 3.22 (3.33) | 17.02 (18.05) | 300 | 0.91 |
+| write | 1 | 256 | 14.14 (14.59) | 18.56 (19.20) |  | 13590 | 0.78 |
+| write | 1000 | 4 | 59.90 (89.60) | 66.05 (67.07) |  | 59865 | 0.93 |
+
+### Commands
+
+Wall time of the whole process in an optimized build, measured for the first release. It shared 12 cores of a busy 32-core AMD EPYC VM with a nearly empty
+cluster of five nodes and 64 shards.
+
+| Command | Runs | Median | Worst |
+| --- | --- | --- | --- |
+| `verify` | 40 | 5 ms | 25 ms |
+| `check` | 40 | 8 ms | 18 ms |
+| `heads` | 40 | 8 ms | 31 ms |
+| `acl` | 40 | 9 ms | 14 ms |
+| `cluster status` | 40 | 9 ms | 19 ms |
+| `grant` | 40 | 15 ms | 31 ms |
+| `cluster replace` | 3 | 0.44 s | 0.45 s |
+| `cluster up` of a new directory | 7 | 1.1 s | 1.4 s |
+| `cluster restart` | 3 | 1.8 s | 2.0 s |

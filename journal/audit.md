@@ -85,3 +85,41 @@ The guess was that this would leave the audit bound by CPU, at about 7 s. That h
 busy disk. At 146,000 leaves/s this case misses the goal: each leaf loads, verifies and rewrites a page. At a billion
 records, eight shards in memory would need 30 to 50 GB. Replaying a long run of leaves in key order would touch each
 page once, but needs a second state machine, and the audit's value is that it runs the nodes' own.
+
+## Figures of the first release
+
+Measured for the first release on five local nodes with 64 shards, 500,000 documents and 2,070,000 leaves, 20,000 of them after the cursor. The commands
+ran after 20,000 further writes. The release build of the client and the nodes shared 12 cores of a busy 32-core AMD EPYC
+VM. Times are the median of three runs, with the worst in parentheses. CPU time and peak memory are the command's.
+
+| Work | Library | Command | CPU | Memory |
+| --- | --- | --- | --- | --- |
+| reconcile 10 documents | 6 ms (7) | 22 ms (28) | 23 ms | 34 MiB |
+| reconcile 20,000 | 38 ms (39) | 58 ms (76) | 60 ms | 56 MiB |
+| changes since the cursor | 14 ms (15) | 80 ms (87) | 110 ms | 60 MiB |
+| all changes | 1.4 s (1.7) | 3.8 s (4.4) | 5.0 s | 78 MiB |
+| history of 4 writes | 3 ms (4) | 10 ms (13) | 8 ms | 19 MiB |
+| history of 50,005 | 0.38 s (0.43) | 0.47 s (0.57) | 0.28 s | 77 MiB |
+| audit of an empty ledger | 0.16 s (0.18) | | | |
+| audit of all leaves, 8 threads | 2.1 s (2.4) | 2.4 s (2.5) | 14.7 s | 295 MiB |
+
+In a ledger of 20,000 documents, `history --save-proof` for those 50,005 writes took 0.45 s (0.51) and wrote 15 MB, and
+`verify` took 0.27 s (0.35).
+
+On an otherwise idle 8-core VM that also ran the five nodes, the audit took 3.1 s (3.2): 680,000 leaves/s.
+
+The audit is that fast while the states of the running shards, an estimated 50 to 100 bytes a grant, fit in half of the cache.
+Beyond that, nearly every leaf reads and writes a page. The same leaves on 8 shards:
+
+| Options | Time | CPU | Leaves/s |
+| --- | --- | --- | --- |
+| none | 3.1 s (3.7) | 22 s | 680,000 |
+| `--cache-mib 256` | 7.0 s (7.1) | 46 s | 300,000 |
+
+```sh
+freshledger cluster up --dir ledger
+cargo run --release -p freshledger-replay --example audit_cost -- ledger/client.toml 500000
+export FRESHLEDGER_CONFIG=ledger/client.toml
+time freshledger reconcile ledger/documents.txt --since ledger/cursor.json --json > /dev/null
+time freshledger audit
+```

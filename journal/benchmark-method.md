@@ -66,3 +66,53 @@ would help was wrong.
 
 A check on etcd is one get. The same decision would need the document's status, its `anyone` and
 group grants and the account as well, so etcd does less work than freshledger for each check.
+
+## Commands of the scenarios
+
+| Scenario | Command |
+| --- | --- |
+| **the headline**: the herd beside the fleet | `herd --fleet-clients 12000 --check-rate 250000 --warmup 12s` |
+| each restoring client is an agent process | `herd --interface agent`, with or without `--omit-versions` |
+| backups of an older client, which lack the frontiers of their heads | `herd --no-frontiers` |
+| all clients arrive at once | `herd --arrival-window 0s` |
+| all zones up | `herd --no-fault` |
+| the zone fails during the herd | `herd --fault zone-down@15s` |
+| the zone returns during the herd | `herd --fault zone-down --fault zone-up@15s` |
+| all nodes restart | `herd --fault cluster-restart@15s` |
+| the zone returns on old disks | `herd --fault zone-down --fault zone-rollback@0s` |
+| a node pauses for 2 s, with a zone down | `herd --fault zone-down --fault node-pause@10s` |
+| a node rebuilds from an empty disk | `herd --fault node-rebuild@5s` |
+| large working sets | `herd --working-set 5000` |
+| a hot document, or a hot shard | `herd --hot-document-share 0.33`, `herd --hot-shard-share 0.33` |
+| access through groups | `herd --group-share 1` |
+| [learners](../docs/internals/replication.md#learners) | `herd --learners 30`; on real hosts, run `cluster add-learner --address` before `--config` |
+| a cold cache, or a small one | `herd --cold-cache`, `herd --node-setting storage.cache_mib=256` |
+| steady checks beside writes | `checks --nodes 15 --rate 1000000 --batch 64 --write-rate 30000` |
+| overload | the same, with five times the highest `--rate` that the cluster sustains |
+| uniform keys | `checks --zipf 0` |
+| a leader pauses for 2 s | `checks --rate 20000 --write-rate 30000 --fault node-pause@4s` |
+| write latency | `writes --nodes 15 --rate 30000` |
+| write burst | `writes --nodes 15 --rate 300000 --duration 60s` |
+| writes resume after a failure | `writes --rate 30000 --fault node-kill@4s`, or `zone-down@4s` |
+| beside etcd | `checks --clients 1000 --peer etcd --repeats 3 --server-cpus 0-7 --client-cpus 8-30` |
+| beside etcd, in batches | the same, with `--batch 64 --concurrency 64` |
+
+`zone-down` and `node-pause` use SIGSTOP. That differs from dropped packets in two ways. The kernel
+still completes TCP handshakes and acknowledges data until its buffers fill, so a client waits in
+the TLS handshake instead of in `connect`. The stopped nodes also use no CPU and start no election.
+
+`freshledger-bench reconcile` loads the data set, takes a cursor, and sends `--writes` to a seventh of the documents, with
+`--changed-groups` and `--deleted-accounts`. Then 12,000 `--servers` arrive within 30 s, and each reconciles 20,000 `--documents` through its
+own client. Every list of every answer is compared with the expected one. A server takes about 10 MB of memory.
+
+On a running cluster that holds the data set, with the same cursor file on machine `I` of `N`:
+
+```sh
+freshledger heads --config client.toml --save cursor.json
+options="--config client.toml --records 50000000 --cursor cursor.json --writes 100000000 --part $I/$N"
+freshledger-bench reconcile $options --prepare
+freshledger-bench reconcile $options --start-at $START --other-writes --json
+```
+
+`--other-writes` accepts further active documents as changed, for a run beside the fleet. Each part prints its own totals, and the
+run's time is the largest `seconds`.

@@ -7,7 +7,7 @@ against 0.03 s in `3582383`. [Three restored tests](weakened-tests.md#a-fourth-m
 
 ## Design
 
-[The manual](../docs/load-control.md#hedges-and-probes) has the rules. They differ from those that [collapsed](fleet-simulation.md#the-collapse-of-3582383):
+[The manual](../docs/internals/architecture.md#load-control) has the rules. They differ from those that [collapsed](fleet-simulation.md#the-collapse-of-3582383):
 
 | | `3582383` | Now |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 Batched writes must be as fast as in `3582383`, and [tuning](throughput.md) had reached 0.61 times that rate. **They now run at 0.64, so the requirement is still missed. No variant below meets it.**
 
 ## Method
-Each table ran on its own VM with nothing else on it, with the command of [the benchmarks](../docs/benchmarks.md#one-machine-beside-etcd). Figures are thousands/s in three alternating runs of 3 s, or 4 s in the last table.
+Each table ran on its own VM with nothing else on it, with the command of [the benchmarks](../docs/reference/benchmarks.md#one-machine-beside-etcd). Figures are thousands/s in three alternating runs of 3 s, or 4 s in the last table.
 
 The only profiles are from a shared machine with a load average of 60 to 600, so they give shares and no times. Apply threads had 64% of the nodes' samples, core threads 24% and client threads 7%.
 In the apply threads, SHA-256 was 17%, zeroing new memory 6%, copying 6% and the page heap 5%. In `3582383`, SHA-256 was 16% of those threads.

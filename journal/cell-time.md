@@ -19,7 +19,7 @@ Only the last was built. The others were rejected by reasoning.
 | It stamps `u64::MAX`, at which every expiry has passed | It is safe with old clients, but the history loses the time of a revocation. |
 | Mark the leaf as untimed | That is a new leaf format, which older clients and auditors refuse. |
 | It lowers the timestamp until no write of the entry is unexpired | Nothing is dropped, but timestamps are 8 s wrong, and the loop needs a fallback near zero. |
-| **Stamp with the median of the five clocks, and accept an expiry only if the median is bounded to 250 ms** | Chosen. It changes no replicated rule, so leaves keep version 2. [Replication](../docs/replication.md#clocks) has the argument. |
+| **Stamp with the median of the five clocks, and accept an expiry only if the median is bounded to 250 ms** | Chosen. It changes no replicated rule, so leaves keep version 2. [Replication](../docs/internals/replication.md) has the argument. |
 
 Three details came from cases that a simpler version gets wrong:
 

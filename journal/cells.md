@@ -29,4 +29,4 @@ accept. The layout has 15 machines.
 ## Choice
 Cells, with one Raft group for each shard inside them. The costs: three survivors carry a cell
 whose two-node zone is down, and the cost of a restore grows with the number of cells, because it
-needs every cell. `docs/benchmarks.md` has that growth as measured.
+needs every cell. `docs/reference/benchmarks.md` has that growth as measured.

@@ -5,7 +5,7 @@
 `restarted_node_without_peers_reads_a_revocation_from_its_checkpoint` failed in CI: a restarted node served its status
 to a revoked credential. The test stopped the node once `cache_resident_bytes` was above 0. That gauge rises when a
 page is written, which is before the rename that commits the checkpoint. A stop waits for no background work, so the
-node could restart from the previous checkpoint. It then served the status, as `docs/operations.md` allows, or it
+node could restart from the previous checkpoint. It then served the status, as `docs/guide/runbook.md` allows, or it
 applied the revocation again and read no page.
 
 A preloaded library delayed the rename or each sync. The table gives failed runs, with ten test processes at a time:

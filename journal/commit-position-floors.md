@@ -5,7 +5,7 @@
 [Two changes](certification.md#floors) had removed most second round trips. *Signed floors* made a floor the highest
 head that the replica had signed. *Closed rounds* also left out what it had signed together with the same coordinator.
 Both keep P1 to P5, and their proofs and model were correct. They proved too little: the ledger must certify commit
-positions (R1 to R3 in [the protocol](../docs/protocol.md#requirements)).
+positions (R1 to R3 in [the protocol](../docs/internals/protocol.md#requirements)).
 
 - **Signed floors cover only writes that a client has seen.** If a write's coordinator fails after the commit, nobody
   signs the write. On an idle shard the floors stay below it forever, and a replica without a link to the leader keeps

@@ -67,3 +67,37 @@ the kernel's I/O path. The warm-up took 10 to 27 µs of CPU a page in file order
   allocator's size classes are the likely cause. That extrapolates to about 25 GiB for a node, which was not run.
 - Ids that do not pack miss the limits: 36 such characters take 73 bytes in the cache, so 333 million of them do not fit in the default cache.
 - The steady size on disk is at the limit, and above it if every grant has its own leaf index (61) or an email address (65). Those two were measured at 1/4.
+
+## Sizes by kind of id
+
+The data set has 8 million grants in documents of 4 on average, with the distribution of `freshledger-bench`. Every proof is
+verified and its answer compared. Sizes are bytes a grant, from one run each.
+
+```sh
+cargo build --release -p freshledger-storage --example state_bench
+options="--records 8000000 --shards 4 --threads 4 --cache-mib 4000 --operations 600000"
+target/release/examples/state_bench $options --shuffled load /tmp/state-bench
+target/release/examples/state_bench $options run /tmp/state-bench
+```
+
+| Principals | Option | In the cache | Disk after loading | Disk after 1.2 million writes |
+| --- | --- | --- | --- | --- |
+| UUIDs | | 46 | 43 | 44 |
+| UUIDs, each granted by its own write | `--aged` | 50 | 47 | 49 |
+| email addresses of 28 characters in one domain | `--ids email` | 46 | 43 | 44 |
+| 36 random printable characters | `--ids opaque` | 61 | 61 | 64 |
+
+With 100 million grants to UUIDs, the process had 57 resident bytes a grant after the warm-up, and 67 after 9 million writes.
+
+A write changes 202 bytes of keys and values. Write amplification is 7.8 for uniform traffic, and 4.9 for Zipf traffic with an exponent of 0.9.
+
+Plan for **the used cache + 20 bytes a grant + 2 GiB** for a node. The cache's memory stays at its peak.
+The second term is for branches, page handles, patches and their old versions, so longer
+ids raise it. The 2 GiB is what a write burst adds:
+
+| Use | Memory |
+| --- | --- |
+| Duplicate windows | About 7 MB a shard |
+| Raft entries that a lagging peer needs | Up to 256 MiB |
+| Older versions that await a certificate | About 10 KB a write, up to 20 MB a shard |
+| Freed memory that the allocator keeps | About 800 MB |

@@ -10,7 +10,7 @@ A grant without an expiry succeeds only if nothing narrows its object between it
 ## Options
 
 **Moving leaders or forwarders** cannot make an expiry count. A receipt is at least 600 ms old when it arrives, and the client must assume that it is new, so the expiry has already passed.
-A leader whose third clock is 300 ms away also [accepts no expiry](../docs/replication.md#clocks). A fresher reading of the clock would solve only the first part, and the client's wall clock would weaken the bound of 650 ms. None was built.
+A leader whose third clock is 300 ms away also [accepts no expiry](../docs/internals/replication.md). A fresher reading of the clock would solve only the first part, and the client's wall clock would weaken the bound of 650 ms. None was built.
 
 **Deferring revocations** uses no clock for safety. The leader predicts a rejection from the attempt's base, and holds the object's revocations until the reissue arrives.
 

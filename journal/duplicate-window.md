@@ -39,3 +39,11 @@ The guess that hashing once for each entry would make large entries much cheaper
 load: scattered writes share only the top of the trie. In a profile, SHA-256 takes 17%, trie lookups
 17%, the allocator 17%, `memmove` 7%, and the window's own functions 5%. Further gains lie in the trie's
 page copies and in the allocator.
+
+## Memory in format 3
+
+A full default window of single grants takes 6.7 MiB for each shard, or 431 MiB on a node
+with 64 shards. One of single revocations takes 9.6 MiB for each shard.
+With four or more changes in each write, it can grow to about 21 MiB for each shard.
+The window also keeps the timestamps and removals of the shard's last second.
+The window is fixed when the cluster is created, and is at most 16,777,216 leaves.

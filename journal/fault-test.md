@@ -43,7 +43,7 @@ then returned a revoked grant, and the checker reported 26 violations of P1, 76 
    rarely succeeds once the key is written more often than once a round trip. In a run without node faults
    on an overloaded machine, up to 79% of the grants to hot objects in a 5 s interval timed out, against up
    to 34% of cold writes. In the three runs of all scenarios on 64 shards, 29 to 36% of all leaves were such
-   rejections. This follows from the rule for late writes, and is a stated limit in `docs/records.md`.
+   rejections. This follows from the rule for late writes, and is a stated limit in `docs/guide/permissions.md`.
 4. **A temporary cluster's ports could lie in the ephemeral range.** A node could not restart because its
    port was in use, probably by an outgoing connection. Reservations now prefer ports below that range.
 
@@ -240,3 +240,17 @@ and 8,680,934,592 (learners). On `f6e28b2`, with assertions, there were 500 from
 A reading of `628ab8d` (ancestor hints) found no defect. A hinted read counts only if a proven parent names it, and passes the same interval rule as any other (R4).
 A node computes the hints from the certified version and sends them only with that certified response, so none leaves without a quorum. The tampering proxy does not forge
 `AncestorHints`; only the simulator and the client's tests do.
+
+## Longest gaps of the first release
+
+For the first release, on five 4-core VMs in three zones, with an MTU of 1,500, 10.2 million operations under [21 faults](fault-test.md#runs-on-separate-machines)
+broke no promise. The longest gaps of one shard, at 10,000 writes/s and 10,000 reads/s:
+
+| Fault | Reads, ms | Writes, ms |
+| --- | --- | --- |
+| None | 70 | 177 |
+| A zone partitioned, in one direction or both | 473 | 725 |
+| 3% loss and 20 to 40 ms of delay | 471 | 1,447 |
+| Two nodes paused, killed or without power | 89 | 369 |
+| A member replaced | 302 | 333 |
+| All five without power, the last one restarted after 8 s | 10,595 | 10,889 |

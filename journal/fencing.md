@@ -3,7 +3,7 @@
 ## Problem
 Revoke a grant, restore all five data directories and reboot. The cell reported five active replicas, and allowed the revoked
 grant to a client without heads. The writer exited with `reported_rollback`, and could tell nobody.
-[docs/fencing.md](../docs/fencing.md) has the design and its safety argument. Only the chosen options were built. The others were rejected by
+[docs/internals/replication.md](../docs/internals/replication.md#fencing) has the design and its safety argument. Only the chosen options were built. The others were rejected by
 reasoning, except where a broken variant is named.
 
 ## Where the fence is stored

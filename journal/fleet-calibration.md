@@ -39,7 +39,7 @@ The first four rows below set the parameters. No parameter was tuned to the othe
 
 ## Results
 
-Each cell is measured / default model with seed 1 / **calibrated model**, the median of seeds 1 to 3. [The manual](../docs/fleet-simulator.md#the-calibrated-model) has further columns.
+Each cell is measured / default model with seed 1 / **calibrated model**, the median of seeds 1 to 3. [The manual](../docs/internals/testing.md#fleet-simulator) has further columns.
 
 | | Herd p50 | Herd p99 | Bare trip p50 | Bare trip p99 | Check p99 |
 | --- | --- | --- | --- | --- | --- |
@@ -91,3 +91,29 @@ We ran the 25 existing scenario tests once on the calibrated model, and four fai
 - Responses have a fifth more bytes than the real ones: 545 against about 450 MB/s with the herd.
 - A stage's time holds its waits but not its own CPU time, so `dispatch` is 0.1 ms instead of 0.2 to 1.2.
 - Instant herds and overloads were not compared with measurements.
+
+## The calibrated model beside the measurements
+
+- The machines share their hosts. A packet waits a mean of 0.4 ms for each 100,000 packets/s of the whole deployment, beside a path of 0.4 to 0.8 ms.
+- A packet takes 5 µs on a link. A machine stalls once in 750 packets, so an idle one rarely does.
+- Waking a thread costs 50 µs of CPU time, and a new client needs 6 ms before it connects.
+
+`--trace` adds the bare round trip and the [stage times](../docs/internals/architecture.md#load-control) of restores to the summary.
+Each cell below is **measured / simulated**, in ms: one or two runs on machines, and the median of three seeds with
+`--calibrated --trace --scale 8 --warmup 6s --cooldown 0s`. A zone is down unless the row says otherwise. The parameters were set from the rows marked †,
+which are of `dddd2cd`. The others have `--account-filter`.
+
+| | Herd p50 | Herd p99 | Bare trip p50 | Median in a node | Check p99 | Write p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Reference deployment, the herd alone † | 17 / 23 | 40 / 57 | 1.5 / 1.4 | 2.5 / 1.8 | | |
+| With checks † | 26 / 38 | 87 / 68 | 3.5 / 3.7 | 5.8 / 7.2 | | |
+| With writes † | 42 / 36 | 129 / 70 | 3.1 / 2.9 | 12 / 8.8 | | |
+| With both † | 64, 82 / 58 | 130, 174 / 119 | 5.4, 7.2 / 5.6 | 20, 22 / 18 | | |
+| With both and the account filter | 69, 85 / 51 | 134, 170 / 93 | | | | |
+| The same with all zones up | 43 / 49 | 102 / 89 | | | 87 / 71 | 81 / 79 |
+| One cell | 32 / 28 | 70 / 55 | | | 56 / 65 | 95 / 68 |
+| With `one-core` | 41 / 33 | 115 / 72 | | | 126 / 118 | 160 / 103 |
+| With `stops` | 58 / 74 | 103 / 114 | | | 117 / 158 | 182 / 150 |
+
+The model understates the cost of a lost zone and of one core. Scale 8 adds 7 ms to the lone herd's median, and a p99 can differ more than twofold between seeds.
+The hosts' delay was not measured beyond 31 machines.

@@ -3,7 +3,7 @@
 ## Problem
 
 With the headline's load from 12,000 clients, commit `3582383` fell into episodes of 7 s or more without a new fault. On real machines an episode
-occurs in some runs only, and cannot be replayed. [The fleet simulator](../docs/fleet-simulator.md) makes it a function of a seed.
+occurs in some runs only, and cannot be replayed. [The fleet simulator](../docs/internals/testing.md#fleet-simulator) makes it a function of a seed.
 
 Unless stated otherwise, a figure is the median of seeds 1 to 3, with the worst in parentheses, on one cell at scale 64. Overloads use scale 32.
 Calls have a timeout of 5 s and restores of 10 s. The builds for these runs shared verified signatures between clients, which saves real time only.

@@ -90,3 +90,35 @@ A model that did not write this change reviewed it; no person has. It traced gra
 to a trashed document, role changes, and writes that cross the limit of indirect grants. It found no history that breaks P4 or R4. The client of release 0.1.0
 gave the expected decisions and listings on an untrashed document. Each of 11 mutations of the rules failed an existing test.
 The change redefines format version 2, so a build of that version from before it computes other state roots. Such a build must never share a cell or a data directory with a later one.
+
+## Steps of a check in format 3
+
+A check needs fewer steps if the client already holds a head that includes the grant and the document's last
+untrash, and one that includes the user's joining of the group. A grant that was last changed under
+[format version 1](../docs/reference/compatibility.md#format-versions) counts as being as new as the document's version.
+The table assumes three different shards; records that share a shard may need fewer steps.
+
+| Case | Steps | If another grant of the document changes during every step |
+| --- | --- | --- |
+| a denial without group grants, or a principal that is not an account | 1 | 1 |
+| an allow that no group grant exceeds, and the client's head includes the grant | 1 | 1 |
+| the same with an older head, or none | 2 | 2 |
+| groups have higher grants, and the user is in none of them | 2 | 2 |
+| an allow through a group, and the client's head includes the membership | 2 | 2 |
+| the same, but a restore gets that head in the first step | 2 | 3 |
+| the same with an older head, or none | 3 | 4 |
+
+Once a client has found the [account filter](../docs/internals/protocol.md#account-filter) complete, it proves the account at the document's head. An allow without
+groups then takes one step on one shard, however new the grant. A marked account that has or may have a role is read from its
+own shard in the next step. That concerns the accounts that were ever deleted or suspended, and of the others one in 1,700 with 10,000 deletions, or one in 84 with 200,000.
+
+If the client has had an answer from each group's shard, the second step reads only the groups, and the account if
+a grant is newer than the client's head. With saved heads or none, it also reads the document and the account again.
+
+A new connection's [greeting](../docs/internals/protocol.md#restores) counts like a head, except for a saved proof. All ancestors together add one step, because the node names them with the document's answer. They add none if the client remembers the chain
+from its recent checks, in a table of about 2 MiB. Both are only hints: every ancestor is read and proven again. After a folder has moved, and for a saved proof, each ancestor can add a step. A restore
+reads the ancestors and groups in its first step, so it takes one step in all. It takes more only for an allow whose grant or membership is
+newer than the greeting.
+
+A grant to a further group during the check can add a step, up to a total of four. Only changes to this
+user's memberships, or to the grants that apply to this user, add more. So does a mark that the account gets during the check, once.

@@ -59,3 +59,15 @@ cores on each of 15 nodes. That has not been measured on separate machines.
 Variants of a sample file showed one silent difference: an id with decomposed accents is another id. Normalizing would break
 the rule that ids are opaque, so the import warns. A trailing code fence was reported as an invalid principal; short rows now
 have their own message.
+
+## Figures of the first release
+
+Measured for the first release with an optimized build on 4 million shuffled rows (UUID ids, about 4 grants for each document). The client and five
+nodes shared 12 cores of a busy 32-core AMD EPYC VM.
+
+| Work | Median of three runs | Worst | Rows/s | Client CPU | Client memory |
+| --- | --- | --- | --- | --- | --- |
+| `import` into an empty ledger | 7.8 s | 10.9 s | 510,000 | 17 s | 398 MiB |
+| the same file again, which writes nothing | 2.3 s | 2.6 s | 1,700,000 | 14 s | 464 MiB |
+
+[Benchmarks](reference-runs.md#storage) has the rate on 15 machines. Validation alone takes the same memory for 4 and for 12 million rows.

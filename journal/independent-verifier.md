@@ -53,3 +53,12 @@ of random chains, it rejected 61. The model had read the source for a [review](f
 
 It then accepted all 246, and 2,795 more that were saved beside concurrent moves, trashes, suspensions and changed expiries.
 Six mutations of its new rules each fail `test_saved_records.py`.
+
+## RFC 6962 vectors
+
+Of the 196 vectors, 143 apply and pass. Each of the other 53 holds a hash that is not 32 bytes long,
+which no message can encode; the test prints their names. All but one of those expect a rejection. The
+exception is `consistency/additional/sizes-are-equal-one-and-proof-is-empty.json`.
+
+With or without the vectors, `crates/merkle/tests/log_proofs.rs` compares every log proof up to size 70
+with the `ct-merkle` crate, and alters each proof hash in turn.

@@ -3,7 +3,7 @@
 ## Problem
 
 A cluster could not grow, and more cells make every client pay more: a restore on 80 nodes took 28 requests. Proofs need no trust, so
-serving them can scale apart from voting. [The design](../docs/learners.md) describes the result.
+serving them can scale apart from voting. [The design](../docs/internals/replication.md#learners) describes the result.
 
 ## Decisions
 

@@ -14,7 +14,7 @@ hedges start it, and refusals with fast retries sustain it. A first run of 15 s 
 | One deadline queue in the node; clients send at once | Under 1,000 checks/s in a simulated overload, with 36 to 56 elections. A queue cannot protect the link in front of it |
 | **A weighted queue, one window, and credits in each response** | 0.3 to 0.5 s after a slow host. Kept |
 
-[The simulation](fleet-simulation.md#each-mechanism-by-itself) also removes each part by itself. [The manual](../docs/load-control.md) describes the result.
+[The simulation](fleet-simulation.md#each-mechanism-by-itself) also removes each part by itself. [The manual](../docs/internals/architecture.md#load-control) describes the result.
 
 Ten mechanisms remain. In the node: the queue, the window, credits with their notices, and the memory budgets. In the client: the gate for calls, batching,
 the retry backoff, the spare with its reports, the silence timeout, and the connect race. They have 51 named constants, or 58 numbers if each class weight

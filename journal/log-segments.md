@@ -70,3 +70,40 @@ restores the whole segment instead, about 10 MB, and the next retention pass rem
   before. Up to 47 of 10,000 range reads did not, so it now falls back as a node does.
 - The first S3 test failed with status 500. Neither a missing bucket nor the volume limit was the
   cause: SeaweedFS accepts connections about 15 seconds before it accepts data.
+
+## Figures of the first release
+
+Measured for the first release, three runs each, on a 32-core AMD EPYC VM with ext4. It was shared, with a load average of about 50,
+so the times are pessimistic.
+
+| Work | Median | Worst |
+| --- | --- | --- |
+| Consistency proof from a random size, page cache, log of 1 million leaves | 7.6 us | 7.6 us |
+| The same, log of 10 million leaves | 13.1 us | 15.8 us |
+| Inclusion proof of a recent leaf | 0.28 us | 0.28 us |
+
+A proof from a size whose hashes are in no cache took 1 read and 13.5 KB from the disk on average, and at most 16,384 bytes, in three runs
+of 2,000 proofs on a log of 3 million leaves.
+
+[Benchmarks](reference-runs.md#storage) has the times of a restart and a rebuild on separate machines.
+
+A restart with the longest possible replay, 64 full duplicate windows and an empty page cache took
+10.6 to 12.6 s and 61 to 67 CPU seconds, at a load average above 120.
+
+```sh
+cargo run --release -p freshledger-storage --example log_benchmark 1000000
+```
+
+## Disk budget of a node
+
+For one node of a 15-node cluster at 30,000 writes/s, which stores 864 million leaves a day, with
+leaves of 144 bytes:
+
+| Data | Bytes a leaf | A day | Local disk |
+| --- | --- | --- | --- |
+| Leaves | 148 | 128 GB | `local_leaves_mib`, plus 128 GB for each day of archive outage |
+| Hashes | 37.3 | 32 GB | 1.13 TB at 35 days, 225 GB at 7 |
+| Segment roots | 0.0007 | 0.6 MB | Kept forever, and in memory too: 0.35 GB of memory a year |
+| WAL | | | At least 4 KiB for each sync. Up to about 512 MiB, plus up to 256 MiB of recycled segments |
+
+State pages come on top of this.

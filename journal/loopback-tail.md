@@ -53,7 +53,7 @@ was only correlated with the cause: the smaller sets had happened to omit CPU 31
 ## Decision
 
 The product is unchanged. Measurements with writes leave the disk's interrupt CPU out of both sets, as
-[the tool's page](../docs/benchmark-tool.md#choosing-cpus) now says.
+[the tool's page](../docs/reference/benchmark-tool.md) now says.
 
 The tool does not do that by itself: it would have to map a directory to its device's interrupts, and a disk with a queue for each
 CPU has no such CPU.

@@ -27,7 +27,7 @@ four client machines.
 
 So no implementation with these round trips and bytes reaches 20 or 25 ms there. The program overstates the floor in one
 way: it makes every trip to one node, whereas a round waits only for the two fastest peers. It understates it in
-another: it has no replication traffic. [Benchmarks](../docs/benchmarks.md) has the same comparison on 15 machines.
+another: it has no replication traffic. [Benchmarks](../docs/reference/benchmarks.md) has the same comparison on 15 machines.
 
 ## Designs that would lower the floor
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A restored client holds an old manifest, and retired nodes may still run with their keys. The epoch leaf, the statements and the
-activation leaf were reasoned only. `docs/membership.md` has the result.
+activation leaf were reasoned only. `docs/internals/replication.md` has the result.
 
 ## Gaps found while building it
 

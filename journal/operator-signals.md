@@ -63,4 +63,4 @@ all ten times. The old one passed until the fifth restart, and then gave its doc
 ## No dependency audit in CI
 
 `cargo audit` and `cargo deny` read the RustSec database, which is a Git repository. CI reaches only package registries, and we found no package of it
-for Debian, PyPI or npm. Run `cargo audit` on a connected machine before a release. RUSTSEC-2024-0437 is [known](../docs/replication.md).
+for Debian, PyPI or npm. Run `cargo audit` on a connected machine before a release. RUSTSEC-2024-0437 is [known](../docs/internals/replication.md).

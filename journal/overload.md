@@ -77,7 +77,7 @@ The retry delay went last from half of the latency to all of it, and was not tim
 
 ## Result
 
-Separate VMs, three alternating runs of 10 s on a new cluster each. [Benchmarks](../docs/benchmarks.md#overload) has the commands.
+Separate VMs, three alternating runs of 10 s on a new cluster each. [Benchmarks](../docs/reference/benchmarks.md) has the commands.
 
 | A second | Peak | Offered | Before, `66544a6` | After |
 | --- | --- | --- | --- | --- |

@@ -113,3 +113,24 @@ The p99 is still far more than doubled here. The likely cause is that even the s
 a response leaves the window once the socket has taken it. Smaller requests or a rate would be the next step.
 
 In one earlier run, 8 of 1,000 servers failed at their first heads, because an overloaded node seemed silent. That error is now retried too.
+
+## Response bytes of the result
+
+A node cannot omit a result. The client proves the header of every listed document, group and account, and of the documents' ancestors. Without `--principals`,
+it proves each shard's [principal index](../docs/guide/permissions.md) from the cursor to its end. So the cost follows the lists
+and the answer, and not the writes since the backup.
+
+| Part | Response bytes |
+| --- | --- |
+| a listed document, if the list has one in 100, 600 or 12,000 of the ledger's | 240, 325 or 470 |
+| an ancestor, once for each 32,768 listed documents | as much as a document; each level adds a round trip |
+| a changed group or deleted account, with a UUID | 40 |
+| a group or account in `--principals` | at most as much as a document |
+| a document that is in the trash and changed after the cursor | a request for its history, or a few |
+| a group or account that last changed before [format version 3](../docs/reference/compatibility.md#format-versions) | a request for that leaf, which nearby ones share |
+
+Use `--principals` if far more groups and accounts change than you keep. The log after the cursor is read, at about 150 bytes a leaf, in two cases:
+for a shard whose index is still being built after an upgrade, and by `--save` with unknown ids and without `--assume-complete`.
+
+The figures are from five local nodes with 8 million records and 1 million writes after the cursor, by
+[`freshledger-bench reconcile`](../docs/reference/benchmark-tool.md) with `--records 8000000` and `--documents` 20000, 3200 and 160.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Raft assumes that a disk never forgets. A zone restored from backups breaks that on two nodes at once. `docs/recovery.md`
+Raft assumes that a disk never forgets. A zone restored from backups breaks that on two nodes at once. `docs/internals/replication.md`
 has the rules; this entry records where the implementation had to choose, and why.
 
 ## Incarnations: unique values instead of a query round
@@ -22,7 +22,7 @@ with its vector, and the node takes a higher one. A peer that answers has theref
 is the required rule. Uniqueness also gives the cold-start argument in `recovery.rs`: an answer from a peer that restarted
 after the nonce was created always carries an incarnation that is new to the asker, and so discards the round.
 
-`recovery_model.rs` checks this exhaustively, within [its bounds](../docs/simulator.md#the-model), and found no defect.
+`recovery_model.rs` checks this exhaustively, within [its bounds](../docs/internals/testing.md#simulator), and found no defect.
 Removing any one rule gives a counterexample:
 
 | Removed rule | Result | Faults in the run |

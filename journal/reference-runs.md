@@ -1,6 +1,6 @@
 # Every run on the reference deployment
 
-Commit `550c24a` on one set of 31 VMs, within one hour. [Benchmarks](../docs/benchmarks.md#reference-deployment) has the setup and the medians.
+Commit `550c24a` on one set of 31 VMs, within one hour. [Benchmarks](../docs/reference/benchmarks.md#reference-deployment) has the setup and the medians.
 Times are p50/p99 in ms. *Floor* is four bare round trips with a restore's bytes. *Steal* is the highest of any node, then of any load machine, in cores of 8.
 No call failed unless stated. Two further runs missed their start time, and gave no result. The herd's backups held [frontiers](declared-data.md), which save 16 KB of a restore.
 
@@ -92,3 +92,66 @@ Exactly 5,000 servers have documents beyond the first 20 million writes, whose t
 **That explanation was not verified**, because the tool prints no differences. A local run of the same build, with 2 million records, 300 servers and all of 200,000 writes, had none. The run must be repeated with a complete preparation.
 
 The servers received 122 GB. Beside the fleet, half of their requests were retries, and the fleet's checks took 131/2,023 ms.
+
+## Measurements of earlier versions
+
+These scenarios were not repeated on the current version. Unless stated, they ran on the reference deployment with 50 million records, before `dddd2cd`.
+
+### The slowest requests
+
+The fleet runs in all of these. Herds have the same arrival rate for 10 to 15 s. One run each of `c6bad92`, unless the row has parentheses.
+Rows marked † are from faster VMs, and predate a change to failover, `1a02fa9`. No call failed.
+
+| Event | Herd p99, ms | Check p99, ms | |
+| --- | --- | --- | --- |
+| A zone fails during the herd | 537 (582) | 643 (844) | The check p99 is within twice its earlier value after 2.0 (2.0) s; required 2 s, goal 0.5 s |
+| A zone fails 200 ms ahead of it † | 307 | 332 | |
+| The zone returns after 94 s | 1,147 | 227 | New clients reach nodes that still lag |
+| A node pauses for 2 s, all zones up | 305 (326) | 160 (189) | Required 100 ms; the median second of these runs has 158 (169) |
+| A node pauses for 5 s and catches up † | 123 | 82 | |
+| A third node of a cell pauses for 2 s, so the cell must wait † | 2,163 | 3,375 | Drained 3.5 s after the pause |
+| A node is cut from its peers for 6 s | 717 | 223 | |
+| All nodes are killed and restarted | 2,753 | 4,424 | The fleet's checks have drained after 9.5 s |
+| The most rewritten document has a third of the checks, and its shard a third of the writes; a zone down † | 272 | 243 | |
+
+An MTU of 1,500 has run with the fleet only in [the fleet simulator](../docs/internals/testing.md#fleet-simulator). It cuts the VMs' bandwidth to about a quarter,
+and the first release needed 9.5 s for an instant herd there, without a fleet.
+
+### Overload
+
+The same scenario † with a higher `--check-rate` for 10 s and `--timeout 5s`, one run each. No run had an election, and every restore and every revocation succeeded.
+
+| Offered checks/s | Completed | Against the first row | Required | Herd p99, s | Revocation p99, s | Failed grants |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 million, which saturates the nodes | 1.35 million | | | 1.6 | 0.6 | 0 |
+| 7 million, 5 times that | 1.60 million | 118% | 80% | 3.1 | 2.4 | 106 |
+| 28 million, 21 times that | 0.95 million | 70% | 60% | 3.0 | 2.5 | 169 |
+
+Waiting calls share larger requests, so a deeper overload can complete more. The excess calls time out. In the last two rows the load generator also dropped calls,
+beyond 500,000 outstanding in a process, so the clients saw less than the offered rate.
+
+### Scale
+
+Commit `66544a6`, without a fleet, on VMs of one core, with 40,000 records for each node and all zones up. Checks are a closed loop of batches of 1,024, with four
+callers for each node. The herd is 40 clients/s beside 1,000 writes/s.
+
+| Nodes | Checks, thousands/s | For each core, against 5 nodes | Herd p50, ms | Herd p99, ms | Requests of a restore |
+| --- | --- | --- | --- | --- | --- |
+| 5 | 300 (278) | 100% | 82 (87) | 199 (238) | 2.2 |
+| 15 | 717 (702) | 80% | 49 (53) | 128 (136) | 6.3 |
+| 80 | 2,762 (2,737) | 57%; the goal is 80% | 33 (34) | 71 (78) | 28.5 |
+
+A call is split into one request for each cell, so 80 nodes make 2.2 times the requests and 2.7 times the signatures for each check. With 96
+callers and batches of 256 for each cell, the rates are 261, 717 and 2,915 thousand, which is 91% and 70% for each core.
+
+### Storage
+
+Commit `66544a6`, without a fleet. A node holds 17 million records. [Compact state](compact-state.md) has later sizes.
+
+| | Goal | Measured |
+| --- | --- | --- |
+| Restart to active after `kill -9`, at 30,000 writes/s | 10 s | 2.0 (2.5) s |
+| The same during a burst, one run | 10 s | 5.7 s |
+| Rebuild of an empty node, at 30,000 writes/s | 500,000 records/s | 29 (37) s; 570,000 (450,000) records/s, counting only the 17 million loaded |
+| `import` of 8 million rows from one machine, validation included | 1 million rows/s | 650,000 (570,000) rows/s |
+| Four such imports at once, one run | 1 million rows/s | 1.27 million rows/s |

@@ -103,7 +103,7 @@ and follow-ups whose request is retried. It found no history that breaks R1 to R
 - Not built: a certificate below an earlier greeting suggests a rollback, but the client does not compare them. Two members could forge that evidence.
 
 ## Model check
-The [greeting model](../docs/simulator.md#the-model) found no violation in 7.5 million states. It finds one without each of ten rules, and with two lying members.
+The [greeting model](../docs/internals/testing.md#simulator) found no violation in 7.5 million states. It finds one without each of ten rules, and with two lying members.
 Its tests take 5 s on two cores. With a replacement and no limit on concurrent recoveries, the search did not finish in 200 s on six threads.
 
 - **A separate model.** The certification model already has 8 million states with two writes, and no epochs. This one assumes its floors, and follows one write.
@@ -111,5 +111,5 @@ Its tests take 5 s on two cores. With a replacement and no limit on concurrent r
   the new member counts: it and two old members cover a write, while the other three old members still certify without it for a client with the old manifest.
 - **Wrong guess:** the first test expected that mixing epochs hides no write, since an honest report of the new epoch follows the activation. A lying new member reports earlier.
 - **One lying member** and two honest ones can cover a write, and it can then sign a head without that write with the other two. A certified head has the
-  [same limit](../docs/protocol.md#limits), so the property counts only honest signers.
+  [same limit](../docs/internals/protocol.md), so the property counts only honest signers.
 - The model permits more than the implementation. A counterexample shows that the check detects a removed rule, not that the same trace runs on real nodes.

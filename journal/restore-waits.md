@@ -6,7 +6,7 @@ On the reference deployment the fleet made a restore three to five times slower,
 
 ## Method
 
-Nodes now time [each stage of a request](../docs/load-control.md#metrics), and log the stages of each restore. Beside each run, a separate process at a high priority sent a UDP
+Nodes now time [each stage of a request](../docs/internals/architecture.md#load-control), and log the stages of each restore. Beside each run, a separate process at a high priority sent a UDP
 datagram to one node every 2 ms: the **bare round trip**. Runs lasted 7 to 10 s, with a zone down unless stated. All machines are VMs with 8 cores on shared hosts,
 and each set of VMs is different, so only rows of one table compare. Times are in ms.
 

@@ -1,6 +1,6 @@
 # The least work that R1 to R7 allow
 
-All figures here are derived. `C` is the number of cells, 3 in the reference deployment. [Benchmarks](../docs/benchmarks.md) has the measured counts,
+All figures here are derived. `C` is the number of cells, 3 in the reference deployment. [Benchmarks](../docs/reference/benchmarks.md) has the measured counts,
 and [response-bytes](response-bytes.md#roofline) counts the hashes.
 
 ## What each requirement costs

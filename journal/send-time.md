@@ -13,7 +13,7 @@ returns to a shard after 25 s, when its head was no longer used as a base.
 | Option | Result |
 | --- | --- |
 | Responses carry the sizes of all shards of the cell | Counted as an upper bound: sizes came from the load generator's memory, without bytes or delay. It leaves 1.08 and 1.20, because a popular document is narrowed between any two responses. One node's overstated size would hide later narrowings, so a real version needs two members' statements and a further signature check. |
-| **A send time in the first attempt** | Chosen. [The rule and its argument](../docs/records.md#send-time) are in the docs. |
+| **A send time in the first attempt** | Chosen. [The rule and its argument](../docs/reference/write-rules.md#send-time) are in the docs. |
 | **Older bases, while another shard is seen to grow slowly** | Chosen. Alone it turns fetches into rejections. A wrong prediction costs a history search, and no guarantee. |
 | **The second fetch in a cell gets all missing heads** | Chosen, and counted with the older bases. The first fetch stays small, for a command that writes once. |
 | A time sample from reads | Not built. A certificate has no time, and one node's word could overstate it. A client's first grant in a cell, or its first after a pause of its timeout, has no send time. |

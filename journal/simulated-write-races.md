@@ -13,7 +13,7 @@ each of these histories keeps R7, which speaks only of a write's base and its de
 
 ## Decision
 
-The observer gets three properties, written from `docs/records.md`. They use true time, the true log and the application's calls.
+The observer gets three properties, written from `docs/guide/permissions.md`. They use true time, the true log and the application's calls.
 The bound of 650 ms is a literal in each checker and not the client's constant, so a change to the client cannot move it.
 
 | Option | Result |

@@ -87,3 +87,83 @@ Failing seeds among 2,000 with one rule removed, while floors were still commit 
 
 The last five need long, exact sequences; the slow cold start alone takes three disk faults and five changes of the
 network. Scripts catch them. A clean sweep therefore says little about unknown defects of that depth in gate 1.
+
+## Seeds and model sizes
+
+A seed averages 20 s of virtual time, 16 crashes, 150 certified answers and 35 changes of coordinator. On a busy machine it costs about
+130 ms of CPU, or 170 ms with replacements.
+140,000 seeds from 20,000,000 and 66,000 from 4,320,000,000 pass on commit `c6bad92`.
+A seed reproduces only on the same commit, since any change to messages changes the schedule.
+`cargo test -p freshledger-simulator` runs fixed seeds, the scripts and small models.
+
+`model.rs` is a [stateright](https://docs.rs/stateright) model of one shard over an abstract Raft, with
+restarts from arbitrarily old disks and writes that nobody signs. Any head may be proposed to any replica at
+any time, which covers every network schedule and every coordinator, honest or not. Every state keeps P2, R1, R2
+and R3. Two processes with one key are not modelled; the simulation covers them.
+
+| Writes | States, up to the order of replicas | Checked by |
+| --- | --- | --- |
+| 1 | 30,895 | `cargo test` |
+| 2 | 8,236,111 | `simulate model`, in 117 s of CPU |
+
+For R4, the verifier's test module `interleavings` runs the real check under every interleaving of its reads with a
+history's writes.
+
+`greeting_model.rs` models a restore's [greeting](../docs/internals/protocol.md#restores), with any number of restarts from old disks,
+replayed reports and statements, and one lying member. It follows one write: alone, and before, during and after a replacement.
+If the client accepts a greeting that covers the write, three active members of one epoch applied it before the nonce, counting a lying one.
+No three honest members sign a head without it afterward. Removing any of ten rules with `--without RULE` breaks that.
+Two processes with one key, and a second replacement, are not modelled.
+
+| Replicas in ReadIndex catch-up at a time | States | Checked by |
+| --- | --- | --- |
+| any number, without a replacement | 7,747 | `cargo test` |
+| 1 | 1,231,740 | `cargo test` |
+| 2 | 7,529,079 | `simulate greeting-model`, in 66 s of CPU |
+
+`membership_model.rs` models a [membership change](../docs/internals/replication.md#membership) with retired nodes that keep their keys.
+
+`recovery_model.rs` models [log recovery](../docs/internals/replication.md#recovery), cases b and c, with one entry and one leader. No
+quorum past log recovery lacks the committed entry, and without further faults all five nodes recover.
+With `--detected`, a node knows of each loss of its disk, and any number of disks may be bad.
+`--without RULE` searches for a counterexample without that rule. Terms, votes and partial rollbacks are not modelled.
+
+| Reboots and disk losses | Delayed acknowledgements | States | Checked by |
+| --- | --- | --- | --- |
+| 2 | 0 | 385,476 | `cargo test` |
+| 2 | 1 | 1,806,138 | `simulate recovery-model --faults 2 --delayed 1` |
+| 3 | 0 | 23,284,942 | `simulate recovery-model`, in 600 s of CPU |
+| 3, with every loss detected and no limit on bad disks | 0 | 25,706,630 | `simulate recovery-model --detected`, in 500 s of CPU |
+
+## Seeds that find each broken variant
+
+Of the 1,000 seeds from 5,000,000, on commit `c700a78`:
+
+| Variant | Removed rule | Failing seeds |
+| --- | --- | --- |
+| `SignedFloors` | A floor is the commit position, not the highest signed head. | 321 |
+| `ClosedRounds` | A signer ignores a proposal's closed quorum. | 136 |
+| `UnvalidatedAccount` | An allow proves that the account was active while the grant held. | 62 |
+| `NoFloorCheck` | No head below the floor is signed. | 750 |
+| `FloorWhileInactive` | Only an active replica records a floor. | 176 |
+| `NoReadIndexCatchUp` | A restarted replica applies up to a ReadIndex before it is active. | 106 |
+| `KeepRoundsAcrossIncarnations` | A newer incarnation of any member restarts all rounds. | 35 |
+
+The variants of a restore's greeting, on the same seeds:
+
+| Variant | Removed rule | Failing seeds |
+| --- | --- | --- |
+| `OwnSizesAsQuorumSizes` | A node states only sizes that three members have applied. | 266 |
+| `UnverifiedSizes` | The client verifies the statement's signature. | 11 |
+| `SelfSignedSizes` | The signer is not the node that carries the statement. | 12 |
+
+The variants of a write's conditions, on the same seeds, as [the journal](simulated-write-races.md) measured them:
+
+| Variant | Removed rule | Failing seeds |
+| --- | --- | --- |
+| `UncheckedReissue` | Each attempt of a role change proves that the link has a grant. | 143 |
+| `UnboundedAttemptLifetime` | An attempt expires within 400 ms. | 79 |
+| `UnfencedRevokeAll` | `revoke_all` commits a fence before it lists, and has two passes. | 126 |
+| `SinglePassRevokeAll` | It has a second pass. | 20 |
+
+No simulated node forges the statements that it sends to its peers, so only the verifier's tests catch `UnconfirmedSizes`.

@@ -29,7 +29,7 @@ So the cause is that queues were bounded in bytes, and not in time.
 
 1. **Hysteresis.** A replica reports that it lags, and a node that lagged in the last 3 s receives no optional transfer. A leader that is
    backlogged for 3 s still hands over to any current peer.
-2. **Flow control** ([rules](../docs/replication.md#flow-control)). The report is the existing mask of eligible shards in a pong, so no format changed. A
+2. **Flow control** ([rules](../docs/internals/replication.md)). The report is the existing mask of eligible shards in a pong, so no format changed. A
    shard that leaves the mask while its node is up counts as lagging, and one that has never been in it is still starting.
 
 These were rejected by reasoning, and have no numbers:
@@ -152,3 +152,19 @@ The fault test with `--check-timing` then failed: shard 1 had an election during
 was a transfer back. The preceding scenario had ended 3.5 s before the herd, and a node that catches up also lags, so the 3 s without lag reached into the herd. A return now
 needs 1.8 s; the transfer of a backlogged leader still needs 3 s. The test was not changed. The same command and seed then passed three runs of 14 faults each, with the
 same order of scenarios.
+
+## Figures of the first release
+
+These runs offer 30,000 writes/s and 5,000 checks/s for 20 s. All nodes and the load share one 8-core AMD EPYC VM and its disk.
+Figures are for the first release: the median of three runs of a build without LTO, with the worst in parentheses.
+
+| Setup | Writes/s | Check p99, s | Failed checks | Elections |
+| --- | --- | --- | --- | --- |
+| 15 nodes, 16 MiB caches | 5,153 (4,895) | 1.8 (1.9) | 0 (0) | 0 (9) |
+| 5 nodes, 64 MiB caches, disk limited to 3,000 IOPS and 60 MiB/s | 1,873 (1,866) | 2.2 (2.3) | 0 (0) | 0 (0) |
+| 5 nodes, default caches, 200,000 records, 3,000 IOPS and 30 MiB/s | 12,749 (11,063) | 0.51 (0.57) | 0 (0) | 0 (13) |
+
+```sh
+freshledger-bench checks --rate 5000 --write-rate 30000 --duration 20s \
+    --nodes 15 --records 500000 --node-setting storage.cache_mib=16
+```

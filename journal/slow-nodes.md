@@ -7,7 +7,7 @@ A client stayed with any node that sent notices. Hedges, which `3582383` had, [o
 
 ## Options
 
-**Shares.** The members exchange their delays, and tell a growing share of an outlier's clients to use their spares. [The manual](../docs/load-control.md#slow-nodes) has the rules.
+**Shares.** The members exchange their delays, and tell a growing share of an outlier's clients to use their spares. [The manual](../docs/internals/architecture.md#load-control) has the rules.
 
 **A second request** ([patch](../experiments/second-request.patch)). A client abandons a request that takes twice its usual latency, at least 40 ms, repeats it on its spare,
 and sends those shards there for 1 to 5 s. It does so for at most one request in 20. The node is not told, so it still does the abandoned work. Leaderships move as with shares.
@@ -90,3 +90,22 @@ None of this has run on real machines. `UNCOMMITTED_ENTRIES_MAX`, `PONG_TIMEOUT_
 - Evening out the load is slow where the empty nodes hold no spares. In `uneven-load --scale 64 --check-rate 120000`, one node's part of the requests fell from 35% to about 25% in 40 s.
 - A same-zone spare that was opened while a zone was down stays until its rotation, 5 to 15 minutes later.
 - Client threads still run at a niceness of 5, so eight of them outweigh the core thread on one core until their clients have left.
+
+## Each slowdown in the fleet simulator
+
+`--slowdown` gives node 2 one core, stops of 30 in every 60 ms, 100 ms for each disk operation, a hung disk, 300 ms of delay, or 5% loss in both directions.
+The summary's `settled` covers the time from 1 s after that begins. These are single runs with `--scale 32 --warmup 6s`, and each figure is a p99 in ms.
+A herd has 50 restores, so its p99 is its slowest one.
+
+| Slowdown | All zones up: checks | Writes | Herd | A zone down: checks | Of clients that began at the node, and of the others |
+| --- | --- | --- | --- | --- | --- |
+| none | 58 | 55 | 91 | 73 | 58, 82 |
+| `one-core` | 58 | 58 | 51 | 155 | 170, 144 |
+| `stops` | 65 | 63 | 102 | 173 | 163, 178 |
+| `slow-disk` | 62 | 58 | 104 | 80 | 77, 83 |
+| `hung-disk` | 61 | 61 | 104 | 111, and writes time out | 114, 108 |
+| `delay` | 68 | 61 | 117 | 1,540 | 1,709, 1,201 |
+| `loss` | 61 | 62 | 91 | 286 | 285, 286 |
+
+With a zone down, one core makes the checks 2.1 times as slow, and 1.4 and 1.3 times with seeds 2 and 3. The two other nodes cannot carry all clients there.
+The model has no run queue, so one core slows a simulated node far less than a real one.

@@ -49,7 +49,7 @@ reads twice the bytes and exceeds the disk goal.
 - The cache first counted requested bytes. At 100 million records the process peaked at 3,917 MiB. Counting
   the allocator's size classes lowered that to 3,785 MiB, in a run with phases of 45 s instead of 4 s. In that
   run memory was level to within 6 MiB over three minutes of checks, and rose 24 MiB between the two write phases.
-  The table in `docs/state-storage.md` predates the change.
+  The table in `docs/internals/architecture.md` predates the change.
 - An object larger than a page costs two reads, one more than the goal. Pinning its header page would fix the
   common case, at the price of memory outside the cache budget. It was not built.
 - Uniform writes over a large state cost one page read and one page write each, so the disk limits a burst:

@@ -1,7 +1,7 @@
 # Throughput on saturated cores
 
 ## Problem
-Batched writes must be as fast as in `3582383`, and the goals beside etcd are in [the benchmarks](../docs/benchmarks.md#one-machine-beside-etcd).
+Batched writes must be as fast as in `3582383`, and the goals beside etcd are in [the benchmarks](../docs/reference/benchmarks.md#one-machine-beside-etcd).
 Neither had been measured since the [compact state](compact-state.md) and the [account filter](account-filter.md). At `8b12a53`, batched writes ran at 0.54 times that rate.
 **These changes reached 0.61, so the requirement is missed, as are all four goals.** [Later designs](burst.md) have their own entry.
 

@@ -18,7 +18,7 @@ exemption for clocks were reviewed separately.
 | `7a2b763` | The virtual herd's bound rose from 20,000 to 23,000 signatures. | Most rounds now took two trips, but their spacing was still bounded by one. | 20,000, after the fix below. |
 | `d66ffd9` | With `WritesNeverExpire`, any violation could precede the expected `WriteDeadline`. | Nothing was found. The exact oracle of `ae42979` reports most such writes earlier, as `LateWrite`. | The first violation other than `LateWrite` must be `WriteDeadline`. |
 | `23f7e68` | While a shard was quiet, the fault test skipped every call of its unpinned clients, on all shards. | Nothing was found. Their probes, the reason for it, ended with `2f23906`. | They skip only calls on that shard, as pinned clients do. |
-| `0c3dc6f`, `a297f1b` | The tampering proxy sent an empty greeting and only Borsh frames. | No real client met an altered compact frame, greeting, hint or follow-up. No wrong answer was found. | Three [scenarios](../docs/fault-test.md#the-check). Two were run against a broken client, and failed: without the greeting's signature check, and without the check for trailing bytes. |
+| `0c3dc6f`, `a297f1b` | The tampering proxy sent an empty greeting and only Borsh frames. | No real client met an altered compact frame, greeting, hint or follow-up. No wrong answer was found. | Three [scenarios](../docs/internals/testing.md#fault-test). Two were run against a broken client, and failed: without the greeting's signature check, and without the check for trailing bytes. |
 | `c89ae8d` | `move_to_a_faster_coordinator_repeats_no_request` was deleted. | The rotation closed the connection in use, and repeated its requests. | An expired connection first becomes the spare: `rotation_to_another_node_repeats_no_request`. |
 | `c89ae8d` | The test of leaving an unreachable node in 110 ms gave way to one that waits 500 ms. | Nothing, if the node's peers report it. Otherwise see the next table. | `first_request_leaves_a_node_that_is_down_within_110_ms` |
 | `2f23906` | `dropped_segments_count_as_retransmissions` was deleted, and the new source of the counts had no test. | On Linux 7.3 `procfs` fails on `/proc/net/snmp`, and the error was discarded. The window saw no loss. | The node parses the TCP lines itself, and logs a failure. A test reads the running kernel's count of sent segments. None drops a real one. |

@@ -1,4 +1,4 @@
-"""A document server that is safe to restore from any backup. See docs/restore-guide.md.
+"""A document server that is safe to restore from any backup. See docs/guide/restore-guide.md.
 
 The X-User header stands in for a login, so this server listens only on loopback.
 A folder is a document that is the parent of others. X-Link-Token holds the token of a link.

@@ -1,4 +1,15 @@
-//! What the fuzz targets share. See `docs/testing.md`.
+//! What the fuzz targets share.
+//!
+//! The targets run on the stable toolchain, and need a C++ compiler.
+//!
+//! ```sh
+//! cargo install --locked cargo-fuzz
+//! cargo fuzz run --sanitizer none peer_frame -- -max_total_time=300 -len_control=0 -max_len=512
+//! ```
+//!
+//! `wal_reader` creates files for every input, so set `TMPDIR` to a memory-backed directory. A
+//! failing input is saved under `fuzz/artifacts/`; pass its path after the target's name to repeat
+//! it.
 
 use std::time::Duration;
 

@@ -16,7 +16,7 @@ from local_agent import JSON_HEADERS, Agent, build_grant, build_write, start_age
 from local_cluster import PROGRAM, Cluster, run_program, start_process, wait_until
 
 BODY_BYTES_MAX = 16 << 20
-# The figures of docs/agent.md.
+# The figures of docs/reference/limits.md.
 PARSING_MEMORY_BYTES_MAX = 512 << 20
 CHECK_MEMORY_BYTES_MAX = 1024 << 20
 

@@ -14,7 +14,7 @@ from local_cluster import REPOSITORY
 
 
 def read_example(page):
-    return (REPOSITORY / "docs" / page).read_text().split("## Example")[1]
+    return (REPOSITORY / "docs" / "reference" / page).read_text().split("## Example")[1]
 
 
 def test_state_tree_example_is_valid_and_every_bit_matters():
@@ -58,7 +58,7 @@ def test_saved_check_example_is_an_allow():
     match = re.search(pattern, read_example("formats.md"), re.DOTALL)
     assert match
     path, root_key = match.groups()
-    text = (REPOSITORY / "docs" / path).read_text()
+    text = (REPOSITORY / "docs" / "reference" / path).read_text()
     saved = json.loads(text)
     result = verify_saved_check(
         text, bytes.fromhex(root_key), b"\1" * 32, saved["document"], saved["principal"]

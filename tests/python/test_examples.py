@@ -1,4 +1,4 @@
-"""The programs in examples/, and the scenario of docs/restore-guide.md."""
+"""The programs in examples/, and the scenario of docs/guide/restore-guide.md."""
 
 import contextlib
 import http.client

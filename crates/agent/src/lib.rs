@@ -2,7 +2,8 @@
 //!
 //! The agent keeps no answer. Each request becomes a call on one shared
 //! [`Client`](freshledger_client::Client), which batches concurrent calls under a new nonce and
-//! stores the trusted heads. `docs/agent.md` is the manual, and `openapi.json` the interface.
+//! stores the trusted heads. `docs/reference/agent.md` is the manual, and `openapi.json` the
+//! interface.
 
 mod access;
 mod caller;

@@ -1,4 +1,4 @@
-//! The agent's limits. `docs/agent.md` lists them.
+//! The agent's limits. `docs/reference/limits.md` lists them.
 
 use std::time::Duration;
 

@@ -8,7 +8,7 @@ use freshledger_protocol::{
 use serde::ser::SerializeMap;
 use serde::{Serialize, Serializer};
 
-/// A leaf that is proven to be in a certified log. `docs/audit.md` lists its JSON fields.
+/// A leaf that is proven to be in a certified log. `docs/guide/audit.md` lists its JSON fields.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Change {

@@ -1,7 +1,8 @@
 //! Reconciles a backup with the ledger, reads the log, and checks saved heads.
 //!
 //! Every record and leaf comes from a [`Client`](freshledger_client::Client), which has verified
-//! it. This crate decides what to read so that a result is complete. `docs/audit.md` is its manual.
+//! it. This crate decides what to read so that a result is complete. `docs/guide/audit.md` is its
+//! manual.
 
 mod ancestors;
 mod change;

@@ -1,4 +1,21 @@
 //! Requests, bytes, trips and waits, for each type of call and each node.
+//!
+//! Each call type has its figures for `all` calls, and by node id. `by_serving_node` holds the
+//! calls that sent the node a request, with their traffic to it. `by_initial_node` holds the calls
+//! that needed its cell, of the clients whose first request to that cell went to it. A call that
+//! needs several cells counts for a node of each. A restore through an agent has only its latency
+//! here.
+//!
+//! - `completed_count`, `failed_count`, `p50_ms`, `p99_ms`, `max_ms`, `operation_count`: as in the
+//!   report, and the checks or writes in those calls.
+//! - `requests_per_call`, `retries_per_call`, `response_bytes_per_call`: means, follow-ups
+//!   included. Calls that share a request count equal parts of it.
+//! - `trip_counts`: calls by their sequential round trips with nodes. A new connection adds two for
+//!   TCP and TLS, and a round adds those between nodes.
+//! - `unsent_wait`: percentiles of the time from the schedule to the first request: the generator's
+//!   delay, connecting, batching and credit.
+//! - `response_wait`, `finish_wait`: of the time from there to the last frame, and from there to
+//!   the end, which is mostly verification.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,4 +1,13 @@
 //! The seeded data set. Every record is a function of the seed and an index, so none is stored.
+//!
+//! - Ids are UUIDs. There is one user for every 25 records.
+//! - A document has 4 grants on average, in a Pareto distribution from 1 to 900.
+//! - One document in 10 has a group grant. A group has 20 members on average.
+//! - 1% of documents are trashed, 1% are deleted, and 0.5% of accounts are deleted.
+//! - `--folder-share` puts that share of the documents three folders deep, each in a random folder.
+//!   A folder has 10 children on average and grants like a document's, which add to `--records`.
+//!   Half of the checks of such a document ask for a grantee of an ancestor. Of the lowest folders,
+//!   1% are trashed and 1% deleted.
 
 use clap::{Args, value_parser};
 use freshledger_protocol::{DocumentChange, GroupChange, Identifier, Principal, Role, WriteBody};

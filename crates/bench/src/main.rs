@@ -1,4 +1,5 @@
-//! `freshledger-bench`: a load generator that verifies every answer. See `docs/benchmark-tool.md`.
+//! `freshledger-bench`: a load generator that verifies every answer. See
+//! `docs/reference/benchmark-tool.md`.
 
 mod affinity;
 mod agent_process;

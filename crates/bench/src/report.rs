@@ -1,4 +1,43 @@
 //! Turns raw results into the figures that `--json` prints. An infinite latency is `null`.
+//!
+//! - `operations_per_second`, `writes_per_second`: checks or writes that succeeded within the
+//!   measured time.
+//! - `p50_ms`, `p99_ms`, `max_ms`: latency of the calls scheduled in the measured time, rounded up
+//!   by at most 0.8%.
+//! - `completed_count`, `failed_count`, `completed_p99_ms`: those calls by outcome, and the p99
+//!   without the failed ones.
+//! - `wrong_count`: unexpected answers, invalid proofs and forks, the warm-up and background writes
+//!   included.
+//! - `probe_count`: freshness probes.
+//! - `client_count`, `last_ready_ms`: clients, and the time from the start of a herd until all are
+//!   ready.
+//! - `longest_gap_ms`, `longest_shard_gap_ms`: the longest time without a success, overall and on
+//!   any one shard. At a low rate, this is only the spacing of the calls.
+//! - `timeline`: counts and latencies for every 500 ms of scheduled time.
+//! - `median_second_p99_ms`, `worst_second_p99_ms`: the p99 of the median and of the worst second
+//!   of scheduled time.
+//! - `background_writes`, `background_checks`: the same figures for the fleet.
+//! - `revocations`: counts and latencies of the write calls that only revoke.
+//! - `fleet_traffic`: the fleet's requests, retries, hedges, connections and bytes.
+//! - `client_cpu_seconds`: the load generator, with its background writes and its agents.
+//! - `request_count`, `retry_count`, `hedge_count`, `connection_count`, `response_bytes`: totals of
+//!   the measured clients. A hedge is a retry after a node fell silent; bytes exclude framing and
+//!   TLS.
+//! - `follow_up_count`, `client_signature_count`: their requests for group reads under an earlier
+//!   nonce, which `request_count` excludes, and the signatures that they verified.
+//! - `server_cpu_seconds`, `round_count`, `signature_count`, `election_count`, `refusal_count`:
+//!   increase of the nodes' metrics, so background writes are included.
+//! - `node_memory_bytes_max`, `scraped_node_count`: the largest resident memory of one node, and
+//!   the nodes that served metrics.
+//! - `node_probe_count`: the measured clients' requests for a node's state, which belong to no
+//!   call.
+//! - `overhead`: `hedge_share`, `probe_share`, `retry_share` (without hedges) and `total_share`, of
+//!   all requests of all clients.
+//! - `call_types`: the figures of [`crate::breakdown`] for `restore`, `check`, `check_batch` and
+//!   `write`, the fleet's calls included.
+//! - `nodes`: for each node id, its `cpu_seconds` and the increase of its `histograms`, such as
+//!   `stage_seconds/restore/queue`: `count`, `mean_ms`, and `p50_ms` and `p99_ms` interpolated
+//!   within a bucket.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,12 @@
 //! Chooses checks and writes, and knows the expected answer to each.
+//!
+//! Checks and writes choose documents by the same Zipf distribution. One check in five asks for a
+//! random user, who is almost always denied. The others ask for a grantee or a member of the group.
+//!
+//! Each write grants a role to a new user or revokes one of those grants, and must be reported as a
+//! change. Beside writes, 2% of checks are **freshness probes**: they ask for one of the last 8
+//! writes that were acknowledged to other clients in the same process. A stale answer to one is a
+//! wrong answer.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

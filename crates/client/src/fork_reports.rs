@@ -1,4 +1,5 @@
-//! Gives the evidence of a fork or rollback to the shard's cell. See `docs/fencing.md`.
+//! Gives the evidence of a fork or rollback to the shard's cell. See
+//! `docs/internals/replication.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

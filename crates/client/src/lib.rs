@@ -47,5 +47,5 @@ pub use trace::{CallTrace, NodeTraffic, TraceRecord};
 
 /// Compiles the example in the manual.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/client.md")]
+#[doc = include_str!("../../../docs/guide/rust-client.md")]
 struct ManualExample;

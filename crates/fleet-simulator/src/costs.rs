@@ -1,4 +1,5 @@
-//! The measured unit costs of the reference machines. `docs/fleet-simulator.md` has their sources.
+//! The measured unit costs of the reference machines. `journal/machine-limits.md` has their
+//! sources.
 
 use std::ops::Range;
 use std::time::Duration;

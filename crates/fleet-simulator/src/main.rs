@@ -1,4 +1,4 @@
-//! Runs one scenario, and prints its summary as JSON. See `docs/fleet-simulator.md`.
+//! Runs one scenario, and prints its summary as JSON. See `docs/internals/testing.md`.
 
 use std::process::ExitCode;
 use std::time::Duration;

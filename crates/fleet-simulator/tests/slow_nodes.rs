@@ -53,7 +53,7 @@ fn slow_node_at_most_doubles_the_p99_while_all_zones_are_up() {
     }
 }
 
-/// `docs/load-control.md` says why a hung disk causes timeouts there.
+/// A hung disk causes timeouts there, because every write needs its sync.
 #[test]
 fn clients_of_a_slow_node_wait_at_most_twice_as_long_as_others_while_a_zone_is_down() {
     for slowdown in [Slowdown::OneCore, Slowdown::Stops, Slowdown::SlowDisk, Slowdown::Loss] {
@@ -61,7 +61,7 @@ fn clients_of_a_slow_node_wait_at_most_twice_as_long_as_others_while_a_zone_is_d
         assert_within_2x(slowdown, summary.settled.checks_by_first_node);
         if slowdown == Slowdown::OneCore {
             let baseline = run_scenario(Scenario::SlowNodeZoneDown, None);
-            // The checks miss this ratio: `docs/fleet-simulator.md` has the figures.
+            // The checks miss this ratio: `journal/slow-nodes.md` has the figures.
             assert_within_2x(slowdown, [summary.restores, baseline.restores]);
         }
     }

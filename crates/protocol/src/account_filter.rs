@@ -1,10 +1,55 @@
 //! The account filter: each shard's record of the accounts that may be deleted.
 //!
 //! An account's own shard alone decides its status. The filter only lets a check prove, at the head
-//! of its document, that the account was not deleted. `docs/protocol.md` has the argument.
+//! of its document, that the account was not deleted.
 //!
 //! A change to the filter travels as the removal of a member from a reserved group, whose outcome is
 //! *unchanged*. Every release therefore decodes its leaf, and reports no change for it.
+//!
+//! A **deletion** takes three steps. Each begins after certificates have acknowledged all writes of
+//! the step before.
+//!
+//! 1. The client marks the account on every shard. One write holds up to 40,000 marks.
+//! 2. It writes a **permit** to the account's own shard, which states that step 1 has succeeded.
+//! 3. It writes the deletion. A shard that requires permits adds no leaf for a deletion without
+//!    one.
+//!
+//! A deletion that stops before step 3 has no effect on any answer, and needs no completion. It
+//! costs that account's checks one more step. A **suspension** takes the same steps, and counts as
+//! a deletion in all that follows. A resumption leaves the marks, so an account that was ever
+//! suspended needs no further permit.
+//!
+//! The **activation** raises the stage of each shard's filter, also in steps that each wait for all
+//! shards. Only an admin can raise a stage.
+//!
+//! - Stage `Marking`: Every shard stores marks. A cell below format version 3 ignores this write,
+//!   and the activation stops.
+//! - Stage `Required`: Every shard requires permits. A client marks only after it has seen this
+//!   stage, so all its marks are stored.
+//! - Copy: Every account that a proven listing of its shard shows as ever changed is marked on
+//!   every shard.
+//! - Stage `Complete`: Checks rely on the filter.
+//!
+//! # Why an unmarked account is active
+//!
+//! Let a check read shard S at a head whose filter is complete, and let an account's deletion have
+//! taken effect before that read's instant.
+//!
+//! - If the deletion precedes the stage `Required` in its own shard's log, the copy listed it,
+//!   because the listing began later. S acknowledged that mark before its stage `Complete` was
+//!   sent.
+//! - Otherwise it had a permit. S acknowledged the mark before the permit was sent, and so before
+//!   the deletion took effect.
+//!
+//! Marks are never removed, and S is linearizable. In both cases the head therefore holds the mark.
+//! So an unmarked account was active from the start until the read's instant, which is also what a
+//! read of its own shard proves about that read's instant.
+//!
+//! A permit is its writer's statement, as a stage is its admin's. A client that speaks the wire
+//! protocol itself must keep these orders, or checks can miss the deletions that it makes or
+//! permits. A repeated activation marks those accounts. The library refuses an application's group
+//! write that encodes a change to the filter, and a node refuses one from a client below wire
+//! version 3.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;

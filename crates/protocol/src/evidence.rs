@@ -1,4 +1,4 @@
-//! The evidence by which a client makes a cell fence a shard. See `docs/fencing.md`.
+//! The evidence by which a client makes a cell fence a shard. See `docs/internals/replication.md`.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

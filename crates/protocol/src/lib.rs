@@ -1,6 +1,6 @@
 //! Records, heads, manifest, certificates and wire types, with their canonical encoding.
 //!
-//! The order of fields and of enum variants is part of the byte formats in `docs/formats.md`.
+//! The order of fields and of enum variants is part of the byte formats in `docs/reference/`.
 
 #![forbid(unsafe_code)]
 

@@ -1,7 +1,7 @@
 //! The principal index: a shard's changed groups and accounts, in order of version.
 //!
 //! It is stored as a group without an id, so a [`Read::List`] proves every change after a cursor.
-//! `docs/records.md` describes its rules.
+//! `docs/reference/formats.md` describes its rules.
 
 use crate::{Entry, EntryPosition, Header, ObjectKey, ObjectKind, ObjectStatus, Principal, Read};
 

@@ -1,7 +1,8 @@
 //! The node: sockets, threads, authentication, admission and metrics.
 //!
 //! This crate carries out the effects of [`freshledger_replica::Node`], and holds no protocol rule
-//! except the order of heads on a connection. `docs/architecture.md` describes its threads.
+//! except the order of heads on a connection. `docs/internals/architecture.md` describes its
+//! threads.
 
 mod clients;
 mod config;

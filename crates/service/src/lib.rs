@@ -1,8 +1,8 @@
 //! A node's logic toward its clients. It performs no I/O and reads no clock, so the server and the
 //! simulator run the same code.
 //!
-//! A node has one [`Service`], and one [`Session`] for each connection. `docs/load-control.md`
-//! describes the design.
+//! A node has one [`Service`], and one [`Session`] for each connection.
+//! `docs/internals/architecture.md` describes the design.
 
 mod admission;
 mod answer_queue;

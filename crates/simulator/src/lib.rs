@@ -3,7 +3,25 @@
 //! A [`World`] runs the production client, service, node, state machine and prover on a
 //! simulated network, disks and clocks. An observer outside the system keeps the true history and
 //! checks every step against it. [`run_seed`] draws a configuration, a workload and faults from one
-//! seed; scripted tests call the same methods directly. See `docs/simulator.md`.
+//! seed; scripted tests call the same methods directly. See `docs/internals/testing.md`.
+//!
+//! # What it does not cover
+//!
+//! - The server's threads, sockets, TLS and credentials, and the client's Tokio driver and head
+//!   file. A client's search for a manifest is replaced by a query to all current members.
+//! - Several cells, and load: a run has at most four applications, and CPU time and bandwidth are
+//!   free.
+//! - The single reads inside a check, which the client does not return. The observer checks the
+//!   decision, and the same reads made through `read_many`.
+//! - File formats. Its disk holds whole WAL records and atomic checkpoints; the storage crate tests
+//!   torn and corrupt bytes.
+//! - Duplicated or altered peer frames, which mutual TLS excludes. A faulty node proposes and
+//!   reports only committed heads.
+//! - An ACL of several pages, which a test of the client's engine covers.
+//! - Two processes with one key that run at the same instant. They alternate.
+//! - Graceful shutdown and the operator's voucher, which the replica crate's tests cover.
+//! - Some recovery rules matter only in schedules that random search has not reached. Scripts alone
+//!   cover those.
 
 mod application;
 mod clock_race;

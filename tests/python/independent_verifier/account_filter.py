@@ -1,4 +1,4 @@
-"""The records of "Account filter" in docs/formats.md."""
+"""The records of "Account filter" in docs/reference/formats.md."""
 
 from .keys import HEADER_POSITION, encode_key
 from .primitives import hash_parts

@@ -1,4 +1,4 @@
-"""The encoding of docs/formats.md, driven by type annotations.
+"""The encoding of docs/reference/formats.md, driven by type annotations.
 
 A dataclass is a structure, and a union's tag is the index of its variant. `Annotated[int, n]` and
 `Annotated[bytes, n]` are `n` bytes wide. A class with `read_from` and `encode` has its own format.

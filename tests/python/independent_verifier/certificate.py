@@ -1,4 +1,4 @@
-"""Manifests and quorum certificates, as docs/formats.md defines them."""
+"""Manifests and quorum certificates, as docs/reference/formats.md defines them."""
 
 import functools
 from itertools import pairwise, zip_longest

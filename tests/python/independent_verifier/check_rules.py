@@ -1,4 +1,4 @@
-"""The step rules of versions 1 and 2 of "Saved check" in docs/formats.md."""
+"""The step rules of versions 1 and 2 of "Saved check" in docs/reference/saved-files.md."""
 
 from abc import ABC, abstractmethod
 from dataclasses import dataclass, replace

@@ -1,4 +1,4 @@
-"""The step rules of "Version 3 of a saved check" in docs/formats.md."""
+"""The step rules of "Version 3 of a saved check" in docs/reference/saved-files.md."""
 
 import math
 from dataclasses import dataclass, replace

@@ -1,4 +1,6 @@
-"""The decoder of "Compact responses" in docs/formats.md. Its result is not yet verified.
+"""The decoder of "Compact responses" in docs/reference/wire-protocol.md.
+
+Its result is not yet verified.
 
 It is for a client that sends no declaration.
 """

@@ -1,4 +1,4 @@
-"""One synchronous connection to a node: "Client messages" in docs/formats.md."""
+"""One synchronous connection to a node: "Client messages" in docs/reference/wire-protocol.md."""
 
 import socket
 import ssl

@@ -1,4 +1,4 @@
-"""Strict parsing of the JSON files of docs/formats.md."""
+"""Strict parsing of the JSON files of docs/reference/saved-files.md."""
 
 import json
 from typing import Any

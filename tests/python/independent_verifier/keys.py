@@ -1,4 +1,4 @@
-"""Digests, positions and shard placement: "State records" in docs/formats.md."""
+"""Digests, positions and shard placement: "State records" in docs/reference/formats.md."""
 
 from .borsh import encode_value
 from .primitives import VerificationError, hash_parts

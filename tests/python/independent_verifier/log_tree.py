@@ -1,4 +1,4 @@
-"""The three proofs of docs/log-tree.md."""
+"""The three proofs of docs/reference/log-tree.md."""
 
 from bisect import bisect_left
 from collections.abc import Iterable

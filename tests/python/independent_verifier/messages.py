@@ -1,4 +1,4 @@
-"""The client messages of docs/formats.md."""
+"""The client messages of docs/reference/wire-protocol.md."""
 
 from dataclasses import dataclass, field
 from enum import IntEnum

@@ -1,4 +1,4 @@
-"""The signed structures, state records and log leaves of docs/formats.md."""
+"""The signed structures, state records and log leaves of docs/reference/formats.md."""
 
 from dataclasses import dataclass
 from enum import IntEnum

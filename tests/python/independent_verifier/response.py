@@ -1,4 +1,4 @@
-"""The steps of "Verifying a response" in docs/formats.md."""
+"""The steps of "Verifying a response" in docs/reference/wire-protocol.md."""
 
 from collections.abc import Mapping
 from dataclasses import dataclass

@@ -1,4 +1,4 @@
-"""The proof that `check --save-proof` writes: "Saved check" in docs/formats.md."""
+"""The proof that `check --save-proof` writes: "Saved check" in docs/reference/saved-files.md."""
 
 from . import keys
 from .borsh import decode_value, encode_value

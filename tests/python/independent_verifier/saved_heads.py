@@ -1,4 +1,4 @@
-"""Cursors and head stores: "Saved heads" in docs/formats.md."""
+"""Cursors and head stores: "Saved heads" in docs/reference/saved-files.md."""
 
 from dataclasses import dataclass
 

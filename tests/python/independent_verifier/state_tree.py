@@ -1,4 +1,4 @@
-"""The state proof of docs/state-tree.md. Bit sequences are strings of "0" and "1"."""
+"""The state proof of docs/reference/state-tree.md. Bit sequences are strings of "0" and "1"."""
 
 from dataclasses import dataclass, field
 

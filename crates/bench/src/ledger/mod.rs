@@ -1,4 +1,26 @@
 //! freshledger as the system under test.
+//!
+//! A **herd** client is created at its arrival time. It is ready when it has proven that each fresh
+//! head extends its old one and has verified its working set, and it stays connected until the
+//! run ends. Clients share no connection, TLS session, nonce or verification result. They share the
+//! parsed manifest and credential, and keep their heads in memory, so a client's reading of its own
+//! files is not measured. Each old head has its own size, uniform over the shard's log. The tool
+//! obtains those heads before the run, from consistency proofs that it verifies. That also warms
+//! the nodes' caches of the log, unless `--cold-cache` restarts them afterward.
+//!
+//! With **`--interface agent`**, each herd client is a new `freshledger agent` process with its own
+//! `client.toml` and head file under `TMPDIR`. The file holds the same old heads, without
+//! signatures. The time runs from the scheduled start of the process until its answer to
+//! `/v1/checks` has been parsed, and the tool sends that request when the agent prints its first
+//! line. The agent gets SIGTERM 1 s later. Each load process has at most 512 live agents, and a
+//! client that waits for one counts that time. The fleet still uses the library. The tool needs
+//! `freshledger` in its own directory, or `--program`.
+//!
+//! The **fleet** is `--fleet-clients` long-lived clients, which send `--write-rate` and
+//! `--check-rate`. Each connects and fetches all heads before the run, and each call goes to a
+//! random one. A write call holds one write; `--first-attempt-expiry` gives it an expiry. Half of
+//! the check calls hold one check, and the rest 2 to 64, log-uniform. A client opens its spare
+//! connections within 5 s of use, so give a run with a fault a longer `--warmup` than that.
 
 mod agent_herd;
 mod cluster;

@@ -1,5 +1,5 @@
-//! Every version opens the files that earlier versions wrote. `docs/compatibility.md` explains how
-//! to add a fixture.
+//! Every version opens the files that earlier versions wrote. `docs/internals/testing.md` explains
+//! how to add a fixture.
 
 use std::fs::{self, File};
 use std::path::Path;

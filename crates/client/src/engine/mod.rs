@@ -1,7 +1,7 @@
 //! The client's connections, batching, credits, retries and failover, without I/O or a clock.
 //!
 //! Programs need this module only to run a client on something other than Tokio, as the simulator
-//! does. `docs/load-control.md` describes the design.
+//! does. `docs/internals/architecture.md` describes the design.
 
 mod call_queue;
 mod cell;

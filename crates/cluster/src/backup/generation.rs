@@ -1,5 +1,13 @@
 //! Builds the data directories of a new generation: the backup's logs, and the leaves that the root
 //! key appends to them.
+//!
+//! The new manifest replaces all five members of each cell. The restore appends the five epochs'
+//! leaves to each log, and the root key signs their activations instead of the old members. So the
+//! log records the restore, and every signer of an older head is retired, which makes that head
+//! unusable for fencing.
+//!
+//! The appended writes record the credential 4294967295, and all appended leaves repeat the
+//! timestamp of the shard's last leaf.
 
 use std::fs::{self, File};
 use std::io;

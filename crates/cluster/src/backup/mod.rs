@@ -1,4 +1,4 @@
-//! Backups of a cluster's logs, and the restore of a whole cluster. See `docs/backup.md`.
+//! Backups of a cluster's logs, and the restore of a whole cluster. See `docs/guide/backup.md`.
 
 mod cross_shard;
 mod download;

@@ -1,4 +1,4 @@
-//! Replays a shard's account filter by the rules of `docs/formats.md`.
+//! Replays a shard's account filter by the rules of `docs/reference/formats.md`.
 
 use std::collections::{BTreeSet, HashMap};
 

@@ -1,4 +1,5 @@
-//! Checks role changes by a link's hash, and revocations of all grants, against `docs/records.md`.
+//! Checks role changes by a link's hash, and revocations of all grants, against
+//! `docs/guide/permissions.md`.
 
 use std::collections::HashMap;
 

@@ -1,4 +1,5 @@
-//! Recomputes log roots (RFC 6962) and state roots (`docs/state-tree.md`) from SHA-256 alone.
+//! Recomputes log roots (RFC 6962) and state roots (`docs/reference/state-tree.md`) from SHA-256
+//! alone.
 
 use freshledger_protocol::{Hash, Head, ShardId};
 use sha2::{Digest, Sha256};

@@ -1,4 +1,5 @@
-//! The state machine of one object, by `docs/records.md`, and its records, by `docs/formats.md`.
+//! The state machine of one object, by `docs/guide/permissions.md`, and its records, by
+//! `docs/reference/formats.md`.
 
 use std::collections::HashMap;
 

@@ -1,4 +1,4 @@
-//! The records of a shard's principal index, by the rules of `docs/records.md`.
+//! The records of a shard's principal index, by the rules of `docs/reference/formats.md`.
 
 use std::collections::HashMap;
 

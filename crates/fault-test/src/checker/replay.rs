@@ -1,4 +1,4 @@
-//! Replays a shard's final log by the rules of `docs/records.md`.
+//! Replays a shard's final log by the rules of `docs/reference/write-rules.md`.
 
 use std::collections::HashMap;
 

@@ -1,4 +1,4 @@
-//! Converts a write's send time into log sizes, by the rules of `docs/records.md`.
+//! Converts a write's send time into log sizes, by the rules of `docs/reference/write-rules.md`.
 
 use freshledger_protocol::Write;
 

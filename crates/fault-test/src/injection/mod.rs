@@ -1,4 +1,30 @@
 //! The mechanisms of faults. They need no privileges, and act only on the test's own cluster.
+//!
+//! - Crash, pause: `SIGKILL`, `SIGSTOP`.
+//! - Partition, delay, loss: A proxy in front of each peer port blocks or delays each direction of
+//!   each link. A slow node also gets one in front of its client port.
+//! - Full, slow or hung disk; failing, stalled or slow fsync: A preloaded library intercepts the
+//!   node's reads, writes and syncs.
+//! - Power loss: That library keeps an undo log of unsynced writes. The test applies it, and
+//!   removes the runtime mark.
+//! - Old, empty or corrupt disk: The test exchanges, empties, truncates or edits the files of a
+//!   stopped node.
+//! - Replayed, spliced or delayed client messages: A proxy holds a node's TLS identity, but not its
+//!   signing key.
+//! - One delayed read of a check: That proxy splits a request by shard, and holds one part.
+//! - Two processes with one key: The test pauses a node, starts a second process with its keys and
+//!   an empty disk, and directs the peers to it.
+//! - Clock: The preloaded library adds an offset to a node's wall clock. `skewed-reissue` and
+//!   `skewed-clock` use offsets on both sides of the 250 ms bound, and the R7 check exempts none.
+//! - Rolled-back memory: The second process starts from a copy of the paused node's disk and
+//!   runtime mark. The test later kills it and resumes the first. This is outside the fault model,
+//!   and tests R3.
+//!
+//! A simulated power loss never undoes a rename, a deletion or a truncation, and does not tear or
+//! reorder one file's writes. `run` has one cell, and does not partition clients from nodes. It
+//! steps only nodes' wall clocks, one at a time. It uses the client library, not the agent or the
+//! CLI. To check a rolling upgrade, perform it during a `record` of the older release, because a
+//! new client needs upgraded nodes.
 
 mod clock_shim;
 mod cpu;

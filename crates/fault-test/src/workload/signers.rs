@@ -1,4 +1,5 @@
-//! Reads the signers of certified heads from the head file format of `docs/formats.md`.
+//! Reads the signers of certified heads from the head file format of
+//! `docs/reference/saved-files.md`.
 
 use borsh::BorshDeserialize;
 use freshledger_client::SavedHeads;

@@ -2,7 +2,8 @@
 //!
 //! Branches near the root stay in memory. Each subtree that fits in [`PAGE_BYTES`] is one flat
 //! page of packed blocks, which a [`PageSource`] can store and evict. Roots and proofs depend only on the records,
-//! never on the page boundaries. `docs/state-tree.md` defines the hashes and the proof bytes.
+//! never on the page boundaries. `docs/reference/state-tree.md` defines the hashes and the proof
+//! bytes.
 
 mod block;
 mod cache_line;

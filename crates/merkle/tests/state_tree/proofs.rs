@@ -128,7 +128,7 @@ fn documented_example_is_current() {
     let model = Model::from(records.map(|(byte, value)| (make_key(byte), value.to_vec())));
     let tree = build_tree(&model);
     let prove_key = |byte| assert_proven(&tree, &model, &[Query::for_key(make_key(byte))]);
-    let manual = include_str!("../../../../docs/state-tree.md").replace([' ', '\n'], "");
+    let manual = include_str!("../../../../docs/reference/state-tree.md").replace([' ', '\n'], "");
     for bytes in [tree.root().to_vec(), prove_key(0x10), prove_key(0x90)] {
         let hexadecimal = String::from_iter(bytes.iter().map(|byte| format!("{byte:02x}")));
         assert!(manual.contains(&hexadecimal), "the manual lacks {hexadecimal}");

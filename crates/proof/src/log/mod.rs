@@ -1,7 +1,7 @@
 //! The RFC 6962 log tree.
 //!
 //! Provers read the hashes of complete subtrees through a [`HashReader`]; verifiers need no
-//! storage. `docs/log-tree.md` defines the proof formats.
+//! storage. `docs/reference/log-tree.md` defines the proof formats.
 
 mod consistency;
 mod extension;

@@ -1,7 +1,7 @@
 //! Proofs about the state tree, a path-compressed binary Merkle trie.
 //!
-//! `docs/state-tree.md` defines the hashes and the proof bytes. The public modules hold what the
-//! prover shares with [`verify_proof`].
+//! `docs/reference/state-tree.md` defines the hashes and the proof bytes. The public modules hold
+//! what the prover shares with [`verify_proof`].
 
 pub mod hashing;
 mod key;

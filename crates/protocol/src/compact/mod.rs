@@ -3,7 +3,7 @@
 //!
 //! It is lossless: [`ResponseDecoder`] returns exactly the frame that a prover gave to
 //! [`ResponseEncoder`], even if that proves a fork. The verifier sees only the decoded frame, so no
-//! safety rule depends on this module. `docs/formats.md` defines the bytes.
+//! safety rule depends on this module. `docs/reference/wire-protocol.md` defines the bytes.
 
 mod cache;
 mod decoder;

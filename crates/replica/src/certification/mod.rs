@@ -8,8 +8,8 @@
 //!
 //! If three replicas had applied a write before a nonce existed, one of them is among the nonce's
 //! three signers. Its floor includes the write, because a commit position falls only in a restart,
-//! and ReadIndex catch-up restores it before the replica is active. `docs/protocol.md` has the full
-//! rules.
+//! and ReadIndex catch-up restores it before the replica is active. `docs/internals/protocol.md`
+//! has the steps of a round.
 
 mod attempt;
 mod context;

@@ -1,4 +1,25 @@
 //! Incarnations: names for the periods in which a node has lost none of its durable state.
+//!
+//! A node without a valid mark takes a new incarnation: the highest counter that it knows plus one,
+//! with a random 32-bit suffix. It sends nothing until that is durable. Every frame carries the
+//! sender's vector of all incarnations, which the receiver merges first. What the receiver then
+//! does depends on what the frame names.
+//!
+//! - A newer incarnation of a peer: stores it, abandons its candidacies, forgets that peer's
+//!   acknowledgements, purges the messages queued for it, and restarts its own recovery request
+//!   with a new nonce.
+//! - A newer incarnation of the receiver: takes a higher one and repeats log recovery for every
+//!   shard.
+//! - An older incarnation of the sender or the receiver: drops the frame and replies with its own
+//!   vector.
+//!
+//! The second rule can affect an active node: an earlier, aborted recovery may have left a higher
+//! incarnation at a peer that was unreachable since. The node returns to `waiting`, and needs case
+//! b or c again.
+//!
+//! A peer answers a recovery request only after the asker's incarnation, and the log that it
+//! reports, are durable. An accepted answer therefore proves that the incarnation is above any that
+//! this peer knew.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::NodeId;

@@ -1,4 +1,39 @@
 //! The node's side of a membership change: which manifest it holds, and who its peers are.
+//!
+//! The root key signs a new manifest. Besides its members, each cell lists its `replacements`: for
+//! every epoch after the first, the retired member and the id of its successor. So the newest
+//! manifest defines the members and keys of every epoch, and a node or client that is several
+//! epochs behind needs no other.
+//!
+//! A node adopts a manifest only if the version is higher and the history continues its own. It
+//! writes the manifest to its WAL and its `manifest_file`, and passes it to its peers. Nodes that
+//! hold different manifests of one version ignore each other, so an interrupted replacement must
+//! resume with the manifest that it first signed.
+//!
+//! 1. An admin installs the manifest on any member. That node refuses, and nothing changes, unless
+//!    three of the members that remain are active and do not lag.
+//! 2. Each node stops signing for the old epoch when it adopts the manifest, and from then on
+//!    answers clients that hold an older one with `ManifestOutdated`.
+//! 3. Each shard's leader commits an **epoch leaf**. A replica that applies it enters the joint
+//!    configuration, in which Raft needs a majority of the old members and of the new ones.
+//! 4. Each old member that has applied the leaf signs an `EpochStatement`. The leader commits three
+//!    of them in an **activation leaf**. They are checked against the old members' keys, which a
+//!    state record holds from the epoch leaf until then, so that checkpoints and snapshots carry
+//!    them.
+//! 5. A replica that applies the activation leaf leaves the joint configuration and signs for the
+//!    new epoch.
+//! 6. The new node starts with the new manifest and an empty, unformatted data directory, and
+//!    recovers like any node that lost its disk.
+//! 7. Stop the retired node and destroy its key. Only then wipe its disk.
+//!
+//! Steps 2 to 5 need neither the new node nor the retired one, and continue by themselves after any
+//! crash. A shard refuses requests during them, for about two commits and a round trip; clients
+//! retry.
+//!
+//! Start the new node only after step 1 has succeeded. It passes its manifest to its peers too,
+//! without the check of step 1.
+//!
+//! A retired node that still has its key remains part of its epochs' fault model.
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;

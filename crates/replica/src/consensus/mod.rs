@@ -1,7 +1,7 @@
 //! Raft for all of a node's shards, recovery, WAL records and peer frames.
 //!
 //! Inputs only change memory. [`Consensus::flush`] turns everything since the previous flush into
-//! one WAL record and one frame for each peer. `docs/recovery.md` states the rules.
+//! one WAL record and one frame for each peer. `docs/internals/replication.md` is an overview.
 
 mod assessment;
 mod clock;

@@ -1,4 +1,7 @@
 //! Raft messages in the project's encoding, so that protobuf never parses bytes from the network.
+//!
+//! raft-rs depends on `protobuf` 2.28, which can overflow its stack on crafted input
+//! (RUSTSEC-2024-0437).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

@@ -1,7 +1,7 @@
 //! A shard's state machine: turns committed commands into log leaves and state versions.
 //!
 //! Its whole state is a deterministic function of the leaves, whatever their division into Raft
-//! entries. `docs/records.md` describes the rules.
+//! entries. `docs/reference/write-rules.md` describes the rules.
 
 mod account_filter;
 mod membership;

@@ -2,6 +2,28 @@
 //!
 //! A revocation, a removal, a trash or a move is evident from its leaf, so the window remembers it. A
 //! leaf does not show whether it lowered a role or an expiry, so the state holds the last such index.
+//!
+//! # Why a send time is safe
+//!
+//! `docs/reference/write-rules.md` states the rules.
+//!
+//! 1. A send time counts only until its expiry, and only under a leader that bounds the cell's
+//!    time. So the write follows no narrowing that began after its deadline, or over 650 ms after
+//!    it was sent. The limit by the deadline treats the receipt's age as zero, so R7 holds even if
+//!    the client's clock has jumped.
+//! 2. Within those 650 ms, every entry since the send was stamped by this leader with a bounded
+//!    clock. The receipt's leaf is at least its age old at the send, and the time between two
+//!    leaves exceeds the difference of their timestamps by at most 250 ms. So a leaf after the send
+//!    is stamped later than 250 ms before the send time. Every earlier leaf therefore existed at
+//!    the send, when the caller still waited.
+//! 3. A write that follows any other narrowing has an earlier one within 1 s plus the clock error,
+//!    so its object was contended. **A canceled write follows no later narrowing of any other
+//!    object.**
+//!
+//! Steps 2 and 3, and the 650 ms, assume that the client's monotonic clock has not gained time
+//! since its receipt. If it has gained `d`, and the attempt is also canceled and delayed, the
+//! attempt counts as sent up to `d` later, but never after its deadline. A clock that loses time,
+//! as in a restored machine, only causes rejections.
 
 use freshledger_merkle::state::PageError;
 use freshledger_protocol::limits::CLOCK_ERROR_MAX;

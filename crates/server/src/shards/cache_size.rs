@@ -3,7 +3,8 @@
 use freshledger_protocol::NodeId;
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 
-/// A node's memory that depends on neither the cache nor the records; see `docs/state-storage.md`.
+/// A node's memory that depends on neither the cache nor the records; see
+/// `docs/guide/deployment.md`.
 const FIXED_BYTES: u64 = 2 << 30;
 const CACHE_BYTES_MIN: u64 = 256 << 20;
 

@@ -1,4 +1,14 @@
 //! Decides when each shard is checkpointed.
+//!
+//! Shards take turns. A cycle over all of them lasts one interval, or 256 MiB of applied entries if
+//! that comes first. When changed pages fill half of the cache, the shard with the most is
+//! checkpointed at once, and at 70% applying waits for the checkpoint. A cache above 4 GiB counts
+//! as 4 GiB here. Applying also waits once 256 MiB of entries are in no checkpoint. Each change
+//! counts as at least 64 bytes in both limits. If that makes a quorum lag, the leaders limit the
+//! writes.
+//!
+//! These limits bound a restart's work to about 2 million writes or 4 million changes, and 450,000
+//! page reads.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};

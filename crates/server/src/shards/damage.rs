@@ -1,4 +1,24 @@
 //! The damage that the scrub has found and not repaired.
+//!
+//! Each kind of damage has its own repair.
+//!
+//! - `roots`, the checkpoint, the page index, the header of `pages`, `archive-identity`, the
+//!   manifest: Rewritten from memory.
+//! - `pages` or the active segment, removed or replaced while open: Copied back from the open file.
+//! - A WAL segment: The node starts a new segment and checkpoints every shard, which removes the
+//!   damaged one.
+//! - The signing key, `tls.pem`, `node.toml`: Only reported; the operator restores the file.
+//! - `window`: Ignored, and rebuilt from the log at the next start.
+//! - A hashes file: Recomputed from the segment's leaves.
+//! - Local or archived leaves: From the other of the two, or else from a peer, unless there is a
+//!   conflict.
+//! - A state page: From memory, or from a peer's records of the same key range if they have the
+//!   page's hash. If a write needs it first, a snapshot replaces the shard's state.
+//! - At a start, sealed leaves under the duplicate window: The shard's state is rebuilt; its log is
+//!   kept.
+//! - At a start, the checkpoint, `roots` or the active segment: The shard is rebuilt; its archive
+//!   is kept.
+//! - At a start, the WAL: The node recovers from its peers before it votes.
 
 use std::collections::BTreeSet;
 use std::fmt::Display;

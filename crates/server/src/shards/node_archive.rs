@@ -1,4 +1,26 @@
 //! A node's archive, and the rules for giving a location its first identity.
+//!
+//! A node compares the archive's `identity` with its own copy before and after each upload and
+//! listing, before each removal of a local file, and every 5 seconds. While the identity is missing
+//! or different, the node writes nothing there, removes nothing, and reports each shard with
+//! archived segments as `backfilling`. It resumes by itself when the archive is back. A start waits
+//! at most 2 seconds for the first check, so an archive that hangs does not keep the node from
+//! serving.
+//!
+//! A node without a copy, such as a new member or one with an empty disk, adopts the identity that
+//! it finds. If there is none, it creates one, except in three cases:
+//!
+//! - `/etc/fstab` lists a volume at or above the directory, and it is not mounted. Mount it.
+//! - The directory does not exist, and its nearest existing ancestor is empty and has nothing
+//!   mounted on it. Mount the volume, or create the directory.
+//! - The node lacks old segments, and the configured location holds none of those shards. This
+//!   protects an archive from before identities existed. Mount it; if it is gone, empty the node's
+//!   data directory.
+//!
+//! Such a node cannot tell an unmounted mount point that `/etc/fstab` omits from a new, empty
+//! directory. If `directory` is that mount point itself, it archives there, and reports a missing
+//! or different identity once a mount hides those files. They are then recovered by moving the
+//! archive.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};

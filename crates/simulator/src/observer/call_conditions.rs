@@ -1,5 +1,6 @@
-//! Checks that a write takes effect only under the conditions of its call, as `docs/records.md`
-//! states them. It uses true time and the true log, and nothing that the client computes.
+//! Checks that a write takes effect only under the conditions of its call, as
+//! `docs/guide/permissions.md` states them. It uses true time and the true log, and nothing that
+//! the client computes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

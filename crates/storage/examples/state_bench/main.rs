@@ -1,4 +1,4 @@
-//! Benchmarks of the state tree and its storage. `docs/state-storage.md` has the results.
+//! Benchmarks of the state tree and its storage. `journal/compact-state.md` has the results.
 //!
 //! Every proof is verified and compared with the expected answer. Reads `/proc`, so it needs Linux.
 

@@ -3,7 +3,7 @@
 //! A replica always has the root of every sealed segment and all leaves of the active one. The
 //! files of a sealed segment may be local, archived, or not yet backfilled; its root verifies any
 //! copy. Only committed leaves are appended, so stored leaves are never replaced by different ones.
-//! `docs/storage-formats.md` defines the formats.
+//! `docs/reference/storage-formats.md` defines the formats.
 
 mod active_segment;
 mod archive_reader;

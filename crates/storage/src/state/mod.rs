@@ -1,6 +1,22 @@
 //! Paged storage and incremental checkpoints for the state tree.
 //!
-//! `docs/state-storage.md` describes the files and the order in which they are written.
+//! `docs/reference/storage-formats.md` defines the files.
+//!
+//! A checkpoint runs beside writes and reads, and costs only the pages that changed:
+//!
+//! 1. Write dirty pages to free *extents* of 8 KiB, which they share, and sync. A page that differs
+//!    from its stored bytes by at most 255 bytes, or about four writes, is not written. That
+//!    *patch* stays in memory. Up to as many unchanged pages move out of extents that are partly
+//!    obsolete.
+//! 2. Append a delta with the locations and patches to the index, and sync. Once half of the index
+//!    is obsolete, write a new one.
+//! 3. Replace `checkpoint` by a rename, and sync the directory.
+//!
+//! A power loss before step 3 leaves the previous checkpoint intact, because an extent is free only
+//! when neither the durable checkpoint nor any version in memory refers to it.
+//!
+//! A restart reads the index, rebuilds the branches and compares their root with the checkpoint's.
+//! The node then serves, while four threads read the page files in order until the cache is full.
 
 mod cache;
 mod page_file;

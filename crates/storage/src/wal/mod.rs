@@ -1,7 +1,7 @@
 //! The node's write-ahead log: hash-chained frames in preallocated segments.
 //!
 //! Each [`Wal::sync`] writes all records appended since the previous one as one frame, with one
-//! write and one fdatasync. `docs/storage-formats.md` defines the format.
+//! write and one fdatasync. `docs/reference/storage-formats.md` defines the format.
 
 mod allocator;
 mod frame;

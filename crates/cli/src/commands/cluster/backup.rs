@@ -105,7 +105,8 @@ fn list_next_steps(
     let mut lines = vec![
         "The cluster is restored with new keys, and the old keys in its directory are deleted."
             .to_owned(),
-        "A client that has seen a lost write fails until you follow docs/backup.md.".to_owned(),
+        "A client that has seen a lost write fails until you follow docs/guide/backup.md."
+            .to_owned(),
     ];
     let files = summary.newer_head_files.iter();
     lines.extend(files.map(|path| format!("{path:?} proves that writes are lost.")));

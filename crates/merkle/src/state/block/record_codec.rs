@@ -1,4 +1,4 @@
-//! Packs a sequence of records. `docs/storage-formats.md` defines the bytes.
+//! Packs a sequence of records. `docs/reference/storage-formats.md` defines the bytes.
 //!
 //! It recognizes the ledger's headers and entries by their bytes. Any other key and value is stored
 //! literally, so a change to those types can cost space but never a record.

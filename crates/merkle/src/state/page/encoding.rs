@@ -1,4 +1,4 @@
-//! The stored forms of a page. `docs/storage-formats.md` defines the bytes.
+//! The stored forms of a page. `docs/reference/storage-formats.md` defines the bytes.
 
 use std::ops::Deref;
 

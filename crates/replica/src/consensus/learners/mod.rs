@@ -2,7 +2,7 @@
 //!
 //! A learner receives only committed entries, so any replica can be its source, and no leader,
 //! election or flow control depends on it. It keeps no WAL: after a restart it continues from its
-//! checkpoints. `docs/learners.md` describes the design.
+//! checkpoints. `docs/internals/replication.md` describes the design.
 
 mod feed;
 mod followed_shard;

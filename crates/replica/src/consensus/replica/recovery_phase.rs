@@ -1,4 +1,61 @@
 //! A replica's progress through log recovery and ReadIndex catch-up.
+//!
+//! # Log recovery
+//!
+//! **a. The runtime mark proves the disk current.** After each WAL sync, and before any message
+//! that depends on it, the node writes its incarnation, its WAL position and the shards that have
+//! completed log recovery to a memory-backed file. If the mark is from this boot and the WAL
+//! contains that position, those shards rejoin as in plain Raft, under the same incarnation. A
+//! checkpoint that is older than the start of the WAL, or a WAL without a base record, voids the
+//! whole mark.
+//!
+//! **b. Three peers that have completed log recovery** answer a recovery request.
+//!
+//! **c. All four peers** answer, in any state, and at most two of the five disks are known to be
+//! damaged.
+//!
+//! **d. An operator vouches for the disk.** The node still asks its peers. It continues once three
+//! disks that are not known to be damaged have answered, its own included, or once all five have
+//! and at least one is undamaged or still holds a log. Vouching for a disk that is in fact old
+//! voids every promise: a revoked grant can return.
+//!
+//! From format version 3 on, a vouched node also reports its voucher until it is active. A peer
+//! then continues without one of its own if all five have answered, and the undamaged disks, of
+//! which there must be one, are all vouched.
+//!
+//! In b, c and d the replica takes the highest term and the most advanced `(term, index)` from the
+//! answers.
+//!
+//! 1. Until then it handles no Raft message and no commit hint.
+//! 2. It adopts that term, never lowering its own, and records a vote for itself so that it casts
+//!    no other.
+//! 3. The position is its *recovery target*. It has completed log recovery when its durable log
+//!    reaches the target.
+//! 4. The target is not stored, and not reported to others. If no leader appears within three
+//!    election timeouts, the replica asks again and replaces it: the only copy of an uncommitted
+//!    target may be lost.
+//!
+//! # Known damage
+//!
+//! A node logs each of these findings and records it in its WAL. The shard then counts as damaged,
+//! across restarts and reboots, until it completes log recovery. Each finding is followed by the
+//! shards that it damages.
+//!
+//! - The WAL is missing or corrupt, or has no base record: all.
+//! - A checkpoint is missing or corrupt, or older than the start of the WAL, and the WAL cannot
+//!   rebuild it: that one.
+//! - The WAL lacks the last position at which, according to the runtime mark, a shard had completed
+//!   log recovery: all.
+//! - A peer knows a higher incarnation of the node: those that have not completed log recovery
+//!   since the process started.
+//! - A leader's heartbeat commits an entry that the node acknowledged and no longer holds: all, and
+//!   the node takes a new incarnation.
+//!
+//! # ReadIndex catch-up
+//!
+//! The replica asks the leader for a Raft ReadIndex, with a new random context for every attempt,
+//! and applies up to it. Its commit position is then at least any that it ever applied. It becomes
+//! active once the WAL and the mark also record that it completed log recovery.
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,15 @@
 //! Brings a shard to a peer's applied version when Raft no longer has the entries.
+//!
+//! 1. A peer pins its newest version, and proves that its log extends the replica's.
+//! 2. If few leaves are missing, the replica replays them. Otherwise it copies the state in chunks
+//!    of 8,192 records, the segments under the duplicate window, and the roots of all older
+//!    segments. It verifies every chunk against the pinned head before it stores it.
+//! 3. It saves a checkpoint, rejoins Raft and serves requests.
+//! 4. It backfills older segments, newest first, from the archive or from peers. Until then it
+//!    refuses reads that need them, and clients use another node.
+//!
+//! After a lost connection, a transfer resumes at the same chunk. If the source or the replica
+//! stops, only the shards in progress start again, and a backfill repeats at most one segment.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
