@@ -79,7 +79,7 @@ pub fn build_startup(node: u8) -> Startup {
         replacements: Vec::new(),
     };
     let manifest =
-        Manifest { cluster_id, version: 1, shard_count: 1, window: 1, cells: vec![cell] };
+        Manifest::new(cluster_id, 1, 1, vec![cell]);
     let machine =
         StateMachine::new(StateMachineConfig { root_key, shard, shard_count: 1, window: 1 });
     let mut wal = WalReplay::default();

@@ -172,8 +172,7 @@ fn build_manifest(
             .collect(),
     };
     let cells = (0..cell_count).map(build_cell).collect();
-    let manifest =
-        Manifest { cluster_id: root_key.to_cluster_id(), version: 1, shard_count, window, cells };
+    let manifest = Manifest::new(root_key.to_cluster_id(), shard_count, window, cells);
     manifest.validate()?;
     validate_hosts(&manifest.cells, |_| true)?;
     Ok(manifest)

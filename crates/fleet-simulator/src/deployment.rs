@@ -59,13 +59,12 @@ fn build_manifest(config: &Config, root_key: &SigningKey) -> TrustedManifest {
         members: members.to_vec(),
         replacements: Vec::new(),
     });
-    let manifest = Manifest {
-        cluster_id: root_key.public_key().to_cluster_id(),
-        version: 1,
+    let manifest = Manifest::new(
+        root_key.public_key().to_cluster_id(),
         shard_count,
-        window: WINDOW_DEFAULT,
-        cells: cells.collect(),
-    };
+        WINDOW_DEFAULT,
+        cells.collect(),
+    );
     TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, root_key))
         .expect("cell_count is between 1 and 64")
 }

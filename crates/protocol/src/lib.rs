@@ -30,6 +30,7 @@ mod read;
 mod record;
 mod replacement;
 pub mod schedule;
+mod shard_move;
 mod signing;
 mod slow_members;
 mod status;
@@ -63,6 +64,7 @@ pub use record::{
     Entry, Header, ObjectKey, ObjectKind, ObjectStatus, Parent, UntrashRecord, Version,
 };
 pub use replacement::Replacement;
+pub use shard_move::{MovePhase, ShardMove};
 pub use signing::{InvalidSignature, PublicKey, Signable, Signature, Signed, SigningKey};
 pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
 pub use status::{

@@ -1,13 +1,14 @@
 //! The manifest: cells, members, keys, shard assignment and epochs, signed by the root key.
 
 use std::collections::HashSet;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::limits::{CELL_SIZE, QUORUM, SHARD_COUNT_MAX, WINDOW_MAX};
 use crate::{
-    ClusterId, Epoch, InputError, NodeId, PublicKey, Replacement, ShardId, ShardMask, Signable,
-    Signed,
+    ClusterId, Epoch, InputError, MovePhase, NodeId, PublicKey, Replacement, ShardId, ShardMask,
+    ShardMove, Signable, Signed,
 };
 
 /// A node, as a member of a cell.
@@ -69,7 +70,7 @@ impl Cell {
 }
 
 /// The layout of a cluster.
-#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Manifest {
     /// The cluster.
     pub cluster_id: ClusterId,
@@ -81,6 +82,38 @@ pub struct Manifest {
     pub window: u64,
     /// The cells. Each shard is in exactly one.
     pub cells: Vec<Cell>,
+    /// Every handover of shards, oldest first.
+    pub moves: Vec<ShardMove>,
+    /// The progress of the newest move.
+    pub move_phase: MovePhase,
+}
+
+/// Set in the encoded `shard_count` if `moves` and `move_phase` follow `cells`.
+const MOVES_FLAG: u8 = 0x80;
+
+impl BorshSerialize for Manifest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flagged_count = self.shard_count | if self.has_moves() { MOVES_FLAG } else { 0 };
+        (self.cluster_id, self.version, flagged_count, self.window, &self.cells)
+            .serialize(writer)?;
+        if self.has_moves() { (&self.moves, &self.move_phase).serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Manifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (cluster_id, version, flagged_count, window, cells): (_, _, u8, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let mut manifest =
+            Self { version, ..Self::new(cluster_id, flagged_count & !MOVES_FLAG, window, cells) };
+        if flagged_count & MOVES_FLAG != 0 {
+            (manifest.moves, manifest.move_phase) = BorshDeserialize::deserialize_reader(reader)?;
+            if !manifest.has_moves() {
+                return Err(io::Error::other("the manifest is flagged, but has no moves"));
+            }
+        }
+        Ok(manifest)
+    }
 }
 
 impl Signable for Manifest {
@@ -88,6 +121,12 @@ impl Signable for Manifest {
 }
 
 impl Manifest {
+    /// Creates the first version of a cluster's manifest.
+    pub fn new(cluster_id: ClusterId, shard_count: u8, window: u64, cells: Vec<Cell>) -> Self {
+        let (moves, move_phase) = Default::default();
+        Self { cluster_id, version: 1, shard_count, window, cells, moves, move_phase }
+    }
+
     /// Returns all shards of the cluster.
     pub fn shards(&self) -> ShardMask {
         (0..self.shard_count).map(ShardId).collect()
@@ -150,7 +189,12 @@ impl Manifest {
                 return Err(InputError::new("address", format!("{repeated:?} is used twice")));
             }
         }
-        self.validate_replacements()
+        self.validate_replacements()?;
+        self.validate_moves()?;
+        match self.move_phase {
+            MovePhase::Copying(_) => self.hand_over_shards().map(drop),
+            MovePhase::Complete | MovePhase::HandingOver => Ok(()),
+        }
     }
 }
 

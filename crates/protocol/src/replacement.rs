@@ -15,9 +15,14 @@ pub struct Replacement {
 }
 
 impl Cell {
+    /// Returns the epoch of the cell's founding members.
+    pub fn first_epoch(&self) -> Epoch {
+        Epoch(self.epoch.0.saturating_sub(self.replacements.len() as u64))
+    }
+
     /// Returns the members in `epoch`, or `None` if the cell has not had that epoch.
     pub fn list_epoch_members(&self, epoch: Epoch) -> Option<Vec<&Member>> {
-        let first_undone = usize::try_from(epoch.0.checked_sub(FIRST_EPOCH.0)?).ok()?;
+        let first_undone = usize::try_from(epoch.0.checked_sub(self.first_epoch().0)?).ok()?;
         let mut members: Vec<&Member> = self.members.iter().collect();
         for Replacement { retired, successor } in
             self.replacements.get(first_undone..)?.iter().rev()
@@ -30,7 +35,7 @@ impl Cell {
     /// Iterates over the nodes that are members in `epoch` or in any later one.
     pub fn list_members_since(&self, epoch: Epoch) -> impl Iterator<Item = &Member> {
         let replacements =
-            self.replacements.iter().skip(epoch.0.saturating_sub(FIRST_EPOCH.0) as usize);
+            self.replacements.iter().skip(epoch.0.saturating_sub(self.first_epoch().0) as usize);
         self.members.iter().chain(replacements.map(|replacement| &replacement.retired))
     }
 
@@ -39,11 +44,12 @@ impl Cell {
         self.list_members_since(FIRST_EPOCH).find(|member| member.id == node)
     }
 
-    /// Returns whether this cell has the shards and the history of members and keys of `older`.
+    /// Returns whether this cell has the history of members and keys of `older`, and no further shard.
     pub fn extends(&self, older: &Self) -> bool {
         let is_same = |(a, b): (&Member, &Member)| (a.id, a.public_key) == (b.id, b.public_key);
         let members = self.list_epoch_members(older.epoch);
-        self.shards == older.shards
+        (self.shards - older.shards).is_empty()
+            && self.first_epoch() == older.first_epoch()
             && self.replacements.starts_with(&older.replacements)
             && members.is_some_and(|members| members.into_iter().zip(&older.members).all(is_same))
     }
@@ -52,6 +58,7 @@ impl Cell {
 impl Manifest {
     /// Returns the next version, in which `successor` replaces the member `retired`.
     pub fn replace_member(&self, retired: NodeId, successor: Member) -> Result<Self, InputError> {
+        self.check_move_complete()?;
         let not_member = || InputError::new("node", format!("node {retired} is not a member"));
         let mut manifest = self.clone();
         let cell = &mut manifest.cells[self.find_node_cell(retired).ok_or_else(not_member)?];
@@ -73,11 +80,11 @@ impl Manifest {
         NodeId(self.list_all_members().map(|member| member.id.0).max().unwrap_or(0) + 1)
     }
 
-    /// Checks that each history leads back to the first epoch, and reuses no id or key.
+    /// Checks that each history leads back to its cell's first epoch, and reuses no id or key.
     pub(crate) fn validate_replacements(&self) -> Result<(), InputError> {
         for (cell_index, cell) in self.cells.iter().enumerate() {
-            if cell.epoch.0 != FIRST_EPOCH.0 + cell.replacements.len() as u64
-                || cell.list_epoch_members(FIRST_EPOCH).is_none()
+            if cell.first_epoch() < FIRST_EPOCH
+                || cell.list_epoch_members(cell.first_epoch()).is_none()
             {
                 let reason =
                     format!("those of cell {cell_index} do not lead to epoch {}", cell.epoch);
@@ -97,6 +104,6 @@ impl Manifest {
     }
 
     fn list_all_members(&self) -> impl Iterator<Item = &Member> {
-        self.cells.iter().flat_map(|cell| cell.list_members_since(FIRST_EPOCH))
+        self.list_cells().flat_map(|cell| cell.list_members_since(FIRST_EPOCH))
     }
 }

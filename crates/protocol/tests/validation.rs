@@ -26,7 +26,7 @@ fn build_manifest() -> Manifest {
         replacements: Vec::new(),
     });
     let cluster_id = build_key(0).public_key().to_cluster_id();
-    Manifest { cluster_id, version: 1, shard_count: 3, window: WINDOW_DEFAULT, cells: cells.into() }
+    Manifest::new(cluster_id, 3, WINDOW_DEFAULT, cells.into())
 }
 
 #[test]

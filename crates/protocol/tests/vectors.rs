@@ -168,7 +168,7 @@ fn manifest_and_membership_leaves_match_their_vectors() {
     let cells =
         vec![Cell { epoch: Epoch(5), shards: ShardMask(7), members: vec![member], replacements }];
     let cluster_id = ClusterId([1; 32]);
-    let manifest = Manifest { cluster_id, version: 2, shard_count: 3, window: 4, cells };
+    let manifest = Manifest { version: 2, ..Manifest::new(cluster_id, 3, 4, cells) };
     assert_hex(
         encode(&LeafContent::Epoch(Signed::new(manifest, &build_key()))),
         "0101010101010101010101010101010101010101010101010101010101010101010200000000000000030400\

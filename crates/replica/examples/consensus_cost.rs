@@ -60,7 +60,7 @@ fn start_node(node: u8) -> Consensus {
         members: members.collect(),
         replacements: Vec::new(),
     }];
-    let manifest = Manifest { cluster_id, version: 1, shard_count: 64, window: 1, cells };
+    let manifest = Manifest::new(cluster_id, 64, 1, cells);
     let mut wal = WalReplay::default();
     wal.push(1, &format_record(cluster_id, NodeId(node.into()))).expect("the record is valid");
     let checkpoints = SHARDS.iter().map(|shard| build_version(shard, RaftPosition::default()));

@@ -36,18 +36,17 @@ pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
     let root_key = derive_key(NodeId(0));
     let members = (1..=CELL_SIZE as u32).map(NodeId).map(build_member);
     let shards = (0..config.shard_count).map(ShardId).collect();
-    let manifest = Manifest {
-        cluster_id: root_key.public_key().to_cluster_id(),
-        version: 1,
-        shard_count: config.shard_count,
-        window: config.window,
-        cells: vec![Cell {
+    let manifest = Manifest::new(
+        root_key.public_key().to_cluster_id(),
+        config.shard_count,
+        config.window,
+        vec![Cell {
             epoch: FIRST_EPOCH,
             shards,
             members: members.collect(),
             replacements: Vec::new(),
         }],
-    };
+    );
     TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key))
         .expect("shard_count and window are within the manifest's limits")
 }

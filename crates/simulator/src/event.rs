@@ -87,6 +87,7 @@ pub(crate) enum ClientEvent {
 }
 
 /// What a client sends on a connection.
+#[expect(clippy::large_enum_variant, reason = "most messages are requests")]
 pub(crate) enum ClientMessage {
     Connect,
     Handshake,

@@ -56,7 +56,7 @@ fn build_client_parts(window: u64, order_index: usize) -> ClientParts {
     });
     let root_key = derive_node_key(NodeId(0));
     let cluster_id = root_key.public_key().to_cluster_id();
-    let manifest = Manifest { cluster_id, version: 1, shard_count: 3, window, cells: cells.into() };
+    let manifest = Manifest::new(cluster_id, 3, window, cells.into());
     let manifest = TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key));
     let credential = Credential { id: CredentialId(1), role: CredentialRole::Writer };
     ClientParts {

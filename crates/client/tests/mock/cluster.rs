@@ -102,7 +102,7 @@ impl Cluster {
             replacements: Vec::new(),
         };
         let cluster_id = root_key.to_public_key().to_cluster_id();
-        let manifest = Manifest { cluster_id, version: 1, shard_count, window, cells: vec![cell] };
+        let manifest = Manifest::new(cluster_id, shard_count, window, vec![cell]);
         let manifest = sign_manifest(&root_key, manifest);
         let ledger = Arc::new(Mutex::new(Ledger::new(manifest.clone())));
         let handler: Handler = Arc::new(Mutex::new(Box::new(|exchange| exchange.send_answer())));

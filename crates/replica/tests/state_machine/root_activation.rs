@@ -27,7 +27,7 @@ fn only_the_root_signature_of_this_shard_and_epoch_activates_it_from_version_3()
     let cluster_id = root.public_key().to_cluster_id();
     let (members, shards) = ((1..=5).map(build_member).collect(), ShardId(0).into());
     let cells = vec![Cell { epoch: Epoch(1), shards, members, replacements: Vec::new() }];
-    let manifest = Manifest { cluster_id, version: 1, shard_count: 1, window: 100, cells };
+    let manifest = Manifest::new(cluster_id, 1, 100, cells);
     let manifest = manifest.replace_member(NodeId(1), build_member(6)).unwrap();
     shard.apply_commands(&[Command::Epoch(SignedManifest::new(manifest, &root))]);
 

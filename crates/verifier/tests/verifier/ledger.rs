@@ -51,8 +51,7 @@ pub(crate) fn build_manifest(shard_count: u8, version: u64, epoch: u64) -> Manif
         Cell { epoch: Epoch(1), shards, members, replacements: Vec::new() }
     });
     let cluster_id = get_root_key().to_cluster_id();
-    let mut manifest =
-        Manifest { cluster_id, version, shard_count, window: 1_000, cells: cells.collect() };
+    let mut manifest = Manifest::new(cluster_id, shard_count, 1_000, cells.collect());
     for id in 1..epoch as u32 {
         manifest = manifest.replace_member(NodeId(id), build_member(id + 20)).unwrap();
     }

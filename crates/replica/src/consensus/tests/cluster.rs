@@ -70,7 +70,7 @@ pub(super) fn build_manifest(shard_count: u8) -> Manifest {
         replacements: Vec::new(),
     };
     let cluster_id = derive_key(0).public_key().to_cluster_id();
-    Manifest { cluster_id, version: 1, shard_count, window: 64, cells: vec![cell] }
+    Manifest::new(cluster_id, shard_count, 64, vec![cell])
 }
 
 impl Cluster {

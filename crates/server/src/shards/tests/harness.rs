@@ -84,13 +84,7 @@ pub(super) struct Disk {
 
 impl Disk {
     pub(super) fn new() -> Self {
-        let manifest = Manifest {
-            cluster_id: ClusterId([1; 32]),
-            version: 1,
-            shard_count: 1,
-            window: WINDOW,
-            cells: Vec::new(),
-        };
+        let manifest = Manifest::new(ClusterId([1; 32]), 1, WINDOW, Vec::new());
         let settings = StorageSettings {
             checkpoint_interval_seconds: 3600.try_into().unwrap(),
             apply_thread_count: Some(4.try_into().unwrap()),
