@@ -91,12 +91,6 @@ pub enum Unavailable {
     /// The answer was from another epoch, as it may be during a membership change.
     #[error("{0}")]
     OtherEpoch(VerifyError),
-    /// A newer manifest assigns shards to other cells.
-    #[error("manifest {manifest_version} moves shards between cells")]
-    MovedShards {
-        /// The version of that manifest.
-        manifest_version: u64,
-    },
     /// A node claimed that a write was outside its window, and a later head disproves that.
     #[error("a node reported base_size {base_size} as unusable at size {size}")]
     UnusableBase {

@@ -115,7 +115,8 @@ async fn report_fork(
     }
     let (manifest, shard) = (state.get_manifest(), evidence.heads().larger().shard);
     let mut results = FuturesUnordered::new();
-    for member in &manifest.cells[state.get_cell_index(shard)].members {
+    let cells = manifest.cells.iter().filter(|cell| cell.shards.contains(shard));
+    for member in cells.flat_map(|cell| &cell.members) {
         results.push(send_heads(state, member, evidence, timeout));
     }
     let (mut conflict_count, mut consistent_count) = (0, 0);

@@ -5,8 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
-    CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, ShardMask, SignedCredential,
-    SignedManifest,
+    CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential, SignedManifest,
 };
 use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
 use parking_lot::Mutex;
@@ -39,9 +38,10 @@ pub(crate) struct ClientState {
     pub(crate) fixed_coordinator: Option<NodeId>,
     /// The learners that the client knows of before any greeting.
     pub(crate) learners: OnceLock<Vec<NodeLocation>>,
+    /// One for each cell that the cluster can grow to.
     pub(crate) cells: Vec<CellState>,
-    /// The index in `cells` of each shard.
-    cell_indexes: Vec<u8>,
+    /// The index in `cells` of each shard, in the manifest by which the engine routes.
+    cell_indexes: Vec<AtomicU8>,
     pub(crate) trust: Mutex<Trust>,
     /// The version of the tracker's manifest, readable without the lock.
     pub(crate) manifest_version: AtomicU64,
@@ -54,8 +54,8 @@ pub(crate) struct ClientState {
     pub(crate) fork_reports: ForkReports,
 }
 
+#[derive(Default)]
 pub(crate) struct CellState {
-    pub(crate) shards: ShardMask,
     pub(crate) signatures: SignatureCache,
     /// Why the cell has no connection, while it has none.
     pub(crate) connect_failure: Mutex<Option<ConnectionFailure>>,
@@ -74,19 +74,11 @@ pub(crate) struct Trust {
 impl ClientState {
     pub(crate) fn new(parts: ClientParts, fixed_coordinator: Option<NodeId>) -> Self {
         let manifest = parts.heads.manifest();
-        let cells = manifest.cells.iter().map(|cell| CellState {
-            shards: cell.shards,
-            signatures: SignatureCache::default(),
-            connect_failure: Mutex::new(None),
-        });
-        let find_cell = |shard| {
-            manifest.find_shard_cell(shard).expect("a valid manifest assigns every shard") as u8
-        };
         let trust = Trust {
             tracker: HeadTracker::from_saved(&parts.heads),
             growth: LogGrowth::new(manifest.shard_count),
             time_sample: None,
-            cell_samples: vec![None; manifest.cells.len()],
+            cell_samples: vec![None; manifest.shard_count.into()],
         };
         Self {
             shard_count: manifest.shard_count,
@@ -96,8 +88,8 @@ impl ClientState {
             seeds: parts.seeds,
             fixed_coordinator,
             learners: OnceLock::new(),
-            cells: cells.collect(),
-            cell_indexes: manifest.shards().iter().map(find_cell).collect(),
+            cells: (0..manifest.shard_count).map(|_| CellState::default()).collect(),
+            cell_indexes: list_cell_indexes(manifest).map(AtomicU8::new).collect(),
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
             filter_state: AtomicU8::new(0),
@@ -123,7 +115,14 @@ impl ClientState {
     }
 
     pub(crate) fn get_cell_index(&self, shard: ShardId) -> usize {
-        self.cell_indexes[shard.index()].into()
+        self.cell_indexes[shard.index()].load(Ordering::Relaxed).into()
+    }
+
+    /// Only the engine calls this, once it has a client for every cell of `manifest`.
+    pub(crate) fn assign_shards(&self, manifest: &TrustedManifest) {
+        for (slot, cell_index) in self.cell_indexes.iter().zip(list_cell_indexes(manifest)) {
+            slot.store(cell_index, Ordering::Relaxed);
+        }
     }
 
     pub(crate) fn describe_timeout(&self, shard: ShardId, was_sent: bool) -> Error {
@@ -150,10 +149,6 @@ impl ClientState {
         }
         let manifest = TrustedManifest::open(current.root_key(), signed)
             .map_err(|error| Error::InvalidProof(error.into()))?;
-        let assignment = manifest.cells.iter().map(|cell| cell.shards);
-        if !assignment.eq(self.cells.iter().map(|cell| cell.shards)) {
-            return Err(Unavailable::MovedShards { manifest_version: manifest.version }.into());
-        }
         if self.trust.lock().tracker.update_manifest(manifest.clone()) {
             self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
         }
@@ -170,4 +165,10 @@ impl ClientState {
             None => "the cluster's root key did not sign it".to_owned(),
         }))
     }
+}
+
+fn list_cell_indexes(manifest: &TrustedManifest) -> impl Iterator<Item = u8> {
+    manifest.shards().iter().map(|shard| {
+        manifest.find_shard_cell(shard).expect("a valid manifest assigns every shard") as u8
+    })
 }

@@ -39,11 +39,13 @@ impl TrustedManifest {
         Some(self.cells[self.find_shard_cell(shard)?].epoch)
     }
 
-    /// Returns whether this is a higher version of `older` in which no shard's epoch is lower.
+    /// Returns whether this is a higher version of `older` that has all its cells, and in which no
+    /// shard's epoch is lower.
     pub(crate) fn is_successor_of(&self, older: &Self) -> bool {
         self.version > older.version
             && (self.cluster_id, self.shard_count, self.window)
                 == (older.cluster_id, older.shard_count, older.window)
+            && self.cells.len() >= older.cells.len()
             && self.shards().iter().all(|shard| self.get_epoch(shard) >= older.get_epoch(shard))
     }
 

@@ -67,8 +67,8 @@ impl Client {
         let manifest = self.manifest();
         let learners =
             self.begin_call().state.learners.get().into_iter().flatten().map(Endpoint::from);
-        let member =
-            manifest.members().map(Endpoint::from).chain(learners).find(|it| it.id == node);
+        let members = manifest.list_cells().flat_map(|cell| &cell.members);
+        let member = members.map(Endpoint::from).chain(learners).find(|it| it.id == node);
         member.ok_or_else(|| {
             let version = manifest.version;
             InputError::new("node", format!("{node} is not a member in manifest {version}"))

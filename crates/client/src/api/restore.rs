@@ -158,7 +158,8 @@ impl<'a> Restore<'a> {
 async fn expects_complete_filter(context: CallContext<'_>) -> bool {
     if context.state.is_filter_complete().is_none() && context.class == Class::Restore {
         let mut call = Call::new(context);
-        for shard in context.state.cells.iter().filter_map(|cell| cell.shards.iter().next()) {
+        let manifest = context.state.get_manifest();
+        for shard in manifest.cells.iter().filter_map(|cell| cell.shards.iter().next()) {
             call.add_job(shard, (), Work::Connect);
         }
         call.wait_for_result(context.compute_hold_deadline()).await;

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::ShardId;
 use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{ShardId, ShardMask};
 
 use crate::Error;
 use crate::call::{Call, CallContext};
@@ -58,7 +58,8 @@ impl CallContext<'_> {
         let trust = self.state.trust.lock();
         let is_unknown = |shard: ShardId| trust.growth.compute_head_age(shard, now).is_none();
         let is_extended = trust.cell_samples[cell_index].is_some() && is_unknown(shard);
-        let shards = self.state.cells[cell_index].shards.iter();
-        shards.filter(|&other| other == shard || (is_extended && is_unknown(other))).collect()
+        let shards = trust.tracker.manifest().cells[cell_index].shards.iter();
+        let others: ShardMask = shards.filter(|&other| is_extended && is_unknown(other)).collect();
+        (others | shard.into()).iter().collect()
     }
 }

@@ -23,8 +23,8 @@ struct WaitingCall {
 impl WaitingCall {
     /// Returns the shards of the cells that the call needs and that have no credit.
     fn find_blocking_shards(&self, context: &mut Context, cells: &[CellClient]) -> ShardMask {
-        cells.iter().enumerate().fold(ShardMask::EMPTY, |blocking_shards, (index, cell)| {
-            let shards = context.state.cells[index].shards;
+        cells.iter().fold(ShardMask::EMPTY, |blocking_shards, cell| {
+            let shards = cell.shards;
             let may_start =
                 (shards & self.shards).is_empty() || cell.has_credit(context, self.jobs[0].class);
             if may_start { blocking_shards } else { blocking_shards | shards }
@@ -102,7 +102,7 @@ impl CallQueue {
     }
 }
 
-fn start_jobs(context: &mut Context, cells: &mut [CellClient], jobs: Vec<Job>) {
+pub(super) fn start_jobs(context: &mut Context, cells: &mut [CellClient], jobs: Vec<Job>) {
     jobs.into_iter()
         .for_each(|job| cells[context.state.get_cell_index(job.shard)].queue_job(context, job));
 }

@@ -26,6 +26,7 @@ use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
 
 pub(super) struct CellClient {
+    pub(super) shards: ShardMask,
     pub(super) pool: Pool,
     pub(super) requests: SentRequests,
     /// The cost of each class that may be unanswered, as the last response stated it.
@@ -44,6 +45,7 @@ pub(super) struct CellClient {
 impl CellClient {
     pub(super) fn new(now: Instant) -> Self {
         Self {
+            shards: ShardMask::EMPTY,
             pool: Pool::new(now),
             requests: SentRequests::default(),
             credits: PerClass([INITIAL_CREDIT; _]),
@@ -64,7 +66,18 @@ impl CellClient {
             })
     }
 
+    /// Adopts the cell's `shards`. A job for another shard leaves now, or else when it is retried.
+    pub(super) fn replace_shards(&mut self, context: &mut Context, shards: ShardMask) {
+        self.shards = shards;
+        for class in Class::ALL {
+            self.queues[class].take_jobs().into_iter().for_each(|job| self.queue_job(context, job));
+        }
+    }
+
     pub(super) fn queue_job(&mut self, context: &mut Context, job: Job) {
+        if !self.shards.contains(job.shard) {
+            return context.moved_jobs.push(job);
+        }
         self.waiting_since.get_or_insert(context.now);
         match &mut self.queues[job.class] {
             queue if queue.len() < QUEUED_JOBS_MAX => queue.push(job),

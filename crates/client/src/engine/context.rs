@@ -35,6 +35,8 @@ pub(super) struct Context {
     /// For delays and the choice of nodes, never for nonces.
     pub(super) rng: SmallRng,
     pub(super) actions: VecDeque<Action>,
+    /// Jobs that a cell has returned, because their shards have moved to another.
+    pub(super) moved_jobs: Vec<Job>,
     /// Callers are woken together, so a call whose jobs finish together is woken once.
     pub(super) wakers: Vec<Waker>,
     /// The counts since the last flush.

@@ -33,7 +33,7 @@ use freshledger_verifier::InvalidProof;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use self::call_queue::CallQueue;
+use self::call_queue::{CallQueue, start_jobs};
 use self::cell::CellClient;
 use self::connection::Health;
 pub use self::context::Action;
@@ -75,7 +75,7 @@ impl Engine {
         Self {
             manifest_version: None,
             credential: state.get_credential(),
-            cells: state.cells.iter().map(|_| CellClient::new(now)).collect(),
+            cells: state.get_manifest().cells.iter().map(|_| CellClient::new(now)).collect(),
             steps: Vec::new(),
             call_queues: PerClass::default(),
             greeting_barrier: GreetingBarrier::default(),
@@ -86,6 +86,7 @@ impl Engine {
                 rng: SmallRng::from_seed(generate_seed()),
                 generate_seed,
                 actions: VecDeque::new(),
+                moved_jobs: Vec::new(),
                 wakers: Vec::new(),
                 statistics: Statistics::default(),
                 timers: TimerTable::default(),
@@ -228,6 +229,7 @@ impl Engine {
         let Self { context, cells, call_queues, .. } = self;
         self.deliveries.advance_links(context, cells);
         cells.iter_mut().for_each(|cell| cell.handle_timers(context));
+        queue_moved_jobs(context, cells);
         call_queues.0.iter_mut().for_each(|queue| _ = queue.release_calls(context, cells));
         for step in self.steps.drain(..) {
             match step.jobs.first() {
@@ -240,7 +242,9 @@ impl Engine {
         let held_class = self.greeting_barrier.is_closed(context, cells).then_some(Class::Restore);
         cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
         // Sending drops canceled jobs, which frees credit without a further input.
-        while call_queues.0.iter_mut().any(|queue| queue.release_calls(context, cells)) {
+        while queue_moved_jobs(context, cells)
+            || call_queues.0.iter_mut().any(|queue| queue.release_calls(context, cells))
+        {
             cells.iter_mut().for_each(|cell| cell.send_jobs(context, held_class));
         }
         *context.state.statistics.lock() += std::mem::take(&mut context.statistics);
@@ -254,7 +258,10 @@ impl Engine {
         }
         let manifest = context.state.get_manifest();
         self.manifest_version = Some(manifest.version);
+        self.cells.resize_with(manifest.cells.len(), || CellClient::new(context.now));
+        context.state.assign_shards(&manifest);
         for (index, (client, cell)) in self.cells.iter_mut().zip(&manifest.cells).enumerate() {
+            client.replace_shards(context, cell.shards);
             let learners =
                 context.state.learners.get().into_iter().flatten().filter(|it| it.cell == index);
             let learners = Vec::from_iter(learners.map(Endpoint::from));
@@ -291,6 +298,14 @@ impl Engine {
     pub fn list_timers(&self) -> impl Iterator<Item = (Timer, Instant)> {
         self.context.timers.list_timers()
     }
+}
+
+/// Returns whether there was any job.
+fn queue_moved_jobs(context: &mut Context, cells: &mut [CellClient]) -> bool {
+    let jobs = std::mem::take(&mut context.moved_jobs);
+    let has_jobs = !jobs.is_empty();
+    start_jobs(context, cells, jobs);
+    has_jobs
 }
 
 fn handle_response(

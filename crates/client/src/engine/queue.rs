@@ -62,8 +62,12 @@ impl JobQueue {
 
     /// Drops the jobs that were canceled or have expired.
     pub(super) fn remove_finished(&mut self, now: Instant) {
-        let jobs = std::mem::take(self).jobs.into_iter();
+        let jobs = self.take_jobs().into_iter();
         jobs.filter(|job| job.is_awaited(now)).for_each(|job| self.push(job));
+    }
+
+    pub(super) fn take_jobs(&mut self) -> VecDeque<Job> {
+        std::mem::take(self).jobs
     }
 
     /// Finishes and removes each [`Work::Connect`], and returns the wakers to call.

@@ -40,14 +40,17 @@ fn build_permutation(ids: impl Iterator<Item = u32>, mut index: usize) -> Vec<No
     nodes
 }
 
-fn build_client_parts(window: u64, order_index: usize) -> ClientParts {
-    let build_member = |id| Member {
+pub(crate) fn build_member(id: NodeId) -> Member {
+    Member {
         id,
         public_key: derive_node_key(id).public_key(),
         zone: get_zone(id).to_owned(),
         address: format!("client-address-{id}"),
         peer_address: format!("peer-address-{id}"),
-    };
+    }
+}
+
+fn build_client_parts(window: u64, order_index: usize) -> ClientParts {
     let cells = [(0b011, 1..=5), (0b100, 6..=10)].map(|(shards, ids)| Cell {
         epoch: Epoch(1),
         shards: ShardMask(shards),
@@ -124,8 +127,8 @@ pub(crate) struct Connection {
 pub(crate) struct Harness {
     pub(crate) client: Client,
     pub(crate) ledger: Ledger,
-    /// In order of node id.
-    pub(crate) states: [NodeState; 10],
+    /// In order of node id, with those of a cell that a test adds.
+    pub(crate) states: [NodeState; 15],
     pub(crate) zone_round_trip: Duration,
     /// What each greeting says. `None` gives the nodes of the previous release.
     pub(crate) shares: Option<AvoidedShares>,

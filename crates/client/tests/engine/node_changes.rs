@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use freshledger_protocol::wire::Response;
+use freshledger_protocol::wire::{Refusal, Response};
+use freshledger_protocol::{NodeId, Signed};
 
-use crate::harness::{Harness, NodeState};
+use crate::harness::{Harness, NodeState, build_member};
+use crate::ledger::derive_node_key;
 
 #[test]
 fn rotation_to_another_node_repeats_no_request() {
@@ -46,4 +48,22 @@ fn first_request_leaves_a_node_that_is_down_within_110_ms() {
         harness.send_watch_response(spare, Response::MemberState { is_down: true });
         assert_eq!((harness.answer_requests()[0].node, result.take()), (spare, Some(Ok(0))));
     }
+}
+
+#[test]
+fn sent_and_queued_jobs_follow_their_shard_to_a_new_cell_without_a_delay() {
+    let mut harness = Harness::new(0);
+    let members = (11..=15).map(NodeId).map(build_member).collect();
+    let manifest = harness.client.manifest().begin_move(members).unwrap();
+    let manifest = Signed::new(manifest.hand_over_shards().unwrap(), &derive_node_key(NodeId(0)));
+    // The last two calls wait for the answers to the first two.
+    let _calls = [1, 0, 1, 0].map(|shard| harness.start_head_call(shard));
+    assert_eq!(harness.requests.len(), 2);
+    for request in std::mem::take(&mut harness.requests) {
+        harness.send_refusal(&request, Refusal::ManifestOutdated(manifest.clone().into()));
+    }
+    let routes = harness.requests.iter().flat_map(|request| {
+        request.list_shard_requests().iter().map(|it| (it.shard.0, (request.node.0 - 1) / 5))
+    });
+    assert_eq!(BTreeSet::from_iter(routes), [(0, 0), (1, 2)].into());
 }
