@@ -15,7 +15,8 @@ use crate::metrics::Metrics;
 use crate::shards::Shards;
 
 pub(crate) struct NodeContext {
-    /// The shards of this node's cell.
+    pub(crate) cell_index: usize,
+    /// The shards that the node opened at its start. Some may have moved to another cell since.
     pub(crate) hosted_shards: ShardMask,
     pub(crate) role: NodeRole,
     pub(crate) manifests: Arc<ManifestStore>,

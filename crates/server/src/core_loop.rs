@@ -19,6 +19,7 @@ use crate::core_requests::CoreRequests;
 use crate::events::{CoreStatus, Event};
 use crate::evidence::EvidenceReplies;
 use crate::peers::PeerChannels;
+use crate::shard_moves::get_released_shards;
 use crate::shards::ShardEvent;
 use crate::wal_writer::WalCommand;
 
@@ -267,7 +268,13 @@ impl CoreLoop {
             Output::FetchSnapshot { shard, from, index_min } => {
                 self.context.shards.fetch_snapshot(shard, from, index_min)
             }
-            Output::StoreManifest(manifest) => self.context.manifests.replace_newest(*manifest),
+            Output::StoreManifest(manifest) => {
+                // A start opens the shards of the file's manifest, so they stay until it is saved.
+                let context = Arc::clone(&self.context);
+                self.context.manifests.replace_newest(*manifest, move |saved| {
+                    context.shards.release_shards(get_released_shards(saved, context.cell_index))
+                })
+            }
             Output::StoreLearners(list) => self.context.learners.replace_newest(*list),
             Output::Certified(certified) => {
                 let shards = certified.versions.iter().map(|version| version.head.shard).collect();

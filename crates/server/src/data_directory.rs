@@ -143,7 +143,8 @@ pub(crate) fn watch_disk_space(config: &NodeConfig, context: &NodeContext) {
     }
 }
 
-fn get_wal_directory(config: &NodeConfig) -> PathBuf {
+/// Returns the directory that [`format_node`] creates.
+pub fn get_wal_directory(config: &NodeConfig) -> PathBuf {
     config.data_directory.join("wal")
 }
 

@@ -67,8 +67,8 @@ pub(crate) async fn check_evidence(
     let (core, (reply, result)) = (context.core.clone(), oneshot::channel());
     core.send(Event::Evidence(Box::new(EvidenceEvent::Head(head, reply))));
     let comparison = result.await.map_err(|_| Refusal::NotActive)??;
-    let find_conflict =
-        move || comparison.find_conflict(&context.shards.get_log(head.shard()).blocking_reader());
+    let log = context.shards.find_log(head.shard()).ok_or(Refusal::NotActive)?;
+    let find_conflict = move || comparison.find_conflict(&log.blocking_reader());
     let conflict = spawn_blocking(find_conflict).await.map_err(|_| Refusal::NotActive)??;
     if let Some(conflict) = conflict {
         let (reply, result) = oneshot::channel();

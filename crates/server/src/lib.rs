@@ -23,11 +23,12 @@ mod node_scrub;
 mod peers;
 mod process;
 mod promotion;
+mod shard_moves;
 mod shards;
 mod wal_writer;
 
 pub use config::{ClientSettings, ConfigError, NodeConfig};
-pub use data_directory::{LOCK_TIMEOUT, format_node};
+pub use data_directory::{LOCK_TIMEOUT, format_node, get_wal_directory};
 pub use error::NodeError;
 pub use process::run_node;
 pub use shards::{ArchiveSettings, ShardBuildError, ShardBuilder, ShardError, StorageSettings};

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Manifest, PublicKey, SignedManifest};
 use freshledger_transport::{FileError, TextFile};
 use parking_lot::{Mutex, RwLock};
@@ -31,14 +32,23 @@ impl ManifestStore {
     }
 
     /// Makes a manifest that the core has adopted the newest, and saves it in the background.
-    pub(crate) fn replace_newest(self: &Arc<Self>, signed: SignedManifest) {
+    /// `handle_saved` then gets the manifest that is durable in the file.
+    pub(crate) fn replace_newest(
+        self: &Arc<Self>,
+        signed: SignedManifest,
+        handle_saved: impl FnOnce(&Manifest) + Send + 'static,
+    ) {
         let contents = signed.open(&self.root_key).expect("the core verified the manifest").clone();
         *self.newest.write() = Arc::new(VerifiedManifest { signed, contents });
         let store = Arc::clone(self);
         tokio::task::spawn_blocking(move || {
             let path = store.path.lock();
-            if let Err(error) = store.get_newest().signed.save(&path) {
-                tracing::error!(%error, "cannot update manifest_file; the WAL holds the manifest");
+            let newest = store.get_newest();
+            match newest.signed.save(&path) {
+                Ok(()) => handle_saved(&newest.contents),
+                Err(error) => {
+                    tracing::error!(%error, "cannot update manifest_file; the WAL holds the manifest")
+                }
             }
         });
     }
@@ -50,6 +60,11 @@ impl ManifestStore {
             return Ok(false);
         }
         self.get_newest().signed.save(&path).map(|()| true)
+    }
+
+    /// Returns the refusal that gives a client the newest manifest.
+    pub(crate) fn build_redirect(&self) -> Refusal {
+        Refusal::ManifestOutdated(Box::new(self.get_newest().signed.clone()))
     }
 
     pub(crate) fn get_newest(&self) -> Arc<VerifiedManifest> {

@@ -12,7 +12,8 @@ use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use freshledger_protocol::{
-    ClockStatus, NodeRole, NodeStatus, ReplicaState, ReplicaStatus, SlowCause,
+    ClockStatus, Manifest, MovePhase, NodeRole, NodeStatus, ReplicaState, ReplicaStatus, ShardMove,
+    SlowCause,
 };
 use freshledger_replica::NodeMetrics;
 use freshledger_service::Load;
@@ -111,6 +112,7 @@ async fn render_metrics(State(context): NodeState) -> Result<impl IntoResponse, 
     register_status(registry, &status, context.role);
     status.details.clock.into_iter().for_each(|clock| register_clock(registry, clock));
     register_slowness(registry, &status);
+    register_move(registry, &context.manifests.get_newest().contents, context.cell_index);
     register_core_metrics(registry, &metrics);
     register_storage_metrics(registry, &context);
     register_load(registry, context.service.get_load());
@@ -170,6 +172,27 @@ fn register_status(registry: &mut Registry, status: &NodeStatus, role: NodeRole)
         [
             ("incarnation", "The node's incarnation", status.incarnation),
             ("manifest_version", "Version of the newest manifest", status.manifest_version),
+        ],
+    );
+}
+
+fn register_move(registry: &mut Registry, manifest: &Manifest, cell_index: usize) {
+    let phase = match manifest.move_phase {
+        MovePhase::Complete => 0,
+        MovePhase::Copying(_) => 1,
+        MovePhase::HandingOver => 2,
+    };
+    let moves = manifest.list_pending_moves();
+    let count_shards = |get_cell_index: fn(&ShardMove) -> usize| {
+        let own_moves = moves.iter().filter(|it| get_cell_index(it) == cell_index);
+        own_moves.map(|it| it.shards.len() as u64).sum()
+    };
+    register_gauges(
+        registry,
+        [
+            ("move_phase", "1 while a new cell copies, 2 during the handover", phase),
+            ("move_incoming_shards", "Moving to this cell", count_shards(|it| it.destination)),
+            ("move_outgoing_shards", "Moving from this cell", count_shards(|it| it.source)),
         ],
     );
 }

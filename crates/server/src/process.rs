@@ -31,6 +31,7 @@ use crate::monitoring::serve_monitoring;
 use crate::node_scrub::NodeScrub;
 use crate::peers::{PeerChannels, PeerDialer, accept_peers};
 use crate::promotion::{find_unverified_origin, record_verification};
+use crate::shard_moves::get_released_shards;
 use crate::shards::{Shards, ShardsConfig};
 use crate::wal_writer::WalWriter;
 use crate::{NodeConfig, NodeError};
@@ -145,21 +146,14 @@ fn build_dialer(config: &NodeConfig) -> Result<PeerDialer, FileError> {
     let is_learner = config.get_role() == NodeRole::Learner;
     let learners = Arc::new(LearnerStore::load(manifest_file, root_public_key, is_learner)?);
     let learner_cell = learners.find_learner(*id).map(|learner| learner.cell);
-    let cell_index = manifests
-        .get_newest()
-        .contents
-        .cells
-        .iter()
-        .enumerate()
-        .position(|(index, cell)| {
-            cell.find_member_of_any_epoch(*id).is_some() || Some(index) == learner_cell
-        })
-        .ok_or_else(|| {
+    let cell_index =
+        manifests.get_newest().contents.find_host_cell(*id).or(learner_cell).ok_or_else(|| {
             FileError::new(manifest_file, format!("node {id} is not a member or a learner"))
         })?;
     let tls = load_tls(config)?;
     Ok(PeerDialer {
         node: *id,
+        is_voter: !is_learner,
         cell_index,
         manifests,
         learners,
@@ -190,7 +184,8 @@ fn open_context(
     metrics: Metrics,
 ) -> Result<(Arc<NodeContext>, Vec<Arc<ShardVersion>>), NodeError> {
     let manifest = &dialer.manifests.get_newest().contents;
-    let hosted_shards = manifest.cells[dialer.cell_index].shards;
+    let hosted_shards = manifest.get_hosted_shards(dialer.cell_index);
+    let released_shards = get_released_shards(manifest, dialer.cell_index);
     let is_unverified = find_unverified_origin(config).is_some();
     let shards_config = ShardsConfig {
         node: config.id,
@@ -207,13 +202,15 @@ fn open_context(
         Shards::open(shards_config, Arc::new(dialer.clone()), move |event| {
             events.send(Event::Shard(event))
         })?;
+    shards.release_shards(released_shards);
     if is_unverified {
         checkpoints = shards.verify_checkpoints()?;
         record_verification(config)?;
     }
     let service = Service::new(ServiceConfig {
         shard_count: manifest.shard_count,
-        hosted_shards,
+        // The core redirects a request for a shard that has left.
+        hosted_shards: hosted_shards | released_shards,
         window_bytes_max: config
             .clients
             .window_reads
@@ -222,6 +219,7 @@ fn open_context(
     });
     let context = NodeContext {
         service: Arc::new(service),
+        cell_index: dialer.cell_index,
         hosted_shards,
         role: config.get_role(),
         manifests: Arc::clone(&dialer.manifests),

@@ -31,7 +31,7 @@ pub(super) struct NodeBackend {
     credential: Credential,
     /// The state key of the credential's header.
     credential_key: Key,
-    wire_version: u16,
+    pub(super) wire_version: u16,
 }
 
 impl Backend for NodeBackend {
@@ -40,9 +40,8 @@ impl Backend for NodeBackend {
     }
 
     fn check_manifest_version(&self, version: u64) -> Result<(), Refusal> {
-        let manifest = self.context.manifests.get_newest();
-        if version < manifest.contents.version {
-            return Err(Refusal::ManifestOutdated(Box::new(manifest.signed.clone())));
+        if version < self.context.manifests.get_newest().contents.version {
+            return Err(self.context.manifests.build_redirect());
         }
         Ok(())
     }
@@ -72,8 +71,10 @@ impl Backend for NodeBackend {
         self.context.disk_readers.read_ahead(class, || {
             let (mut queries, mut reads) = (Vec::new(), Vec::new());
             for request in requests.filter(|request| !request.reads.is_empty()) {
+                let Some(version) = self.context.shards.find_version(request.shard) else {
+                    continue;
+                };
                 request.reads.iter().for_each(|read| read.append_queries(&mut queries));
-                let version = self.context.shards.get_version(request.shard);
                 version.state.queue_reads(queries.drain(..).map(|query| query.first), &mut reads);
             }
             reads
@@ -95,7 +96,7 @@ impl Backend for NodeBackend {
             return None;
         }
         // Read first, so that the credential is checked in a state that is no older.
-        let version = self.context.shards.get_version(shard);
+        let version = self.context.shards.find_version(shard)?;
         let is_authorized =
             self.authorize_in_shards(shard.into(), PageAccess::CachedOnly) == Ok(ShardMask::EMPTY);
         is_authorized.then_some(version)
@@ -160,7 +161,9 @@ impl NodeBackend {
         )? {
             return Ok(Err(refusal));
         }
-        let log = self.context.shards.get_log(request.shard);
+        let Some(log) = self.context.shards.find_log(request.shard) else {
+            return Ok(Err(self.context.manifests.build_redirect()));
+        };
         let reader = match access {
             PageAccess::CachedOnly => log.cached_reader(),
             PageAccess::Load => log.blocking_reader().with_cancellation(is_cancelled),
@@ -228,8 +231,8 @@ impl NodeBackend {
             return Err(Refusal::Lagging);
         }
         let is_cancelled = || self.completions.is_closed();
-        let reader =
-            self.context.shards.get_log(shard).blocking_reader().with_cancellation(&is_cancelled);
+        let log = self.context.shards.find_log(shard).ok_or(Refusal::NotActive)?;
+        let reader = log.blocking_reader().with_cancellation(&is_cancelled);
         prove_prefix(&reader, from, to)
             .map(Response::ConsistencyProof)
             .map_err(|error| report_failure(shard, &error))
@@ -256,7 +259,10 @@ impl NodeBackend {
     ) -> Result<ShardMask, Refusal> {
         let mut unread_shards = ShardMask::EMPTY;
         for shard in shards.iter() {
-            let version = self.context.shards.get_version(shard);
+            let Some(version) = self.context.shards.find_version(shard) else {
+                unread_shards.insert(shard);
+                continue;
+            };
             match self.credentials.authorize_in_state(
                 self.credential,
                 &self.credential_key,

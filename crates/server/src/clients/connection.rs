@@ -25,6 +25,7 @@ use super::backend::NodeBackend;
 use super::credentials::Credentials;
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
+use crate::shard_moves::replace_undecodable_redirect;
 
 /// Covers TLS and the hello, on a node that a herd keeps busy.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -139,11 +140,13 @@ impl SessionDriver<'_> {
         let writer = &mut self.connection.writer;
         while !self.is_blocked
             && writer.queued_bytes() < WRITE_BYTES_MAX
-            && let Some(frame) = self.session.poll_response(Instant::now(), &*self.backend)
+            && let Some(mut frame) = self.session.poll_response(Instant::now(), &*self.backend)
         {
+            let NodeBackend { wire_version, context, .. } = &*self.backend;
+            replace_undecodable_redirect(&mut frame.response, *wire_version, &context.manifests);
             let payload = self.encoder.encode_frame(&frame);
             writer.queue_frame(&payload);
-            self.backend.context.metrics.count_response(&frame.response, payload.len());
+            context.metrics.count_response(&frame.response, payload.len());
         }
         if !self.is_blocked && writer.queued_bytes() == 0 {
             return Ok(false);

@@ -5,7 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshledger_protocol::{NodeId, NodeLocation, NodeRole};
+use freshledger_protocol::{Cell, Manifest, NodeId, NodeLocation, NodeRole, ShardId};
 use freshledger_transport::{NodeTls, TlsStream, resolve_address};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -22,6 +22,7 @@ const TRANSFER_CONNECT_TIMEOUT_MIN: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub(crate) struct PeerDialer {
     pub(crate) node: NodeId,
+    pub(crate) is_voter: bool,
     pub(crate) cell_index: usize,
     pub(crate) manifests: Arc<ManifestStore>,
     pub(crate) learners: Arc<LearnerStore>,
@@ -31,12 +32,22 @@ pub(crate) struct PeerDialer {
 }
 
 impl PeerDialer {
-    /// Returns the role of `peer`, unless it is retired, removed or in another cell.
+    fn find_cell<'a>(&self, manifest: &'a Manifest) -> Option<&'a Cell> {
+        // A canceled move leaves its nodes without a cell, and a later one reuses the index.
+        let cell = manifest.find_cell(self.cell_index);
+        cell.filter(|_| manifest.find_host_cell(self.node).is_some() || !self.is_voter)
+    }
+
+    /// Returns the role in which `peer` may copy data, unless it is retired, removed or in an
+    /// unrelated cell. The destination of a move copies as a learner does.
     pub(super) fn find_role(&self, peer: NodeId) -> Option<NodeRole> {
-        let manifest = self.manifests.get_newest();
-        let voter =
-            manifest.contents.cells[self.cell_index].find_member(peer).map(|_| NodeRole::Voter);
-        voter.or_else(|| self.find_learner(peer).map(|_| NodeRole::Learner))
+        let manifest = &self.manifests.get_newest().contents;
+        if self.find_cell(manifest)?.find_member(peer).is_some() {
+            return Some(NodeRole::Voter);
+        }
+        let is_destination = manifest.find_host_cell(peer) > Some(self.cell_index)
+            && manifest.list_move_partners(self.cell_index).any(|partner| partner.id == peer);
+        (is_destination || self.find_learner(peer).is_some()).then_some(NodeRole::Learner)
     }
 
     fn find_learner(&self, peer: NodeId) -> Option<NodeLocation> {
@@ -45,8 +56,9 @@ impl PeerDialer {
 
     /// Finds retired members too, which vote until their successor's epoch is activated.
     fn find_peer_address(&self, peer: NodeId) -> Option<String> {
-        let manifest = self.manifests.get_newest();
-        match manifest.contents.cells[self.cell_index].find_member_of_any_epoch(peer) {
+        let manifest = &self.manifests.get_newest().contents;
+        let partner = manifest.list_move_partners(self.cell_index).find(|it| it.id == peer);
+        match self.find_cell(manifest)?.find_member_of_any_epoch(peer).or(partner) {
             Some(member) => Some(member.peer_address.clone()),
             None => self.find_learner(peer).map(|learner| learner.peer_address),
         }
@@ -73,8 +85,14 @@ impl PeerDialer {
 impl PeerConnector for PeerDialer {
     fn list_peers(&self) -> Vec<NodeId> {
         let manifest = self.manifests.get_newest();
-        let members = &manifest.contents.cells[self.cell_index].members;
-        members.iter().map(|member| member.id).filter(|id| *id != self.node).collect()
+        let members = self.find_cell(&manifest.contents).into_iter().flat_map(|cell| &cell.members);
+        members.map(|member| member.id).filter(|id| *id != self.node).collect()
+    }
+
+    fn list_move_sources(&self, shard: ShardId) -> Vec<NodeId> {
+        let manifest = self.manifests.get_newest();
+        let source = manifest.contents.find_move_source(self.cell_index, shard);
+        source.into_iter().flat_map(|cell| &cell.members).map(|member| member.id).collect()
     }
 
     fn connect(&self, peer: NodeId) -> ConnectFuture {

@@ -161,15 +161,18 @@ fn count_bytes(entries: &[CommittedEntry]) -> usize {
 
 fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
     let (mut applied, mut errors) = (Vec::new(), Vec::new());
+    let mut shards = Vec::from_iter(batch.iter_mut().filter_map(|(id, entries)| {
+        context.shards.find_shard(*id).zip(Some(std::mem::take(entries)))
+    }));
     // The disk reads of all shards overlap, so the batch waits for the disk once.
-    batch.iter().for_each(|(shard, entries)| context.get_shard(*shard).read_ahead_pages(entries));
-    for (shard, entries) in batch.iter_mut() {
-        let result = context.get_shard(*shard).apply_entries(
+    shards.iter().for_each(|(shard, entries)| shard.read_ahead_pages(entries));
+    for (shard, entries) in &mut shards {
+        let result = shard.apply_entries(
             &std::mem::take(entries),
             &mut applied,
             &context.recently_applied_bytes,
         );
-        errors.extend(result.err().map(|error| (*shard, error)));
+        errors.extend(result.err().map(|error| (shard.id, error)));
     }
     if !applied.is_empty() {
         context.send_event(ShardEvent::Applied(applied));
@@ -180,7 +183,7 @@ fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
             ApplyError::Storage(error) => context.report_failure(error.into()),
         }
     }
-    let shards = batch.iter().map(|(shard, _)| context.get_shard(*shard));
+    let shards = shards.iter().map(|(shard, _)| &**shard);
     free_retired_versions(shards.clone());
     shards.for_each(|shard| checkpoints::limit_unsaved_changes(context, shard));
 }

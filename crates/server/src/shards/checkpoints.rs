@@ -39,7 +39,6 @@ const DIRTY_BUDGET_BYTES_MIN: u64 = 256 << 20;
 
 pub(super) fn run_checkpoints(context: &StorageContext) -> Result<(), Cancelled> {
     let interval_seconds = f64::from(context.settings.checkpoint_interval_seconds.get());
-    let shard_count = context.shards.len() as f64;
     // Shards take turns, so that a WAL fsync never competes with the writes of a whole cycle.
     let mut turns = context.shards.iter().cycle();
     let (mut due_turn_count, mut last_poll) = (0.0, Instant::now());
@@ -57,10 +56,11 @@ pub(super) fn run_checkpoints(context: &StorageContext) -> Result<(), Cancelled>
             false => (elapsed.as_secs_f64() / interval_seconds)
                 .max(applied_bytes as f64 / CYCLE_BYTES as f64),
         };
+        let shard_count = context.shards.len() as f64;
         due_turn_count = shard_count.min(due_turn_count + cycle_share * shard_count);
         for shard in turns.by_ref().take(due_turn_count as usize) {
-            free_retired_versions([shard]);
-            save_checkpoint(context, shard);
+            free_retired_versions([&*shard]);
+            save_checkpoint(context, &shard);
             shard.store.lock().state.release_free_space();
         }
         due_turn_count = due_turn_count.fract();
@@ -71,7 +71,7 @@ pub(super) fn run_checkpoints(context: &StorageContext) -> Result<(), Cancelled>
 fn save_dirtiest_shard(context: &StorageContext) -> bool {
     let find_shard = || context.shards.iter().max_by_key(|shard| shard.get_dirty_bytes());
     exceeds_dirty_limit(context, BACKGROUND_DIRTY_PERCENT)
-        && find_shard().is_some_and(|shard| save_checkpoint(context, shard))
+        && find_shard().is_some_and(|shard| save_checkpoint(context, &shard))
 }
 
 /// Checkpoints `shard` on the calling apply thread if the checkpoint thread has fallen behind.
@@ -82,7 +82,7 @@ pub(super) fn limit_unsaved_changes(context: &StorageContext, shard: &Shard) {
     let has_excess_pages = shard.get_dirty_bytes() > dirty_bytes_max / shard_count
         && exceeds_dirty_limit(context, BLOCKING_DIRTY_PERCENT);
     let has_excess_entries = shard.get_unsaved_bytes() > UNSAVED_BYTES_MAX / shard_count
-        && context.shards.iter().map(Shard::get_unsaved_bytes).sum::<u64>() > UNSAVED_BYTES_MAX;
+        && context.shards.iter().map(|it| it.get_unsaved_bytes()).sum::<u64>() > UNSAVED_BYTES_MAX;
     if has_excess_pages || has_excess_entries {
         save_checkpoint(context, shard);
     }

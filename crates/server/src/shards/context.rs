@@ -5,7 +5,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::ShardId;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_storage::state::PageCache;
 use tokio_util::sync::CancellationToken;
@@ -18,6 +17,7 @@ use super::node_archive::NodeArchive;
 use super::rate_limit::RateLimit;
 use super::retention_clock::RetentionClock;
 use super::shard::Shard;
+use super::shard_set::ShardSet;
 use super::transfer::PinnedVersions;
 use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
 
@@ -41,8 +41,7 @@ pub(crate) struct StorageCounters {
 }
 
 pub(super) struct StorageContext {
-    /// In ascending order of id.
-    pub(super) shards: Vec<Shard>,
+    pub(super) shards: ShardSet,
     pub(super) archive: NodeArchive,
     pub(super) retention_clock: RetentionClock,
     pub(super) disk_space: DiskSpace,
@@ -74,17 +73,6 @@ pub(super) struct StorageContext {
 }
 
 impl StorageContext {
-    pub(super) fn find_shard(&self, id: ShardId) -> Option<&Shard> {
-        self.shards
-            .binary_search_by_key(&id, |shard| shard.id)
-            .ok()
-            .map(|index| &self.shards[index])
-    }
-
-    pub(super) fn get_shard(&self, id: ShardId) -> &Shard {
-        self.find_shard(id).unwrap_or_else(|| panic!("shard {id} is not on this node"))
-    }
-
     pub(super) fn send_event(&self, event: ShardEvent) {
         (self.event_handler)(event);
     }

@@ -23,7 +23,12 @@
 use std::collections::BTreeSet;
 use std::fmt::Display;
 
+use freshledger_protocol::ShardId;
 use parking_lot::Mutex;
+
+pub(super) fn format_part_name(part: &str, shard: ShardId) -> String {
+    format!("{part} of shard {shard}")
+}
 
 /// The names of the damaged parts of a disk. No method blocks, so the core thread may call them.
 #[derive(Default)]
@@ -38,6 +43,12 @@ impl DamageSet {
 
     pub(super) fn remove(&self, name: &str) {
         self.0.lock().remove(name);
+    }
+
+    /// Removes every name that [`format_part_name`] has given for `shard`.
+    pub(super) fn remove_shard(&self, shard: ShardId) {
+        let suffix = format_part_name("", shard);
+        self.0.lock().retain(|name| !name.ends_with(&suffix));
     }
 
     pub(super) fn contains(&self, name: &str) -> bool {

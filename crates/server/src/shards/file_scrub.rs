@@ -4,8 +4,12 @@ use std::error::Error;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use freshledger_storage::StorageError;
+
 use super::cancelled::Cancelled;
 use super::context::StorageContext;
+use super::damage::format_part_name;
+use super::shard::Shard;
 
 /// The delay before a damaged target is verified again.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -32,12 +36,13 @@ impl<'a> ScrubTarget<'a> {
 pub(super) fn run_shard_file_scrub(context: &StorageContext) -> Result<(), Cancelled> {
     let scrub_identity = || context.archive.identity.scrub_local_copy().map(u64::from);
     let mut targets = vec![ScrubTarget::new("the archive's identity", scrub_identity)];
-    for shard in &context.shards {
-        let [state_name, log_name] =
-            ["state", "log"].map(|part| format!("the {part} of shard {}", shard.id));
-        targets
-            .push(ScrubTarget::new(state_name, || shard.store.lock().state.scrub_startup_files()));
-        targets.push(ScrubTarget::new(log_name, || shard.log.scrub_startup_files()));
+    for id in context.shards.iter().map(|shard| shard.id) {
+        let mut add_target = |part, scrub: fn(&Shard) -> Result<u64, StorageError>| {
+            let scrub = move || context.shards.find_shard(id).map_or(Ok(0), |shard| scrub(&shard));
+            targets.push(ScrubTarget::new(format_part_name(part, id), scrub));
+        };
+        add_target("the state", |shard| shard.store.lock().state.scrub_startup_files());
+        add_target("the log", |shard| shard.log.scrub_startup_files());
     }
     run_file_scrub(context, targets)
 }

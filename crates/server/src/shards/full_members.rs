@@ -43,14 +43,14 @@ pub(super) fn run_reports(context: &StorageContext, peer_index: usize) -> Result
         let peer: Option<NodeId> = (context.disk_space.is_nearly_full())
             .then(|| context.peers.list_peers().get(peer_index).copied())
             .flatten();
-        connection.take_if(|client| Some(client.peer) != peer);
+        connection.take_if(|client| Some(client.peer) != peer || !client.has_open_shard());
         let mut is_impaired = false;
-        if let Some((peer, shard)) = peer.zip(context.shards.first()) {
+        if let Some((peer, shard)) = peer.zip(context.shards.iter().next()) {
             let must_stop_growth = !members.impaired_peers.lock().is_empty();
             if must_stop_growth {
                 members.stop_growth();
             }
-            let client = connection.get_or_insert_with(|| PeerClient::new(context, shard, peer));
+            let client = connection.get_or_insert_with(|| PeerClient::new(context, &shard, peer));
             is_impaired = client.report_full_disk(must_stop_growth).unwrap_or(true);
         }
         let mut impaired_peers = members.impaired_peers.lock();

@@ -7,6 +7,7 @@ mod checkpoint_store;
 mod checkpoints;
 mod context;
 mod damage;
+mod deletion;
 mod disk_space;
 mod file_scrub;
 mod full_members;
@@ -23,6 +24,7 @@ mod segment_scrub;
 mod settings;
 mod shard;
 mod shard_builder;
+mod shard_set;
 #[cfg(test)]
 mod tests;
 mod transfer;
@@ -30,6 +32,7 @@ mod window_file;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
@@ -45,11 +48,13 @@ use freshledger_storage::StorageError;
 use freshledger_storage::log::Log;
 use freshledger_storage::state::{CacheStatistics, PageCache};
 use tokio::sync::Semaphore;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use self::apply_pool::ApplyPool;
 pub(crate) use self::cancelled::Cancelled;
 use self::context::StorageContext;
 pub(crate) use self::context::StorageCounters;
+use self::deletion::ReleasedShard;
 use self::disk_space::DiskSpace;
 pub(crate) use self::disk_space::release_ballast_if_full;
 pub(crate) use self::file_scrub::ScrubTarget;
@@ -60,6 +65,7 @@ use self::retention_clock::RetentionClock;
 use self::settings::convert_mib_to_bytes;
 pub use self::settings::{ArchiveSettings, StorageSettings};
 pub use self::shard_builder::{ShardBuildError, ShardBuilder};
+use self::shard_set::ShardSet;
 use self::transfer::SnapshotRequest;
 pub(crate) use self::transfer::{ConnectFuture, PeerConnector, TransferStream};
 
@@ -143,6 +149,9 @@ pub(crate) struct Shards {
     snapshot_permits: Arc<Semaphore>,
     connection_permits: Arc<Semaphore>,
     learner_connection_permits: Arc<Semaphore>,
+    deletions: UnboundedSender<ReleasedShard>,
+    /// The mask of the shards that were sent to `deletions`.
+    released_shards: AtomicU64,
     threads: Vec<JoinHandle<Result<(), Cancelled>>>,
     runtime: tokio::runtime::Runtime,
 }
@@ -167,7 +176,7 @@ impl Shards {
         archive.attach_shards(&config, &shards)?;
         let context = StorageContext {
             retention_clock: RetentionClock::open(config.data_directory, &shards)?,
-            shards,
+            shards: ShardSet::new(shards),
             archive,
             disk_space: DiskSpace::new(
                 config.data_directory,
@@ -194,12 +203,23 @@ impl Shards {
             counters: StorageCounters::default(),
         };
         let versions = context.shards.iter().map(|shard| shard.get_version()).collect();
+        Ok((Self::start_threads(context, runtime, config.data_directory.to_owned())?, versions))
+    }
+
+    fn start_threads(
+        context: StorageContext,
+        runtime: tokio::runtime::Runtime,
+        data_directory: PathBuf,
+    ) -> Result<Self, ShardError> {
+        let (deletions, released_shards) = unbounded_channel();
         let mut shards = Self {
             context: Arc::new(context),
             pool: Arc::new(ApplyPool::new()),
             snapshot_permits: Arc::new(Semaphore::new(SNAPSHOT_COUNT_MAX)),
             connection_permits: Arc::new(Semaphore::new(SERVED_CONNECTION_COUNT_MAX)),
             learner_connection_permits: Arc::new(Semaphore::new(LEARNER_CONNECTION_COUNT_MAX)),
+            deletions,
+            released_shards: AtomicU64::new(0),
             threads: Vec::new(),
             runtime,
         };
@@ -209,7 +229,7 @@ impl Shards {
         })?;
         first_check.recv_timeout(FIRST_ARCHIVE_CHECK_TIMEOUT).unwrap_or(Ok(()))?;
         drop(first_check);
-        for _ in 0..settings.get_apply_thread_count() {
+        for _ in 0..shards.context.settings.get_apply_thread_count() {
             let pool = shards.pool.clone();
             shards.spawn_thread("apply", move |context| {
                 pool.run_worker(context);
@@ -217,7 +237,10 @@ impl Shards {
             })?;
         }
         shards.spawn_background_threads()?;
-        Ok((shards, versions))
+        shards.spawn_thread("shard-deletion", move |context| {
+            deletion::run_deletions(context, &data_directory, released_shards)
+        })?;
+        Ok(shards)
     }
 
     fn spawn_background_threads(&mut self) -> Result<(), ShardError> {
@@ -268,7 +291,7 @@ impl Shards {
         self.context
             .shards
             .iter()
-            .map(|shard| transfer::verify_checkpoint(&self.context, shard))
+            .map(|shard| transfer::verify_checkpoint(&self.context, &shard))
             .collect()
     }
 
@@ -330,14 +353,22 @@ impl Shards {
         self.context.is_checkpoint_requested.store(true, Relaxed);
     }
 
-    /// Returns the log of `shard`, which must be on this node.
-    pub(crate) fn get_log(&self, shard: ShardId) -> &Log {
-        &self.context.get_shard(shard).log
+    /// Closes `shards`, which another cell holds in full, and deletes their files in the background.
+    pub(crate) fn release_shards(&self, shards: ShardMask) {
+        let previous = ShardMask(self.released_shards.fetch_or(shards.0, Relaxed));
+        for id in (shards - previous).iter() {
+            drop(self.deletions.send((id, self.context.shards.remove_shard(id))));
+        }
     }
 
-    /// Returns the newest applied version of `shard`, which must be on this node.
-    pub(crate) fn get_version(&self, shard: ShardId) -> Arc<ShardVersion> {
-        self.context.get_shard(shard).get_version()
+    /// Returns the log of `shard`, if that is on this node.
+    pub(crate) fn find_log(&self, shard: ShardId) -> Option<Log> {
+        self.context.shards.find_shard(shard).map(|shard| shard.log.clone())
+    }
+
+    /// Returns the newest applied version of `shard`, if that is on this node.
+    pub(crate) fn find_version(&self, shard: ShardId) -> Option<Arc<ShardVersion>> {
+        self.context.shards.find_shard(shard).map(|shard| shard.get_version())
     }
 
     /// Returns an upper bound on the log segments that await a backfill or repair.
@@ -347,7 +378,8 @@ impl Shards {
 
     /// Returns whether enough peers hold each log segment of `shard` that this node lacks.
     pub(crate) fn is_log_replicated(&self, shard: ShardId) -> bool {
-        self.context.get_shard(shard).read_inventory(Inventory::is_replicated)
+        let shard = self.context.shards.find_shard(shard);
+        shard.is_none_or(|shard| shard.read_inventory(Inventory::is_replicated))
     }
 
     /// Returns whether the replica of `shard` may report itself active, as far as storage goes.
@@ -378,7 +410,7 @@ impl Shards {
     /// checkpoint event with a base record and a truncation.
     pub(crate) fn request_wal_truncation(&self) {
         self.request_checkpoints();
-        if let Some(shard) = self.context.shards.first() {
+        if let Some(shard) = self.context.shards.iter().next() {
             let store = shard.store.lock();
             self.context.send_event(ShardEvent::CheckpointSaved(shard.id, store.saved_position));
         }

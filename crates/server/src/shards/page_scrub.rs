@@ -13,6 +13,7 @@ use freshledger_merkle::state::{
 
 use super::cancelled::Cancelled;
 use super::context::StorageContext;
+use super::damage::format_part_name;
 use super::shard::Shard;
 use super::transfer::{PeerClient, TransferError, try_each_peer};
 
@@ -29,10 +30,10 @@ pub(super) fn run_page_scrub(context: &StorageContext) -> Result<(), Cancelled> 
         if Instant::now() < next_pass_at {
             continue;
         }
-        for shard in &context.shards {
+        for shard in context.shards.iter() {
             let mut next_key = Some(KEY_MIN);
             while let Some(first) = next_key {
-                next_key = scrub_batch(context, shard, &first)?;
+                next_key = scrub_batch(context, &shard, &first)?;
                 repair_damaged_pages(context)?;
             }
         }
@@ -57,20 +58,20 @@ fn scrub_batch(
 
 fn repair_damaged_pages(context: &StorageContext) -> Result<(), Cancelled> {
     let mut unrepaired_count = 0;
-    for shard in &context.shards {
+    for shard in context.shards.iter() {
         // A shard that is saving a checkpoint keeps its queue for the next call.
         let pages = shard.store.try_lock().map(|store| store.state.list_damaged_pages());
         let Some(pages) = pages else { continue };
-        let mut repair = Repair { context, shard, pages };
+        let mut repair = Repair { context, shard: &shard, pages };
         repair.repair_from_memory()?;
         if !repair.pages.is_empty() {
-            let result = try_each_peer(context, shard, None, |peer| repair.repair_from_peer(peer));
+            let result = try_each_peer(context, &shard, None, |peer| repair.repair_from_peer(peer));
             if let Err(TransferError::Cancelled(cancelled)) = result {
                 return Err(cancelled);
             }
             unrepaired_count += repair.pages.len();
         }
-        let name = format!("the pages of shard {}", shard.id);
+        let name = format_part_name("the pages", shard.id);
         match repair.pages.is_empty() {
             true => context.damage.remove(&name),
             false => context.damage.insert(&name, &TransferError::NoSource),
@@ -88,7 +89,7 @@ fn repair_damaged_pages(context: &StorageContext) -> Result<(), Cancelled> {
 
 struct Repair<'a> {
     context: &'a StorageContext,
-    shard: &'a Shard,
+    shard: &'a Arc<Shard>,
     /// The pages that are still damaged.
     pages: Vec<Arc<PageHandle>>,
 }

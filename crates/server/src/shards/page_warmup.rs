@@ -25,11 +25,11 @@ pub(super) fn run_page_warmup(context: &StorageContext) -> Result<(), Cancelled>
             let shards = context.shards.iter().skip(index).step_by(WARMUP_THREAD_COUNT);
             scope.spawn(move || {
                 lower_thread_priority();
-                shards.for_each(|shard| warm_shard(context, shard));
+                shards.for_each(|shard| warm_shard(context, &shard));
             });
         }
     });
-    context.shards.iter().try_for_each(|shard| pack_shard(context, shard))
+    context.shards.iter().try_for_each(|shard| pack_shard(context, &shard))
 }
 
 fn warm_shard(context: &StorageContext, shard: &Shard) {

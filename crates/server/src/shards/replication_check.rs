@@ -10,6 +10,7 @@
 //! a disk restored from a backup would bring back ones that predate its loss.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::NodeId;
@@ -37,6 +38,7 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
     let (mut previous_peers, mut previous_archive_state) =
         (Vec::new(), context.archive.get_state());
     loop {
+        checks.retain(|check| context.shards.contains(check.shard.id));
         let archive_state = context.archive.get_state();
         let peers = context.peers.list_peers();
         // An unreachable peer costs one timeout for each pass, not one for each shard.
@@ -59,7 +61,7 @@ pub(super) fn run_replication_check(context: &StorageContext) -> Result<(), Canc
 
 struct ReplicationCheck<'a> {
     context: &'a StorageContext,
-    shard: &'a Shard,
+    shard: Arc<Shard>,
     listed_generation: u64,
     /// `None` after a complete listing. The scrub finds later losses.
     list_at: Option<Instant>,
@@ -68,7 +70,7 @@ struct ReplicationCheck<'a> {
 
 impl ReplicationCheck<'_> {
     fn find_missing_segments(&mut self) {
-        let Shard { id, log, inventory, .. } = self.shard;
+        let Shard { id, log, inventory, .. } = &*self.shard;
         let damaged_segments = log.take_damaged_segments();
         inventory.lock().add_missing(damaged_segments);
         let generation = inventory.lock().get_generation();
@@ -98,12 +100,17 @@ impl ReplicationCheck<'_> {
         if segments.is_empty() {
             return;
         }
+        // While the shard moves here, another cell holds the segments that every member lacks.
+        let is_moving = !self.context.peers.list_move_sources(self.shard.id).is_empty();
         let answers = self.query_peers(reachable_peers);
         let second_answers = std::cell::LazyCell::new(|| self.query_peers(reachable_peers));
         for segment in segments {
             if count_copies(&answers, segment) >= QUORUM {
                 self.shard.inventory.lock().mark_confirmed(segment);
-            } else if is_absent_everywhere(&answers, segment) && answers == *second_answers {
+            } else if !is_moving
+                && is_absent_everywhere(&answers, segment)
+                && answers == *second_answers
+            {
                 // One round could miss a copy that moved between two peers. Equal answers from the
                 // same processes prove a moment without any copy, so waiting would never end.
                 tracing::error!(shard = self.shard.id.0, segment, "no member holds a log segment");
@@ -117,7 +124,7 @@ impl ReplicationCheck<'_> {
     fn query_peers(&self, reachable_peers: &mut BTreeSet<NodeId>) -> Vec<HeldSegments> {
         let mut answers = Vec::new();
         reachable_peers.retain(|&peer| {
-            let result = PeerClient::new(self.context, self.shard, peer).fetch_held_segments();
+            let result = PeerClient::new(self.context, &self.shard, peer).fetch_held_segments();
             let is_reachable = !matches!(result, Err(TransferError::Connection(_)));
             answers.extend(result);
             is_reachable

@@ -1,5 +1,6 @@
 //! Background work on log segments: backfill, repair and archiving.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{SendError, SyncSender};
 use std::time::{Duration, Instant};
@@ -34,6 +35,7 @@ pub(super) fn run_maintenance(context: &StorageContext) -> Result<(), Cancelled>
     let mut tasks: Vec<_> =
         context.shards.iter().map(|shard| Maintenance::new(context, shard)).collect();
     loop {
+        tasks.retain(|task| context.shards.contains(task.shard.id));
         let mut repaired_count = 0;
         for task in &mut tasks {
             repaired_count += task.repair_segments()?;
@@ -90,7 +92,7 @@ pub(super) fn run_archive_check(
 
 struct Maintenance<'a> {
     context: &'a StorageContext,
-    shard: &'a Shard,
+    shard: Arc<Shard>,
     /// The repair continues below this segment, so that one which fails does not block the others.
     segment_end: u64,
     retry_at: Instant,
@@ -103,17 +105,17 @@ struct Maintenance<'a> {
 }
 
 impl<'a> Maintenance<'a> {
-    fn new(context: &'a StorageContext, shard: &'a Shard) -> Self {
+    fn new(context: &'a StorageContext, shard: Arc<Shard>) -> Self {
         let now = Instant::now();
         Self {
             context,
-            shard,
             segment_end: u64::MAX,
             retry_at: now,
             last_source: None,
             retention_at: now,
             first_required_segment: 0,
             first_unpacked_segment: (shard.log.size() / SEGMENT_LEAF_COUNT).saturating_sub(1),
+            shard,
         }
     }
 
@@ -136,7 +138,7 @@ impl<'a> Maintenance<'a> {
         {
             match self.repair_segment(segment) {
                 Ok(()) => {
-                    self.context.pack_hashes(self.shard, segment);
+                    self.context.pack_hashes(&self.shard, segment);
                     self.shard.inventory.lock().mark_repaired(segment);
                     repaired_count += 1;
                     self.retention_at = Instant::now();
@@ -160,7 +162,7 @@ impl<'a> Maintenance<'a> {
         }
         let size = log.size().min((segment + 1) * SEGMENT_LEAF_COUNT);
         let root = read_frontier(&log.blocking_reader(), size)?.root();
-        let source = try_each_peer(context, self.shard, self.last_source.take(), |client| {
+        let source = try_each_peer(context, &self.shard, self.last_source.take(), |client| {
             client.fetch_segment(segment, size, &root).map(|()| client.peer)
         })?;
         self.last_source = Some(source);
@@ -173,7 +175,7 @@ impl<'a> Maintenance<'a> {
         if self.context.may_pack_hashes.load(Relaxed) {
             let end = self.shard.store.lock().saved_size / SEGMENT_LEAF_COUNT;
             let start = std::mem::replace(&mut self.first_unpacked_segment, end);
-            (start..end).for_each(|segment| self.context.pack_hashes(self.shard, segment));
+            (start..end).for_each(|segment| self.context.pack_hashes(&self.shard, segment));
         }
     }
 

@@ -33,7 +33,7 @@ pub(super) fn run_scrub(context: &StorageContext) -> Result<(), Cancelled> {
 pub(super) fn run_listing(context: &StorageContext) -> Result<(), Cancelled> {
     loop {
         let start = Instant::now();
-        for shard in &context.shards {
+        for shard in context.shards.iter() {
             match shard.log.find_missing_segments(context.settings.compute_horizon_unix_seconds()) {
                 Ok(missing) => shard.inventory.lock().add_missing(missing.segments),
                 Err(error) => {
@@ -49,14 +49,15 @@ pub(super) fn run_listing(context: &StorageContext) -> Result<(), Cancelled> {
 /// Shards take turns, each with its newest segments first.
 fn scrub_local_files(context: &StorageContext) -> Result<(), Cancelled> {
     let mut segments = Vec::new();
-    for shard in &context.shards {
+    for shard in context.shards.iter() {
         let mut numbers = shard.log.list_segments_with_files().unwrap_or_default();
         // Its files may have been removed while they are open.
         numbers.extend(shard.log.size().div_ceil(SEGMENT_LEAF_COUNT).checked_sub(1));
-        segments.extend(numbers.into_iter().rev().enumerate().map(|(age, it)| (age, shard, it)));
+        segments.extend(numbers.into_iter().rev().enumerate().map(|(age, it)| (age, shard.id, it)));
     }
     segments.sort_by_key(|(age, ..)| *age);
-    segments.into_iter().try_for_each(|(_, shard, segment)| {
+    segments.into_iter().try_for_each(|(_, id, segment)| {
+        let Some(shard) = &context.shards.find_shard(id) else { return Ok(()) };
         scrub_segment(context, shard, segment, Log::scrub_local_files)?;
         context.pack_hashes(shard, segment);
         Ok(())
@@ -72,8 +73,8 @@ fn scrub_archive(context: &StorageContext, position: &mut u64) -> Result<(), Can
             break;
         }
         *position = (*position + 1) % position_count;
-        let (shard, segment) =
-            (&context.shards[(*position % shard_count) as usize], *position / shard_count);
+        let (shard_index, segment) = ((*position % shard_count) as usize, *position / shard_count);
+        let Some(shard) = &context.shards.iter().nth(shard_index) else { continue };
         if segment < shard.log.size() / SEGMENT_LEAF_COUNT && !shard.log.has_local_leaves(segment) {
             let byte_count = scrub_segment(context, shard, segment, Log::scrub_segment)?;
             remaining_bytes = remaining_bytes.saturating_sub(byte_count);

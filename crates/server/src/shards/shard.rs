@@ -1,5 +1,7 @@
 //! One shard's state machine, log and checkpoint.
 
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,6 +58,10 @@ pub(super) struct Shard {
     unsaved_bytes: AtomicU64,
 }
 
+pub(super) fn get_shard_directory(data_directory: &Path, shard: ShardId) -> PathBuf {
+    data_directory.join(SHARDS_DIRECTORY).join(format!("{:02}", shard.0))
+}
+
 /// Opens the shards of `config`, and returns them in ascending order.
 pub(super) fn open_shards(
     config: &ShardsConfig,
@@ -93,7 +99,7 @@ pub(super) fn lower_thread_priority() {
 }
 
 /// Frees the replaced versions of `shards` that are no longer in use.
-pub(super) fn free_retired_versions<'a>(shards: impl IntoIterator<Item = &'a Shard>) {
+pub(super) fn free_retired_versions(shards: impl IntoIterator<Item: Deref<Target = Shard>>) {
     let mut trees = Vec::new();
     for shard in shards {
         let mut retired = shard.retired_versions.lock();
@@ -110,10 +116,10 @@ impl Shard {
         archive: &Archive,
         cache: &Arc<PageCache>,
     ) -> Result<Self, ShardError> {
-        let (manifest, name) = (node.manifest, format!("{:02}", id.0));
+        let manifest = node.manifest;
         let location = ShardLocation {
             cluster_id: manifest.cluster_id,
-            directory: &node.data_directory.join(SHARDS_DIRECTORY).join(&name),
+            directory: &get_shard_directory(node.data_directory, id),
             archive: archive.join_shard(id.0),
             cache,
         };

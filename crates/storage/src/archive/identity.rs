@@ -121,6 +121,11 @@ impl ArchiveIdentity {
         Ok(())
     }
 
+    /// Durably ends the node's reliance on the archived segments of `shard`.
+    pub fn remove_watermark(&self, shard: u8) -> Result<(), StorageError> {
+        self.watermarks.remove_watermark(shard)
+    }
+
     /// Rewrites the node's copy if it is missing or damaged, and returns whether it was.
     pub fn scrub_local_copy(&self) -> Result<bool, StorageError> {
         self.expected_id.lock().map_or(Ok(false), |id| FORMAT.scrub_record(&self.local_path, &id))

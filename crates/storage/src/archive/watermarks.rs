@@ -54,6 +54,14 @@ impl Watermarks {
         self.entries.lock().last().copied()
     }
 
+    pub(super) fn remove_watermark(&self, shard: u8) -> Result<(), StorageError> {
+        let mut entries = self.entries.lock();
+        if entries.extract_if(.., |entry| entry.shard == shard).count() == 0 {
+            return Ok(());
+        }
+        FORMAT.write_record(&self.path, &*entries)
+    }
+
     /// Durably raises the watermark of `shard` to at least `segment`. `contiguous_count` is from a
     /// listing; without one, the count grows if `segment` is the next one.
     pub(super) fn raise_segment(

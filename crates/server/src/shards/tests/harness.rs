@@ -188,7 +188,7 @@ impl TestNode {
 
     /// Returns whether all leaves are readable and have the head's root.
     pub(super) fn is_log_complete(&self) -> bool {
-        let leaves = self.shards.get_log(SHARD).blocking_reader().read_leaves(
+        let leaves = self.shards.find_log(SHARD).unwrap().blocking_reader().read_leaves(
             0,
             self.version.head.size,
             usize::MAX,

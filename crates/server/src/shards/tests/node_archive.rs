@@ -63,14 +63,14 @@ fn wait_until_archived(disk: &Disk) {
 
 /// No checkpoint covers these leaves, so the node's own retention leaves them alone.
 fn append_segments(node: &TestNode, segment_count: u64) {
-    let log = node.shards.get_log(SHARD);
+    let log = node.shards.find_log(SHARD).unwrap();
     for _ in 0..segment_count * SEGMENT_LEAF_COUNT {
         log.append("leaf".into(), hash_leaf(b"leaf")).unwrap();
     }
 }
 
 fn apply_retention(node: &TestNode) -> Result<u64, StorageError> {
-    node.shards.get_log(SHARD).apply_retention(&NO_LOCAL_FILES)
+    node.shards.find_log(SHARD).unwrap().apply_retention(&NO_LOCAL_FILES)
 }
 
 #[test]
@@ -157,11 +157,11 @@ fn segment_stays_local_if_a_mount_hides_its_copy_while_another_shard_removes_a_f
     let archived_path = shard_directory.join("000000000000.leaves");
     wait_until(|| volume.get_identity_path().exists());
     fs::create_dir_all(&shard_directory).unwrap();
-    node.shards.get_log(SHARD).sync().unwrap();
+    node.shards.find_log(SHARD).unwrap().sync().unwrap();
     fs::copy(disk.get_path(FIRST_LEAVES_FILE), &archived_path).unwrap();
     std::thread::scope(|scope| {
         let removal_guard = node.shards.context.archive.objects.lock_removals();
-        let log = node.shards.get_log(SHARD);
+        let log = node.shards.find_log(SHARD).unwrap();
         let retention = scope.spawn(move || log.apply_retention(&NO_LOCAL_FILES));
         // The index is stored after the copy has been verified.
         wait_until(|| shard_directory.join("index").exists());
@@ -186,7 +186,7 @@ fn watermark_is_uploaded_again_only_if_no_other_segment_is_missing() {
     let hidden_path = volume.0.path().join("hidden");
     fs::rename(&archived_paths[0], &hidden_path).unwrap();
     fs::rename(&archived_paths[1], &local_paths[1]).unwrap();
-    node.shards.get_log(SHARD).scrub_segment(1, 0).unwrap();
+    node.shards.find_log(SHARD).unwrap().scrub_segment(1, 0).unwrap();
     assert!(matches!(apply_retention(&node), Err(StorageError::OutdatedArchive { .. })));
     assert!(!archived_paths[1].exists());
 

@@ -115,7 +115,8 @@ fn apply_thread_bounds_the_replay_while_the_checkpoint_thread_is_blocked() {
     disk.manifest.shard_count = 2;
     let node = disk.start_node(0);
     // The checkpoint thread begins its cycle with this shard.
-    let _store = node.shards.context.get_shard(SHARD).store.lock();
+    let shard = node.shards.context.shards.find_shard(SHARD).unwrap();
+    let _store = shard.store.lock();
     let data = bytes::Bytes::from(vec![0; 1 << 20]);
     let build_entry =
         |index| CommittedEntry { position: RaftPosition { term: 1, index }, data: data.clone() };
@@ -174,8 +175,8 @@ fn make_large_entry(index: u64, request_number: u64, base_size: u64) -> Committe
 fn apply_entries(node: &TestNode, entries: Vec<CommittedEntry>) -> Arc<ShardVersion> {
     let position = entries.last().unwrap().position;
     node.shards.apply(SHARD, entries);
-    wait_until(|| node.shards.get_version(SHARD).position == position);
-    node.shards.get_version(SHARD)
+    wait_until(|| node.shards.find_version(SHARD).unwrap().position == position);
+    node.shards.find_version(SHARD).unwrap()
 }
 
 #[test]
@@ -200,7 +201,7 @@ fn restart_after_large_writes_reads_only_the_leaves_after_the_stored_window() {
     let leaves =
         std::fs::File::options().write(true).open(disk.get_path("log/000000000000.leaves"));
     std::os::unix::fs::FileExt::write_all_at(&leaves.unwrap(), &[0; 4096], 4096).unwrap();
-    let shard = node.shards.context.get_shard(SHARD);
+    let shard = node.shards.context.shards.find_shard(SHARD).unwrap();
     assert_eq!(
         shard.restore_machine(node.version.clone()).unwrap().version().head,
         checkpoint.head

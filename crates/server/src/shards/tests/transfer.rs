@@ -128,7 +128,7 @@ fn corrupt_leaf_in_the_window_discards_the_state_but_keeps_the_log() {
     drop(disks[1].start_node(660));
     disks[1].corrupt_file(FIRST_LEAVES_FILE);
     let mut node = disks[1].start_node(0);
-    assert_eq!((node.version.head.size, node.shards.get_log(SHARD).size()), (0, 66_000));
+    assert_eq!((node.version.head.size, node.shards.find_log(SHARD).unwrap().size()), (0, 66_000));
     node.add_peer(&source, Link::Intact);
     assert!(node.fetch_snapshot(RaftIndex(660)) && node.is_log_complete());
 }

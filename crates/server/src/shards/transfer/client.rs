@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -28,11 +29,12 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Runs `transfer` with one peer after another, `preferred_peer` first, until it succeeds.
 pub(in crate::shards) fn try_each_peer<T>(
     context: &StorageContext,
-    shard: &Shard,
+    shard: &Arc<Shard>,
     preferred_peer: Option<NodeId>,
     mut transfer: impl FnMut(&mut PeerClient) -> Result<T, TransferError>,
 ) -> Result<T, TransferError> {
     let mut peers = context.peers.list_peers();
+    peers.extend(context.peers.list_move_sources(shard.id));
     peers.retain(|&peer| Some(peer) != preferred_peer);
     rand::seq::SliceRandom::shuffle(&mut peers[..], &mut rand::rng());
     for peer in preferred_peer.into_iter().chain(peers) {
@@ -56,7 +58,7 @@ struct TransferConnection {
 /// Fetches one shard's data from one peer, within the node's rate limit. Its methods block.
 pub(in crate::shards) struct PeerClient<'a> {
     context: &'a StorageContext,
-    shard: &'a Shard,
+    shard: Arc<Shard>,
     pub(in crate::shards) peer: NodeId,
     connection: Option<TransferConnection>,
 }
@@ -64,10 +66,14 @@ pub(in crate::shards) struct PeerClient<'a> {
 impl<'a> PeerClient<'a> {
     pub(in crate::shards) fn new(
         context: &'a StorageContext,
-        shard: &'a Shard,
+        shard: &Arc<Shard>,
         peer: NodeId,
     ) -> Self {
-        Self { context, shard, peer, connection: None }
+        Self { context, shard: Arc::clone(shard), peer, connection: None }
+    }
+
+    pub(in crate::shards) fn has_open_shard(&self) -> bool {
+        self.context.shards.contains(self.shard.id)
     }
 
     pub(in crate::shards) fn fetch_held_segments(&mut self) -> Result<HeldSegments, TransferError> {

@@ -12,7 +12,7 @@ use std::io;
 use std::pin::Pin;
 
 use freshledger_merkle::{log, state};
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, ShardId};
 use freshledger_storage::StorageError;
 use tokio::io::{AsyncRead, AsyncWrite};
 
@@ -36,6 +36,11 @@ pub(crate) type ConnectFuture =
 pub(crate) trait PeerConnector: Send + Sync {
     /// Returns the current members of the cell, without this node.
     fn list_peers(&self) -> Vec<NodeId>;
+
+    /// Returns the members of the cell from which `shard` is moving to this one, if it is.
+    fn list_move_sources(&self, _shard: ShardId) -> Vec<NodeId> {
+        Vec::new()
+    }
 
     /// Opens a connection whose other end `peer` passes to `Shards::serve_transfer`. It has its
     /// own timeout.

@@ -50,8 +50,8 @@ pub(in crate::shards) struct SnapshotRequest {
 
 /// Installs a peer's version and reports the result. No entry of the shard may be applied meanwhile.
 pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &SnapshotRequest) {
-    let (shard, start) = (context.get_shard(request.shard), Instant::now());
-    let space = &context.disk_space;
+    let Some(shard) = &context.shards.find_shard(request.shard) else { return };
+    let (space, start) = (&context.disk_space, Instant::now());
     // A copy needs space beside the state that it replaces, so concurrent ones may all run out.
     let exclusive_lock = space.has_shortage().then(|| context.snapshot_lock.lock());
     space.snapshot_count.fetch_add(1, Relaxed);
@@ -106,7 +106,7 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
 /// both roots equal that voter's. A state that differs is replaced by a copy.
 pub(in crate::shards) fn verify_checkpoint(
     context: &StorageContext,
-    shard: &Shard,
+    shard: &Arc<Shard>,
 ) -> Result<Arc<ShardVersion>, ShardError> {
     for _ in 0..VERIFICATION_ATTEMPT_COUNT {
         let current = shard.get_version();
@@ -138,8 +138,8 @@ fn discard_partial_copy(shard: &Shard) -> Result<(), StorageError> {
 
 /// Returns the pages of replaced states and of abandoned copies to the file system.
 fn release_unused_pages(context: &StorageContext) {
-    free_retired_versions(&context.shards);
-    for shard in &context.shards {
+    free_retired_versions(context.shards.iter());
+    for shard in context.shards.iter() {
         let state = &mut shard.store.lock().state;
         // The first call keeps as many free pages as were recently written.
         state.release_free_space();

@@ -81,7 +81,7 @@ fn answer_request(
     request: TransferRequest,
     role: NodeRole,
 ) -> Result<Vec<u8>, AnyError> {
-    let shard = context.find_shard(request.shard).ok_or("the shard is not on this node")?;
+    let shard = context.shards.find_shard(request.shard).ok_or("the shard is not on this node")?;
     let reader = shard.log.blocking_reader();
     match request.operation {
         Operation::PinVersion { index_min, known_size } => {
