@@ -28,9 +28,10 @@ impl VerifiedHead {
     /// Verifies `evidence` under the node's `manifest`, with at most [`CELL_SIZE`] signature checks.
     pub fn verify(evidence: &HeadEvidence, manifest: &Manifest) -> Result<Self, Refusal> {
         let HeadEvidence { shard, certificate, heads, heads_proof } = evidence;
-        let cell_index = manifest.find_shard_cell(*shard);
         let head = heads.iter().find(|head| head.shard == *shard);
-        let (Some(cell_index), Some(head)) = (cell_index, head) else {
+        // A former cell applied nothing after its seal, and the present one continues from there.
+        let cell = head.and_then(|head| manifest.find_epoch_cell(*shard, head.epoch));
+        let (Some(cell), Some(head)) = (cell, head) else {
             return Err(build_refusal(format!("heads has no head of shard {shard}")));
         };
         if BrokenVariant::UnverifiedEvidence.is_enabled() {
@@ -43,8 +44,7 @@ impl VerifiedHead {
         let size = manifest.shard_count.into();
         log::verify_leaves(&leaves, size, heads_proof, &certificate.heads_root)
             .map_err(|error| build_refusal(format!("heads_proof: {error}")))?;
-        verify_signers(certificate, *shard, manifest, &manifest.cells[cell_index])
-            .map_err(build_refusal)?;
+        verify_signers(certificate, *shard, manifest, cell).map_err(build_refusal)?;
         Ok(Self(*head))
     }
 

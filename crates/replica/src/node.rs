@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    AvoidedShares, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, SignedLearnerList,
-    SignedManifest,
+    AvoidedShares, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask,
+    SignedLearnerList, SignedManifest,
 };
 
 use crate::certification::{CertificationMetrics, CertificationTuning, LearnerCoordinator};
@@ -14,6 +14,7 @@ use crate::consensus::{
     ConsensusCounters, Follower, FrameError, LearnerMetrics, MembershipError, ServiceDelays,
     Startup, StartupError,
 };
+use crate::output::replace_refusals;
 use crate::voter::Voter;
 use crate::{
     AppliedEntry, ClientRequest, HeadComparison, HeadConflict, Output, RaftPosition, RequestHandle,
@@ -24,6 +25,7 @@ use crate::{
 ///
 /// The runtime calls [`Self::handle_time`], passes a batch of inputs, calls [`Self::flush`] and
 /// carries out the outputs. It does so again on the next input, or at [`Self::next_deadline`].
+/// Results of storage work for a shard that has left the node are ignored.
 pub struct Node {
     role: Role,
     /// Whether any applied state has had a complete account filter.
@@ -208,19 +210,30 @@ impl Node {
     pub fn handle_applied(&mut self, entry: AppliedEntry) {
         self.has_complete_filter = self.has_complete_filter || is_filter_complete(&entry.version);
         dispatch!(&mut self.role, (log, rounds) => {
-            log.handle_applied(&entry.version);
-            rounds.handle_applied(entry);
+            let shard = entry.version.head.shard;
+            if log.get_hosted_shards().contains(shard) {
+                log.handle_applied(&entry.version);
+            }
+            if log.cell().shards.contains(shard) {
+                rounds.handle_applied(entry);
+            }
         });
     }
 
     /// Answers from `version` instead of an equal one, whose pages can then be freed.
     pub fn handle_pages_packed(&mut self, version: Arc<ShardVersion>) {
-        dispatch!(&mut self.role, (_, rounds) => rounds.handle_pages_packed(version));
+        dispatch!(&mut self.role, (log, rounds) => {
+            if log.cell().shards.contains(version.head.shard) {
+                rounds.handle_pages_packed(version);
+            }
+        });
     }
 
     /// Notes that a checkpoint of `shard` at `position` is durable.
     pub fn handle_checkpoint_saved(&mut self, shard: ShardId, position: RaftPosition) {
-        if let Role::Voter(voter) = &mut self.role {
+        if self.is_hosted(shard)
+            && let Role::Voter(voter) = &mut self.role
+        {
             voter.consensus.handle_checkpoint_saved(shard, position);
         }
     }
@@ -228,19 +241,31 @@ impl Node {
     /// Completes an [`Output::FetchSnapshot`]: `version` is the state and a durable checkpoint.
     pub fn handle_snapshot_installed(&mut self, version: Arc<ShardVersion>) {
         dispatch!(&mut self.role, (log, rounds) => {
-            log.handle_snapshot_installed(&version);
-            rounds.handle_snapshot_installed(version);
+            if log.get_hosted_shards().contains(version.head.shard) {
+                log.handle_snapshot_installed(&version);
+            }
+            if log.cell().shards.contains(version.head.shard) {
+                rounds.handle_snapshot_installed(version);
+            }
         });
     }
 
     /// Completes an [`Output::FetchSnapshot`] that left the shard's state unchanged.
     pub fn handle_snapshot_failed(&mut self, shard: ShardId) {
-        dispatch!(&mut self.role, (log, _) => log.handle_snapshot_failed(shard));
+        if self.is_hosted(shard) {
+            dispatch!(&mut self.role, (log, _) => log.handle_snapshot_failed(shard));
+        }
     }
 
     /// Notes that the state of `shard` is unreadable: nothing is applied until a snapshot is.
     pub fn handle_snapshot_required(&mut self, shard: ShardId) {
-        dispatch!(&mut self.role, (log, _) => log.handle_snapshot_required(shard));
+        if self.is_hosted(shard) {
+            dispatch!(&mut self.role, (log, _) => log.handle_snapshot_required(shard));
+        }
+    }
+
+    fn is_hosted(&self, shard: ShardId) -> bool {
+        dispatch!(&self.role, (log, _) => log.get_hosted_shards().contains(shard))
     }
 
     /// Hands over every leadership and stops campaigning. The node still signs and answers.
@@ -250,6 +275,9 @@ impl Node {
 
     /// Appends the effects of all inputs since the previous call to `outputs`.
     pub fn flush(&mut self, outputs: &mut Vec<Output>) {
+        let first_index = outputs.len();
+        let shards = dispatch!(&self.role, (log, _) => log.cell().shards);
+        dispatch!(&mut self.role, (_, rounds) => rounds.retain_shards(shards));
         match &mut self.role {
             Role::Voter(voter) => voter.flush(outputs),
             Role::Learner(follower, coordinator) => {
@@ -257,6 +285,9 @@ impl Node {
                 follower.flush(outputs);
             }
         }
+        replace_refusals(outputs, first_index, ShardMask(u64::MAX) - shards, || {
+            Refusal::ManifestOutdated(Box::new(self.manifest().clone()))
+        });
     }
 
     /// Returns the present round trip to the fastest peer.

@@ -71,6 +71,26 @@ pub enum Output {
     },
 }
 
+/// Certification takes a fenced or moved shard for an inactive one. This gives the refusals of
+/// `replaced_shards` in `outputs[first_index..]` their cause.
+pub(crate) fn replace_refusals(
+    outputs: &mut Vec<Output>,
+    first_index: usize,
+    replaced_shards: ShardMask,
+    build_refusal: impl Fn() -> Refusal,
+) {
+    for index in first_index..outputs.len() {
+        let Output::Refused { handle, shards, refusal } = &mut outputs[index] else { continue };
+        let (handle, replaced) = (*handle, *shards & replaced_shards);
+        if replaced == *shards {
+            *refusal = build_refusal();
+        } else if !replaced.is_empty() {
+            *shards = *shards - replaced;
+            outputs.push(Output::Refused { handle, shards: replaced, refusal: build_refusal() });
+        }
+    }
+}
+
 /// A certificate with the trees under its roots, shared by all requests of its round.
 #[derive(Debug)]
 pub struct CertifiedRound {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Cell, FormatVersion, NodeId, ShardId, SignedManifest};
+use freshledger_protocol::{Cell, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationTuning, Delegate, LogAccess, RaftAccess,
@@ -12,6 +12,7 @@ use crate::certification::{
 use crate::consensus::{
     Consensus, FrameError, MembershipError, Startup, StartupError, is_learner_frame,
 };
+use crate::output::replace_refusals;
 use crate::{BrokenVariant, Output, RaftPosition};
 
 pub(crate) struct Voter {
@@ -56,7 +57,12 @@ impl Voter {
         let first_index = outputs.len();
         self.delegate.submit_rounds(&mut self.certification, &mut self.consensus);
         self.certification.flush(&mut self.consensus, outputs);
-        self.replace_fenced_refusals(outputs, first_index);
+        replace_refusals(
+            outputs,
+            first_index,
+            self.consensus.get_fenced_shards(),
+            Refusal::for_fenced_shard,
+        );
         for (learner, reply) in self.delegate.take_replies(outputs) {
             self.consensus.send_delegation_reply(learner, reply);
         }
@@ -71,35 +77,12 @@ impl Voter {
         self.consensus.flush(outputs);
     }
 
-    /// Certification takes a fenced shard for an inactive one. This gives its refusals their cause.
-    fn replace_fenced_refusals(&self, outputs: &mut Vec<Output>, first_index: usize) {
-        let fenced_shards = self.consensus.get_fenced_shards();
-        if fenced_shards.is_empty() {
-            return;
-        }
-        for output in outputs.split_off(first_index) {
-            let Output::Refused { handle, shards, refusal } = output else {
-                outputs.push(output);
-                continue;
-            };
-            let parts = [
-                (shards & fenced_shards, Refusal::for_fenced_shard()),
-                (shards - fenced_shards, refusal),
-            ];
-            let parts = parts.into_iter().filter(|(shards, _)| !shards.is_empty());
-            outputs.extend(parts.map(|(shards, refusal)| Output::Refused {
-                handle,
-                shards,
-                refusal,
-            }));
-        }
-    }
-
-    /// Runs an input that may reveal a newer epoch, or a newer incarnation of any member.
+    /// Runs an input that may reveal a newer epoch, a handover, or a newer incarnation of any member.
     fn track_signers<T>(&mut self, handle_input: impl FnOnce(&mut Consensus) -> T) -> T {
         let tracks_incarnations = !BrokenVariant::KeepRoundsAcrossIncarnations.is_enabled();
         let identify_signers = |consensus: &Consensus| {
-            (consensus.cell().epoch, tracks_incarnations.then(|| consensus.sum_incarnations()))
+            let Cell { epoch, shards, .. } = *consensus.cell();
+            (epoch, shards, tracks_incarnations.then(|| consensus.sum_incarnations()))
         };
         let previous_signers = identify_signers(&self.consensus);
         let result = handle_input(&mut self.consensus);
@@ -145,6 +128,10 @@ impl RaftAccess for Consensus {
         let last_peer = self.list_answering_peers().max_by_key(|peer| self.rank_peer(*peer))?;
         let (_, is_slow, _) = self.rank_peer(last_peer);
         (is_slow && self.list_answering_peers().count() >= QUORUM).then_some(last_peer)
+    }
+
+    fn list_arriving_shards(&self) -> ShardMask {
+        Consensus::list_arriving_shards(self)
     }
 
     fn get_quorum_delay(&self) -> Duration {

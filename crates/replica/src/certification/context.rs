@@ -44,6 +44,11 @@ pub(crate) trait RaftAccess: LogAccess {
     /// Returns whether all peers can decode a paired proposal and a timed one.
     fn can_exchange_floors(&self) -> bool;
 
+    /// Returns the shards that should become active soon, at the end of a handover.
+    fn list_arriving_shards(&self) -> ShardMask {
+        ShardMask::EMPTY
+    }
+
     /// Returns the round trip to a delayed member that every quorum needs, or else zero.
     fn get_quorum_delay(&self) -> Duration {
         Duration::ZERO
@@ -98,6 +103,8 @@ pub(super) struct Context<Key = SigningKey> {
     pub(super) heads_tree_cache: HeadsTreeCache,
     /// Indexed by shard; `None` for the shards of other cells.
     histories: Vec<Option<History>>,
+    /// The shards that have a history.
+    pub(super) shards: ShardMask,
     /// Empty, except in [`BrokenVariant::SignedFloors`].
     pub(super) signed_floors: BTreeMap<ShardId, CommittedHead>,
     /// A moving average of the time from the start of a round until a quorum has replied.
@@ -128,7 +135,13 @@ impl<Key> Context<Key> {
             advanced_shards: ShardMask::EMPTY,
             outputs: Vec::new(),
             histories,
+            shards: versions.iter().map(|version| version.head.shard).collect(),
         }
+    }
+
+    pub(super) fn remove_histories(&mut self, shards: ShardMask) {
+        self.shards = self.shards - shards;
+        shards.iter().for_each(|shard| self.histories[shard.index()] = None);
     }
 
     pub(super) fn history(&self, shard: ShardId) -> &History {

@@ -82,6 +82,10 @@ impl Coordinator {
         self.rounds.drain(..).for_each(|round| round.requeue_waiters(requests));
     }
 
+    pub(super) fn retain_floors(&mut self, shards: ShardMask) {
+        self.overdue_floors.retain(|shard, _| shards.contains(*shard));
+    }
+
     pub(super) fn advance_rounds(
         &mut self,
         context: &mut Context,

@@ -51,8 +51,10 @@ impl Delegate {
         self.waiting.retain_mut(|(learner, round, received_at)| {
             let (context, subtree_root) = (&certification.context, round.subtree_root);
             let (age, tuning) = (context.now - *received_at, context.tuning);
-            let reached = (round.sizes_min.iter())
-                .filter(|(shard, size)| **size <= context.history(**shard).newest().head.size);
+            let reached = round.sizes_min.iter().filter(|(shard, size)| {
+                !context.shards.contains(**shard)
+                    || **size <= context.history(**shard).newest().head.size
+            });
             let shards: ShardMask = reached.map(|(shard, _)| *shard).collect();
             if shards.len() == round.sizes_min.len()
                 || (age >= tuning.apply_timeout && !shards.is_empty())

@@ -82,6 +82,16 @@ impl LearnerCoordinator {
         }
     }
 
+    /// Refuses and forgets the shards that are no longer among the cell's `shards`.
+    pub(crate) fn retain_shards(&mut self, shards: ShardMask) {
+        let moved_shards = self.context.shards - shards;
+        if !moved_shards.is_empty() {
+            self.rounds.drain(..).for_each(|round| round.requeue_waiters(&mut self.requests));
+            self.overdue_sizes.retain(|shard, _| shards.contains(*shard));
+            self.requests.remove_shards(&mut self.context, moved_shards);
+        }
+    }
+
     pub(crate) fn handle_applied(&mut self, entry: AppliedEntry) {
         let shard = entry.version.head.shard;
         let size_min = self.rounds.iter().find_map(|round| round.find_size_min(shard));

@@ -20,6 +20,7 @@ mod exchange;
 mod fast_peers;
 mod floors;
 mod heads_tree_cache;
+mod held_requests;
 mod history;
 mod learner_coordinator;
 mod learner_round;
@@ -39,7 +40,7 @@ pub(crate) use context::{Identity, LogAccess, RaftAccess};
 pub(crate) use delegate::Delegate;
 pub(crate) use delegation::{DelegatedRound, DelegationReply};
 pub use exchange::raise_heads;
-use freshledger_protocol::{NodeId, UnixTime};
+use freshledger_protocol::{NodeId, ShardMask, UnixTime};
 pub(crate) use learner_coordinator::{DelegateAccess, LearnerCoordinator};
 pub use message::{
     CertificationMessage, CommittedHead, Proposal, ProposalKind, ProposalSignature, Reply,
@@ -48,6 +49,7 @@ pub use tuning::CertificationTuning;
 
 use self::context::Context;
 use self::coordinator::Coordinator;
+use self::held_requests::HeldRequests;
 use self::requests::Requests;
 use self::signer::Signer;
 use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Time};
@@ -56,6 +58,7 @@ use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Ti
 pub(crate) struct Certification {
     context: Context,
     requests: Requests,
+    held_requests: HeldRequests,
     coordinator: Coordinator,
     signer: Signer,
 }
@@ -72,6 +75,7 @@ impl Certification {
         Self {
             context: Context::new(identity, tuning, now, versions),
             requests: Requests::new(),
+            held_requests: HeldRequests::default(),
             coordinator: Coordinator::new(seed),
             signer: Signer::default(),
         }
@@ -87,6 +91,22 @@ impl Certification {
         handle: RequestHandle,
         request: ClientRequest,
     ) {
+        if (request.shards & raft.list_arriving_shards()).is_empty() {
+            return self.admit_request(raft, handle, request);
+        }
+        self.held_requests.push(
+            handle,
+            request,
+            self.context.now + self.context.tuning.lag_timeout,
+        );
+    }
+
+    fn admit_request(
+        &mut self,
+        raft: &mut impl RaftAccess,
+        handle: RequestHandle,
+        request: ClientRequest,
+    ) {
         self.requests.admit_request(
             &mut self.context,
             raft,
@@ -97,6 +117,7 @@ impl Certification {
     }
 
     pub(crate) fn cancel_request(&mut self, handle: RequestHandle) {
+        self.held_requests.remove(handle);
         self.requests.remove_request(handle);
         self.context.discard_refusals(handle);
     }
@@ -149,6 +170,16 @@ impl Certification {
         self.coordinator.abandon_rounds(&mut self.requests);
     }
 
+    /// Refuses and forgets the shards that are no longer among the cell's `shards`.
+    pub(crate) fn retain_shards(&mut self, shards: ShardMask) {
+        let moved_shards = self.context.shards - shards;
+        if !moved_shards.is_empty() {
+            self.handle_signer_change();
+            self.coordinator.retain_floors(shards);
+            self.requests.remove_shards(&mut self.context, moved_shards);
+        }
+    }
+
     pub(crate) fn handle_applied(&mut self, entry: AppliedEntry) {
         let shard = entry.version.head.shard;
         let size_min = self.coordinator.find_lowest_floor(shard);
@@ -165,6 +196,10 @@ impl Certification {
 
     /// Acts on the inputs since the last call. Messages and proposals go to `raft`.
     pub(crate) fn flush(&mut self, raft: &mut impl RaftAccess, outputs: &mut Vec<Output>) {
+        let (arriving_shards, now) = (raft.list_arriving_shards(), self.context.now);
+        while let Some((handle, request)) = self.held_requests.pop_ready(arriving_shards, now) {
+            self.admit_request(raft, handle, request);
+        }
         self.signer.advance_proposals(&mut self.context, raft);
         self.requests.advance_requests(
             &mut self.context,

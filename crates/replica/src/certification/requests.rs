@@ -178,6 +178,27 @@ impl Requests {
         }
     }
 
+    /// Refuses `shards`, which have left the cell, in every request. No round may hold them.
+    pub(super) fn remove_shards(&mut self, context: &mut Context<impl Sized>, shards: ShardMask) {
+        context.remove_histories(shards);
+        shards.iter().for_each(|shard| self.shard_writes[shard.index()].undecided.clear());
+        self.queue.retain(|_, queued_shards| {
+            *queued_shards = *queued_shards - shards;
+            !queued_shards.is_empty()
+        });
+        for handle in Vec::from_iter(self.live.keys().copied()) {
+            let live = self.live.get_mut(&handle).expect("the handle was just listed");
+            context.emit_refusal(handle, live.request.shards & shards, Refusal::NotActive);
+            live.request.shards = live.request.shards - shards;
+            live.decided_shards = live.decided_shards - shards;
+            live.undecided_counts.retain(|shard, _| !shards.contains(*shard));
+            match live.request.shards.is_empty() {
+                true => self.remove_request(handle),
+                false => self.release_decided_shards(context, handle),
+            }
+        }
+    }
+
     /// Records the version of `entry`, keeping older ones from `size_min` on, and its writes' results.
     pub(super) fn handle_applied(
         &mut self,
@@ -291,7 +312,7 @@ impl Requests {
         if live.retry_deadline <= context.now {
             live.retry_deadline = context.now + age + context.tuning.write_retry_timeout;
             for (write, result) in live.request.writes.iter().zip(&live.results) {
-                if result.is_none() {
+                if result.is_none() && live.request.shards.contains(write.shard) {
                     context.metrics.write_retry_count += 1;
                     raft.propose(write.shard, write.command.clone());
                 }

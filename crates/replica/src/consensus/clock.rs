@@ -8,6 +8,7 @@
 //! Delay only widens the bounds. It can suspend expiries, and never makes a clock count as skewed.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
@@ -49,6 +50,13 @@ struct Bounds {
     upper_ms: u64,
 }
 
+impl Bounds {
+    /// Returns the timestamps that are within [`STAMP_ERROR_MS`] of every time in the bounds.
+    fn to_timestamp_range(self) -> RangeInclusive<u64> {
+        self.upper_ms.saturating_sub(STAMP_ERROR_MS)..=self.lower_ms.saturating_add(STAMP_ERROR_MS)
+    }
+}
+
 /// A peer read `peer_unix_ms` at some instant between `requested_at` and `received_at`.
 #[derive(Debug, Clone, Copy)]
 struct Sample {
@@ -85,6 +93,7 @@ pub(super) struct CellClock {
     highest_ms: u64,
     /// After the cell's time was set back, the last expiry that may have been issued before that.
     suspended_until_ms: u64,
+    median: Option<Bounds>,
     timestamp_ms: Option<u64>,
     status: ClockStatus,
 }
@@ -122,7 +131,8 @@ impl CellClock {
                 false => Some(self.samples.get(&member)?.bound_clock(now.into(), tuning)),
             }
         });
-        let Some(Bounds { lower_ms, upper_ms }) = bound_median(clocks) else {
+        self.median = bound_median(clocks);
+        let Some(median @ Bounds { lower_ms, upper_ms }) = self.median else {
             (self.timestamp_ms, self.status) = (None, ClockStatus::default());
             return;
         };
@@ -134,8 +144,7 @@ impl CellClock {
         }
         let offset_ms = compute_offset(own_ms, clocks);
         let is_skewed = offset_ms.unsigned_abs() > SKEW_MS_MAX;
-        let earliest_ms = upper_ms.saturating_sub(STAMP_ERROR_MS);
-        let latest_ms = lower_ms.saturating_add(STAMP_ERROR_MS);
+        let (earliest_ms, latest_ms) = median.to_timestamp_range().into_inner();
         let accepts_expiries =
             !is_skewed && earliest_ms <= latest_ms && lower_ms >= self.suspended_until_ms;
         // A timestamp that is too low only shortens the expiries that clients derive from it.
@@ -147,6 +156,23 @@ impl CellClock {
     /// Returns the timestamp for an entry, once a majority of the clocks has been read.
     pub(super) fn get_timestamp(&self) -> Option<u64> {
         self.timestamp_ms
+    }
+
+    /// Returns whether a leader of this cell could check an expiry with the timestamp of `other`.
+    pub(super) fn accepts_timestamp_of(&self, other: &Self) -> bool {
+        let range = self.median.map(Bounds::to_timestamp_range);
+        self.status.accepts_expiries
+            && range.zip(other.timestamp_ms).is_some_and(|(range, it)| range.contains(&it))
+    }
+
+    /// Returns whether both cells' times are known, and not provably further apart than a step
+    /// that one cell would not notice.
+    pub(super) fn may_agree_with(&self, other: &Self) -> bool {
+        self.median.zip(other.median).is_some_and(|(own, other)| {
+            let upper_ms = own.upper_ms.min(other.upper_ms);
+            own.upper_ms.max(other.upper_ms) < u64::MAX
+                && own.lower_ms.max(other.lower_ms).saturating_sub(upper_ms) <= STAMP_ERROR_MS
+        })
     }
 
     pub(super) fn get_status(&self) -> ClockStatus {

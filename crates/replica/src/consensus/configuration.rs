@@ -1,7 +1,7 @@
 //! The sequence of voter configurations through which a shard passes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Cell, Epoch, NodeId};
+use freshledger_protocol::{Cell, Epoch, NodeId, ShardId};
 
 use crate::ShardVersion;
 
@@ -33,7 +33,10 @@ impl Configuration {
     }
 }
 
-/// Returns the ids of the members in `epoch`, or `None` if `cell` is older than that.
-pub(super) fn list_voters(cell: &Cell, epoch: Epoch) -> Option<Vec<NodeId>> {
+/// Returns the voters of `shard` in `epoch`, or `None` if `cell` is older than that. A Raft group
+/// never spans cells, so the shard's epochs in other cells have the nearest voters of this one.
+pub(super) fn list_voters(cell: &Cell, shard: ShardId, epoch: Epoch) -> Option<Vec<NodeId>> {
+    let epoch = if cell.shards.contains(shard) { epoch } else { epoch.min(cell.epoch) };
+    let epoch = epoch.max(cell.first_epoch());
     Some(cell.list_epoch_members(epoch)?.iter().map(|member| member.id).collect())
 }

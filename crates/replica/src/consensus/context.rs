@@ -2,7 +2,8 @@
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, ClockStatus, FormatVersion, NodeId, PublicKey, SignedManifest, SigningKey,
+    Cell, ClockStatus, Epoch, EpochStatement, FormatVersion, NodeId, PublicKey, ShardId,
+    SignedManifest, SigningKey,
 };
 use rand::rngs::StdRng;
 
@@ -10,6 +11,7 @@ use super::Tuning;
 use super::clock::CellClock;
 use super::delays::DelayMeter;
 use super::learners::LearnerPeers;
+use super::moves::Moves;
 use super::outbox::Outbox;
 use super::pacing::Pacer;
 use super::placement::FailureDetector;
@@ -54,6 +56,7 @@ pub(super) struct Context {
     pub(super) wal: WalTracker,
     pub(super) outbox: Outbox,
     pub(super) learners: LearnerPeers,
+    pub(super) moves: Moves,
     pub(super) pacer: Pacer,
     pub(super) detector: FailureDetector,
     pub(super) clock: CellClock,
@@ -70,13 +73,20 @@ pub(super) struct Context {
 impl Context {
     /// Returns the result of the comparison of clocks, which needs format version 3.
     pub(super) fn get_clock_status(&self) -> Option<ClockStatus> {
-        (self.format_version >= FormatVersion::V3).then(|| self.clock.get_status())
+        let mut status = self.clock.get_status();
+        status.accepts_expiries &= self.moves.accepts_timestamp(&self.clock);
+        (self.format_version >= FormatVersion::V3).then_some(status)
+    }
+
+    pub(super) fn build_epoch_statement(&self, shard: ShardId, epoch: Epoch) -> EpochStatement {
+        EpochStatement { cluster_id: self.root_key.to_cluster_id(), shard, epoch }
     }
 
     /// Must follow each change of `now` and each new sample.
     pub(super) fn update_clock(&mut self) {
         let was_skewed = self.clock.get_status().is_skewed;
         self.clock.update_estimate(self.node, &self.cell, &self.tuning, self.now);
+        self.moves.update_clocks(self.node, &self.tuning, self.now);
         let ClockStatus { offset_ms, is_skewed, .. } = self.clock.get_status();
         match (was_skewed, is_skewed) {
             (false, true) => tracing::warn!(offset_ms, "the clock is skewed against its peers"),

@@ -50,4 +50,10 @@ pub enum MembershipError {
     /// attempt may succeed.
     #[error("{0} of the members that remain are active; a replacement needs {QUORUM}")]
     TooFewActiveMembers(usize),
+    /// The next phase of a move of shards cannot begin. A later attempt may succeed.
+    #[error("the move of shards cannot continue yet: {0}")]
+    MoveNotReady(&'static str),
+    /// Some member could not decode the manifest.
+    #[error("moving shards needs format version 3; upgrade all nodes of the cell")]
+    MoveNeedsUpgrade,
 }

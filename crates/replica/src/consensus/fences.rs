@@ -89,7 +89,7 @@ impl Consensus {
 
     /// Returns the shards for which this node signs nothing.
     pub(crate) fn get_fenced_shards(&self) -> ShardMask {
-        self.fences.shards
+        self.fences.shards & self.replicas.shards()
     }
 
     pub(crate) fn are_fences_durable(&self) -> bool {

@@ -141,4 +141,19 @@ impl Frame {
         }
         Ok(frame)
     }
+
+    /// Removes what a peer with an older manifest says about `shards`, which this node has dropped.
+    pub(super) fn remove_shards(&mut self, shards: ShardMask) {
+        self.messages.retain_mut(|message| match message {
+            PeerMessage::Raft(shard, _)
+            | PeerMessage::Commit(shard, _)
+            | PeerMessage::Forward(shard, _)
+            | PeerMessage::EpochStatement(shard, _) => !shards.contains(*shard),
+            PeerMessage::RecoveryAnswer(_, reports) => {
+                reports.retain(|report| !shards.contains(report.shard));
+                true
+            }
+            _ => true,
+        });
+    }
 }

@@ -23,7 +23,7 @@ impl Consensus {
         self.is_node_state_dirty = true;
         self.incarnation_sequence = self.context.wal.next_sequence();
         self.context.outbox.purge_all();
-        for shard in self.context.cell.shards.iter() {
+        for shard in self.replicas.shards().iter() {
             self.replicas.get_mut(shard).restart_log_recovery();
         }
         self.recovery = None;
@@ -59,7 +59,7 @@ impl Consensus {
             self.context.outbox.send_vector(from);
         }
         if is_admitted && self.proves_lost_entries(frame) {
-            self.record_rollback(self.context.cell.shards, "the log lacks an acknowledged entry");
+            self.record_rollback(self.replicas.shards(), "the log lacks an acknowledged entry");
             self.start_incarnation(self.get_incarnation());
             return false;
         }
@@ -93,7 +93,7 @@ impl Consensus {
             return;
         }
         self.context.outbox.purge_peer(peer);
-        for shard in self.context.cell.shards.iter() {
+        for shard in self.replicas.shards().iter() {
             self.replicas.get_mut(shard).forget_peer(peer);
         }
         if !BrokenVariant::KeepAnswersAcrossIncarnations.is_enabled() {

@@ -37,7 +37,9 @@
 
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::limits::QUORUM;
-use freshledger_protocol::{Cell, NodeId, PublicKey, SignedManifest, encode};
+use freshledger_protocol::{
+    Cell, FormatVersion, Manifest, NodeId, PublicKey, ShardMask, SignedManifest, encode,
+};
 
 use super::Consensus;
 use super::configuration::Configuration;
@@ -55,13 +57,16 @@ impl Consensus {
     /// Adopts an operator's manifest if it is newer, passes it to the peers, and starts the
     /// membership change that it describes. Repeating the call has no effect.
     pub fn handle_manifest(&mut self, manifest: SignedManifest) -> Result<(), MembershipError> {
-        let Some((version, cell)) = self.open_newer_manifest(&manifest)? else { return Ok(()) };
-        let active_count =
-            cell.members.iter().filter(|member| self.is_member_active(member.id)).count();
+        let Some((contents, cell)) = self.open_newer_manifest(&manifest)? else { return Ok(()) };
+        if contents.has_moves() && self.format_version() < FormatVersion::V3 {
+            return Err(MembershipError::MoveNeedsUpgrade);
+        }
+        self.check_move_readiness(contents)?;
+        let active_count = self.count_active_members(cell);
         if cell.epoch > self.context.cell.epoch && active_count < QUORUM {
             return Err(MembershipError::TooFewActiveMembers(active_count));
         }
-        self.adopt_manifest(manifest, version, cell);
+        self.adopt_manifest(&manifest, contents, cell);
         Ok(())
     }
 
@@ -88,11 +93,7 @@ impl Consensus {
         let is_sender_behind = frame.manifest.version < self.manifest_stamp.version;
         for message in &frame.messages {
             match message {
-                PeerMessage::Manifest(manifest) => {
-                    if let Some((version, cell)) = self.open_newer_manifest(manifest)? {
-                        self.adopt_manifest(SignedManifest::clone(manifest), version, cell);
-                    }
-                }
+                PeerMessage::Manifest(manifest) => self.adopt_newer_manifest(manifest)?,
                 PeerMessage::Ping { .. } if is_sender_behind => self.send_manifest(from),
                 _ => {}
             }
@@ -121,24 +122,60 @@ impl Consensus {
         self.peers = members.filter(|&member| member != self.context.node).collect();
     }
 
-    fn open_newer_manifest(
+    fn open_newer_manifest<'a>(
         &self,
-        signed: &SignedManifest,
-    ) -> Result<Option<(u64, Cell)>, MembershipError> {
+        signed: &'a SignedManifest,
+    ) -> Result<Option<(&'a Manifest, &'a Cell)>, MembershipError> {
         let current = (&self.context.manifest, self.manifest_stamp.version, &self.context.cell);
         open_newer_manifest(signed, &self.context.root_key, current)
     }
 
-    fn adopt_manifest(&mut self, manifest: SignedManifest, version: u64, cell: Cell) {
+    /// Adopts a manifest that another node has passed on, if it is newer.
+    pub(super) fn adopt_newer_manifest(
+        &mut self,
+        signed: &SignedManifest,
+    ) -> Result<(), MembershipError> {
+        if let Some((manifest, cell)) = self.open_newer_manifest(signed)? {
+            self.adopt_manifest(signed, manifest, cell);
+        }
+        Ok(())
+    }
+
+    fn adopt_manifest(&mut self, signed: &SignedManifest, manifest: &Manifest, cell: &Cell) {
+        let (version, departing_shards) =
+            (manifest.version, self.context.cell.shards - cell.shards);
         tracing::info!(version, epoch = cell.epoch.0, "adopted a newer manifest");
-        self.manifest_stamp = ManifestStamp::new(version, &cell);
+        self.manifest_stamp = ManifestStamp::new(version, cell);
         self.context.is_retired = cell.find_member(self.context.node).is_none();
-        (self.context.manifest, self.context.cell) = (manifest, cell);
+        (self.context.manifest, self.context.cell) = (signed.clone(), cell.clone());
+        self.send_manifest_to_partners();
+        self.context.moves.adopt_manifest(manifest);
+        if !departing_shards.is_empty() {
+            self.replicas.mark_dirty(departing_shards);
+            self.context.learners.broadcast_manifest(signed);
+        }
+        let cell_index =
+            manifest.find_host_cell(self.context.node).expect("the cell lists the node");
+        self.retain_shards(manifest.get_hosted_shards(cell_index));
         (self.is_manifest_dirty, self.is_base_record_due) = (true, true);
         self.update_peers();
         for peer in self.peers.clone() {
             self.send_manifest(peer);
         }
+    }
+
+    /// Drops the replicas of the shards whose move is complete.
+    fn retain_shards(&mut self, hosted_shards: ShardMask) {
+        self.context.learners.feed.retain_shards(hosted_shards);
+        for shard in (self.replicas.shards() - hosted_shards).iter() {
+            let mut replica = self.replicas.remove(shard);
+            replica.drop_commands_before(&mut self.context, u64::MAX);
+            replica.refuse_evidence(&mut self.context);
+        }
+    }
+
+    pub(super) fn count_active_members(&self, cell: &Cell) -> usize {
+        cell.members.iter().filter(|member| self.is_member_active(member.id)).count()
     }
 
     fn send_manifest(&mut self, to: NodeId) {
@@ -156,18 +193,21 @@ impl Consensus {
 }
 
 /// Returns the version of `signed` and the node's cell in it, unless it holds nothing new.
-pub(super) fn open_newer_manifest(
-    signed: &SignedManifest,
+pub(super) fn open_newer_manifest<'a>(
+    signed: &'a SignedManifest,
     root_key: &PublicKey,
     (own_manifest, current, own_cell): (&SignedManifest, u64, &Cell),
-) -> Result<Option<(u64, Cell)>, MembershipError> {
-    let manifest = signed.open(root_key)?;
-    let offered = manifest.version;
-    if offered < current || signed == own_manifest {
+) -> Result<Option<(&'a Manifest, &'a Cell)>, MembershipError> {
+    if signed == own_manifest {
         return Ok(None);
     }
-    match manifest.cells.iter().find(|cell| cell.extends(own_cell)) {
-        Some(cell) if offered > current => Ok(Some((offered, cell.clone()))),
+    let manifest = signed.open(root_key)?;
+    let offered = manifest.version;
+    if offered < current {
+        return Ok(None);
+    }
+    match manifest.list_cells().find(|cell| cell.extends(own_cell)) {
+        Some(cell) if offered > current => Ok(Some((manifest, cell))),
         _ => Err(MembershipError::Conflict { offered, current }),
     }
 }

@@ -19,6 +19,7 @@ mod log;
 mod log_recovery;
 mod member_report;
 mod membership;
+mod moves;
 mod outbox;
 mod pacing;
 mod placement;
@@ -113,7 +114,7 @@ impl Consensus {
         self.context.tick += 1;
         self.context.pacer.handle_tick(&self.context.tuning);
         let tick = self.context.tick;
-        for shard in self.context.cell.shards.iter() {
+        for shard in self.replicas.shards().iter() {
             self.replicas.get_mut(shard).handle_tick(&mut self.context);
         }
         self.replicas.compact_logs(self.context.tuning.retained_bytes_max);
@@ -125,6 +126,7 @@ impl Consensus {
             self.compare_delays();
             self.request_reports();
             self.announce_support();
+            self.poll_sources();
         }
         if tick.is_multiple_of(RETRY_TICKS) {
             self.request_recovery();
@@ -149,7 +151,9 @@ impl Consensus {
         from: NodeId,
         frame: &[u8],
     ) -> Result<Vec<CertificationMessage>, FrameError> {
-        let frame = Frame::decode(frame, self.context.cell.shards)?;
+        let (shards, former_shards) = (self.replicas.shards(), self.context.moves.former_shards);
+        let mut frame = Frame::decode(frame, shards | former_shards)?;
+        frame.remove_shards(former_shards - shards);
         if !self.exchange_manifests(from, &frame)? {
             return Ok(Vec::new());
         }
@@ -210,7 +214,7 @@ impl Consensus {
     pub fn handle_peer_disconnected(&mut self, peer: NodeId) {
         self.context.learners.handle_disconnected(peer);
         self.context.detector.record_failure(peer);
-        for shard in self.context.cell.shards.iter() {
+        for shard in self.replicas.shards().iter() {
             self.replicas.get_mut(shard).handle_peer_disconnected(peer);
         }
     }
@@ -287,7 +291,8 @@ impl Consensus {
         let is_incarnation_durable =
             self.incarnation_sequence <= self.context.wal.synced_sequence();
         let is_base = is_incarnation_durable && std::mem::take(&mut self.is_base_record_due);
-        let has_manifest = is_base && self.context.cell.epoch > FIRST_EPOCH;
+        let has_manifest = is_base
+            && (self.context.cell.epoch > FIRST_EPOCH || self.context.moves.are_in_manifest);
         let manifest = has_manifest.then(|| self.context.manifest.clone());
         let mut record = WalRecord { is_base, manifest, ..WalRecord::default() };
         if std::mem::take(&mut self.is_manifest_dirty) {
@@ -334,6 +339,7 @@ impl Consensus {
                 outputs,
             );
         }
+        self.announce_seals();
         self.flush_learners(outputs);
     }
 
@@ -343,6 +349,7 @@ impl Consensus {
     pub fn is_active(&self, shard: ShardId) -> bool {
         let configuration = Configuration::from_cell(&self.context.cell);
         !self.context.is_retired
+            && self.context.cell.shards.contains(shard)
             && self.replicas.find(shard).is_some_and(|replica| {
                 replica.state() == ReplicaState::Active && replica.configuration() == configuration
             })
@@ -388,6 +395,11 @@ impl Consensus {
         &self.context.cell
     }
 
+    /// Returns the cell's shards, and those that it is handing over.
+    pub fn get_hosted_shards(&self) -> ShardMask {
+        self.replicas.shards()
+    }
+
     /// Returns the node's report to operators.
     pub fn status(&self) -> NodeStatus {
         NodeStatus {
@@ -397,10 +409,8 @@ impl Consensus {
             waiting_for: self.list_awaited_peers(),
             // The runtime stores the segments, and fills this in.
             missing_segment_count: 0,
-            replicas: self
-                .replicas
-                .iter()
-                .map(|replica| replica.build_status(self.is_active(replica.shard())))
+            replicas: (self.context.cell.shards.iter())
+                .map(|it| self.replicas.get(it).build_status(&self.context, self.is_active(it)))
                 .collect(),
             details: StatusDetails {
                 clock: self.context.get_clock_status(),

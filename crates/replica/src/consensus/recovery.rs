@@ -124,7 +124,7 @@ impl RecoveryRound {
         let logged_epoch =
             reports.map(|report| report.logged_epoch).fold(applied.epoch, Epoch::max);
         let epochs = (applied.oldest_epoch().0..=logged_epoch.0).map(Epoch);
-        epochs.map(|epoch| list_voters(cell, epoch)).collect()
+        epochs.map(|epoch| list_voters(cell, shard, epoch)).collect()
     }
 
     fn has_quorum(

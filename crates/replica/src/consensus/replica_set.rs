@@ -8,6 +8,7 @@ use super::replica::Replica;
 pub(super) struct ReplicaSet {
     /// Indexed by shard. Boxed, so that a scan of the slots touches no replica.
     slots: Vec<Option<Box<Replica>>>,
+    shards: ShardMask,
     dirty_shards: ShardMask,
 }
 
@@ -15,7 +16,18 @@ impl ReplicaSet {
     /// Adds a replica. Shards must be inserted in ascending order.
     pub(super) fn insert(&mut self, replica: Replica) {
         self.slots.resize_with(replica.shard().index(), || None);
+        self.shards.insert(replica.shard());
         self.slots.push(Some(Box::new(replica)));
+    }
+
+    pub(super) fn remove(&mut self, shard: ShardId) -> Box<Replica> {
+        self.shards.remove(shard);
+        self.slots[shard.index()].take().expect("the shard is in this cell")
+    }
+
+    /// Returns the cell's shards, and those that it is handing over.
+    pub(super) fn shards(&self) -> ShardMask {
+        self.shards
     }
 
     pub(super) fn find(&self, shard: ShardId) -> Option<&Replica> {

@@ -14,6 +14,7 @@ use super::fences::Fences;
 use super::frame::ManifestStamp;
 use super::incarnation::Incarnation;
 use super::learners::LearnerPeers;
+use super::moves::Moves;
 use super::replica::Replica;
 use super::replica_set::ReplicaSet;
 use super::wal_record::{NodeState, WalReplay};
@@ -132,16 +133,16 @@ impl Startup {
         Ok(logged_version.max(configured_version))
     }
 
-    fn build_context(&self) -> Result<Context, StartupError> {
+    /// Returns the context, and the shards that the node hosts.
+    fn build_context(&self) -> Result<(Context, ShardMask), StartupError> {
         let manifest = self.manifest.open(&self.root_key)?;
         let public_key = self.signing_key.public_key();
         let lists_node = |cell: &Cell| {
             cell.find_member_of_any_epoch(self.node)
                 .is_some_and(|member| member.public_key == public_key)
         };
-        let cell_index =
-            manifest.cells.iter().position(lists_node).ok_or(StartupError::NotMember(self.node))?;
-        let cell = &manifest.cells[cell_index];
+        let own_cell = manifest.list_cells().enumerate().find(|(_, cell)| lists_node(cell));
+        let (cell_index, cell) = own_cell.ok_or(StartupError::NotMember(self.node))?;
         let mut context = Context {
             node: self.node,
             signing_key: self.signing_key.clone(),
@@ -158,6 +159,7 @@ impl Startup {
             wal: WalTracker::new(self.next_wal_sequence),
             outbox: Default::default(),
             learners: LearnerPeers::new(self.root_key, cell_index, manifest.shard_count),
+            moves: Moves::new(manifest, cell_index, self.node),
             pacer: Default::default(),
             detector: Default::default(),
             delays: Default::default(),
@@ -169,7 +171,7 @@ impl Startup {
             is_stopping: false,
         };
         context.outbox.release_synced(context.wal.synced_sequence());
-        Ok(context)
+        Ok((context, manifest.get_hosted_shards(cell_index)))
     }
 }
 
@@ -179,8 +181,7 @@ impl Consensus {
         let mut node_state = startup.take_node_state()?;
         let configured_manifest = startup.manifest.clone();
         let manifest_version = startup.select_manifest()?;
-        let context = startup.build_context()?;
-        let shards = context.cell.shards;
+        let (context, shards) = startup.build_context()?;
         let is_wal_complete = startup.wal.has_base && !startup.wal.is_rolled_back;
         let mut lost_shards = if is_wal_complete { ShardMask::EMPTY } else { shards };
         let mut replicas = ReplicaSet::default();
@@ -229,7 +230,7 @@ impl Consensus {
     fn resume_incarnation(&mut self, mark: Mark) {
         self.node_state.incarnations.set(self.context.node, Incarnation(mark.incarnation));
         self.unproven_shards = self.unproven_shards - mark.recovered_shards;
-        for shard in (mark.recovered_shards & self.context.cell.shards).iter() {
+        for shard in (mark.recovered_shards & self.replicas.shards()).iter() {
             self.replicas.get_mut(shard).complete_log_recovery();
         }
         self.request_recovery();

@@ -37,15 +37,15 @@ impl StateMachine {
         signed: SignedManifest,
     ) -> Result<Option<LeafContent>, PageError> {
         let Ok(manifest) = signed.open(&self.config.root_key) else { return Ok(None) };
-        let cell = manifest.find_shard_cell(self.config.shard).map(|index| &manifest.cells[index]);
-        let cell = cell.filter(|cell| batch.is_activated && cell.epoch > batch.epoch);
-        let Some(members) = cell.and_then(|cell| cell.list_epoch_members(batch.epoch)) else {
-            return Ok(None);
-        };
+        let shard = self.config.shard;
+        let next_epoch = manifest.find_next_epoch(shard, batch.epoch);
+        let cell = manifest.find_epoch_cell(shard, batch.epoch).filter(|_| batch.is_activated);
+        let members = cell.and_then(|cell| cell.list_epoch_members(batch.epoch));
+        let Some((members, next_epoch)) = members.zip(next_epoch) else { return Ok(None) };
         let outgoing: OutgoingMembers =
             members.iter().map(|member| (member.id, member.public_key)).collect();
         batch.editor.insert(get_record_key(), &encode(&outgoing))?;
-        (batch.epoch, batch.is_activated) = (batch.epoch.next(), false);
+        (batch.epoch, batch.is_activated) = (next_epoch, false);
         Ok(Some(LeafContent::Epoch(signed)))
     }
 

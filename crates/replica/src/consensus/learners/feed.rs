@@ -21,7 +21,7 @@ const STREAM_TIMEOUT_TICKS: u64 = ELECTION_TICKS;
 const RETENTION_TICKS: u64 = 200 * ELECTION_TICKS;
 
 #[derive(Default)]
-pub(super) struct Feed {
+pub(in crate::consensus) struct Feed {
     subscribers: BTreeMap<NodeId, Subscriber>,
     pub(super) sent_bytes: u64,
 }
@@ -38,7 +38,7 @@ struct Subscriber {
 
 impl Feed {
     /// Takes a subscription to any of `shards`.
-    pub(super) fn handle_subscription(
+    pub(in crate::consensus) fn handle_subscription(
         &mut self,
         from: NodeId,
         subscription: &Subscription,
@@ -62,6 +62,12 @@ impl Feed {
             subscriber.stream_id.take_if(|_| tick >= subscriber.tick + STREAM_TIMEOUT_TICKS);
             is_listed(node) && tick < subscriber.tick + RETENTION_TICKS
         });
+    }
+
+    pub(in crate::consensus) fn retain_shards(&mut self, shards: ShardMask) {
+        for subscriber in self.subscribers.values_mut() {
+            subscriber.cursors.retain(|shard, _| shards.contains(*shard));
+        }
     }
 
     /// Returns the index up to which every subscriber has the entries of `shard`.

@@ -65,11 +65,9 @@ impl FollowedShard {
 
     /// Returns whether the shard has waited for an entry up to `commit_index` since the last call.
     pub(super) fn detect_starvation(&mut self, commit_index: u64) -> bool {
-        let Cursor { applied_index, last_index } = self.get_cursor();
-        let is_waiting =
-            !self.is_fetching() && applied_index == last_index && last_index < commit_index;
-        let previous = std::mem::replace(&mut self.starved_index, is_waiting.then_some(last_index));
-        is_waiting && previous == self.starved_index
+        let index =
+            self.get_cursor().find_starved_index(commit_index).filter(|_| !self.is_fetching());
+        std::mem::replace(&mut self.starved_index, index) == index && index.is_some()
     }
 
     pub(super) fn handle_applied(&mut self, version: &ShardVersion) {

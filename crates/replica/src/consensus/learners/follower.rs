@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
     AvoidedShares, Cell, FormatVersion, Greeting, NodeId, NodeStatus, PublicKey, ShardId,
-    SignedLearnerList, SignedManifest, StatusDetails, encode,
+    ShardMask, SignedLearnerList, SignedManifest, StatusDetails, encode,
 };
 
 use super::LearnerMetrics;
@@ -73,7 +73,10 @@ impl Follower {
         roster.adopt_list(list).map_err(|_| StartupError::NotLearner(node))?;
         let digest = hash_leaf(&encode(&("process id", startup.seed)));
         let process_id = u64::from_le_bytes(*digest.first_chunk().expect("a digest has 32 bytes"));
-        let shards = startup.checkpoints.iter().map(|it| (it.head.shard, FollowedShard::new(it)));
+        let cell_shards = cell.shards;
+        let checkpoints =
+            startup.checkpoints.iter().filter(|it| cell_shards.contains(it.head.shard));
+        let shards = checkpoints.map(|it| (it.head.shard, FollowedShard::new(it)));
         Ok(Self {
             node,
             root_key,
@@ -203,8 +206,7 @@ impl Follower {
                 }
                 _ if !is_voter && from != self.sources.source => {}
                 LearnerMessage::Entries { stream_id, shard, previous_index, entries } => {
-                    let shard =
-                        self.shards.get_mut(&shard).ok_or(FrameError::UnknownShard(shard))?;
+                    let Some(shard) = self.shards.get_mut(&shard) else { continue };
                     if !shard.append_entries(previous_index, entries) && stream_id == self.stream_id
                     {
                         self.restart_stream();
@@ -212,8 +214,7 @@ impl Follower {
                 }
                 LearnerMessage::Compacted { stream_id, .. } if stream_id != self.stream_id => {}
                 LearnerMessage::Compacted { shard, base_index, .. } => {
-                    let shard =
-                        self.shards.get_mut(&shard).ok_or(FrameError::UnknownShard(shard))?;
+                    let Some(shard) = self.shards.get_mut(&shard) else { continue };
                     match shard.get_cursor().last_index < base_index {
                         true if is_voter => shard.request_snapshot(base_index),
                         true => self.report_failure(from),
@@ -252,11 +253,17 @@ impl Follower {
         manifest: SignedManifest,
     ) -> Result<(), MembershipError> {
         let current = (&self.manifest, self.manifest_version, &self.cell);
-        if let Some((version, cell)) = open_newer_manifest(&manifest, &self.root_key, current)? {
-            if cell.epoch != self.cell.epoch {
-                (self.voters, self.sizes) = Default::default();
+        if let Some((contents, cell)) = open_newer_manifest(&manifest, &self.root_key, current)? {
+            if (cell.epoch, cell.shards) != (self.cell.epoch, self.cell.shards) {
+                self.sizes = GreetingSizes::default();
             }
-            (self.manifest, self.manifest_version, self.cell) = (manifest, version, cell);
+            if cell.epoch != self.cell.epoch {
+                self.voters = Voters::default();
+            }
+            self.shards.retain(|shard, _| cell.shards.contains(*shard));
+            self.feed.retain_shards(cell.shards);
+            (self.manifest_version, self.cell) = (contents.version, cell.clone());
+            self.manifest = manifest;
             self.is_manifest_dirty = true;
             self.handle_heartbeat();
         }
@@ -272,6 +279,14 @@ impl Follower {
 
     pub(crate) fn manifest(&self) -> &SignedManifest {
         &self.manifest
+    }
+
+    pub(crate) fn cell(&self) -> &Cell {
+        &self.cell
+    }
+
+    pub(crate) fn get_hosted_shards(&self) -> ShardMask {
+        self.cell.shards
     }
 
     pub(crate) fn handle_peer_disconnected(&mut self, peer: NodeId) {

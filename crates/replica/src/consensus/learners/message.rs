@@ -1,26 +1,29 @@
-//! The frames that concern learners. They share the peer connections with Raft's frames.
+//! The frames that concern learners, or the other cell of a [move](crate::consensus::moves).
+//! They share the peer connections with Raft's frames.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{
-    AvoidedShares, Epoch, FormatVersion, NodeId, ShardId, SignedLearnerList, SignedManifest,
-    SignedSizes, decode, encode,
+    AvoidedShares, Epoch, FormatVersion, NodeId, ShardId, ShardMask, Signature, SignedLearnerList,
+    SignedManifest, SignedSizes, decode, encode,
 };
 
 use crate::Output;
 use crate::certification::{DelegatedRound, DelegationReply};
 use crate::consensus::FrameError;
+use crate::consensus::clock::ClockReading;
 use crate::consensus::incarnation::IncarnationVector;
 use crate::consensus::log::LogEntry;
+use crate::consensus::moves::SourceReport;
 use crate::consensus::outbox::FRAME_BYTES_TARGET;
 
 /// Raft's frames begin with a manifest version, which is never zero.
 const FRAME_PREFIX: [u8; 8] = [0; 8];
 
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) enum LearnerMessage {
+pub(in crate::consensus) enum LearnerMessage {
     /// The version of the sender's list. The receiver answers if its own differs.
     ListVersion(u64),
     List(Box<SignedLearnerList>),
@@ -49,17 +52,27 @@ pub(super) enum LearnerMessage {
     Forward(ShardId, Vec<u8>),
     Round(DelegatedRound),
     RoundReply(Box<DelegationReply>),
+    /// Between the cells of a move. The receiver answers with its manifest if that is newer.
+    ManifestVersion(u64),
+    /// From each member of a new cell to each member of its sources, once in a heartbeat interval.
+    MovePing {
+        requested_at: ClockReading,
+        unactivated_shards: ShardMask,
+    },
+    SourceReport(SourceReport),
+    /// A source member's signature of the statement for the new cell's first epoch.
+    SealStatement(ShardId, Signature),
 }
 
 /// Identifies a ping, and tells its sender when it was sent.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct PingId {
+pub(in crate::consensus) struct PingId {
     pub(super) process_id: u64,
     pub(super) monotonic_micros: u64,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Ping {
+pub(in crate::consensus) struct Ping {
     pub(super) id: PingId,
     pub(super) manifest_version: u64,
     /// Whether clients should use the sender.
@@ -68,7 +81,7 @@ pub(super) struct Ping {
 
 /// A voter's state at the instant at which it answers a ping.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct VoterReport {
+pub(in crate::consensus) struct VoterReport {
     pub(super) ping_id: PingId,
     pub(super) epoch: Epoch,
     pub(super) incarnations: IncarnationVector,
@@ -82,7 +95,7 @@ pub(super) struct VoterReport {
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct ActiveReplica {
+pub(in crate::consensus) struct ActiveReplica {
     pub(super) applied_size: u64,
     pub(super) commit_index: u64,
     pub(super) is_leader: bool,
@@ -90,7 +103,7 @@ pub(super) struct ActiveReplica {
 
 /// The fields of a voter's [`Greeting`](freshledger_protocol::Greeting) that R4 uses.
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct GreetingSizes {
+pub(in crate::consensus) struct GreetingSizes {
     pub(super) sizes: Vec<u64>,
     pub(super) statement: Option<SignedSizes>,
 }
@@ -105,16 +118,23 @@ impl GreetingSizes {
 
 /// Tells a node which entries to retain for the sender, and whether to send them.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Subscription {
+pub(in crate::consensus) struct Subscription {
     /// `None` unless the receiver is the source. With a new id it starts again at the `cursors`.
-    pub(super) stream_id: Option<u64>,
-    pub(super) cursors: Arc<BTreeMap<ShardId, Cursor>>,
+    pub(in crate::consensus) stream_id: Option<u64>,
+    pub(in crate::consensus) cursors: Arc<BTreeMap<ShardId, Cursor>>,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Cursor {
-    pub(super) applied_index: u64,
-    pub(super) last_index: u64,
+pub(in crate::consensus) struct Cursor {
+    pub(in crate::consensus) applied_index: u64,
+    pub(in crate::consensus) last_index: u64,
+}
+
+impl Cursor {
+    /// Returns `last_index`, if everything up to it is applied and `commit_index` is beyond it.
+    pub(in crate::consensus) fn find_starved_index(self, commit_index: u64) -> Option<u64> {
+        Some(self.last_index).filter(|index| *index == self.applied_index && *index < commit_index)
+    }
 }
 
 /// Returns whether the encoded peer `frame` concerns learners, and so holds no message of Raft.
@@ -133,10 +153,10 @@ pub(super) fn decode_frame(frame: &[u8]) -> Result<Vec<LearnerMessage>, FrameErr
 
 /// The messages of the next flush, by receiver.
 #[derive(Default)]
-pub(super) struct LearnerOutbox(BTreeMap<NodeId, Vec<LearnerMessage>>);
+pub(in crate::consensus) struct LearnerOutbox(BTreeMap<NodeId, Vec<LearnerMessage>>);
 
 impl LearnerOutbox {
-    pub(super) fn send(&mut self, to: NodeId, message: LearnerMessage) {
+    pub(in crate::consensus) fn send(&mut self, to: NodeId, message: LearnerMessage) {
         self.0.entry(to).or_default().push(message);
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{
     AvoidedShares, Command, Endpoint, Greeting, NodeId, PublicKey, ShardId, SignedLearnerList,
-    decode,
+    SignedManifest, decode,
 };
 
 use super::LearnerMetrics;
@@ -27,8 +27,8 @@ const SIZES_INTERVAL: Duration = Duration::from_millis(4);
 
 pub(in crate::consensus) struct LearnerPeers {
     roster: Roster,
-    feed: Feed,
-    outbox: LearnerOutbox,
+    pub(in crate::consensus) feed: Feed,
+    pub(in crate::consensus) outbox: LearnerOutbox,
     learners: BTreeMap<NodeId, LearnerState>,
     is_growth_stopped: bool,
     shard_count: u8,
@@ -60,6 +60,16 @@ impl LearnerPeers {
         self.roster.find_advertised()
     }
 
+    pub(in crate::consensus) fn send_manifest(&mut self, to: NodeId, manifest: &SignedManifest) {
+        self.outbox.send(to, LearnerMessage::Manifest(Box::new(manifest.clone())));
+    }
+
+    pub(in crate::consensus) fn broadcast_manifest(&mut self, manifest: &SignedManifest) {
+        for learner in Vec::from_iter(self.learners.keys().copied()) {
+            self.send_manifest(learner, manifest);
+        }
+    }
+
     pub(in crate::consensus) fn handle_disconnected(&mut self, node: NodeId) {
         self.learners.remove(&node);
     }
@@ -80,7 +90,10 @@ impl Consensus {
         let (LearnerPeers { roster, feed, learners, .. }, tick) =
             (&mut self.context.learners, self.context.tick);
         learners.retain(|node, _| roster.find_learner(*node).is_some());
-        feed.handle_tick(tick, |node| roster.find_learner(node).is_some());
+        let moves = &self.context.moves;
+        feed.handle_tick(tick, |node| {
+            roster.find_learner(node).is_some() || moves.is_partner(node)
+        });
         roster.update_serving(|node| {
             learners.get(&node).is_some_and(|it| tick < it.serving_until_tick)
         });
@@ -103,7 +116,11 @@ impl Consensus {
     ) -> Result<Vec<DelegatedRound>, FrameError> {
         let mut rounds = Vec::new();
         for message in decode_frame(frame)? {
-            let (shards, tick) = (self.context.cell.shards, self.context.tick);
+            if self.context.moves.is_partner(from) {
+                self.handle_move_message(from, message)?;
+                continue;
+            }
+            let (shards, tick) = (self.replicas.shards(), self.context.tick);
             let LearnerPeers { roster, feed, outbox, .. } = &mut self.context.learners;
             match message {
                 LearnerMessage::ListVersion(version) => {
@@ -122,6 +139,11 @@ impl Consensus {
                     self.propose(shard, command);
                 }
                 LearnerMessage::Round(round) if round.is_well_formed(shards) => rounds.push(round),
+                // The learner still has a manifest from before a move.
+                LearnerMessage::Forward(shard, _)
+                    if self.context.moves.former_shards.contains(shard) => {}
+                LearnerMessage::Round(round)
+                    if round.is_well_formed(shards | self.context.moves.former_shards) => {}
                 _ => return Err(FrameError::UnexpectedMessage(from)),
             }
         }
@@ -134,8 +156,7 @@ impl Consensus {
         context.learners.learners.entry(from).or_default().serving_until_tick =
             context.tick + serving_ticks;
         if ping.manifest_version < self.manifest_stamp.version {
-            let manifest = Box::new(context.manifest.clone());
-            context.learners.outbox.send(from, LearnerMessage::Manifest(manifest));
+            context.learners.send_manifest(from, &context.manifest);
         }
         let replicas = self.replicas.iter().filter(|replica| self.is_active(replica.shard()));
         let replicas = replicas.map(|replica| {
@@ -177,7 +198,9 @@ impl Consensus {
     pub(in crate::consensus) fn flush_learners(&mut self, outputs: &mut Vec<Output>) {
         let LearnerPeers { roster, feed, outbox, .. } = &mut self.context.learners;
         outputs.extend(roster.poll_output());
-        feed.send_entries(outbox, |shard| self.replicas.get(shard).get_committed_log());
+        feed.send_entries(outbox, |shard| {
+            self.replicas.get(shard).get_committed_log(&self.context.cell)
+        });
         outbox.emit_frames(self.context.format_version, outputs);
     }
 

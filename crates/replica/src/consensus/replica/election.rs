@@ -95,6 +95,7 @@ impl Replica {
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
         self.has_recovered_log()
             && self.epoch.has_voters
+            && !self.is_arriving(&context.cell)
             && self.raft.promotable()
             && !self.fetch.blocks_apply()
             && !context.is_stopping
@@ -142,6 +143,21 @@ impl Replica {
             self.timers = Timers::default();
         }
         self.raft.election_elapsed += 1;
+        self.campaign_if_due(context);
+    }
+
+    /// Skips the election timeout of a shard that has just arrived, and has had no election here.
+    pub(super) fn start_first_election(&mut self, context: &mut Context) {
+        if self.raft.store().find_term(self.raft.raft_log.applied) == Some(self.raft.term)
+            && self.leader().is_none()
+        {
+            self.raft.election_elapsed = ELECTION_TICKS as usize;
+            self.timers.backoff_ticks = 0;
+            self.campaign_if_due(context);
+        }
+    }
+
+    fn campaign_if_due(&mut self, context: &mut Context) {
         let elapsed_ticks = self.raft.election_elapsed as u64;
         if elapsed_ticks < ELECTION_TICKS {
             return;
@@ -215,6 +231,10 @@ impl Replica {
         let must_transfer = is_urgent
             || self.timers.backlog_ticks > BACKLOG_TICKS_MAX
             || context.find_unfit_reason().is_some();
+        // A departing shard is no longer in the cell's order of succession.
+        if self.is_departing(&context.cell) && !is_urgent {
+            return false;
+        }
         let is_current = |node: NodeId| {
             self.raft.prs().get(node.0.into()).is_some_and(|progress| {
                 progress.state == ProgressState::Replicate

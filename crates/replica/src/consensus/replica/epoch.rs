@@ -5,6 +5,7 @@
 //! is unapplied. So a leader's voters are at most one step behind its log, and the quorums of
 //! consecutive configurations intersect.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use freshledger_protocol::limits::QUORUM;
@@ -28,6 +29,7 @@ pub(super) struct EpochProgress {
     /// Verified signatures of the configuration's [`EpochStatement`].
     statements: BTreeMap<NodeId, Signature>,
     retry_tick: u64,
+    has_started_election: bool,
 }
 
 impl Replica {
@@ -65,21 +67,25 @@ impl Replica {
 
     /// Takes the next step toward the configuration of the node's manifest.
     pub(super) fn advance_epoch(&mut self, context: &mut Context) {
-        if self.configuration >= Configuration::from_cell(&context.cell) {
-            return;
-        }
-        if !self.configuration.is_activated {
+        let Some(epoch) = self.find_pending_epoch(context) else { return };
+        let is_handover = epoch == context.cell.first_epoch();
+        if is_handover && !std::mem::replace(&mut self.epoch.has_started_election, true) {
+            self.start_first_election(context);
+        } else if !is_handover && !self.configuration.is_activated {
             self.send_statement(context);
         }
         let can_propose = self.is_leader() && self.raft.lead_transferee.is_none();
         if !can_propose || self.raft.has_pending_conf() {
             return;
         }
-        let epoch = self.configuration.compute_successor().epoch;
+        let statements = match is_handover {
+            true => context.moves.list_statements(self.shard()),
+            false => self.epoch.statements.clone().into_iter().collect(),
+        };
         let command = if self.configuration.is_activated {
             Command::Epoch(context.manifest.clone())
-        } else if self.epoch.statements.len() >= QUORUM {
-            Command::Activation(epoch, self.epoch.statements.clone().into_iter().collect())
+        } else if statements.len() >= QUORUM {
+            Command::Activation(epoch, statements)
         } else {
             return;
         };
@@ -91,13 +97,26 @@ impl Replica {
         self.raft.pending_conf_index = self.raft.raft_log.last_index();
     }
 
+    /// Returns the epoch that this cell's next epoch or activation entry concerns, if one is due.
+    fn find_pending_epoch(&self, context: &Context) -> Option<Epoch> {
+        match self.configuration.cmp(&Configuration::from_cell(&context.cell)) {
+            Ordering::Less if !self.is_arriving(&context.cell) => {
+                Some(self.configuration.compute_successor().epoch)
+            }
+            Ordering::Equal if self.is_departing(&context.cell) => context.moves.find_seal_epoch(),
+            _ => None,
+        }
+    }
+
     /// Gives raft-rs the voters of the applied configuration, if it lacks them and `cell` has them.
     pub(super) fn update_voters(&mut self, cell: &Cell) {
         if self.epoch.has_voters {
             return;
         }
-        let oldest = list_voters(cell, self.configuration.oldest_epoch());
-        if let Some((oldest, newest)) = oldest.zip(list_voters(cell, self.configuration.epoch)) {
+        let oldest = list_voters(cell, self.shard(), self.configuration.oldest_epoch());
+        if let Some((oldest, newest)) =
+            oldest.zip(list_voters(cell, self.shard(), self.configuration.epoch))
+        {
             let next_index = self.raft.raft_log.last_index() + 1;
             set_voters(self.raft.mut_prs(), &oldest, &newest, next_index);
             self.raft.post_conf_change();
@@ -114,7 +133,8 @@ impl Replica {
             return;
         };
         self.epoch.retry_tick = context.tick + HEARTBEAT_TICKS;
-        let old_voters = list_voters(&context.cell, self.configuration.oldest_epoch());
+        let old_voters =
+            list_voters(&context.cell, self.shard(), self.configuration.oldest_epoch());
         if !old_voters.is_some_and(|voters| voters.contains(&context.node)) {
             return;
         }
@@ -127,8 +147,7 @@ impl Replica {
     }
 
     fn build_statement(&self, context: &Context) -> EpochStatement {
-        let cluster_id = context.root_key.to_cluster_id();
-        EpochStatement { cluster_id, shard: self.shard(), epoch: self.configuration.epoch }
+        context.build_epoch_statement(self.shard(), self.configuration.epoch)
     }
 }
 

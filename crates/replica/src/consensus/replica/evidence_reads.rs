@@ -48,6 +48,13 @@ impl Replica {
         Ok(())
     }
 
+    /// Answers every waiting head, before the replica is dropped.
+    pub(crate) fn refuse_evidence(&mut self, context: &mut Context) {
+        let EvidenceReads { queued, batch, .. } = std::mem::take(&mut self.evidence_reads);
+        let heads = batch.into_iter().flat_map(|batch| batch.heads).chain(queued);
+        context.head_comparisons.extend(heads.map(|(handle, _)| (handle, Err(Refusal::NotActive))));
+    }
+
     /// Must precede [`Self::advance_recovery`], which discards the ReadIndex responses.
     pub(super) fn advance_evidence_reads(&mut self, context: &mut Context) {
         let reads = &mut self.evidence_reads;

@@ -8,6 +8,7 @@ mod election;
 mod epoch;
 mod evidence_reads;
 mod flow_control;
+mod handover;
 mod inbound;
 mod outbound;
 mod proposals;
@@ -147,19 +148,19 @@ impl Replica {
         self.raft.raft_log.committed
     }
 
-    /// Returns the log, and the last committed index in it.
-    pub(super) fn get_committed_log(&self) -> (&MemoryLog, u64) {
-        let log = self.raft.store();
-        (log, self.commit_index().min(log.last_position().index.0))
-    }
-
     pub(super) fn last_position(&self) -> RaftPosition {
         let log = &self.raft.raft_log;
         RaftPosition { term: log.last_term(), index: RaftIndex(log.last_index()) }
     }
 
-    pub(super) fn build_status(&self, is_active: bool) -> ReplicaStatus {
-        let state_max = if is_active { ReplicaState::Active } else { ReplicaState::CatchingUp };
+    pub(super) fn build_status(&self, context: &Context, is_active: bool) -> ReplicaStatus {
+        let is_copying =
+            self.is_arriving(&context.cell) && context.moves.is_copying(self.shard(), context.now);
+        let state_max = match is_active {
+            true => ReplicaState::Active,
+            false if is_copying => ReplicaState::Recovering,
+            false => ReplicaState::CatchingUp,
+        };
         ReplicaStatus {
             shard: self.shard(),
             state: self.state().min(state_max),
@@ -194,6 +195,12 @@ impl Replica {
             self.update_voters(&context.cell);
             // Otherwise a cold start of an idle shard would wait for the retired member.
             self.is_commit_dirty = true;
+            // The first leader after a handover drops each ReadIndex until it has committed an entry.
+            if let RecoveryPhase::ReadingIndex { retry_tick, .. } = &mut self.phase
+                && self.configuration.epoch == context.cell.first_epoch()
+            {
+                *retry_tick = 0;
+            }
         }
     }
 

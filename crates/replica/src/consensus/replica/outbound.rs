@@ -1,5 +1,6 @@
 //! Turns what raft-rs has produced into a WAL update, peer messages and entries to apply.
 
+use freshledger_protocol::Cell;
 use raft::eraftpb::MessageType;
 
 use super::{Replica, get_hard_state, to_node_id};
@@ -26,18 +27,25 @@ impl Replica {
         self.advance_epoch(context);
         self.flush_commands(context);
         let is_forced = std::mem::take(&mut self.is_commit_dirty) || is_base;
-        let update = self.take_update(context.wal.next_sequence(), is_forced);
+        // No checkpoint ever covers the entries after a seal, so they would pin their WAL records.
+        let repeats_unapplied = is_base && self.is_sealed(&context.cell);
+        let update = self.take_update(context.wal.next_sequence(), is_forced, repeats_unapplied);
         self.advance_evidence_reads(context);
         self.advance_recovery(context);
         self.announce_commit(context);
         self.send_messages(context);
         outputs.extend(self.start_fetch(context));
-        outputs.extend(self.dispatch_committed());
+        outputs.extend(self.dispatch_committed(&context.cell));
         update
     }
 
     /// Moves raft-rs's unstable entries to the log, as part of WAL record `sequence`.
-    fn take_update(&mut self, sequence: u64, is_forced: bool) -> Option<ShardUpdate> {
+    fn take_update(
+        &mut self,
+        sequence: u64,
+        is_forced: bool,
+        repeats_unapplied: bool,
+    ) -> Option<ShardUpdate> {
         let (shard, hard_state) = (self.shard(), get_hard_state(&self.raft));
         let log = &mut self.raft.r.raft_log;
         if hard_state != self.written_hard_state {
@@ -45,11 +53,14 @@ impl Replica {
         } else if log.unstable.entries.is_empty() && !is_forced {
             return None;
         }
-        let index = log.unstable.offset - 1;
+        let index =
+            (log.unstable.offset - 1).min(if repeats_unapplied { log.applied } else { u64::MAX });
         let term = log.store.find_term(index).expect("unstable entries follow a stored entry");
         let previous = RaftPosition { term, index: RaftIndex(index) };
-        let entries: Vec<_> = log.unstable.entries.drain(..).map(LogEntry::from_raft).collect();
-        log.unstable.offset += entries.len() as u64;
+        let repeated = (index + 1..log.unstable.offset).map(|it| log.store.get_entry(it).clone());
+        let entries =
+            Vec::from_iter(repeated.chain(log.unstable.entries.drain(..).map(LogEntry::from_raft)));
+        log.unstable.offset = index + 1 + entries.len() as u64;
         log.unstable.entries_size = 0;
         log.store.truncate_after(previous);
         entries.iter().for_each(|entry| log.store.push(entry.clone()));
@@ -101,9 +112,10 @@ impl Replica {
         self.raft.msgs = messages;
     }
 
-    fn dispatch_committed(&mut self) -> Option<Output> {
+    fn dispatch_committed(&mut self, cell: &Cell) -> Option<Output> {
         let log = &self.raft.raft_log;
-        let last_index = log.committed.min(log.applied + DISPATCHED_ENTRIES_MAX);
+        let (_, commit_index) = self.get_committed_log(cell);
+        let last_index = commit_index.min(log.applied + DISPATCHED_ENTRIES_MAX);
         if last_index <= self.dispatched_index || self.fetch.blocks_apply() {
             return None;
         }

@@ -32,7 +32,7 @@ impl Replica {
     }
 
     /// Drops the commands that were queued before `tick`.
-    pub(super) fn drop_commands_before(&mut self, context: &mut Context, tick: u64) {
+    pub(crate) fn drop_commands_before(&mut self, context: &mut Context, tick: u64) {
         while let Some((_, command)) = self.commands.pop_front_if(|(queued, _)| *queued < tick) {
             context.queued_bytes -= command.len() as u64;
             context.counters.dropped_command_count += 1;
@@ -40,6 +40,9 @@ impl Replica {
     }
 
     pub(super) fn flush_commands(&mut self, context: &mut Context) {
+        if self.is_departing(&context.cell) {
+            return self.drop_commands_before(context, u64::MAX);
+        }
         while !self.commands.is_empty()
             || (self.is_leader() && self.contention.may_have_due_commands())
         {

@@ -32,6 +32,17 @@ impl Replica {
         self.fetch.is_required = true;
     }
 
+    pub(crate) fn is_fetching(&self) -> bool {
+        self.fetch.blocks_apply()
+    }
+
+    /// Notes that a member of the source cell no longer has the entries up to `base_index`.
+    pub(crate) fn handle_compacted_source(&mut self, base_index: u64) {
+        if self.raft.raft_log.last_index() < base_index {
+            self.fetch.offered_index = Some(base_index);
+        }
+    }
+
     pub(crate) fn handle_snapshot_failed(&mut self, tick: u64) {
         self.fetch.is_outstanding = false;
         self.fetch.retry_tick = tick + RETRY_TICKS;
@@ -90,7 +101,9 @@ impl Replica {
         let peers: Vec<NodeId> =
             voters.map(|voter| voter.id).filter(|&id| id != context.node).collect();
         let leader = self.leader().filter(|&leader| leader != context.node);
-        let from = leader.or_else(|| peers.iter().copied().choose(&mut context.rng))?;
+        let source =
+            context.moves.find_sender(self.shard()).filter(|_| self.is_arriving(&context.cell));
+        let from = leader.or(source).or_else(|| peers.iter().copied().choose(&mut context.rng))?;
         // If this replica is the only one that could lead, nothing else tells the peers to apply
         // as far as `index_min`.
         let (commit_index, term) = self.raft.raft_log.commit_info();

@@ -1,0 +1,247 @@
+//! How a member of a new cell follows its sources, and when it accepts the next phase of the move.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
+use freshledger_protocol::{Cell, Manifest, NodeId, ShardId, ShardMask, ShardMove};
+use rand::RngExt;
+
+use super::{Moves, SourceReport};
+use crate::Time;
+use crate::consensus::clock::CellClock;
+use crate::consensus::configuration::Configuration;
+use crate::consensus::learners::{LearnerMessage, Subscription};
+use crate::consensus::lease::ShardLease;
+use crate::consensus::replica::Replica;
+use crate::consensus::tuning::{HEARTBEAT_TICKS, Tuning};
+use crate::consensus::{Consensus, FrameError, MembershipError};
+
+/// A source member counts as silent after this many ticks without a report.
+const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
+
+/// The shards that arrive from one source cell.
+pub(super) struct IncomingMove {
+    source: Cell,
+    shards: BTreeMap<ShardId, CopyProgress>,
+    /// The source cell's time.
+    clock: CellClock,
+    /// Each source member's last report, with the tick of its arrival.
+    reports: BTreeMap<NodeId, (SourceReport, u64)>,
+    /// The index in `source.members` of the member that sends the entries.
+    sender_index: usize,
+    /// Changes whenever that member must start again at this node's cursors.
+    stream_id: Option<u64>,
+}
+
+#[derive(Default)]
+struct CopyProgress {
+    /// Lasts while the replica has applied what the source had committed an election timeout ago.
+    recency: ShardLease,
+    /// Its last index, if it lacked a committed entry at the last heartbeat and had applied all others.
+    starved_index: Option<u64>,
+}
+
+impl IncomingMove {
+    pub(super) fn new(manifest: &Manifest, shard_move: ShardMove, node: NodeId) -> Self {
+        let mut members =
+            manifest.find_cell(shard_move.destination).into_iter().flat_map(|cell| &cell.members);
+        Self {
+            source: manifest.cells[shard_move.source].clone(),
+            shards: shard_move.shards.iter().map(|it| (it, CopyProgress::default())).collect(),
+            clock: CellClock::default(),
+            reports: BTreeMap::new(),
+            // Each source member serves one copy, usually within its zone.
+            sender_index: members.position(|member| member.id == node).unwrap_or(0),
+            stream_id: None,
+        }
+    }
+
+    fn get_sender(&self) -> NodeId {
+        self.source.members[self.sender_index].id
+    }
+
+    /// Continues with the next member that answers, if there is one.
+    fn replace_sender(&mut self) {
+        let mut indexes = (1..=CELL_SIZE).map(|offset| (self.sender_index + offset) % CELL_SIZE);
+        let is_answering =
+            |index: &usize| self.reports.contains_key(&self.source.members[*index].id);
+        if let Some(index) = indexes.find(is_answering) {
+            (self.sender_index, self.stream_id) = (index, None);
+        }
+    }
+}
+
+impl Moves {
+    /// Returns the source member that sends the entries of `shard`.
+    pub(in crate::consensus) fn find_sender(&self, shard: ShardId) -> Option<NodeId> {
+        self.incoming.iter().find(|it| it.shards.contains_key(&shard)).map(IncomingMove::get_sender)
+    }
+
+    /// Returns whether `shard` is arriving, and does not yet keep up with its source.
+    pub(in crate::consensus) fn is_copying(&self, shard: ShardId, now: Time) -> bool {
+        let mut progress = self.incoming.iter().filter_map(|it| it.shards.get(&shard));
+        progress.any(|progress| progress.recency.expiry <= now.monotonic)
+    }
+
+    pub(in crate::consensus) fn update_clocks(&mut self, node: NodeId, tuning: &Tuning, now: Time) {
+        for IncomingMove { clock, source, .. } in &mut self.incoming {
+            clock.update_estimate(node, source, tuning, now);
+        }
+    }
+
+    /// Returns whether a leader of each source could check an expiry with the timestamp of `clock`.
+    /// A client may have derived that expiry from a leaf which the source stamped.
+    pub(in crate::consensus) fn accepts_timestamp(&self, clock: &CellClock) -> bool {
+        self.incoming.iter().all(|it| it.clock.accepts_timestamp_of(clock))
+    }
+}
+
+impl Consensus {
+    /// Runs once in each heartbeat interval.
+    pub(in crate::consensus) fn poll_sources(&mut self) {
+        for index in 0..self.context.moves.incoming.len() {
+            self.assess_progress(index);
+            let activated = Configuration::from_cell(&self.context.cell);
+            let unactivated = self.replicas.iter().filter(|it| it.configuration() < activated);
+            let unactivated_shards = unactivated.map(|replica| replica.shard()).collect();
+            let (outbox, requested_at) =
+                (&mut self.context.learners.outbox, self.context.now.into());
+            for member in &self.context.moves.incoming[index].source.members {
+                outbox
+                    .send(member.id, LearnerMessage::ManifestVersion(self.manifest_stamp.version));
+                outbox
+                    .send(member.id, LearnerMessage::MovePing { requested_at, unactivated_shards });
+            }
+            self.send_subscriptions(index);
+        }
+    }
+
+    /// Returns the shards that are moving to this cell, and are not yet active on this node.
+    pub(crate) fn list_arriving_shards(&self) -> ShardMask {
+        let shards = self.context.moves.incoming.iter().flat_map(|it| it.shards.keys().copied());
+        shards
+            .filter(|&it| !self.is_active(it) && self.replicas.get(it).has_recovered_log())
+            .collect()
+    }
+
+    fn assess_progress(&mut self, index: usize) {
+        let (incoming, tick) = (&mut self.context.moves.incoming[index], self.context.tick);
+        let expiry = self.context.now.monotonic + self.context.tuning.election_timeout;
+        incoming.reports.retain(|_, (_, report_tick)| tick < *report_tick + SILENCE_TICKS);
+        let mut has_failed = !incoming.reports.contains_key(&incoming.get_sender());
+        for (shard, progress) in &mut incoming.shards {
+            let reports = incoming.reports.values();
+            let indexes = reports.filter_map(|(report, _)| report.commit_indexes.get(shard));
+            let commit_index = indexes.copied().max().unwrap_or(0);
+            let replica = self.replicas.get_mut(*shard);
+            replica.commit_copied_entries(commit_index);
+            let cursor = replica.get_cursor();
+            if incoming.reports.len() >= QUORUM {
+                progress.recency.record_size(commit_index, expiry, cursor.applied_index);
+            }
+            let starved_index = cursor.find_starved_index(commit_index);
+            let starved_index = starved_index.filter(|_| !replica.is_fetching());
+            has_failed |= starved_index.is_some() && starved_index == progress.starved_index;
+            progress.starved_index = starved_index;
+        }
+        if has_failed {
+            incoming.replace_sender();
+        }
+    }
+
+    /// Asks one source member to send entries, and all of them to retain those that this node lacks.
+    fn send_subscriptions(&mut self, index: usize) {
+        let incoming = &mut self.context.moves.incoming[index];
+        let stream_id = *incoming.stream_id.get_or_insert_with(|| self.context.rng.random());
+        let cursors = incoming.shards.keys().map(|&it| (it, self.replicas.get(it).get_cursor()));
+        let cursors = Arc::new(BTreeMap::from_iter(cursors));
+        for member in &incoming.source.members {
+            let stream_id = (member.id == incoming.get_sender()).then_some(stream_id);
+            let subscription = Subscription { stream_id, cursors: Arc::clone(&cursors) };
+            self.context
+                .learners
+                .outbox
+                .send(member.id, LearnerMessage::Subscription(subscription));
+        }
+    }
+
+    pub(super) fn handle_source_message(
+        &mut self,
+        from: NodeId,
+        message: LearnerMessage,
+    ) -> Result<(), FrameError> {
+        let context = &mut self.context;
+        let (index, public_key) = (context.moves.incoming.iter().enumerate())
+            .find_map(|(index, it)| Some((index, it.source.find_member(from)?.public_key)))
+            .ok_or(FrameError::UnknownPeer(from))?;
+        let incoming = &mut context.moves.incoming[index];
+        let shards: ShardMask = incoming.shards.keys().copied().collect();
+        match message {
+            LearnerMessage::SourceReport(report) => {
+                incoming.clock.record_sample(
+                    from,
+                    report.requested_at,
+                    report.unix_ms,
+                    context.now,
+                );
+                incoming.reports.insert(from, (report, context.tick));
+                context.update_clock();
+            }
+            LearnerMessage::Entries { stream_id, shard, previous_index, entries }
+                if shards.contains(shard) =>
+            {
+                if !self.replicas.get_mut(shard).append_committed(previous_index, entries)
+                    && incoming.stream_id.take_if(|own_id| *own_id == stream_id).is_some()
+                {
+                    self.send_subscriptions(index);
+                }
+            }
+            LearnerMessage::Compacted { shard, base_index, .. } if shards.contains(shard) => {
+                self.replicas.get_mut(shard).handle_compacted_source(base_index);
+            }
+            LearnerMessage::SealStatement(shard, signature) if shards.contains(shard) => {
+                let statement = context.build_epoch_statement(shard, context.cell.first_epoch());
+                let statements = context.moves.statements.entry(shard).or_default();
+                if statements.len() < QUORUM
+                    && !statements.contains_key(&from)
+                    && public_key.verify(&statement, &signature).is_ok()
+                {
+                    statements.insert(from, signature);
+                    self.replicas.mark_dirty(shard.into());
+                }
+            }
+            _ => return Err(FrameError::UnexpectedMessage(from)),
+        }
+        Ok(())
+    }
+
+    /// Refuses an operator's `manifest` if its phase would pause the shards for long, lose their
+    /// data, or step their time.
+    pub(in crate::consensus) fn check_move_readiness(
+        &self,
+        manifest: &Manifest,
+    ) -> Result<(), MembershipError> {
+        let (context, moves) = (&self.context, &self.context.moves);
+        let is_behind = |replica: &Replica| {
+            !replica.has_recovered_log() || moves.is_copying(replica.shard(), context.now)
+        };
+        let is_handover = moves.is_destination_in(manifest);
+        let reason = if moves.incoming.is_empty() {
+            return Ok(());
+        } else if moves.incoming.iter().any(|it| it.reports.len() < QUORUM) {
+            "fewer than three members of a source cell answer"
+        } else if is_handover && self.replicas.iter().any(is_behind) {
+            "this node has not caught up with the source cells"
+        } else if !is_handover && self.count_active_members(&context.cell) < QUORUM {
+            "fewer than three members of the new cell are active"
+        } else if self.list_answering_peers().count() + 1 < QUORUM {
+            "fewer than three members of the new cell answer"
+        } else if !moves.incoming.iter().all(|it| it.clock.may_agree_with(&context.clock)) {
+            "the clocks of the new cell differ from those of a source cell by more than 125 ms"
+        } else {
+            return Ok(());
+        };
+        Err(MembershipError::MoveNotReady(reason))
+    }
+}
