@@ -83,11 +83,14 @@ impl Manifest {
     /// Checks that each history leads back to its cell's first epoch, and reuses no id or key.
     pub(crate) fn validate_replacements(&self) -> Result<(), InputError> {
         for (cell_index, cell) in self.cells.iter().enumerate() {
-            if cell.first_epoch() < FIRST_EPOCH
+            let is_destination = self.moves.iter().any(|it| it.destination == cell_index);
+            if (cell.first_epoch() != FIRST_EPOCH && !is_destination)
                 || cell.list_epoch_members(cell.first_epoch()).is_none()
             {
-                let reason =
-                    format!("those of cell {cell_index} do not lead to epoch {}", cell.epoch);
+                let reason = format!(
+                    "they and the moves do not lead cell {cell_index} to epoch {}",
+                    cell.epoch
+                );
                 return Err(InputError::new("replacements", reason));
             }
         }
