@@ -20,9 +20,52 @@ Only the last row was decided by building both options. The others were reasoned
 | Does a promoted learner keep its id? | No. | Its old TLS certificate would authenticate a voter's Raft messages. |
 | Do voters keep a share of the clients? | Only below 12 serving learners. The threshold lies between the two sizes measured, and was not tuned. | Always an equal share; see below. |
 
-## Measurements
+## On separate machines
 
-No figure is from separate machines. Simulated ones use `freshledger-fleet-simulator --calibrated --account-filter --cooldown 0s`, with a zone down,
+Commit `368ab8d`, with a zone down and load machines of 8 cores. The variants alternated on the same voters: for a run without learners, those were stopped and the clients had no list.
+Cells list the three runs in order. No call failed, and none had a wrong answer.
+
+### 80 nodes of one core
+
+Five voters and 21 learners were destroyed, which left 10 and 44. Ten machines ran `--records 2000000 --fleet-clients 300 --write-rate 750 --check-rate 6250 --warmup 5s` with either
+`checks --batch 192 --duration 5s` and 20 clients and callers for each live node, or `herd --clients 120 --arrival-window 6s`.
+
+| | 15 nodes | 80 nodes |
+| --- | --- | --- |
+| Checks/s with the fleet's, thousands | 135, 135, 131 | 893, 895, 838 |
+| For each live core | 13.5, 13.5, 13.1 | 16.5, 16.6, 15.5 |
+| Mean steal of a voter, and of a learner, in cores | 0.2 | 0.2, 0.16 |
+| A restore's requests, and its follow-ups | 3.00, 2.97 | 3.00, 2.96 |
+| Its signature checks | 11.6, 11.5, 11.4 | 11.6, 11.6, 11.6 |
+| Its median, ms | 39, 37, 42 | 57, 48, 53 |
+
+A ratio above 1 is an effect of the small machines. The VM's network tunnel takes half of the busy time, and rounds and appends grow until they fill what is left of a voter's core: under the fleet alone a voter was 60% busy, and a learner 21%.
+A first attempt on one such cell used five times this fleet. That overloaded the three voters by itself, and would have made the ratio meaningless.
+
+### One cell of four-core nodes
+
+Seven machines ran `herd --working-set 85 --records 1000000 --fleet-clients 6000 --write-rate 5000 --check-rate 42000 --warmup 5s` on 21 shards. The learners of the failed zone were listed and never started, so 7 of 10 and 14 of 20 served.
+
+| `--clients 6000 --arrival-window 0s` | The last is ready after, s | Connections of a restore |
+| --- | --- | --- |
+| No learners | 3.91, 3.13, 4.01 | 1.4 to 1.5 |
+| 10 learners, which the clients know | 1.18, 0.97, 1.01 | 1.0 |
+| 10 learners, to which voters redirect them | 1.22, 1.06, 1.02 | 1.7 |
+
+| `--clients 1200 --arrival-window 6s`, mean of the voters | No learners | 20 learners |
+| --- | --- | --- |
+| The process, cores | 1.37, 1.30, 1.37 | 0.95, 0.88, 0.98 |
+| Its core thread | 0.35, 0.32, 0.34 | 0.43, 0.39, 0.47 |
+| Its client threads | 0.63, 0.61, 0.65 | 0.09, 0.09, 0.09 |
+| Received and sent, MB/s | 29.9, 28.8, 29.4 | 15.4, 12.9, 16.4 |
+| Thousands of packets/s | 21.0, 19.8, 20.0 | 20.2, 17.4, 21.9 |
+| The median check, ms | 18, 24, 19 | 24, 30, 23 |
+
+Half the CPU is out of reach at this load: the core thread, applying and the WAL are already 54% of a voter that serves the fleet itself. Learners save bytes and no packets.
+
+## In the simulator and on one machine
+
+Simulated figures use `freshledger-fleet-simulator --calibrated --account-filter --cooldown 0s`, with a zone down,
 and are single runs unless a range is given. One cell with 22 learners stands for a third of 81 nodes.
 
 | | No learners | Equal shares | Voters spared |
