@@ -137,6 +137,17 @@ fn dropped_syn_is_repeated_before_tcp_would_resend_it() {
 }
 
 #[test]
+fn dropped_syn_is_followed_by_another_connect_with_any_jitter() {
+    for seed in 0..100 {
+        let mut harness = create_harness(seed, [DropsPackets; 5], 2);
+        harness.start_head_call(0);
+        harness.advance_ms(100);
+        harness.states.fill(Live);
+        assert!(harness.wait_for_request() < 200);
+    }
+}
+
+#[test]
 fn connect_and_handshake_that_outlast_every_race_complete() {
     for seed in 0..20 {
         let states = [DropsPackets, HighLatency, DropsPackets, HighLatency, HighLatency];
