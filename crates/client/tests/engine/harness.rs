@@ -165,8 +165,9 @@ impl Harness {
         let options =
             ClientOptions { timeout: Duration::from_millis(TIMEOUT_MS), coordinator: None };
         let (client, engine) = Client::with_runtime(parts, options, runtime.clone()).unwrap();
+        let clock = Arc::clone(&runtime);
         Self {
-            ledger: Ledger::new(client.manifest()),
+            ledger: Ledger::new(client.manifest(), Arc::new(move || clock.get_time())),
             client,
             states: [NodeState::Live; _],
             zone_round_trip: Duration::ZERO,

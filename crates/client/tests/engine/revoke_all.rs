@@ -9,7 +9,7 @@ use freshledger_protocol::{
 };
 
 use crate::harness::{Harness, Received};
-use crate::ledger::{Ledger, build_grant, build_id, build_user};
+use crate::ledger::{build_grant, build_id, build_user};
 use crate::runtime::CallResult;
 
 const VALIDITY_MS: u64 = CANCELED_WRITE_VALIDITY_MAX.as_millis() as u64;
@@ -124,7 +124,7 @@ fn timeout_that_cannot_cover_both_passes_is_refused_before_any_request() {
 #[test]
 fn format_version_1_revokes_the_present_grants_and_reports_an_unknown_outcome() {
     let mut harness = Harness::new(0);
-    harness.ledger = Ledger::with_format_version(harness.client.manifest(), FormatVersion::V1);
+    harness.ledger = harness.ledger.to_empty(FormatVersion::V1);
     harness.ledger.write(build_grant(0, 1));
     let result = start_revoke_all(&mut harness);
     harness.answer_requests();

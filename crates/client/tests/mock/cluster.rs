@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use freshledger_client::{
     Client, ClientConfig, ClientOptions, ClientParts, SavedHeads, TrustedManifest,
@@ -104,7 +104,7 @@ impl Cluster {
         let cluster_id = root_key.to_public_key().to_cluster_id();
         let manifest = Manifest::new(cluster_id, shard_count, window, vec![cell]);
         let manifest = sign_manifest(&root_key, manifest);
-        let ledger = Arc::new(Mutex::new(Ledger::new(manifest.clone())));
+        let ledger = Arc::new(Mutex::new(Ledger::new(manifest.clone(), Arc::new(Instant::now))));
         let handler: Handler = Arc::new(Mutex::new(Box::new(|exchange| exchange.send_answer())));
         let cluster = Self { root_key, ledger, manifest, handler };
         cluster.spawn_nodes(listeners);

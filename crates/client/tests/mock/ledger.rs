@@ -34,9 +34,13 @@ pub(crate) fn build_grant(document_index: usize, user_index: usize) -> WriteBody
     WriteBody::Document { document: build_id(document_index), changes }
 }
 
+/// Must be the client's clock, because the client derives its writes' expiries from the timestamps.
+pub(crate) type Clock = Arc<dyn Fn() -> Instant + Send + Sync>;
+
 struct Shard {
     machine: StateMachine,
     log: MemoryLog,
+    clock: Clock,
     /// The origin of the leaves' timestamps.
     created_at: Instant,
     format_version: FormatVersion,
@@ -48,8 +52,8 @@ impl Shard {
         let encode_write = |write: &Write| encode(&Command::Write(CredentialId(1), write.clone()));
         let mut commands = vec![encode(&Command::Upgrade(self.format_version))];
         commands.extend(writes.iter().map(encode_write));
-        let data =
-            EntryData { timestamp_ms: self.created_at.elapsed().as_millis() as u64, commands };
+        let timestamp_ms = ((self.clock)() - self.created_at).as_millis() as u64;
+        let data = EntryData { timestamp_ms, commands };
         let entry =
             CommittedEntry { position: RaftPosition::default(), data: encode(&data).into() };
         let applied = self.machine.apply(&entry, |leaf, _| self.log.append(leaf.to_vec().into()));
@@ -63,12 +67,19 @@ pub(crate) struct Ledger {
 }
 
 impl Ledger {
-    pub(crate) fn new(manifest: TrustedManifest) -> Self {
-        Self::with_format_version(manifest, FormatVersion::NEWEST)
+    pub(crate) fn new(manifest: TrustedManifest, clock: Clock) -> Self {
+        Self::with_format_version(manifest, clock, FormatVersion::NEWEST)
     }
 
-    pub(crate) fn with_format_version(
+    /// Returns a ledger without leaves that has the same manifest and clock.
+    pub(crate) fn to_empty(&self, format_version: FormatVersion) -> Self {
+        let clock = Arc::clone(&self.shards[0].clock);
+        Self::with_format_version(self.manifest.clone(), clock, format_version)
+    }
+
+    fn with_format_version(
         manifest: TrustedManifest,
+        clock: Clock,
         format_version: FormatVersion,
     ) -> Self {
         let (root_key, shard_count, window) =
@@ -76,7 +87,8 @@ impl Ledger {
         let shards = manifest.shards().iter().map(|shard| Shard {
             machine: StateMachine::new(StateMachineConfig { root_key, shard, shard_count, window }),
             log: MemoryLog::default(),
-            created_at: Instant::now(),
+            clock: Arc::clone(&clock),
+            created_at: clock(),
             format_version,
         });
         Self { shards: shards.collect(), manifest }
@@ -91,7 +103,7 @@ impl Ledger {
 
     /// Replaces the log with `size` unrelated leaves, and returns the previous ledger.
     pub(crate) fn replace_history(&mut self, size: usize) -> Self {
-        let previous = std::mem::replace(self, Self::new(self.manifest.clone()));
+        let previous = std::mem::replace(self, self.to_empty(FormatVersion::NEWEST));
         (0..size).for_each(|index| self.write(build_grant(index, 1)));
         previous
     }
