@@ -173,6 +173,22 @@ async fn revocation_of_a_credential_applies_to_its_open_connections() {
     }
 }
 
+/// A consistency proof needs a lease. A restarted node can certify before it has one, because a
+/// lease begins with the answers to a periodic ping.
+async fn run_request_with_lease(connection: &mut RawConnection, request: &Request) -> Response {
+    let poll = async {
+        loop {
+            match (request, connection.run_request(request.clone()).await) {
+                (Request::GetConsistencyProof { .. }, Response::Refused(_, Refusal::Lagging)) => {
+                    tokio::time::sleep(Duration::from_millis(10)).await
+                }
+                (_, response) => return response,
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, poll).await.expect("the node has no lease")
+}
+
 #[tokio::test]
 async fn revoked_credential_is_refused_before_any_certified_request() {
     let cluster = TestCluster::start();
@@ -195,7 +211,7 @@ async fn revoked_credential_is_refused_before_any_certified_request() {
         for (index, request) in requests.iter().enumerate() {
             let mut connection = RawConnection::open(&cluster, NODE, &format!("app-{index}")).await;
             expect_refusal(connection.run_request(request.clone()).await, "is revoked");
-            let response = valid_connection.run_request(request.clone()).await;
+            let response = run_request_with_lease(&mut valid_connection, request).await;
             assert!(!matches!(response, Response::Refused(..)), "{response:?}");
         }
         cluster.kill_node(NODE).unwrap();
