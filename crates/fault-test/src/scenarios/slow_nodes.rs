@@ -11,7 +11,7 @@ use rand::RngExt;
 use super::harness::{Harness, wait_until};
 use super::load::{create_herd, restore_herd};
 use super::probes::{PROBE_TIMEOUT, REVOCATION};
-use super::rare_outcomes::provoke_send_time_write;
+use super::rare_outcomes::{provoke_send_time_write, provoke_unversioned_allow};
 use super::stalled_reads::{evict_first_leaf, start_delayed_read};
 use crate::history::Call;
 use crate::injection::{CLIENTS, CpuFault, DiskMode, Link};
@@ -105,6 +105,7 @@ fn run_with_slow_node(
         wait_until_assessed(harness, node, true)?;
     }
     provoke_send_time_write(harness, peers[0])?;
+    provoke_unversioned_allow(harness, peers[0])?;
     fail_zone(harness, slowdown, node, other_document)?;
 
     cpu_fault.map_or(Ok(()), |mut fault| fault.stop())?;
