@@ -10,11 +10,14 @@ import subprocess
 import tempfile
 import time
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 PROGRAM = os.environ.get("FRESHLEDGER_PROGRAM", str(REPOSITORY / "target/debug/freshledger"))
 PORTS_PER_NODE = 3
+# The blocks of `PortReservation` in crates/cluster/src/ports.rs, which the Rust tests use.
+PORT_MIN, BLOCK_COUNT, BLOCK_PORT_COUNT = 12_288, 160, 128
 
 
 def run_program(*arguments, exit_codes=(0,)):
@@ -24,15 +27,30 @@ def run_program(*arguments, exit_codes=(0,)):
     return result
 
 
-def find_free_ports(count):
-    """Return the first of `count` consecutive free ports below the ephemeral range."""
-    for _ in range(100):
-        base_port = random.randrange(10_000, 32_000)
-        with contextlib.suppress(OSError), contextlib.ExitStack() as listeners:
-            for port in range(base_port, base_port + count):
-                listeners.enter_context(socket.create_server(("127.0.0.1", port)))
-            return base_port
-    raise RuntimeError(f"found no {count} consecutive free ports")
+def probe_port(port: int) -> None:
+    """Raise `OSError` if a node could not listen on `port`."""
+    with socket.socket() as probe:
+        probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        probe.bind(("127.0.0.1", port))
+
+
+@contextlib.contextmanager
+def reserve_ports(port_count: int) -> Iterator[int]:
+    """Yield the first of `port_count` ports. A listener on their block's guard port owns them."""
+    assert port_count <= BLOCK_PORT_COUNT, f"port_count is {port_count}"
+    # Block 0 belongs to the stored clusters.
+    for block in random.sample(range(1, BLOCK_COUNT), BLOCK_COUNT - 1):
+        base_port, guard_port = PORT_MIN + block * BLOCK_PORT_COUNT, PORT_MIN - BLOCK_COUNT + block
+        with contextlib.ExitStack() as guard:
+            try:
+                guard.enter_context(socket.create_server(("127.0.0.1", guard_port)))
+                for port in range(base_port, base_port + BLOCK_PORT_COUNT):
+                    probe_port(port)
+            except OSError:
+                continue
+            yield base_port
+            return
+    raise RuntimeError(f"none of the {BLOCK_COUNT} port blocks is free")
 
 
 class Cluster:
@@ -53,8 +71,10 @@ class Cluster:
 
 @contextlib.contextmanager
 def start_cluster(node_count=5):
-    base_port = find_free_ports(node_count * PORTS_PER_NODE)
-    with tempfile.TemporaryDirectory(prefix="freshledger-") as parent:
+    with (
+        reserve_ports(node_count * PORTS_PER_NODE) as base_port,
+        tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
+    ):
         directory = Path(parent) / "cluster"
         run_program(
             "cluster", "init", "--dir", directory, "--nodes", node_count, "--base-port", base_port
