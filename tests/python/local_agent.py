@@ -87,6 +87,11 @@ class Agent:
     def get(self, path):
         return self.send_request("GET", path)
 
+    def fetch_samples(self) -> dict[str, float]:
+        lines = self.get("/metrics").body.splitlines()
+        samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+        return {name.removeprefix("freshledger_agent_"): float(value) for name, value in samples}
+
     def get_decision(self, document, principal, **fields):
         return self.post("/v1/check", document=document, principal=principal, **fields)["decision"]
 

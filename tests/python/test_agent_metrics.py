@@ -1,13 +1,7 @@
 """The agent's Prometheus metrics."""
 
-from local_agent import Agent, start_agent
+from local_agent import start_agent
 from local_cluster import run_program, wait_until
-
-
-def fetch_samples(agent: Agent) -> dict[str, float]:
-    lines = agent.get("/metrics").body.splitlines()
-    samples = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
-    return {name.removeprefix("freshledger_agent_"): float(value) for name, value in samples}
 
 
 def test_metrics_count_requests_and_hold_no_text_of_a_caller(config_path, document):
@@ -16,7 +10,7 @@ def test_metrics_count_requests_and_hold_no_text_of_a_caller(config_path, docume
         agent.post("/v1/check", 400, document=document)
         assert agent.get(f"/{document}").status == 404
         assert agent.send_request("GET", f"/{document}", use_tcp=True).status == 401
-        samples = fetch_samples(agent)
+        samples = agent.fetch_samples()
     expected = {
         'request_seconds_count{path="/v1/check"}': 2,
         'request_seconds_count{path="other"}': 2,
@@ -32,6 +26,6 @@ def test_metrics_count_requests_and_hold_no_text_of_a_caller(config_path, docume
 def test_ready_gauge_follows_a_revocation_without_other_requests(cluster):
     run_program("credential", "issue", "scraped", "--role", "checker", "--dir", cluster.directory)
     with start_agent(cluster.directory / "clients/scraped/client.toml") as agent:
-        wait_until(lambda: fetch_samples(agent)["ready"] == 1)
+        wait_until(lambda: agent.fetch_samples()["ready"] == 1)
         run_program("credential", "revoke", "scraped", "--dir", cluster.directory)
-        wait_until(lambda: fetch_samples(agent)["ready"] == 0)
+        wait_until(lambda: agent.fetch_samples()["ready"] == 0)

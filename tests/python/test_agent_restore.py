@@ -34,7 +34,7 @@ def cluster() -> Iterator[Cluster]:
 
 
 class RequestCounter:
-    """Counts the nodes' requests by class, and their certified nonces."""
+    """Counts the nodes' requests by class, their certified nonces and their refusals."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._addresses = [node["metrics_address"] for node in cluster.list_nodes()]
@@ -48,8 +48,10 @@ class RequestCounter:
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         for address in self._addresses:
             with opener.open(f"http://{address}/metrics", timeout=60) as response:
-                for request_class, count in re.findall(pattern, response.read().decode()):
-                    totals[request_class or "nonces"] += int(count)
+                text = response.read().decode()
+            for request_class, count in re.findall(pattern, text):
+                totals[request_class or "nonces"] += int(count)
+            totals["refusals"] += sum(map(int, re.findall(r"refusals_total\{.*\} (\d+)", text)))
         increase, self._previous = totals - self._previous, totals
         return increase
 
@@ -94,16 +96,21 @@ def test_only_a_reported_version_of_a_new_write_takes_a_second_nonce(
     cluster: Cluster, config_path: Path, kind: str
 ) -> None:
     def restore_after_write() -> bool:
+        """Return False if a refusal or a retry on a busy machine may have changed the count."""
         with start_agent(config_path) as agent:
             wait_until(lambda: agent.get("/ready").status == 200)
             cluster.run_client("grant", "d0", "user:bob", "viewer")
             cluster.run_client("revoke", "d0", "user:bob")
             counter = RequestCounter(cluster)
             send_first_call(agent, kind)
-            return (counter.take_counts()["nonces"] > CELL_COUNT) == (kind == "checks")
+            counts = counter.take_counts()
+            if counts["refusals"] or agent.fetch_samples()["node_retries_total"]:
+                return False
+        assert (counts["nonces"] > CELL_COUNT) == (kind == "checks"), counts
+        return True
 
-    # On a busy machine a follow-up can miss its certificate.
-    wait_until(restore_after_write)
+    for _ in range(3):
+        wait_until(restore_after_write)
 
 
 def test_checks_leave_the_restore_class(cluster: Cluster, config_path: Path) -> None:
