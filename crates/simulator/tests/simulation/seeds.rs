@@ -1,13 +1,14 @@
 //! Random runs from fixed seeds.
 
 use freshledger_simulator::{Counter, Statistics, run_seed};
+use rayon::prelude::*;
 
 #[test]
 fn fixed_seeds_keep_every_property_and_reach_every_kind_of_event() {
     use Counter::*;
     let mut total = Statistics::default();
-    for seed in 0..200 {
-        let result = run_seed(seed, false);
+    let results: Vec<_> = (0..200).into_par_iter().map(|seed| run_seed(seed, false)).collect();
+    for (seed, result) in results.into_iter().enumerate() {
         total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
     }
     let faults = [CrashAtStorageStep, CrashDuringRecovery, SecondBadDisk, RejectedReplay];

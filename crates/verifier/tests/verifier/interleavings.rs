@@ -355,9 +355,8 @@ fn generate_change() -> impl Strategy<Value = Change> {
     ]
 }
 
-proptest! {
-    #[test]
-    fn every_interleaving_of_random_writes_to_two_groups_agrees_with_the_history(
+fn explore_random_histories(case_count: u32) {
+    proptest!(ProptestConfig::with_cases(case_count), |(
         shards in proptest::array::uniform4(0..4_u8),
         initial in vec(prop_oneof![10 => generate_change(), 1 => Just(Trash)], 0..6),
         old_write_count in prop_oneof![Just(0), 0..=10_usize],
@@ -365,7 +364,18 @@ proptest! {
             prop_oneof![10 => generate_change(), 1 => Just(Trash), 1 => Just(DeleteAccount)],
             5,
         ),
-    ) {
+    )| {
         explore_history(History::new(Ids::for_shards(shards), &initial, &writes, old_write_count));
-    }
+    });
+}
+
+#[test]
+fn every_interleaving_of_random_writes_to_two_groups_agrees_with_the_history() {
+    const CASE_COUNT: u32 = 256;
+    const THREAD_COUNT: u32 = 8;
+    std::thread::scope(|scope| {
+        for _ in 0..THREAD_COUNT {
+            scope.spawn(|| explore_random_histories(CASE_COUNT / THREAD_COUNT));
+        }
+    });
 }
