@@ -113,6 +113,20 @@ define_variants! {
     UnsharedFence,
     /// A node adopts the fence of a single peer.
     FenceFromOneWitness,
+    /// A source cell applies and passes on the entries after a seal.
+    ApplyAfterSeal,
+    /// A replica of a new cell campaigns before it has applied the seal.
+    CampaignBeforeSeal,
+    /// A replica signs as soon as it has applied the epoch leaf.
+    ServeBeforeActivation,
+    /// A source member states that it has applied a seal before it has completed log recovery.
+    StatementBeforeRecovery,
+    /// A source member gives its statement for a shard that it has fenced.
+    StatementDespiteFence,
+    /// A new cell checks expiries without the clocks of its sources.
+    UncomparedSourceClocks,
+    /// A new cell accepts the next phase of a move in any state.
+    UncheckedMovePhase,
 }
 
 #[cfg(any(test, feature = "broken-variants"))]

@@ -47,6 +47,11 @@ pub(crate) fn build_manifest(config: &Config) -> TrustedManifest {
             replacements: Vec::new(),
         }],
     );
+    sign_manifest(manifest)
+}
+
+pub(crate) fn sign_manifest(manifest: Manifest) -> TrustedManifest {
+    let root_key = derive_key(NodeId(0));
     TrustedManifest::open(&root_key.public_key(), Signed::new(manifest, &root_key))
         .expect("shard_count and window are within the manifest's limits")
 }

@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::{LearnerList, NodeId, SignedCredential};
+use freshledger_protocol::{Cell, LearnerList, Manifest, NodeId, SignedCredential};
 use freshledger_verifier::TrustedManifest;
 use rand::RngExt;
 
-use crate::deployment::{build_credential, build_manifest};
+use crate::deployment::{build_credential, build_manifest, sign_manifest};
 use crate::event::{ConnectionId, Event, HostEvent, NodeMessage};
 use crate::network::{MESSAGE_DELAY_MAX, Network, RETRANSMISSION_DELAY_MAX, Stream};
 use crate::observer::Observer;
@@ -54,6 +54,23 @@ impl Environment {
             last_id: 0,
             config,
         }
+    }
+
+    /// Makes `manifest` the operator's newest. No node is told.
+    pub(crate) fn publish_manifest(&mut self, manifest: Manifest) {
+        self.trace_line(format_args!("the operator signs manifest version {}", manifest.version));
+        manifest.cells.iter().for_each(|cell| self.observer.record_members(cell));
+        self.manifest = sign_manifest(manifest);
+    }
+
+    /// Returns the index of the cell of `node`. All learners follow the first.
+    pub(crate) fn get_cell_index(&self, node: NodeId) -> usize {
+        self.manifest.find_host_cell(node).unwrap_or(0)
+    }
+
+    /// Returns the cell of `node` in the operator's manifest.
+    pub(crate) fn get_cell(&self, node: NodeId) -> &Cell {
+        self.manifest.find_cell(self.get_cell_index(node)).expect("the manifest has the cell")
     }
 
     /// Returns a number above all that it has returned before.

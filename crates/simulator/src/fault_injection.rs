@@ -8,11 +8,14 @@ use crate::event::HostEvent;
 use crate::host::Hosts;
 use crate::{Counter, Fault, LinkState, Violation, World};
 
-/// The fault model tolerates this many bad disks at a time.
+/// The fault model tolerates this many bad disks in a cell at a time.
 pub(crate) const BAD_DISK_COUNT_MAX: usize = 2;
 
 fn may_damage_disk(hosts: &Hosts, node: u32) -> bool {
-    let others = hosts.iter().filter(|host| host.machine.node != NodeId(node));
+    let others = hosts.iter().filter(|host| {
+        host.machine.node != NodeId(node)
+            && host.machine.cell_index == hosts[node].machine.cell_index
+    });
     hosts[node].machine.is_learner()
         || others.filter(|host| host.machine.is_bad_voter()).count() < BAD_DISK_COUNT_MAX
 }

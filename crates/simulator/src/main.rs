@@ -11,6 +11,7 @@ use freshledger_simulator::Variant;
 use freshledger_simulator::greeting_model::{GreetingModel, GreetingRule};
 use freshledger_simulator::membership_model::MembershipModel;
 use freshledger_simulator::model::{CertificationModel, ModelReport};
+use freshledger_simulator::move_model::{MoveModel, MoveRule};
 use freshledger_simulator::recovery_model::{RecoveryModel, RecoveryRule};
 use freshledger_simulator::{Statistics, run_seed};
 
@@ -66,6 +67,12 @@ enum Command {
         /// The number of members that are replaced
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=5))]
         retired: u8,
+    },
+    /// Visits every state of the model of a shard's move, with 0 to 3 fenced members
+    MoveModel {
+        /// Removes one rule from the model
+        #[arg(long)]
+        without: Option<MoveRule>,
     },
     /// Visits every state of the model of log recovery
     RecoveryModel {
@@ -137,6 +144,10 @@ fn main() -> ExitCode {
                 print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
             })
         }
+        Command::MoveModel { without } => (0..=3).all(|fenced_count| {
+            let model = MoveModel { fenced_count, broken_rule: without };
+            print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))
+        }),
         Command::MembershipModel { retired } => {
             let model = MembershipModel { retired_count: retired.into(), broken_rule: None };
             print_report(&model, &model.check_exhaustively(arguments.get_thread_count()))

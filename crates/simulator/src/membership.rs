@@ -1,10 +1,9 @@
 //! The operator's side of a membership change.
 
-use freshledger_protocol::{Epoch, Member, NodeId, ReplicaState, Signed};
-use freshledger_verifier::TrustedManifest;
+use freshledger_protocol::{Epoch, Member, MovePhase, NodeId, ReplicaState, ReplicaStatus};
 use rand::RngExt;
 
-use crate::deployment::{build_member, derive_key};
+use crate::deployment::build_member;
 use crate::event::{Event, HostEvent};
 use crate::fault_injection::BAD_DISK_COUNT_MAX;
 use crate::network::MESSAGE_DELAY_MAX;
@@ -24,15 +23,13 @@ impl World {
     /// Signs a manifest that replaces `retired`, and returns the successor: a stopped host with that
     /// manifest and an empty disk. No running node is told.
     pub fn sign_replacement(&mut self, retired: u32) -> u32 {
-        let (manifest, root_key) = (&self.environment.manifest, derive_key(NodeId(0)));
-        let member = manifest.cells[0].find_member(NodeId(retired)).expect("retired is a member");
+        let (manifest, cell) =
+            (&self.environment.manifest, self.environment.get_cell(NodeId(retired)));
+        let member = cell.find_member(NodeId(retired)).expect("retired is a member");
         let id = self.environment.learners.compute_unused_node_id(manifest);
         let successor = Member { zone: member.zone.clone(), ..build_member(id) };
         let next = manifest.replace_member(member.id, successor).expect("the successor is valid");
-        self.environment.manifest =
-            TrustedManifest::open(&root_key.public_key(), Signed::new(next, &root_key))
-                .expect("the root key signed the manifest");
-        self.environment.observer.record_members(&self.environment.manifest.cells[0]);
+        self.environment.publish_manifest(next);
         self.environment.trace_line(format_args!("node {id} replaces node {retired}"));
         self.environment.increment_counter(Counter::Replacement);
         self.hosts.add_empty_host(&mut self.environment, id);
@@ -47,18 +44,29 @@ impl World {
 
     /// Runs until every replica of `nodes` is active in the epoch of the operator's manifest.
     pub fn wait_until_activated(&mut self, nodes: &[u32]) -> Result<(), Violation> {
-        let epoch = self.environment.manifest.cells[0].epoch;
-        self.wait_for_replicas(nodes, &format!("active replicas in epoch {epoch}"), |replica| {
-            replica.state == ReplicaState::Active && replica.epoch == epoch
-        })
+        self.wait_until(
+            &format!("active replicas in the newest epoch on nodes {nodes:?}"),
+            |world| {
+                nodes.iter().all(|node| {
+                    let epoch = world.environment.get_cell(NodeId(*node)).epoch;
+                    let is_activated =
+                        |it: &ReplicaStatus| (it.state, it.epoch) == (ReplicaState::Active, epoch);
+                    world
+                        .get_status(*node)
+                        .is_some_and(|status| status.replicas.iter().all(is_activated))
+                })
+            },
+        )
     }
 
     /// Replaces a random member, even while an earlier replacement is unfinished.
     pub(crate) fn start_random_replacement(&mut self) -> Result<(), Violation> {
         // The successor's empty disk counts as a bad one.
         let bad_disk_count = self.hosts.iter().filter(|host| host.machine.is_bad_voter()).count();
-        if bad_disk_count == BAD_DISK_COUNT_MAX
-            || self.environment.manifest.cells[0].epoch == EPOCH_MAX
+        let manifest = &self.environment.manifest;
+        if bad_disk_count >= BAD_DISK_COUNT_MAX
+            || manifest.cells.iter().any(|cell| cell.epoch >= EPOCH_MAX)
+            || manifest.move_phase != MovePhase::Complete
         {
             return Ok(());
         }

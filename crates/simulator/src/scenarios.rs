@@ -125,6 +125,8 @@ fn switch_host(world: &mut World, random: &mut Random) -> Result<(), Violation> 
 fn resume_superseded_process(world: &mut World, random: &mut Random) -> Result<(), Violation> {
     let mut members = world.list_members();
     members.shuffle(&mut **random);
+    let cell_index = world.hosts[members[0]].machine.cell_index;
+    members.retain(|node| world.hosts[*node].machine.cell_index == cell_index);
     let (moved_node, current_nodes, stale_nodes) = (members[2], &members[..3], &members[2..]);
     world.partition_network(&[&members[..4]])?;
     world.inject_fault(Fault::SwitchHost(moved_node))?;

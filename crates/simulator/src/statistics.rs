@@ -30,6 +30,10 @@ pub enum Counter {
     Replacement,
     /// A successor started from a learner's checkpoints.
     Promotion,
+    /// The operator signed the handover of shards to a new cell.
+    Handover,
+    /// A move ended before its random run was healed.
+    MoveCompletedUnderFaults,
     /// A learner answered with a certificate.
     LearnerAnswer,
     /// A node moved between two hosts that share its key.

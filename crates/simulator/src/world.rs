@@ -13,7 +13,7 @@ use crate::violation::check_property;
 use crate::{Call, CallId, CallResult, Config, Counter, Statistics, Violation};
 
 /// Virtual time within which a cell with a healthy majority must do what is asked of it.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+pub(crate) const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Five hosts, their clients, and the observer. Every method that advances time returns the first
 /// violation that the observer finds.

@@ -68,7 +68,7 @@ use self::wal_record::{NodeState, WalRecord};
 pub use self::wal_record::{WalError, WalReplay, format_record};
 use self::wal_tracker::UnsyncedRecord;
 use crate::certification::CertificationMessage;
-use crate::{Mark, Output, RaftPosition, ShardVersion, Time};
+use crate::{BrokenVariant, Mark, Output, RaftPosition, ShardVersion, Time};
 
 /// The multi-group Raft driver of one node.
 pub struct Consensus {
@@ -351,7 +351,10 @@ impl Consensus {
         !self.context.is_retired
             && self.context.cell.shards.contains(shard)
             && self.replicas.find(shard).is_some_and(|replica| {
-                replica.state() == ReplicaState::Active && replica.configuration() == configuration
+                replica.state() == ReplicaState::Active
+                    && (replica.configuration() == configuration
+                        || BrokenVariant::ServeBeforeActivation.is_enabled()
+                            && replica.configuration().epoch == configuration.epoch)
             })
     }
 

@@ -39,8 +39,12 @@ impl Sockets {
     }
 
     fn is_reachable(&self, environment: &Environment, node: NodeId) -> bool {
-        self.coordinators.as_ref().is_none_or(|nodes| nodes.contains(&node))
-            || environment.manifest.cells[0].replacements.iter().any(|replacement| {
+        let is_in_cell =
+            |other: &NodeId| environment.get_cell_index(*other) == environment.get_cell_index(node);
+        // The restriction concerns only the cells of the listed nodes.
+        (self.coordinators.as_ref())
+            .is_none_or(|nodes| nodes.contains(&node) || !nodes.iter().any(is_in_cell))
+            || environment.get_cell(node).replacements.iter().any(|replacement| {
                 replacement.successor == node
                     && self.is_reachable(environment, replacement.retired.id)
             })

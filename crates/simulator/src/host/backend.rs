@@ -58,7 +58,18 @@ impl NodeBackend<'_> {
     /// Checks the node's greeting against the true history, before any forgery.
     pub(super) fn build_greeting(&mut self) -> Result<Greeting, Violation> {
         let mut greeting = self.node.build_greeting();
-        self.environment.observer.check_greeting(&greeting)?;
+        // A cell hands over its highest shards, so a greeting of any age lists a prefix of these.
+        let moves = self
+            .environment
+            .manifest
+            .moves
+            .iter()
+            .filter(|it| it.source == self.machine.cell_index);
+        let shards = moves
+            .fold(self.environment.get_cell(self.machine.node).shards, |shards, it| {
+                shards | it.shards
+            });
+        self.environment.observer.check_greeting(&greeting, shards)?;
         if let Some(forger) = &mut self.forger {
             forger.forge_greeting(self.environment, self.machine, &mut greeting);
         }

@@ -26,8 +26,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshledger_protocol::wire::{ShardAnswer, ShardRequest};
 use freshledger_protocol::{
-    Certificate, EntryPosition, Epoch, Head, Leaf, LeafContent, NodeId, Nonce, Outcome, Read,
-    Rejection, ShardId, decode,
+    Certificate, EntryPosition, Head, Leaf, LeafContent, NodeId, Nonce, Outcome, Read, Rejection,
+    ShardId, decode,
 };
 use freshledger_replica::certification::CommittedHead;
 use freshledger_replica::{AppliedEntry, CommittedEntry};
@@ -59,7 +59,6 @@ pub(crate) struct Observer {
     window: u64,
     now: Timestamp,
     shards: Vec<ShardHistory>,
-    epoch_members: BTreeMap<Epoch, Vec<NodeId>>,
     leaders: BTreeMap<(ShardId, u64), NodeId>,
     /// When a client sent each nonce.
     nonce_times: BTreeMap<[u8; 32], Timestamp>,
@@ -76,7 +75,6 @@ impl Observer {
             window: config.window,
             now: Timestamp(0),
             shards: (0..config.shard_count).map(|_| ShardHistory::default()).collect(),
-            epoch_members: BTreeMap::new(),
             leaders: BTreeMap::new(),
             nonce_times: BTreeMap::new(),
             writes: Writes::default(),

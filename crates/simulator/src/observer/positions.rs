@@ -27,6 +27,7 @@ struct NodePositions {
 #[derive(Default)]
 pub(super) struct ShardPositions {
     nodes: BTreeMap<NodeId, NodePositions>,
+    pub(super) epoch_members: BTreeMap<Epoch, Vec<NodeId>>,
     /// The first size at which each epoch is activated.
     activation_sizes: BTreeMap<Epoch, u64>,
     /// For each leaf, when a majority had applied it. The times are strictly ascending.
@@ -67,13 +68,10 @@ impl ShardPositions {
     }
 
     /// Returns the largest size that three members of the epoch activated at that size have applied.
-    pub(super) fn compute_majority_size(
-        &self,
-        epoch_members: &BTreeMap<Epoch, Vec<NodeId>>,
-    ) -> u64 {
+    pub(super) fn compute_majority_size(&self) -> u64 {
         let mut size_max = u64::MAX;
         for (epoch, &activation_size) in self.activation_sizes.iter().rev() {
-            let members = epoch_members[epoch].iter();
+            let members = self.epoch_members[epoch].iter();
             let mut sizes: Vec<_> = members.map(|node| self.find_applied_size(*node)).collect();
             sizes.sort_unstable();
             let size = sizes[sizes.len() - QUORUM].min(size_max);

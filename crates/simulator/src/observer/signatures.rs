@@ -1,6 +1,8 @@
 //! Checks R1 to R3: each signed head against what the replicas had truly applied.
 
-use freshledger_protocol::{Cell, Certificate, Greeting, Head, NodeId, NodeStatus, ReplicaState};
+use freshledger_protocol::{
+    Cell, Certificate, Greeting, Head, NodeId, NodeStatus, ReplicaState, ShardMask,
+};
 
 use super::{Observer, Timestamp};
 use crate::violation::check_property;
@@ -8,12 +10,19 @@ use crate::{Counter, Property, Violation};
 
 impl Observer {
     pub(crate) fn record_members(&mut self, cell: &Cell) {
-        self.epoch_members
-            .insert(cell.epoch, cell.members.iter().map(|member| member.id).collect());
+        for shard in cell.shards.iter() {
+            let members = cell.members.iter().map(|member| member.id).collect();
+            self.shards[shard.index()].positions.epoch_members.insert(cell.epoch, members);
+        }
     }
 
     /// Records the commit positions of the process that runs on the host `host_id`.
     pub(crate) fn record_status(&mut self, host_id: u64, status: &NodeStatus) {
+        for (index, history) in self.shards.iter_mut().enumerate() {
+            if !status.replicas.iter().any(|replica| replica.shard.index() == index) {
+                history.positions.record_sample(status.node, self.now, None);
+            }
+        }
         for replica in &status.replicas {
             let now = self.take_timestamp();
             let positions = &mut self.shards[replica.shard.index()].positions;
@@ -22,7 +31,7 @@ impl Observer {
             positions.record_sample(status.node, now, is_active.then_some(size));
             let previous_size = positions.majority_times.len() as u64;
             if size > previous_size {
-                for _ in previous_size..positions.compute_majority_size(&self.epoch_members) {
+                for _ in previous_size..positions.compute_majority_size() {
                     let now = self.take_timestamp();
                     self.shards[replica.shard.index()].positions.majority_times.push(now);
                 }
@@ -37,10 +46,15 @@ impl Observer {
     }
 
     /// Checks that a majority has applied every size in `greeting`. R4 rests on that in a restore.
-    pub(crate) fn check_greeting(&self, greeting: &Greeting) -> Result<(), Violation> {
+    pub(crate) fn check_greeting(
+        &self,
+        greeting: &Greeting,
+        shards: ShardMask,
+    ) -> Result<(), Violation> {
         let signed_sizes = greeting.statement.iter().map(|statement| &statement.sizes);
         for sizes in signed_sizes.chain([&greeting.sizes]) {
-            for (history, size) in self.shards.iter().zip(sizes) {
+            for (shard, size) in shards.iter().zip(sizes) {
+                let history = &self.shards[shard.index()];
                 let majority_size = history.positions.find_majority_size(Timestamp::NEVER);
                 check_property!(
                     AtomicAllow,

@@ -336,3 +336,23 @@ fn a_learners_lease_never_ends_unless_it_needs_three_current_voters() {
     let script = a_superseded_voter_does_not_extend_a_learners_lease;
     assert_violation(BrokenVariant::LearnerIgnoresIncarnations, Property::Progress, script);
 }
+
+#[test]
+fn a_move_needs_each_of_its_rules() {
+    use BrokenVariant::*;
+
+    use crate::moves::*;
+    let script = an_election_in_the_source_after_the_seal_does_not_reach_the_log;
+    assert_violation(ApplyAfterSeal, Property::Agreement, script);
+    let script = a_new_cell_that_is_cut_off_waits_for_the_seal;
+    assert_violation(CampaignBeforeSeal, Property::Agreement, script);
+    let script = the_source_keeps_its_shards_until_the_new_cell_is_active;
+    assert_violation(UncheckedMovePhase, Property::Durability, script);
+    let script = a_source_member_gives_no_statement_before_log_recovery;
+    assert_violation(StatementBeforeRecovery, Property::Majority, script);
+    let script = a_fenced_shard_does_not_resume_in_the_new_cell;
+    assert_violation(StatementDespiteFence, Property::Fencing, script);
+    assert_violation(ServeBeforeActivation, Property::Fencing, script);
+    let script = slow_clocks_in_the_new_cell_do_not_extend_an_expiry;
+    assert_violation(UncomparedSourceClocks, Property::WriteDeadline, script);
+}

@@ -8,7 +8,6 @@ use freshledger_protocol::{Cell, Manifest, NodeId, ShardId, ShardMask, ShardMove
 use rand::RngExt;
 
 use super::{Moves, SourceReport};
-use crate::Time;
 use crate::consensus::clock::CellClock;
 use crate::consensus::configuration::Configuration;
 use crate::consensus::learners::{LearnerMessage, Subscription};
@@ -16,6 +15,7 @@ use crate::consensus::lease::ShardLease;
 use crate::consensus::replica::Replica;
 use crate::consensus::tuning::{HEARTBEAT_TICKS, Tuning};
 use crate::consensus::{Consensus, FrameError, MembershipError};
+use crate::{BrokenVariant, Time};
 
 /// A source member counts as silent after this many ticks without a report.
 const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
@@ -94,6 +94,7 @@ impl Moves {
     /// A client may have derived that expiry from a leaf which the source stamped.
     pub(in crate::consensus) fn accepts_timestamp(&self, clock: &CellClock) -> bool {
         self.incoming.iter().all(|it| it.clock.accepts_timestamp_of(clock))
+            || BrokenVariant::UncomparedSourceClocks.is_enabled()
     }
 }
 
@@ -227,7 +228,8 @@ impl Consensus {
             !replica.has_recovered_log() || moves.is_copying(replica.shard(), context.now)
         };
         let is_handover = moves.is_destination_in(manifest);
-        let reason = if moves.incoming.is_empty() {
+        let reason = if moves.incoming.is_empty() || BrokenVariant::UncheckedMovePhase.is_enabled()
+        {
             return Ok(());
         } else if moves.incoming.iter().any(|it| it.reports.len() < QUORUM) {
             "fewer than three members of a source cell answer"

@@ -3,6 +3,7 @@
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
 
 use super::SourceReport;
+use crate::BrokenVariant;
 use crate::consensus::clock::ClockReading;
 use crate::consensus::learners::LearnerMessage;
 use crate::consensus::{Consensus, FrameError};
@@ -55,9 +56,12 @@ impl Consensus {
     /// Before log recovery, an earlier process of the node may still sign. A fenced shard must not resume
     /// in another cell.
     fn send_statement(&mut self, shard: ShardId, receivers: &[NodeId]) {
-        let is_fenced = self.get_fenced_shards().contains(shard);
+        let is_fenced = self.get_fenced_shards().contains(shard)
+            && !BrokenVariant::StatementDespiteFence.is_enabled();
         let (replica, context) = (self.replicas.get(shard), &mut self.context);
-        if !replica.is_sealed(&context.cell) || !replica.has_recovered_log() || is_fenced {
+        let has_recovered =
+            replica.has_recovered_log() || BrokenVariant::StatementBeforeRecovery.is_enabled();
+        if !replica.is_sealed(&context.cell) || !has_recovered || is_fenced {
             return;
         }
         let statement = context.build_epoch_statement(shard, replica.configuration().epoch);

@@ -9,10 +9,10 @@ use raft::{ProgressState, StateRole};
 use rand::RngExt;
 
 use super::{Replica, to_node_id};
-use crate::RaftPosition;
 use crate::consensus::context::Context;
 use crate::consensus::placement::list_succession;
 use crate::consensus::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
+use crate::{BrokenVariant, RaftPosition};
 
 /// A follower ignores candidates for this long after a message from its leader. It is below the
 /// election timeout so that the first campaign succeeds although the nodes' ticks are not aligned.
@@ -95,7 +95,7 @@ impl Replica {
     pub(super) fn can_campaign(&self, context: &Context) -> bool {
         self.has_recovered_log()
             && self.epoch.has_voters
-            && !self.is_arriving(&context.cell)
+            && (!self.is_arriving(&context.cell) || BrokenVariant::CampaignBeforeSeal.is_enabled())
             && self.raft.promotable()
             && !self.fetch.blocks_apply()
             && !context.is_stopping

@@ -5,6 +5,7 @@ use freshledger_protocol::Cell;
 use raft::INVALID_ID;
 
 use super::Replica;
+use crate::BrokenVariant;
 use crate::consensus::learners::Cursor;
 use crate::consensus::log::{LogEntry, MemoryLog};
 
@@ -29,7 +30,7 @@ impl Replica {
     pub(crate) fn get_committed_log(&self, cell: &Cell) -> (&MemoryLog, u64) {
         let (log, applied_index) = (self.raft.store(), self.raft.raft_log.applied);
         let commit_index = self.commit_index().min(log.last_position().index.0);
-        if !self.is_departing(cell) {
+        if !self.is_departing(cell) || BrokenVariant::ApplyAfterSeal.is_enabled() {
             return (log, commit_index);
         }
         let is_seal = |index: &u64| log.get_entry(*index).epoch > Some(cell.epoch);

@@ -1,0 +1,109 @@
+//! The operator's side of moving shards to a new cell.
+
+use std::time::Duration;
+
+use freshledger_protocol::limits::CELL_SIZE;
+use freshledger_protocol::{MovePhase, NodeId};
+use rand::RngExt;
+
+use crate::deployment::{build_member, sign_manifest};
+use crate::event::HostEvent;
+use crate::violation::check_property;
+use crate::world::PROGRESS_TIMEOUT;
+use crate::{Counter, Fault, Violation, World};
+
+/// Runs from this seed on also add cells.
+pub const FIRST_MOVE_SEED: u64 = 1 << 35;
+/// With six shards, the third cell takes one from each of the others, so one shard moves twice.
+const CELL_COUNT_MAX: usize = 3;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+impl World {
+    /// Signs the manifest in which a new cell copies its shards, starts that cell's nodes, and
+    /// returns them. No other node is told.
+    pub fn begin_move(&mut self) -> Result<Vec<u32>, Violation> {
+        let environment = &mut self.environment;
+        let first_id = environment.learners.compute_unused_node_id(&environment.manifest);
+        let nodes = Vec::from_iter((first_id.0..).take(CELL_SIZE));
+        let members = nodes.iter().map(|node| build_member(NodeId(*node))).collect();
+        environment
+            .publish_manifest(environment.manifest.begin_move(members).expect("a shard can move"));
+        nodes.iter().for_each(|node| self.hosts.add_formatted_host(environment, NodeId(*node)));
+        nodes.iter().try_for_each(|node| self.inject_fault(Fault::Start(*node)))?;
+        Ok(nodes)
+    }
+
+    /// Signs the manifest in which the new cell owns its shards. No node is told.
+    pub fn sign_handover(&mut self) {
+        let manifest = self.environment.manifest.hand_over_shards();
+        self.environment.publish_manifest(manifest.expect("a cell is copying"));
+        self.environment.increment_counter(Counter::Handover);
+    }
+
+    /// Offers the manifest that ends the handover to `node` of the new cell. Returns whether the node
+    /// accepted it. Only then does it become the operator's manifest.
+    pub fn offer_completion(&mut self, node: u32) -> Result<bool, Violation> {
+        let manifest = self.environment.manifest.finish_move().expect("a move is in progress");
+        let host = &mut self.hosts[node];
+        // The operator would not know the result of an interrupted attempt.
+        if !host.is_running() || host.machine.crash_trigger.is_some() {
+            return Ok(false);
+        }
+        let signed = sign_manifest(manifest.clone());
+        host.handle_event(&mut self.environment, HostEvent::Manifest(signed.clone()))?;
+        let is_accepted = host.find_manifest() == Some(signed.signed());
+        if is_accepted {
+            self.environment.publish_manifest(manifest);
+        }
+        Ok(is_accepted)
+    }
+
+    /// Installs the operator's manifests on every member until no move is in progress.
+    pub fn complete_move(&mut self) -> Result<(), Violation> {
+        let deadline = self.environment.now + PROGRESS_TIMEOUT;
+        loop {
+            let members = self.list_members();
+            members.iter().try_for_each(|node| self.install_manifest(*node))?;
+            match self.environment.manifest.move_phase {
+                MovePhase::Complete => return Ok(()),
+                MovePhase::Copying(_) => self.sign_handover(),
+                MovePhase::HandingOver => {
+                    _ = self.offer_completion(members[members.len() - CELL_SIZE])?
+                }
+            }
+            check_property!(
+                Progress,
+                self.environment.now < deadline,
+                "expected the end of the move within {PROGRESS_TIMEOUT:?}"
+            );
+            self.run_for(RETRY_INTERVAL)?;
+        }
+    }
+
+    /// May begin the next phase, and then installs the manifest on some members. The handover does
+    /// not wait for the copy, since only the pause depends on that.
+    pub(crate) fn advance_random_move(&mut self) -> Result<(), Violation> {
+        let (members, manifest) = (self.list_members(), self.environment.manifest.clone());
+        let random = &mut self.environment.random;
+        let has_room = manifest.cells.len() < CELL_COUNT_MAX.min(manifest.shard_count.into());
+        match manifest.move_phase {
+            MovePhase::Complete if has_room && random.random_ratio(1, 3) => {
+                _ = self.begin_move()?
+            }
+            MovePhase::Copying(_) if random.random() => self.sign_handover(),
+            MovePhase::HandingOver => {
+                let node = random.choose_from(&members[members.len() - CELL_SIZE..]);
+                if self.offer_completion(node)? {
+                    self.environment.increment_counter(Counter::MoveCompletedUnderFaults);
+                }
+            }
+            _ => {}
+        }
+        for node in self.list_members() {
+            if self.environment.random.random_ratio(1, 3) {
+                self.install_manifest(node)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,331 @@
+//! Moves of shards: the model, scripts and random runs. Nodes 6 to 10 are the second cell.
+
+use std::time::Duration;
+
+use freshledger_protocol::{DocumentChange, Principal, ReplicaState, Role, ShardId, WriteBody};
+use freshledger_simulator::model::FRESHNESS;
+use freshledger_simulator::move_model::{CONTINUITY, DURABILITY, FENCING, MoveModel, MoveRule};
+use freshledger_simulator::workload::{build_check, build_document_write, build_user};
+use freshledger_simulator::{
+    Call, CallResult, Config, Counter, CrashKind, DiskFault, FIRST_MOVE_SEED, Fault, LinkState,
+    Property, Statistics, Violation, World, run_seed,
+};
+
+use crate::script::*;
+
+const NEW_NODES: [u32; 5] = [6, 7, 8, 9, 10];
+const SHARD_COUNT: u8 = 6;
+/// It moves to the second cell, and from there to the third.
+const MOVED_SHARD: ShardId = ShardId(SHARD_COUNT - 1);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn find_moved_document() -> u32 {
+    let build_body =
+        |document| build_document_write(document, DocumentChange::Revoke(Principal::Anyone));
+    (0..u32::MAX).find(|it| build_body(*it).compute_shard(SHARD_COUNT) == MOVED_SHARD).unwrap()
+}
+
+fn build_bodies(change: DocumentChange) -> Vec<WriteBody> {
+    vec![build_document_write(find_moved_document(), change)]
+}
+
+fn revoke_access(world: &mut World, coordinators: &[u32]) -> ScriptResult {
+    complete_change(
+        world,
+        coordinators,
+        Call::Write(build_bodies(DocumentChange::Revoke(build_user(0)))),
+    )
+}
+
+/// Checks access from a client that holds the first manifest and no head.
+fn run_old_client_check(world: &mut World, coordinators: &[u32]) -> ScriptResult<CallResult> {
+    world.inject_fault(Fault::RestoreClient(READER))?;
+    let call =
+        world.start_call(READER, coordinators, build_check(find_moved_document(), 0), CALL_TIMEOUT);
+    world.wait_for_result(call)
+}
+
+/// Fails with `property` unless the old client's check gives `expected`.
+fn check_result(world: &mut World, expected: CallResult, property: Property) -> ScriptResult {
+    let result = run_old_client_check(world, &NODES)?;
+    let detail = format!("a check gave {result:?}; expected {expected:?}");
+    if result == expected { Ok(()) } else { Err(Violation { property, detail }) }
+}
+
+/// Returns one cell that holds the grant. Its disks' backups are from that moment.
+fn start_one_cell() -> ScriptResult<World> {
+    let mut world = World::new(Config { shard_count: SHARD_COUNT, ..Config::default() }, 0)?;
+    world.run_for(3 * SECOND)?;
+    let grant = build_bodies(DocumentChange::Grant(build_user(0), Role::Editor));
+    complete_change(&mut world, &NODES, Call::Write(grant))?;
+    world.run_for(SECOND)?;
+    NODES.iter().try_for_each(|node| world.inject_fault(Fault::BackUpDisk(*node)))?;
+    Ok(world)
+}
+
+/// Starts a new cell, and returns its nodes once they follow their sources.
+fn copy_shards(world: &mut World) -> ScriptResult<Vec<u32>> {
+    let nodes = world.begin_move()?;
+    world.list_members().into_iter().try_for_each(|node| world.install_manifest(node))?;
+    world.wait_for_replicas(&nodes, "copied shards", |it| it.state == ReplicaState::CatchingUp)?;
+    Ok(nodes)
+}
+
+fn start_with_copy() -> ScriptResult<World> {
+    let mut world = start_one_cell()?;
+    copy_shards(&mut world).map(|_| world)
+}
+
+fn hand_over_through(world: &mut World, node: u32) -> ScriptResult {
+    world.sign_handover();
+    world.install_manifest(node)?;
+    world.run_for(SECOND)
+}
+
+fn count_events(world: &World, counter: Counter) -> u64 {
+    world.collect_statistics().get_count(counter)
+}
+
+#[test]
+fn the_model_keeps_its_properties_only_with_every_rule() {
+    for fenced_count in [0, 3] {
+        let report = MoveModel { fenced_count, broken_rule: None }.check_exhaustively(2);
+        assert!(report.counterexample.is_none() && report.is_goal_reachable, "{report:?}");
+    }
+    for (rule, expected) in [
+        (MoveRule::StopAtSeal, CONTINUITY),
+        (MoveRule::StopSigning, FRESHNESS),
+        (MoveRule::AwaitCatchUp, FRESHNESS),
+        (MoveRule::StateAfterRecovery, FRESHNESS),
+        (MoveRule::WithholdWhenFenced, FENCING),
+        (MoveRule::CampaignAfterSeal, CONTINUITY),
+        (MoveRule::CollectStatements, FRESHNESS),
+        (MoveRule::AwaitActivation, FRESHNESS),
+        (MoveRule::PersistCopy, DURABILITY),
+        (MoveRule::DeleteAfterActivation, DURABILITY),
+    ] {
+        let fenced_count = if expected == FENCING { 3 } else { 0 };
+        let report = MoveModel { fenced_count, broken_rule: Some(rule) }.check_exhaustively(1);
+        assert_eq!(report.violated_property, Some(expected), "{rule:?}");
+    }
+}
+
+#[test]
+fn random_runs_with_moves_keep_every_promise() {
+    let mut total = Statistics::default();
+    for seed in FIRST_MOVE_SEED..FIRST_MOVE_SEED + 12 {
+        let result = run_seed(seed, false);
+        total.merge_counts(&result.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")));
+    }
+    assert!(total.get_count(Counter::MoveCompletedUnderFaults) >= 3, "{total}");
+}
+
+#[test]
+fn no_call_takes_100_ms_while_a_cluster_grows_to_three_cells() -> ScriptResult {
+    let mut world = start_one_cell()?;
+    for _ in 0..2 {
+        let (nodes, mut calls) = (copy_shards(&mut world)?, Vec::new());
+        for step in 0..40 {
+            if step == 10 {
+                world.sign_handover();
+                world.install_manifest(nodes[0])?;
+            }
+            let write = Call::Write(build_bodies(DocumentChange::Revoke(build_user(1))));
+            for (client, call) in [(WRITER, write), (READER, build_check(find_moved_document(), 0))]
+            {
+                calls.push(world.start_call(client, &world.list_members(), call, SECOND / 10));
+            }
+            world.run_for(Duration::from_millis(2))?;
+        }
+        for call in calls {
+            assert_ne!(world.wait_for_result(call)?, CallResult::Unknown);
+        }
+        world.complete_move()?;
+    }
+    revoke_access(&mut world, &NODES)?;
+    check_result(&mut world, DENIED, Property::Progress)
+}
+
+#[test]
+fn two_old_disks_and_two_uninformed_nodes_do_not_certify_a_moved_shard() -> ScriptResult {
+    for is_complete in [false, true] {
+        let mut world = start_with_copy()?;
+        world.partition_network(&[&[1, 2, 3, 6, 7, 8]])?;
+        hand_over_through(&mut world, 6)?;
+        revoke_access(&mut world, &[1, 6])?;
+        if is_complete {
+            assert!(world.offer_completion(6)?);
+            world.run_for(SECOND)?;
+        }
+        world.partition_network(&[&[1, 2, 4, 5]])?;
+        [1, 2]
+            .into_iter()
+            .try_for_each(|it| world.inject_fault(Fault::Crash(it, CrashKind::PowerLoss)))?;
+        world.run_for(SECOND)?;
+        [1, 2]
+            .into_iter()
+            .try_for_each(|it| restart_damaged(&mut world, it, DiskFault::RollBack))?;
+        assert_eq!(run_old_client_check(&mut world, &[1, 2, 4, 5])?, CallResult::Unknown);
+        assert_eq!(world.get_status(1).unwrap().manifest_version, 2);
+        world.heal_faults()?;
+        world.wait_until_activated(&world.list_members())?;
+        check_result(&mut world, DENIED, Property::Progress)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn copied_entries_survive_a_reboot_and_two_lost_disks_after_the_source_deleted_them() -> ScriptResult
+{
+    let mut world = start_with_copy()?;
+    revoke_access(&mut world, &NODES)?;
+    world.complete_move()?;
+    world.run_for(SECOND)?;
+    restart_nodes(&mut world, &NEW_NODES, CrashKind::PowerLoss)?;
+    restart_damaged(&mut world, 6, DiskFault::Wipe)?;
+    restart_damaged(&mut world, 7, DiskFault::RollBack)?;
+    world.wait_until_activated(&NEW_NODES)?;
+    check_result(&mut world, DENIED, Property::Durability)
+}
+
+#[test]
+pub(crate) fn an_election_in_the_source_after_the_seal_does_not_reach_the_log() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    hand_over_through(&mut world, 6)?;
+    restart_nodes(&mut world, &NODES, CrashKind::PowerLoss)?;
+    world.run_for(2 * SECOND)?;
+    world.complete_move()?;
+    check_result(&mut world, ALLOWED, Property::Progress)
+}
+
+#[test]
+pub(crate) fn a_new_cell_that_is_cut_off_waits_for_the_seal() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    world.partition_network(&[&NODES, &NEW_NODES])?;
+    hand_over_through(&mut world, 6)?;
+    revoke_access(&mut world, &NODES)?;
+    assert!(!world.offer_completion(6)?);
+    world.heal_faults()?;
+    world.complete_move()?;
+    check_result(&mut world, DENIED, Property::Progress)
+}
+
+#[test]
+pub(crate) fn the_source_keeps_its_shards_until_the_new_cell_is_active() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    // The source commits nothing, and still answers the new cell.
+    set_links(&mut world, &NODES, &NODES, LinkState::Cut)?;
+    hand_over_through(&mut world, 6)?;
+    world.offer_completion(6)?;
+    world.heal_faults()?;
+    world.complete_move()?;
+    check_result(&mut world, ALLOWED, Property::Durability)
+}
+
+#[test]
+fn a_node_that_has_not_copied_its_shards_refuses_the_handover() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    world.inject_fault(Fault::DelayApplies(6, 10 * SECOND))?;
+    revoke_access(&mut world, &NODES)?;
+    world.run_for(SECOND)?;
+    hand_over_through(&mut world, 6)?;
+    assert_eq!(world.get_status(6).unwrap().manifest_version, 2);
+    check_result(&mut world, DENIED, Property::Progress)
+}
+
+/// Nodes 4 and 5 could still certify with a paused earlier process of node 3.
+#[test]
+pub(crate) fn a_source_member_gives_no_statement_before_log_recovery() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    world.partition_network(&[&[1, 2, 3], &NEW_NODES])?;
+    hand_over_through(&mut world, 1)?;
+    restart_nodes(&mut world, &[3], CrashKind::PowerLoss)?;
+    world.partition_network(&[&[1, 2, 3, 6, 7, 8, 9, 10]])?;
+    check_result(&mut world, CallResult::Unknown, Property::Majority)?;
+    world.heal_faults()?;
+    check_result(&mut world, ALLOWED, Property::Progress)
+}
+
+/// Gives `nodes` a head that the first cell signed, with a revocation that `world` lacks.
+fn report_lost_revocation(world: &mut World, nodes: &[u32]) -> ScriptResult {
+    let mut other_world = start_one_cell()?;
+    revoke_access(&mut other_world, &NODES)?;
+    world.report_lost_history(nodes, &other_world.collect_evidence(WRITER));
+    world.run_for(SECOND)
+}
+
+#[test]
+pub(crate) fn a_fenced_shard_does_not_resume_in_the_new_cell() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    report_lost_revocation(&mut world, &NODES)?;
+    hand_over_through(&mut world, 6)?;
+    check_result(&mut world, CallResult::Unknown, Property::Fencing)
+}
+
+#[test]
+fn a_head_of_the_former_cell_fences_the_new_one_only_if_it_is_lost() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    let evidence = world.collect_evidence(WRITER);
+    world.complete_move()?;
+    world.report_evidence(&NEW_NODES, &evidence);
+    world
+        .wait_until("five comparisons", |it| count_events(it, Counter::ConsistentEvidence) >= 5)?;
+    check_result(&mut world, ALLOWED, Property::Fencing)?;
+    report_lost_revocation(&mut world, &NEW_NODES)?;
+    check_result(&mut world, CallResult::Unknown, Property::Fencing)
+}
+
+#[test]
+pub(crate) fn slow_clocks_in_the_new_cell_do_not_extend_an_expiry() -> ScriptResult {
+    let mut world = start_one_cell()?;
+    for node in world.begin_move()? {
+        world.inject_fault(Fault::SetClockOffset(node, -3_000))?;
+    }
+    world.install_manifest(1)?;
+    world.run_for(SECOND)?;
+    connect_client(&mut world, WRITER, &NODES)?;
+    world.sign_handover();
+    world.install_manifest(1)?;
+    world.wait_until_activated(&NEW_NODES)?;
+    // The grant's expiry is in the true time, like one that derives from a leaf of the source.
+    connect_client(&mut world, WRITER, &[10])?;
+    world.inject_fault(Fault::Pause(10))?;
+    let grant =
+        Call::ExpiringWrite(build_bodies(DocumentChange::Grant(Principal::Anyone, Role::Editor)));
+    let grant = world.start_call(WRITER, &[10], grant, SECOND / 2);
+    assert_eq!(world.wait_for_result(grant)?, CallResult::Unknown);
+    revoke_access(&mut world, &[6])?;
+    world.inject_fault(Fault::Resume(10))?;
+    world.run_for(4 * SECOND)?;
+    check_result(&mut world, DENIED, Property::WriteDeadline)?;
+    assert!(!world.offer_completion(6)?);
+    NEW_NODES
+        .into_iter()
+        .try_for_each(|node| world.inject_fault(Fault::SetClockOffset(node, 0)))?;
+    world.complete_move()
+}
+
+#[test]
+fn a_learner_and_a_member_that_missed_two_moves_serve_the_remaining_shards() -> ScriptResult {
+    let mut world = start_one_cell()?;
+    let [learner, absent_learner] = [world.add_learner()?, world.add_learner()?];
+    world.wait_until_active(&[learner, absent_learner])?;
+    [5, absent_learner]
+        .into_iter()
+        .try_for_each(|it| world.inject_fault(Fault::Crash(it, CrashKind::Kill)))?;
+    for _ in 0..2 {
+        let nodes = copy_shards(&mut world)?;
+        world.complete_move()?;
+        let successor = world.sign_replacement(nodes[4]);
+        world.inject_fault(Fault::Start(successor))?;
+        world.wait_until_activated(&[successor])?;
+    }
+    revoke_access(&mut world, &[learner])?;
+    world.heal_faults()?;
+    for node in [5, learner, absent_learner] {
+        world.wait_until_activated(&[node])?;
+        assert_eq!(world.get_status(node).unwrap().replicas.len(), 2);
+        assert_eq!(run_old_client_check(&mut world, &[node])?, DENIED);
+    }
+    Ok(())
+}
