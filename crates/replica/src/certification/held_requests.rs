@@ -8,7 +8,7 @@ use freshledger_protocol::ShardMask;
 
 use crate::{ClientRequest, RequestHandle};
 
-/// Each request with the time at which it stops waiting, oldest first.
+/// Each request with the time of its arrival, oldest first.
 #[derive(Default)]
 pub(super) struct HeldRequests(VecDeque<(RequestHandle, ClientRequest, Duration)>);
 
@@ -17,25 +17,25 @@ impl HeldRequests {
         &mut self,
         handle: RequestHandle,
         request: ClientRequest,
-        deadline: Duration,
+        received_at: Duration,
     ) {
-        self.0.push_back((handle, request, deadline));
+        self.0.push_back((handle, request, received_at));
     }
 
     pub(super) fn remove(&mut self, handle: RequestHandle) {
         self.0.retain(|(held, ..)| *held != handle);
     }
 
-    /// Returns the oldest request, if it needs none of `arriving_shards` or has reached its deadline.
+    /// Returns the oldest request, if it needs none of `arriving_shards` or has waited for `timeout`.
     /// Raft's ticks cause the necessary calls.
     pub(super) fn pop_ready(
         &mut self,
         arriving_shards: ShardMask,
         now: Duration,
-    ) -> Option<(RequestHandle, ClientRequest)> {
-        let ready = self.0.pop_front_if(|(_, request, deadline)| {
-            (request.shards & arriving_shards).is_empty() || *deadline <= now
-        });
-        ready.map(|(handle, request, _)| (handle, request))
+        timeout: Duration,
+    ) -> Option<(RequestHandle, ClientRequest, Duration)> {
+        self.0.pop_front_if(|(_, request, received_at)| {
+            (request.shards & arriving_shards).is_empty() || *received_at + timeout <= now
+        })
     }
 }

@@ -94,11 +94,7 @@ impl Certification {
         if (request.shards & raft.list_arriving_shards()).is_empty() {
             return self.admit_request(raft, handle, request);
         }
-        self.held_requests.push(
-            handle,
-            request,
-            self.context.now + self.context.tuning.lag_timeout,
-        );
+        self.held_requests.push(handle, request, self.context.now);
     }
 
     fn admit_request(
@@ -197,8 +193,11 @@ impl Certification {
     /// Acts on the inputs since the last call. Messages and proposals go to `raft`.
     pub(crate) fn flush(&mut self, raft: &mut impl RaftAccess, outputs: &mut Vec<Output>) {
         let (arriving_shards, now) = (raft.list_arriving_shards(), self.context.now);
-        while let Some((handle, request)) = self.held_requests.pop_ready(arriving_shards, now) {
+        while let Some((handle, request, received_at)) =
+            self.held_requests.pop_ready(arriving_shards, now, self.context.tuning.lag_timeout)
+        {
             self.admit_request(raft, handle, request);
+            self.requests.set_admission_time(&self.context, handle, received_at);
         }
         self.signer.advance_proposals(&mut self.context, raft);
         self.requests.advance_requests(

@@ -151,12 +151,13 @@ impl Consensus {
         from: NodeId,
         frame: &[u8],
     ) -> Result<Vec<CertificationMessage>, FrameError> {
-        let (shards, former_shards) = (self.replicas.shards(), self.context.moves.former_shards);
-        let mut frame = Frame::decode(frame, shards | former_shards)?;
-        frame.remove_shards(former_shards - shards);
+        let mut frame =
+            Frame::decode(frame, self.replicas.shards() | self.context.moves.former_shards)?;
         if !self.exchange_manifests(from, &frame)? {
             return Ok(Vec::new());
         }
+        // The manifest in this very frame may have ended a move.
+        frame.remove_shards(self.context.moves.former_shards - self.replicas.shards());
         if !self.is_peer(from) {
             let retired = self.context.cell.find_member_of_any_epoch(from);
             return retired.map(|_| Vec::new()).ok_or(FrameError::UnknownPeer(from));
