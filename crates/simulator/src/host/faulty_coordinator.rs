@@ -61,7 +61,8 @@ impl FaultyCoordinator {
         let nonce_root = self.rounds[round_index].nonce_root;
         let heads = self.choose_heads(environment);
         self.rounds[round_index].add_proposal(&heads);
-        let mut members: Vec<_> = environment.manifest.members().map(|member| member.id).collect();
+        let mut members: Vec<_> =
+            environment.get_cell(self.node).members.iter().map(|member| member.id).collect();
         members.shuffle(&mut *environment.random);
         members.sort_by_key(|&node| {
             (node != self.node, !environment.network.is_open(self.node, node))
@@ -78,7 +79,7 @@ impl FaultyCoordinator {
 
     /// Pairs two peers with each other and the others with this node. Each gets different heads.
     fn send_paired_proposals(&mut self, environment: &mut Environment, round_index: usize) {
-        let members = environment.manifest.members().map(|member| member.id);
+        let members = environment.get_cell(self.node).members.iter().map(|member| member.id);
         let mut peers = Vec::from_iter(members.filter(|node| *node != self.node));
         peers.shuffle(&mut *environment.random);
         let partners = [peers[1], peers[0], self.node, self.node];
@@ -121,8 +122,10 @@ impl FaultyCoordinator {
     }
 
     fn choose_heads(&self, environment: &mut Environment) -> Vec<CommittedHead> {
-        let Environment { manifest, observer, random, .. } = environment;
-        let shards = manifest.shards().iter().zip(observer.list_committed_sizes());
+        let cell_shards = environment.get_cell(self.node).shards;
+        let Environment { observer, random, .. } = environment;
+        let sizes = observer.list_committed_sizes();
+        let shards = cell_shards.iter().map(|shard| (shard, sizes[shard.index()]));
         let heads = shards.filter_map(|(shard, committed_size)| {
             let size_max = match self.fault {
                 CoordinatorFault::RolledBack { size } => size,

@@ -192,8 +192,11 @@ fn copied_entries_survive_a_reboot_and_two_lost_disks_after_the_source_deleted_t
 pub(crate) fn an_election_in_the_source_after_the_seal_does_not_reach_the_log() -> ScriptResult {
     let mut world = start_with_copy()?;
     hand_over_through(&mut world, 6)?;
-    restart_nodes(&mut world, &NODES, CrashKind::PowerLoss)?;
-    world.run_for(2 * SECOND)?;
+    // The empty entry of the first election equals that of the new cell's.
+    for _ in 0..2 {
+        restart_nodes(&mut world, &NODES, CrashKind::PowerLoss)?;
+        world.run_for(2 * SECOND)?;
+    }
     world.complete_move()?;
     check_result(&mut world, ALLOWED, Property::Progress)
 }
