@@ -224,7 +224,9 @@ impl Consensus {
     pub fn handle_wal_synced(&mut self, sequence: u64) {
         while let Some(record) = self.context.wal.pop_synced(sequence) {
             for (shard, position) in record.positions {
-                self.replicas.get_mut(shard).handle_persisted(position);
+                if self.replicas.shards().contains(shard) {
+                    self.replicas.get_mut(shard).handle_persisted(position);
+                }
             }
         }
         self.context.outbox.release_synced(self.context.wal.synced_sequence());
@@ -414,7 +416,7 @@ impl Consensus {
             // The runtime stores the segments, and fills this in.
             missing_segment_count: 0,
             replicas: (self.context.cell.shards.iter())
-                .map(|it| self.replicas.get(it).build_status(&self.context, self.is_active(it)))
+                .map(|it| self.replicas.get(it).build_status(self.compute_state_max(it)))
                 .collect(),
             details: StatusDetails {
                 clock: self.context.get_clock_status(),
@@ -423,6 +425,21 @@ impl Consensus {
                 fenced_shards: self.get_fenced_shards().iter().collect(),
                 ..StatusDetails::new(self.format_version())
             },
+        }
+    }
+
+    fn compute_state_max(&self, shard: ShardId) -> ReplicaState {
+        let Context { cell, moves, now, .. } = &self.context;
+        // The status omits departing shards, but the disk counts as bad until they have recovered.
+        let mut departing = (self.replicas.shards() - cell.shards).iter();
+        let is_arriving = self.replicas.get(shard).is_arriving(cell);
+        match self.is_active(shard) {
+            true if departing.all(|it| self.replicas.get(it).has_recovered_log()) => {
+                ReplicaState::Active
+            }
+            true => ReplicaState::Backfilling,
+            false if is_arriving && moves.is_copying(shard, *now) => ReplicaState::Recovering,
+            false => ReplicaState::CatchingUp,
         }
     }
 

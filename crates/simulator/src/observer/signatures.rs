@@ -27,7 +27,7 @@ impl Observer {
             let now = self.take_timestamp();
             let positions = &mut self.shards[replica.shard.index()].positions;
             let size = positions.record_applied_size(status.node, host_id, replica.size);
-            let is_active = replica.state == ReplicaState::Active;
+            let is_active = replica.state >= ReplicaState::Backfilling;
             positions.record_sample(status.node, now, is_active.then_some(size));
             let previous_size = positions.majority_times.len() as u64;
             if size > previous_size {

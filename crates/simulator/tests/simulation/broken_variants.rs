@@ -352,7 +352,7 @@ fn a_move_needs_each_of_its_rules() {
     assert_violation(StatementBeforeRecovery, Property::Majority, script);
     let script = a_fenced_shard_does_not_resume_in_the_new_cell;
     assert_violation(StatementDespiteFence, Property::Fencing, script);
-    assert_violation(ServeBeforeActivation, Property::Fencing, script);
+    assert_violation(ServeBeforeActivation, Property::AtomicAllow, script);
     let script = slow_clocks_in_the_new_cell_do_not_extend_an_expiry;
     assert_violation(UncomparedSourceClocks, Property::WriteDeadline, script);
 }

@@ -244,7 +244,13 @@ pub(crate) fn a_source_member_gives_no_statement_before_log_recovery() -> Script
     hand_over_through(&mut world, 1)?;
     restart_nodes(&mut world, &[3], CrashKind::PowerLoss)?;
     world.partition_network(&[&[1, 2, 3, 6, 7, 8, 9, 10]])?;
-    check_result(&mut world, CallResult::Unknown, Property::Majority)?;
+    let is_active =
+        |world: &World| world.get_status(6).unwrap().replicas[0].state == ReplicaState::Active;
+    if world.run_until(CALL_TIMEOUT, is_active)? {
+        let detail =
+            "the new cell is active although only two source members have recovered".to_owned();
+        return Err(Violation { property: Property::Majority, detail });
+    }
     world.heal_faults()?;
     check_result(&mut world, ALLOWED, Property::Progress)
 }

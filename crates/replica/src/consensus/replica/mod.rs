@@ -153,14 +153,7 @@ impl Replica {
         RaftPosition { term: log.last_term(), index: RaftIndex(log.last_index()) }
     }
 
-    pub(super) fn build_status(&self, context: &Context, is_active: bool) -> ReplicaStatus {
-        let is_copying =
-            self.is_arriving(&context.cell) && context.moves.is_copying(self.shard(), context.now);
-        let state_max = match is_active {
-            true => ReplicaState::Active,
-            false if is_copying => ReplicaState::Recovering,
-            false => ReplicaState::CatchingUp,
-        };
+    pub(super) fn build_status(&self, state_max: ReplicaState) -> ReplicaStatus {
         ReplicaStatus {
             shard: self.shard(),
             state: self.state().min(state_max),
