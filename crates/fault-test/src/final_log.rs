@@ -19,9 +19,17 @@ pub fn check_against_cluster(
     parts: ClientParts,
     history: &History,
 ) -> anyhow::Result<Report> {
+    check_history(history, create_log_reader(runtime, parts)?)
+}
+
+/// Returns a function that reads a shard's whole log from the cluster that `parts` describes.
+pub fn create_log_reader(
+    runtime: &Runtime,
+    parts: ClientParts,
+) -> anyhow::Result<impl Fn(ShardId) -> anyhow::Result<ShardLog> + Sync> {
     let options = ClientOptions { timeout: READ_TIMEOUT, ..ClientOptions::default() };
     let client = Client::from_parts(parts, options)?;
-    check_history(history, |shard| {
+    Ok(move |shard| {
         let log = runtime.block_on(fetch_log(&client, shard));
         log.with_context(|| format!("cannot read the final log of shard {shard}"))
     })

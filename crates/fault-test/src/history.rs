@@ -160,6 +160,8 @@ pub enum Effect {
     Isolation(Vec<NodeId>),
     /// The client with this id receives altered responses.
     Tampering(u32),
+    /// Like [`Self::Isolation`], for calls on these shards. Other cells serve the same clients.
+    ShardIsolation(Vec<NodeId>, Vec<ShardId>),
 }
 
 /// An injected fault.
@@ -322,7 +324,8 @@ impl History {
         Ok(history)
     }
 
-    /// Adds faults from lines of `NAME START END [no-majority]`, with times in Unix seconds.
+    /// Adds faults from lines of `NAME START END [no-majority | isolated NODE... shards SHARD...]`,
+    /// with times in Unix seconds.
     pub fn add_external_faults(&mut self, text: &str) -> anyhow::Result<()> {
         for (line, line_number) in text.lines().zip(1..) {
             self.add_external_fault(line)
@@ -333,11 +336,14 @@ impl History {
 
     fn add_external_fault(&mut self, line: &str) -> anyhow::Result<()> {
         let fields: Vec<_> = line.split([' ', '\t', ',']).filter(|it| !it.is_empty()).collect();
-        let (name, start, end, has_majority) = match fields[..] {
+        let (name, start, end, effect) = match fields[..] {
             [] => return Ok(()),
-            [name, start, end] => (name, start, end, true),
-            [name, start, end, "no-majority"] => (name, start, end, false),
-            _ => bail!("expected NAME START END [no-majority]"),
+            [name, start, end] => (name, start, end, None),
+            [name, start, end, "no-majority"] => (name, start, end, Some(Effect::NoMajority)),
+            [name, start, end, "isolated", ref ids @ ..] => {
+                (name, start, end, Some(parse_isolation(ids)?))
+            }
+            _ => bail!("expected NAME START END [no-majority | isolated NODE... shards SHARD...]"),
         };
         let parse_time = |text: &str| {
             let unix_ns = (text.parse::<f64>()? * 1e9) as u64;
@@ -346,9 +352,21 @@ impl History {
         let (start_ns, end_ns) = (parse_time(start)?, parse_time(end)?);
         ensure!(start_ns <= end_ns && end_ns > 0, "END is before START or before the recording");
         self.faults.push(Fault { name: name.escape_debug().to_string(), start_ns, end_ns });
-        if !has_majority {
-            self.conditions.push(Condition { effect: Effect::NoMajority, start_ns, end_ns });
+        if let Some(effect) = effect {
+            self.conditions.push(Condition { effect, start_ns, end_ns });
         }
         Ok(())
     }
+}
+
+/// Parses the fields `NODE... shards SHARD...`.
+fn parse_isolation(fields: &[&str]) -> anyhow::Result<Effect> {
+    let lists = Vec::from_iter(fields.split(|field| *field == "shards"));
+    let [nodes @ [_, ..], shards @ [_, ..]] = lists[..] else {
+        bail!("expected isolated NODE... shards SHARD...")
+    };
+    Ok(Effect::ShardIsolation(
+        nodes.iter().map(|id| id.parse().map(NodeId)).collect::<Result<_, _>>()?,
+        shards.iter().map(|id| id.parse().map(ShardId)).collect::<Result<_, _>>()?,
+    ))
 }

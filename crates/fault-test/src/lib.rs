@@ -4,6 +4,7 @@
 //! machine code with the nodes, so a defect there cannot cancel out.
 
 pub mod checker;
+pub mod corruption;
 pub mod final_log;
 pub mod history;
 mod injection;

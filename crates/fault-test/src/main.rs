@@ -8,13 +8,17 @@ use std::time::Duration;
 
 use anyhow::Context;
 use clap::{Args, Parser};
+use freshledger_client::ClientConfig;
 use freshledger_cluster::run_node_process;
 use freshledger_fault_test::checker::Report;
-use freshledger_fault_test::final_log::check_against_cluster;
+use freshledger_fault_test::corruption::check_corruptions;
+use freshledger_fault_test::final_log::{check_against_cluster, create_log_reader};
 use freshledger_fault_test::history::History;
 use freshledger_fault_test::scenarios::{RunOptions, RunResult, run_scenarios};
 use freshledger_fault_test::workload::{ClientPool, Rates, Recorder, Workload, load_client_parts};
 use tokio::runtime::Runtime;
+use tokio::signal::ctrl_c;
+use tokio::time::timeout;
 
 /// Records what clients see while nodes fail, and checks it against the ledger's promises.
 ///
@@ -41,7 +45,7 @@ struct RecordArguments {
     /// A writer's client.toml
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// How long to offer load, such as 5m
+    /// How long to offer load, such as 5m. SIGINT ends the recording earlier
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Duration,
     /// The history file to create
@@ -62,9 +66,12 @@ struct CheckArguments {
     /// The file that `record` wrote
     #[arg(long, value_name = "FILE")]
     history: PathBuf,
-    /// Lines of `NAME START END [no-majority]`, with times in Unix seconds
+    /// Lines of `NAME START END [no-majority | isolated NODE... shards SHARD...]`, with times in Unix seconds
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// If the history passes, corrupt copies of it, and require that each is rejected
+    #[arg(long)]
+    self_test: bool,
 }
 
 fn run_local_test(options: RunOptions) -> anyhow::Result<ExitCode> {
@@ -79,9 +86,10 @@ fn record_history(arguments: &RecordArguments) -> anyhow::Result<ExitCode> {
     let runtime = Runtime::new()?;
     let parts = load_client_parts(&arguments.config)?;
     let recorder = Arc::new(Recorder::create(&arguments.output, parts.heads.manifest())?);
-    let pool = ClientPool::new(Arc::clone(&recorder), parts);
+    let learners = ClientConfig::load(&arguments.config)?.load_learners();
+    let pool = ClientPool::new(Arc::clone(&recorder), parts, learners);
     let workload = Workload::start(&runtime, pool, arguments.rates, arguments.seed);
-    std::thread::sleep(arguments.duration);
+    runtime.block_on(async { timeout(arguments.duration, ctrl_c()).await.unwrap_or(Ok(())) })?;
     workload.stop(&runtime)?;
     recorder.close_file()?;
     Ok(ExitCode::SUCCESS)
@@ -94,7 +102,14 @@ fn check_recording(arguments: &CheckArguments) -> anyhow::Result<ExitCode> {
         let text = fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?;
         history.add_external_faults(&text).with_context(|| format!("invalid {path:?}"))?;
     }
-    print_report(&check_against_cluster(&Runtime::new()?, parts, &history)?)
+    let runtime = Runtime::new()?;
+    let report = check_against_cluster(&runtime, parts.clone(), &history)?;
+    let exit_code = print_report(&report)?;
+    if arguments.self_test && report.violations.is_empty() {
+        let count = check_corruptions(&history, create_log_reader(&runtime, parts)?)?;
+        println!("all {count} corrupted histories were rejected");
+    }
+    Ok(exit_code)
 }
 
 fn print_report(report: &Report) -> anyhow::Result<ExitCode> {

@@ -34,10 +34,21 @@ fn check_reports_its_verdict_in_the_exit_code() {
     assert_result("check --history first --faults faults", 0, "\npause ");
     write_file("faults", format!("outage 0 {end_seconds} no-majority").as_bytes());
     assert_result("check --history second --faults faults", 1, "violations of P5");
+    // Node 1 answered for shard 0. The cluster has no node 9.
+    let isolation = format!("partition 0 {end_seconds} isolated");
+    write_file("faults", format!("{isolation} 1 shards 0").as_bytes());
+    assert_result("check --history first --faults faults", 1, "violations of P5");
+    write_file("faults", format!("{isolation} 9 shards 0").as_bytes());
+    assert_result("check --history first --faults faults", 0, "no violation");
+    write_file("faults", format!("{isolation} 1").as_bytes());
+    assert_result("check --history first --faults faults", 2, "shards SHARD");
     write_file("faults", b"outage 0");
     assert_result("check --history first --faults faults", 2, "line 1");
 
     let history = fs::read(cluster.path().join("first")).unwrap();
     write_file("truncated", &history[..history.len() - 1]);
     assert_result("check --history truncated", 2, "incomplete");
+
+    assert_result("record --duration 4s --write-rate 200 --read-rate 200 --output long", 0, "");
+    assert_result("check --history long --self-test", 0, "all 8 corrupted histories");
 }

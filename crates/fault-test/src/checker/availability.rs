@@ -42,6 +42,12 @@ pub(super) fn check_majority(history: &History, violations: &Violations) -> usiz
                 Effect::Isolation(nodes) => {
                     operation.coordinator.is_some_and(|node| nodes.contains(&node))
                 }
+                Effect::ShardIsolation(nodes, shards) => {
+                    let shard =
+                        operation.call.get_object().map(|it| history.header.compute_shard(it));
+                    operation.coordinator.is_some_and(|node| nodes.contains(&node))
+                        && shard.is_none_or(|shard| shards.contains(&shard))
+                }
                 Effect::Tampering(_) => false,
             }
     };

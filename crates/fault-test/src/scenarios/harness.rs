@@ -77,7 +77,7 @@ impl Harness {
             runtime: Runtime::new()?,
             cluster,
             network: Network::new()?,
-            pool: ClientPool::new(Arc::clone(&recorder), parts.clone()),
+            pool: ClientPool::new(Arc::clone(&recorder), parts.clone(), Vec::new()),
             recorder,
             parts,
             next_tenant: FIRST_RESERVED_TENANT,

@@ -71,7 +71,8 @@ fn run_at_peak_load(
     document: ObjectId,
 ) -> Result<()> {
     let (recorder, parts) = (Arc::clone(&harness.recorder), harness.parts.clone());
-    let fleet = ClientPool::with_client_count(recorder, parts, harness.options.herd_size);
+    let fleet =
+        ClientPool::with_client_count(recorder, parts, Vec::new(), harness.options.herd_size);
     // Two workloads would race on the same documents.
     let rates = Rates { race_rate: 0, folder_rate: 0, ..harness.options.rates };
     let workload = Workload::start(&harness.runtime, fleet, rates, harness.rng.random());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
-use freshledger_protocol::NodeId;
+use freshledger_protocol::{NodeId, NodeLocation};
 use parking_lot::RwLock;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -32,8 +32,9 @@ pub(super) struct PooledClient {
 pub struct ClientPool {
     pub(super) recorder: Arc<Recorder>,
     parts: ClientParts,
+    learners: Vec<NodeLocation>,
     unpinned_count: usize,
-    /// The unpinned clients, then one for each member.
+    /// The unpinned clients, then one for each member and learner.
     clients: RwLock<Vec<Arc<PooledClient>>>,
     /// Earlier manifests and heads, oldest first. The first has no heads.
     backups: RwLock<Vec<SavedHeads>>,
@@ -41,15 +42,20 @@ pub struct ClientPool {
 }
 
 impl ClientPool {
-    /// Creates clients of the cluster that `parts` describes.
-    pub fn new(recorder: Arc<Recorder>, parts: ClientParts) -> Arc<Self> {
-        Self::with_client_count(recorder, parts, UNPINNED_CLIENT_COUNT)
+    /// Creates clients of the cluster that `parts` describes, and of its `learners`.
+    pub fn new(
+        recorder: Arc<Recorder>,
+        parts: ClientParts,
+        learners: Vec<NodeLocation>,
+    ) -> Arc<Self> {
+        Self::with_client_count(recorder, parts, learners, UNPINNED_CLIENT_COUNT)
     }
 
     /// Like [`Self::new`], with `unpinned_count` long-lived clients that choose their own nodes.
     pub(crate) fn with_client_count(
         recorder: Arc<Recorder>,
         parts: ClientParts,
+        learners: Vec<NodeLocation>,
         unpinned_count: usize,
     ) -> Arc<Self> {
         let backups = RwLock::new(vec![parts.heads.clone()]);
@@ -57,6 +63,7 @@ impl ClientPool {
         let pool = Self {
             recorder,
             parts,
+            learners,
             unpinned_count,
             clients: RwLock::default(),
             backups,
@@ -72,7 +79,7 @@ impl ClientPool {
     fn create_client(&self, heads: &SavedHeads, coordinator: Option<NodeId>) -> RecordingClient {
         let parts = ClientParts { heads: heads.clone(), ..self.parts.clone() };
         let options = ClientOptions { coordinator, ..ClientOptions::default() };
-        let client = RecordingClient::new(&self.recorder, parts, options);
+        let client = RecordingClient::with_learners(&self.recorder, parts, options, &self.learners);
         if client.id.is_multiple_of(2) { client.with_first_attempt_expiry() } else { client }
     }
 
@@ -84,8 +91,13 @@ impl ClientPool {
     fn replace_pinned_clients(&self, heads: &SavedHeads) {
         let mut clients = self.clients.write();
         clients.truncate(self.unpinned_count);
-        let members = heads.manifest().members();
-        clients.extend(members.map(|member| self.create_pooled_client(heads, Some(member.id))));
+        let nodes = self.list_coordinators(heads).into_iter();
+        clients.extend(nodes.map(|node| self.create_pooled_client(heads, Some(node))));
+    }
+
+    fn list_coordinators(&self, heads: &SavedHeads) -> Vec<NodeId> {
+        let members = heads.manifest().members().map(|member| member.id);
+        members.chain(self.learners.iter().map(|learner| learner.id)).collect()
     }
 
     /// Saves a long-lived client's heads for later restores, and follows membership changes.
@@ -172,8 +184,8 @@ impl ClientPool {
         is_pinned: bool,
     ) -> (RecordingClient, Vec<(ObjectId, u8)>) {
         let heads = self.backups.read().choose(&mut rng).expect("one backup exists").clone();
-        let members: Vec<_> = heads.manifest().members().map(|member| member.id).collect();
-        let coordinator = members.choose(&mut rng).copied().filter(|_| is_pinned);
+        let coordinator =
+            self.list_coordinators(&heads).choose(&mut rng).copied().filter(|_| is_pinned);
         let mut generator = self.create_generator(rng);
         let checks = (0..check_count).map(|_| generator.draw_check()).collect();
         (self.create_client(&heads, coordinator), checks)
