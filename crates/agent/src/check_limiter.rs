@@ -1,14 +1,10 @@
 //! Bounds the checks of all batches in progress, and with them the memory of their reads.
 
-use freshledger_client::{CheckResult, Error};
-use freshledger_protocol::{Identifier, Principal};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
-use crate::endpoints::State;
 use crate::error::{ApiError, ErrorKind};
 use crate::limits::{BATCH_RUNNING_CHECKS_MAX, RUNNING_CHECKS_MAX};
-use crate::restore::Versions;
 
 pub(crate) struct CheckLimiter(Semaphore);
 
@@ -18,32 +14,20 @@ impl Default for CheckLimiter {
     }
 }
 
-impl State {
-    /// Returns a result for each of `checks`, in order. The wait for earlier batches is a part of
-    /// the timeout. A single check never waits, because the limit on connections bounds those.
-    pub(crate) async fn check_batch(
+impl CheckLimiter {
+    /// Waits until a batch of `check_count` checks may run, at most until `deadline`.
+    pub(crate) async fn acquire_permit(
         &self,
-        checks: &[(Identifier, Principal)],
-        versions: Versions,
-    ) -> Result<Vec<Result<CheckResult, Error>>, ApiError> {
-        let deadline = Instant::now() + self.client.timeout();
-        let permit_count = checks.len().min(BATCH_RUNNING_CHECKS_MAX) as u32;
-        let acquisition = timeout_at(deadline, self.check_limiter.0.acquire_many(permit_count));
-        let _permit = acquisition.await.map_err(|_| {
-            let message = format!("checks in progress exceed the limit of {RUNNING_CHECKS_MAX}");
-            ApiError::new(ErrorKind::Overloaded, message)
-        })?;
-        Ok(self.restore.check_many(&self.client.with_deadline(deadline), checks, versions).await)
-    }
-
-    pub(crate) async fn check_single(
-        &self,
-        document: Identifier,
-        principal: Principal,
-        versions: Versions,
-    ) -> Result<CheckResult, Error> {
-        let mut results =
-            self.restore.check_many(&self.client, &[(document, principal)], versions).await;
-        results.pop().expect("one check has one result")
+        check_count: usize,
+        deadline: Instant,
+    ) -> Result<SemaphorePermit<'_>, ApiError> {
+        let permit_count = check_count.min(BATCH_RUNNING_CHECKS_MAX) as u32;
+        let permit =
+            timeout_at(deadline, self.0.acquire_many(permit_count)).await.map_err(|_| {
+                let message =
+                    format!("checks in progress exceed the limit of {RUNNING_CHECKS_MAX}");
+                ApiError::new(ErrorKind::Overloaded, message)
+            })?;
+        Ok(permit.expect("the semaphore is never closed"))
     }
 }

@@ -24,18 +24,8 @@ use std::time::Instant;
 use freshledger_client::{NodeTraffic, TraceRecord};
 use serde::{Deserialize, Serialize};
 
-use crate::latencies::Latencies;
-use crate::measurement::CallOutcome;
-use crate::report::LatencyFigures;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub(crate) enum CallType {
-    Restore,
-    Check,
-    CheckBatch,
-    Write,
-}
+use crate::call_outcome::{CallOutcome, CallType};
+use crate::latencies::{Latencies, LatencyFigures};
 
 /// Totals or figures `T` of the calls of one type: of all of them, and of those of each node.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]

@@ -147,7 +147,10 @@ impl Dataset {
     }
 
     pub(crate) fn with_folders(self, folder_share: f64) -> Self {
-        Self { folders: FolderTree::new(self.document_count, folder_share), ..self }
+        Self {
+            folders: FolderTree::new(self.document_count, folder_share, GROUP_DOCUMENT_PERIOD),
+            ..self
+        }
     }
 
     fn hash_index(&self, domain: Domain, index: u64) -> u64 {
@@ -165,7 +168,8 @@ impl Dataset {
 
     pub(crate) fn format_document(&self, document: u64) -> Identifier {
         // A folder's id depends on the share, so that a run detects a load with another one.
-        let salt = if document < self.document_count { 0 } else { self.folders.hash_share() };
+        let salt =
+            if document < self.document_count { 0 } else { mix_bits(self.folders.share.to_bits()) };
         self.format_uuid(Domain::DocumentId, document ^ salt)
     }
 

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use crate::dataset::{GROUP_DOCUMENT_PERIOD, mix_bits};
-
 pub(crate) const FOLDER_DEPTH: usize = 3;
 /// The mean number of documents or folders directly in a folder.
 const CHILDREN_PER_FOLDER: u64 = 10;
@@ -13,24 +11,22 @@ const GOLDEN_RATIO_STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Which folder contains each document and folder. The default has no folders.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct FolderTree {
-    share: f64,
+    pub(crate) share: f64,
+    /// This many first documents are the most popular ones.
+    popular_count: u64,
     /// The first index of each level, beginning with the documents' parents, and then the last one's end.
     level_bounds: [u64; FOLDER_DEPTH + 1],
 }
 
 impl FolderTree {
-    pub(crate) fn new(document_count: u64, share: f64) -> Self {
+    pub(crate) fn new(document_count: u64, share: f64, popular_count: u64) -> Self {
         let mut level_bounds = [document_count; FOLDER_DEPTH + 1];
         let mut level_size = (document_count as f64 * share).ceil() as u64;
         for level in 0..FOLDER_DEPTH {
             level_size = level_size.div_ceil(CHILDREN_PER_FOLDER);
             level_bounds[level + 1] = level_bounds[level] + level_size;
         }
-        Self { share, level_bounds }
-    }
-
-    pub(crate) fn hash_share(&self) -> u64 {
-        mix_bits(self.share.to_bits())
+        Self { share, popular_count, level_bounds }
     }
 
     /// Lists the indexes of each level, beginning with the documents' parents.
@@ -45,13 +41,13 @@ impl FolderTree {
             return None;
         }
         let level = self.list_levels().find(|level| level.start > index)?;
-        let offset = if index < GROUP_DOCUMENT_PERIOD { index } else { hash };
+        let offset = if index < self.popular_count { index } else { hash };
         Some(level.start + offset % (level.end - level.start))
     }
 
     /// Returns whether `index` is a folder of folders, or the parent of a most popular document.
     pub(crate) fn is_always_active(&self, index: u64) -> bool {
         let [first, second, .., end] = self.level_bounds;
-        (first..end).contains(&index) && !(first + GROUP_DOCUMENT_PERIOD..second).contains(&index)
+        (first..end).contains(&index) && !(first + self.popular_count..second).contains(&index)
     }
 }

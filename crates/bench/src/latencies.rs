@@ -59,6 +59,27 @@ impl Latencies {
     }
 }
 
+#[derive(Debug, Clone, Default, Serialize)]
+pub(crate) struct LatencyFigures {
+    pub(crate) completed_count: u64,
+    pub(crate) failed_count: u64,
+    pub(crate) p50_ms: Option<f64>,
+    pub(crate) p99_ms: Option<f64>,
+    pub(crate) max_ms: Option<f64>,
+}
+
+impl From<&Latencies> for LatencyFigures {
+    fn from(latencies: &Latencies) -> Self {
+        Self {
+            completed_count: latencies.count_completed(),
+            failed_count: latencies.failed_count,
+            p50_ms: latencies.compute_quantile_ms(0.5),
+            p99_ms: latencies.compute_quantile_ms(0.99),
+            max_ms: latencies.compute_quantile_ms(1.0),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

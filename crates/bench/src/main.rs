@@ -4,6 +4,7 @@
 mod affinity;
 mod agent_process;
 mod breakdown;
+mod call_outcome;
 mod clock;
 mod dataset;
 mod deployment;

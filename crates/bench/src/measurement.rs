@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use freshledger_client::{CallTrace, TraceRecord};
 use freshledger_protocol::{ShardId, ShardMask};
 use serde::{Deserialize, Serialize};
 
-use crate::breakdown::{Breakdown, CallType};
+use crate::breakdown::Breakdown;
+use crate::call_outcome::CallOutcome;
 use crate::latencies::Latencies;
 use crate::node_histograms::HistogramFigures;
 use crate::system::{CallError, Traffic};
@@ -15,32 +15,6 @@ use crate::system::{CallError, Traffic};
 /// Width of one point of the timeline.
 pub(crate) const TIMELINE_INTERVAL: Duration = Duration::from_millis(500);
 const ERROR_SAMPLES_MAX: usize = 5;
-
-/// The outcome of one call: a restore, a batch of checks or a write.
-#[derive(Debug, Default)]
-pub(crate) struct CallOutcome {
-    /// Checks or writes with the expected answer.
-    pub(crate) operation_count: u64,
-    pub(crate) probe_count: u64,
-    pub(crate) is_revocation: bool,
-    /// The shards that answered.
-    pub(crate) shards: ShardMask,
-    pub(crate) errors: Vec<CallError>,
-    /// `None` for a call that was never made.
-    pub(crate) trace: Option<(CallType, TraceRecord)>,
-}
-
-impl CallOutcome {
-    pub(crate) fn with_trace(self, call_type: CallType, trace: &CallTrace) -> Self {
-        Self { trace: Some((call_type, trace.take_record())), ..self }
-    }
-}
-
-impl From<CallError> for CallOutcome {
-    fn from(error: CallError) -> Self {
-        Self { errors: vec![error], ..Self::default() }
-    }
-}
 
 /// The results of one stream of calls.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -44,36 +44,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use freshledger_protocol::ShardMask;
 use serde::{Serialize, Serializer};
 
-use crate::breakdown::{ByNode, CallFigures, CallType};
+use crate::breakdown::{ByNode, CallFigures};
+use crate::call_outcome::CallType;
 use crate::fault::Fault;
-use crate::latencies::Latencies;
+use crate::latencies::{Latencies, LatencyFigures};
 use crate::measurement::{
     Measurement, NodeFigures, ServerUsage, StreamMeasurement, TIMELINE_INTERVAL,
 };
 use crate::plan::{Benchmark, Pacing, Plan};
 use crate::recording::Recording;
 use crate::system::Traffic;
-
-#[derive(Debug, Clone, Default, Serialize)]
-pub(crate) struct LatencyFigures {
-    pub(crate) completed_count: u64,
-    pub(crate) failed_count: u64,
-    pub(crate) p50_ms: Option<f64>,
-    pub(crate) p99_ms: Option<f64>,
-    pub(crate) max_ms: Option<f64>,
-}
-
-impl From<&Latencies> for LatencyFigures {
-    fn from(latencies: &Latencies) -> Self {
-        Self {
-            completed_count: latencies.count_completed(),
-            failed_count: latencies.failed_count,
-            p50_ms: latencies.compute_quantile_ms(0.5),
-            p99_ms: latencies.compute_quantile_ms(0.99),
-            max_ms: latencies.compute_quantile_ms(1.0),
-        }
-    }
-}
 
 #[derive(Debug, Clone, Serialize)]
 struct TimelinePoint {

@@ -2,9 +2,11 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::breakdown::{ByNode, CallType};
+use crate::breakdown::ByNode;
+use crate::call_outcome::CallType;
+use crate::latencies::LatencyFigures;
 use crate::plan::Benchmark;
-use crate::report::{LatencyFigures, Overhead, Report, RunFigures, StreamFigures, SystemReport};
+use crate::report::{Overhead, Report, RunFigures, StreamFigures, SystemReport};
 use crate::system::Traffic;
 
 impl Display for Report {

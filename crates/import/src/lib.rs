@@ -15,6 +15,7 @@ mod record;
 mod shard;
 mod spill_queue;
 mod validate;
+mod write_body;
 
 use std::ops::Range;
 use std::path::PathBuf;

@@ -3,11 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_client::is_fence_principal;
 use freshledger_protocol::{
-    Access, Assignment, DocumentChange, GroupChange, Identifier, NewParent, ObjectKey,
-    ObjectStatus, Principal, Role, UnixTime, WriteBody, decode,
+    Access, Assignment, Identifier, ObjectKey, ObjectStatus, Principal, Role, UnixTime, WriteBody,
+    decode,
 };
-
-use crate::hierarchy::Hierarchy;
 
 /// What a write changes. Every variant is encoded as a tag and an id.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -169,61 +167,5 @@ impl Record {
     pub(crate) fn find_parent(&self) -> Option<&Identifier> {
         let Some(Value::Parent(parent)) = &self.value else { return None };
         parent.as_deref()
-    }
-
-    fn decode_principal(&self) -> Principal {
-        match self.key.decode_fields().1 {
-            Attribute::Entry(Principal::Link(link)) => Principal::Link(link.assume_validated()),
-            Attribute::Entry(principal) => principal,
-            attribute => unreachable!("{attribute:?} has no principal"),
-        }
-    }
-
-    fn to_document_change(&self, hierarchy: &Hierarchy) -> DocumentChange {
-        match self.value {
-            Some(Value::Entry(Some(role), expires_at)) => {
-                DocumentChange::for_grant(self.decode_principal(), role, expires_at)
-            }
-            Some(Value::Parent(Some(ref parent))) => {
-                let (document, ancestor_hints) = (*parent.clone(), hierarchy.list_hints(parent));
-                DocumentChange::SetParent(Box::new(NewParent { document, ancestor_hints }))
-            }
-            Some(Value::Disabled) => DocumentChange::Trash,
-            Some(Value::Deleted) => DocumentChange::Delete,
-            _ => unreachable!("a document's row has the value {:?}", self.value),
-        }
-    }
-
-    fn to_group_change(&self) -> GroupChange {
-        let Some(Value::Entry(None, expires_at)) = self.value else {
-            unreachable!("a group's row has the value {:?}", self.value)
-        };
-        GroupChange::for_member(self.decode_principal(), expires_at)
-    }
-
-    fn to_account_body(&self, account: Principal) -> WriteBody {
-        match self.is_deletion() {
-            true => WriteBody::DeleteAccount(account),
-            false => WriteBody::SuspendAccount(account),
-        }
-    }
-}
-
-/// Returns the write of `rows`, which have one object and no default value.
-pub(crate) fn build_body<'a>(
-    rows: impl Iterator<Item = &'a Record> + Clone,
-    hierarchy: &Hierarchy,
-) -> WriteBody {
-    let first = rows.clone().next().expect("a write has a row");
-    match first.key.decode_fields().0 {
-        Object::Document(document) => {
-            let changes = rows.map(|row| row.to_document_change(hierarchy)).collect();
-            WriteBody::Document { document, changes }
-        }
-        Object::Group(group) => {
-            WriteBody::Group { group, changes: rows.map(Record::to_group_change).collect() }
-        }
-        Object::User(id) => first.to_account_body(Principal::User(id)),
-        Object::Service(id) => first.to_account_body(Principal::Service(id)),
     }
 }

@@ -24,8 +24,9 @@ use sha2::{Digest, Sha256};
 use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
-use crate::record::{Object, Record, RecordKey, Value, build_body, split_assignment};
+use crate::record::{Object, Record, RecordKey, Value, split_assignment};
 use crate::spill_queue::{Run, SpillQueue};
+use crate::write_body::build_body;
 use crate::{ImportError, Progress, Summary};
 
 /// The client sends a batch of this size as one request.

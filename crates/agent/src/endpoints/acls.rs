@@ -10,7 +10,7 @@ use hyper::body::Frame;
 use serde::Deserialize;
 
 use super::State;
-use super::reads::TargetOutput;
+use super::listings::TargetOutput;
 use crate::error::ApiError;
 use crate::input::Document;
 use crate::limits::BATCH_ITEMS_MAX;

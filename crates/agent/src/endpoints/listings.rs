@@ -2,14 +2,28 @@
 
 use bytes::Bytes;
 use freshledger_client::{ListedEntry, Listing, TargetStatus};
-use freshledger_protocol::ObjectKey;
+use freshledger_protocol::{ObjectKey, Version};
 use futures_util::{StreamExt, stream};
 use hyper::body::Frame;
+use serde::Serialize;
 
 use super::State;
-use super::reads::TargetOutput;
 use crate::error::ApiError;
 use crate::response::{ApiResult, build_json_stream_response, build_success};
+
+#[derive(Serialize)]
+pub(super) struct TargetOutput<T> {
+    #[serde(flatten)]
+    object: T,
+    target: TargetStatus,
+}
+
+impl<T> TargetOutput<T> {
+    /// Adds `target` to `object`. It is `unknown_status` if the object has no `version`.
+    pub(super) fn new(object: T, version: Version, unknown_status: TargetStatus) -> Self {
+        Self { object, target: version.map_or(unknown_status, |_| TargetStatus::Known) }
+    }
+}
 
 /// Answers with one JSON object, which is sent in chunks if it has several batches of entries.
 pub(super) async fn list_entries(

@@ -2,13 +2,13 @@
 
 use freshledger_audit::{History, read_history};
 use freshledger_client::TargetStatus;
-use freshledger_protocol::{InputError, ObjectKey, Version};
+use freshledger_protocol::{InputError, ObjectKey};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::State;
-use super::listings::list_entries;
+use super::listings::{TargetOutput, list_entries};
 use crate::input::{Account, Document, Group};
 use crate::json_types::Optional;
 use crate::response::{ApiResult, build_success};
@@ -54,20 +54,6 @@ struct ProvenHistoryOutput {
     #[serde(with = "hex")]
     nonce: [u8; 32],
     proof: Box<RawValue>,
-}
-
-#[derive(Serialize)]
-pub(super) struct TargetOutput<T> {
-    #[serde(flatten)]
-    object: T,
-    target: TargetStatus,
-}
-
-impl<T> TargetOutput<T> {
-    /// Adds `target` to `object`. It is `unknown_status` if the object has no `version`.
-    pub(super) fn new(object: T, version: Version, unknown_status: TargetStatus) -> Self {
-        Self { object, target: version.map_or(unknown_status, |_| TargetStatus::Known) }
-    }
 }
 
 pub(crate) async fn handle_acl(state: &State, input: DocumentInput) -> ApiResult {

@@ -16,10 +16,11 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::breakdown::{Breakdown, CallType};
+use crate::breakdown::Breakdown;
+use crate::call_outcome::{CallOutcome, CallType};
 use crate::clock::{PreciseTimer, read_cpu_seconds};
 use crate::dataset::mix_bits;
-use crate::measurement::{CallOutcome, Measurement, StreamMeasurement};
+use crate::measurement::{Measurement, StreamMeasurement};
 use crate::plan::{BatchSize, Benchmark, Herd, Pacing, Part, Plan, Stream};
 use crate::system::{Answers, CallError, Session, System, Traffic};
 use crate::workload::{Change, Check, Workload};

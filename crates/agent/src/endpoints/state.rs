@@ -1,0 +1,53 @@
+//! The state of a running agent.
+
+use freshledger_client::{CheckResult, Client, Error};
+use freshledger_protocol::{Identifier, Principal, PublicKey};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::access::AccessControl;
+use crate::check_limiter::CheckLimiter;
+use crate::error::ApiError;
+use crate::metrics::Metrics;
+use crate::readiness::Readiness;
+use crate::request_body::BodyBudget;
+use crate::restore::{Restore, Versions};
+
+/// What all requests share.
+pub(crate) struct State {
+    pub(crate) client: Client,
+    pub(crate) root_key: PublicKey,
+    pub(crate) public_url: Option<String>,
+    pub(crate) access: AccessControl,
+    pub(crate) readiness: Readiness,
+    pub(crate) metrics: Metrics,
+    pub(crate) restore: Restore,
+    pub(crate) body_budget: BodyBudget,
+    pub(crate) check_limiter: CheckLimiter,
+    pub(crate) shutdown: CancellationToken,
+}
+
+impl State {
+    /// Returns a result for each of `checks`, in order. The wait for earlier batches is a part of
+    /// the timeout. A single check never waits, because the limit on connections bounds those.
+    pub(crate) async fn check_batch(
+        &self,
+        checks: &[(Identifier, Principal)],
+        versions: Versions,
+    ) -> Result<Vec<Result<CheckResult, Error>>, ApiError> {
+        let deadline = Instant::now() + self.client.timeout();
+        let _permit = self.check_limiter.acquire_permit(checks.len(), deadline).await?;
+        Ok(self.restore.check_many(&self.client.with_deadline(deadline), checks, versions).await)
+    }
+
+    pub(crate) async fn check_single(
+        &self,
+        document: Identifier,
+        principal: Principal,
+        versions: Versions,
+    ) -> Result<CheckResult, Error> {
+        let mut results =
+            self.restore.check_many(&self.client, &[(document, principal)], versions).await;
+        results.pop().expect("one check has one result")
+    }
+}
