@@ -45,6 +45,7 @@ mod moves;
 mod network;
 mod observer;
 mod random;
+mod random_call;
 mod random_run;
 pub mod records;
 pub mod recovery_model;

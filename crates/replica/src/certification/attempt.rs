@@ -5,7 +5,8 @@ use std::sync::Arc;
 use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::{Certificate, Hash, NodeSignature, ShardId, ShardMask};
 
-use super::context::{Context, RaftAccess};
+use super::access::RaftAccess;
+use super::context::Context;
 use super::fast_peers::Recipients;
 use super::floors::PEER_QUORUM;
 use super::message::{CertificationMessage, CommittedHead, Proposal, ProposalSignature};

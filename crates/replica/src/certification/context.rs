@@ -7,53 +7,16 @@ use std::time::Duration;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
-    Cell, ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, SigningKey, UnixTime, encode,
+    ClusterId, Hash, NodeId, RoundStatement, ShardId, ShardMask, SigningKey, UnixTime, encode,
 };
 
+use super::CertificationTuning;
+use super::access::RaftAccess;
 use super::fast_peers::FastPeers;
-use super::floors::PEER_QUORUM;
 use super::heads_tree_cache::HeadsTreeCache;
 use super::history::History;
 use super::message::{CommittedHead, Proposal, ProposalKind, ProposalSignature};
-use super::{CertificationMessage, CertificationTuning};
-use crate::{BrokenVariant, Output, RaftPosition, RequestHandle, ShardVersion, Time};
-
-/// What a client's request needs from the logs of a voter or a learner.
-pub(crate) trait LogAccess {
-    /// Returns whether the replica may record floors, sign and answer.
-    fn is_active(&self, shard: ShardId) -> bool;
-    fn leader(&self, shard: ShardId) -> Option<NodeId>;
-    /// Hands `command` to the shard's leader. It may be lost.
-    fn propose(&mut self, shard: ShardId, command: Vec<u8>);
-
-    /// Returns those of `shards` whose replica is not active.
-    fn find_inactive_shards(&self, shards: ShardMask) -> ShardMask {
-        shards.iter().filter(|shard| !self.is_active(*shard)).collect()
-    }
-}
-
-/// What a voter's rounds need from its Raft groups.
-pub(crate) trait RaftAccess: LogAccess {
-    fn cell(&self) -> &Cell;
-    fn handle_commit_hint(&mut self, shard: ShardId, position: RaftPosition);
-    fn send(&mut self, to: NodeId, message: CertificationMessage);
-    /// Returns the peers that answer this node, if only two do.
-    fn find_sole_pair(&self) -> Option<[NodeId; PEER_QUORUM]>;
-    /// Returns a peer that is far slower than the others, if two others answer.
-    fn find_dispensable_slow_peer(&self) -> Option<NodeId>;
-    /// Returns whether all peers can decode a paired proposal and a timed one.
-    fn can_exchange_floors(&self) -> bool;
-
-    /// Returns the shards that should become active soon, at the end of a handover.
-    fn list_arriving_shards(&self) -> ShardMask {
-        ShardMask::EMPTY
-    }
-
-    /// Returns the round trip to a delayed member that every quorum needs, or else zero.
-    fn get_quorum_delay(&self) -> Duration {
-        Duration::ZERO
-    }
-}
+use crate::{BrokenVariant, Output, RequestHandle, ShardVersion, Time};
 
 /// The node and its cluster. The `Key` of a learner is `()`.
 pub(crate) struct Identity<Key = SigningKey> {

@@ -6,7 +6,8 @@ use std::time::Duration;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
 
-use super::context::{Context, RaftAccess};
+use super::access::RaftAccess;
+use super::context::Context;
 use super::message::{CommittedHead, ProposalKind, Reply};
 use super::requests::{QueuedRequest, Requests};
 use super::round::Round;

@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use freshledger_protocol::{Hash, NodeId};
 
 use super::message::{CommittedHead, Proposal, find_head};
-use super::signer::ROUND_COUNT_MAX;
+use super::tuning::ROUND_COUNT_MAX;
 
 /// Replaces each of `heads` by the head of its shard in `floors`, if that is higher.
 pub fn raise_heads(heads: &mut [CommittedHead], floors: &[CommittedHead]) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshledger_protocol::NodeId;
 
-use super::context::RaftAccess;
+use super::access::RaftAccess;
 use super::floors::PEER_QUORUM;
 
 /// Rounds that must succeed in sequence first. One round in this many still asks every peer, so

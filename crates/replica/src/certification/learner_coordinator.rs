@@ -6,22 +6,13 @@ use std::time::Duration;
 
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
 
-use super::context::{Context, Identity, LogAccess};
-use super::delegation::{DelegatedRound, DelegationReply};
+use super::access::{DelegateAccess, LogAccess};
+use super::context::{Context, Identity};
+use super::delegation::DelegationReply;
 use super::learner_round::LearnerRound;
 use super::requests::Requests;
 use super::{CertificationMetrics, CertificationTuning};
 use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Time};
-
-/// What a learner's coordinator needs from its connections to the voters.
-pub(crate) trait DelegateAccess: LogAccess {
-    /// Sends `round` to the best voter, and returns that voter. The message may be lost.
-    fn send_round(&mut self, round: DelegatedRound) -> NodeId;
-    /// Makes later rounds prefer other voters to `node`.
-    fn report_failure(&mut self, node: NodeId);
-    /// Stops serving `shard`, whose head differs from a certified one.
-    fn report_divergence(&mut self, shard: ShardId);
-}
 
 /// Its context has no key, so it cannot sign.
 pub(crate) struct LearnerCoordinator {

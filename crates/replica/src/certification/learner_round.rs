@@ -8,9 +8,9 @@ use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{ABSENT_HEAD_HASH, Hash, NodeId, ShardId, ShardMask};
 
+use super::access::DelegateAccess;
 use super::context::Context;
 use super::delegation::{DelegatedCertificate, DelegatedRound, DelegationReply};
-use super::learner_coordinator::DelegateAccess;
 use super::requests::{QueuedRequest, Requests};
 use crate::{CertifiedRound, CertifiedShards, CoreTimes, Output, ShardVersion};
 

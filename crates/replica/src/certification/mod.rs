@@ -11,6 +11,7 @@
 //! and ReadIndex catch-up restores it before the replica is active. `docs/internals/protocol.md`
 //! has the steps of a round.
 
+mod access;
 mod attempt;
 mod context;
 mod coordinator;
@@ -35,13 +36,14 @@ mod tuning;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use access::{DelegateAccess, LogAccess, RaftAccess};
 pub use context::CertificationMetrics;
-pub(crate) use context::{Identity, LogAccess, RaftAccess};
+pub(crate) use context::Identity;
 pub(crate) use delegate::Delegate;
 pub(crate) use delegation::{DelegatedRound, DelegationReply};
 pub use exchange::raise_heads;
 use freshledger_protocol::{NodeId, ShardMask, UnixTime};
-pub(crate) use learner_coordinator::{DelegateAccess, LearnerCoordinator};
+pub(crate) use learner_coordinator::LearnerCoordinator;
 pub use message::{
     CertificationMessage, CommittedHead, Proposal, ProposalKind, ProposalSignature, Reply,
 };

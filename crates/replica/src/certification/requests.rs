@@ -10,7 +10,8 @@ use freshledger_protocol::limits::SHARD_COUNT_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Hash, NodeId, Nonce, RequestId, ShardId, ShardMask};
 
-use super::context::{Context, LogAccess};
+use super::access::LogAccess;
+use super::context::Context;
 use super::delegate::FIRST_DELEGATED_HANDLE;
 use crate::{AppliedEntry, ClientRequest, RequestHandle, WriteResult};
 

@@ -8,8 +8,9 @@ use freshledger_merkle::log::MemoryTree;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{Hash, NodeId, NodeSignature, ShardId, ShardMask};
 
+use super::access::RaftAccess;
 use super::attempt::Attempt;
-use super::context::{Context, RaftAccess};
+use super::context::Context;
 use super::fast_peers::Recipients;
 use super::floors::PeerFloors;
 use super::message::{CommittedHead, Proposal, ProposalKind, ProposalSignature, Reply};

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Rounds whose floors are remembered. Forgetting is safe, because new floors are never lower.
+pub(super) const ROUND_COUNT_MAX: usize = 256;
+
 /// Timeouts and limits of certification. They affect latency and memory, never safety.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct CertificationTuning {

@@ -9,8 +9,8 @@ use freshledger_protocol::{
     DocumentChange, EntryPosition, Leaf, ObjectKey, Principal, RequestId, ShardId, Write, WriteBody,
 };
 
-use super::history::LoggedWrite;
 use super::reference::Effect;
+use super::true_leaf::LoggedWrite;
 use super::{Observer, Timestamp};
 use crate::violation::{build_violation, check_property};
 use crate::{CallId, Counter, Violation};

@@ -14,30 +14,12 @@ use super::Timestamp;
 use super::positions::ShardPositions;
 use super::reference::{Effect, Object};
 use super::send_times::find_conflict_start;
+use super::true_leaf::{LoggedWrite, TrueLeaf};
 use crate::Violation;
 use crate::violation::{build_violation, check_property};
 
 static UNWRITTEN_OBJECT: Object =
     Object { status: ObjectStatus::Active, parent: None, entries: BTreeMap::new() };
-
-pub(super) struct LoggedWrite {
-    pub(super) write: Write,
-    pub(super) outcome: Outcome,
-    /// `None` for a rejected write.
-    pub(super) effect: Option<Effect>,
-}
-
-pub(super) struct TrueLeaf {
-    /// `None` for the leaves of a membership change.
-    pub(super) logged: Option<LoggedWrite>,
-    pub(super) format_version: FormatVersion,
-    pub(super) timestamp_ms: u64,
-    raft_index: RaftIndex,
-    /// When a client first accepted a head that includes the leaf.
-    pub(super) accepted_at: Timestamp,
-    /// When the writer first learned the outcome.
-    pub(super) acknowledged_at: Timestamp,
-}
 
 #[derive(Default)]
 pub(super) struct ShardHistory {

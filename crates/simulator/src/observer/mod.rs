@@ -16,6 +16,7 @@ mod positions;
 mod reference;
 mod send_times;
 mod signatures;
+mod true_leaf;
 mod wall_clocks;
 mod writes;
 
@@ -38,7 +39,8 @@ use self::call_conditions::CallConditions;
 pub(crate) use self::call_conditions::{CallEnd, find_listed_link};
 pub(crate) use self::chains::{find_new_parent, remove_hints};
 use self::deadlines::Deadlines;
-use self::history::{LoggedWrite, ShardHistory};
+use self::history::ShardHistory;
+use self::true_leaf::LoggedWrite;
 pub(crate) use self::wall_clocks::CheckTimes;
 use self::wall_clocks::WallClocks;
 use self::writes::Writes;

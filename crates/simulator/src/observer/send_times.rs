@@ -3,7 +3,7 @@
 use freshledger_protocol::{Command, FormatVersion, Leaf, Write, decode};
 use freshledger_replica::{CommittedEntry, EntryData};
 
-use super::history::{LoggedWrite, TrueLeaf};
+use super::true_leaf::{LoggedWrite, TrueLeaf};
 
 const CLOCK_ERROR_MS: u64 = 250;
 const CONTENTION_INTERVAL_MS: u64 = 1_000;

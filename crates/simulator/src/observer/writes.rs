@@ -7,7 +7,7 @@ use std::time::Duration;
 use freshledger_client::{Error, Receipt};
 use freshledger_protocol::{Outcome, Rejection, RequestId, Write, WriteBody, encode};
 
-use super::history::TrueLeaf;
+use super::true_leaf::TrueLeaf;
 use super::{Observer, Timestamp, remove_hints};
 use crate::Violation;
 use crate::violation::{build_violation, check_property};

@@ -14,7 +14,7 @@ use rand::RngExt;
 use self::objects::Objects;
 use crate::filter_races::race_activation;
 use crate::random::Random;
-use crate::random_run::start_on_random_client;
+use crate::random_call::start_on_random_client;
 use crate::scenarios::{STEP_TIMEOUT, Scenario, run_write};
 use crate::workload::{
     DOCUMENT_COUNT, GROUP_COUNT, USER_COUNT, build_document_write, build_group, build_group_write,

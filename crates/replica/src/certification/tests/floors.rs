@@ -10,7 +10,7 @@ use super::harness::{ROUND_TRIP, TICK, TestCell, build_version};
 use super::{SHARD_0, set_sizes_of_shard_0};
 use crate::certification::CertificationMessage;
 use crate::certification::message::{CommittedHead, Proposal, ProposalKind};
-use crate::certification::signer::ROUND_COUNT_MAX;
+use crate::certification::tuning::ROUND_COUNT_MAX;
 
 /// Builds a proposal of the round `round_index`, from pairs of a shard and a size.
 fn build_proposal(round_index: usize, heads: &[(u8, u64)]) -> Proposal {
