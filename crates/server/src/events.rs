@@ -2,18 +2,28 @@
 
 use std::time::Instant;
 
+use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, NodeStatus, SignedLearnerList, SignedManifest};
 use freshledger_replica::consensus::MembershipError;
-use freshledger_replica::{ClientRequest, NodeMetrics, RequestHandle};
+use freshledger_replica::{
+    ClientRequest, HeadComparison, HeadConflict, NodeMetrics, RequestHandle, VerifiedHead,
+};
 use freshledger_service::Completion;
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use crate::NodeError;
-use crate::evidence::EvidenceEvent;
 use crate::shards::ShardEvent;
 
 /// Admission bounds this queue.
 pub(crate) type CompletionSender = mpsc::UnboundedSender<Completion>;
+
+pub(crate) type ComparisonSender = oneshot::Sender<Result<HeadComparison, Refusal>>;
+
+pub(crate) enum EvidenceEvent {
+    Head(VerifiedHead, ComparisonSender),
+    /// The reply follows the fence's WAL sync.
+    Conflict(HeadConflict, oneshot::Sender<()>),
+}
 
 pub(crate) enum Event {
     PeerFrame(NodeId, Vec<u8>, OwnedSemaphorePermit),

@@ -6,20 +6,12 @@ use std::sync::Arc;
 
 use freshledger_protocol::HeadEvidence;
 use freshledger_protocol::wire::{Refusal, Response};
-use freshledger_replica::{HeadComparison, HeadConflict, Node, RequestHandle, VerifiedHead};
+use freshledger_replica::{Node, RequestHandle, VerifiedHead};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
 use crate::context::NodeContext;
-use crate::events::Event;
-
-type ComparisonSender = oneshot::Sender<Result<HeadComparison, Refusal>>;
-
-pub(crate) enum EvidenceEvent {
-    Head(VerifiedHead, ComparisonSender),
-    /// The reply follows the fence's WAL sync.
-    Conflict(HeadConflict, oneshot::Sender<()>),
-}
+use crate::events::{ComparisonSender, Event, EvidenceEvent};
 
 /// The core's unanswered [`EvidenceEvent`]s. Admission bounds their number.
 #[derive(Default)]

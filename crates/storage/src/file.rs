@@ -206,6 +206,9 @@ pub(crate) fn list_numbered_files(
     Ok(numbers)
 }
 
+/// The extension of a segment's leaves, both in a data directory and in the archive.
+pub(crate) const LEAVES_EXTENSION: &str = "leaves";
+
 pub(crate) fn format_file_name(number: u64, extension: &str) -> String {
     format!("{number:012}.{extension}")
 }

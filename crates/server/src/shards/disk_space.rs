@@ -11,10 +11,6 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
-use super::cancelled::Cancelled;
-use super::context::StorageContext;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const BALLAST_FILE: &str = "ballast";
 /// Holds what a start writes, two WAL segments and small files, and thousands of revocations.
 const BALLAST_BYTES: u64 = 32 << 20;
@@ -86,19 +82,14 @@ impl DiskSpace {
         Err(NoSpace { free_bytes, required_bytes })
     }
 
-    pub(super) fn extend_shortage(&self) {
-        *self.shortage_end.lock() = Instant::now() + SHORTAGE_DURATION;
-    }
-}
-
-pub(super) fn run_space_check(context: &StorageContext) -> Result<(), Cancelled> {
-    let DiskSpace { directory, reserve_bytes, is_nearly_full, .. } = &context.disk_space;
-    let ballast_path = directory.join(BALLAST_FILE);
-    loop {
+    /// Samples the free space, of which checkpoints will take `dirty_bytes`, and adjusts the ballast.
+    pub(super) fn check_space(&self, dirty_bytes: u64) {
+        let Self { directory, reserve_bytes, is_nearly_full, .. } = self;
+        let ballast_path = directory.join(BALLAST_FILE);
         release_ballast_if_full(directory);
         let free_bytes = read_free_bytes(directory);
-        context.disk_space.sampled_free_bytes.store(free_bytes, Relaxed);
-        let is_full = free_bytes < reserve_bytes + context.cache.get_statistics().dirty_bytes;
+        self.sampled_free_bytes.store(free_bytes, Relaxed);
+        let is_full = free_bytes < reserve_bytes + dirty_bytes;
         if is_nearly_full.swap(is_full, Relaxed) != is_full {
             tracing::warn!(free_bytes, is_nearly_full = is_full, "the state of the disk changed");
         }
@@ -109,7 +100,10 @@ pub(super) fn run_space_check(context: &StorageContext) -> Result<(), Cancelled>
                 tracing::debug!(%error, "cannot allocate the ballast file");
             }
         }
-        context.sleep(POLL_INTERVAL)?;
+    }
+
+    pub(super) fn extend_shortage(&self) {
+        *self.shortage_end.lock() = Instant::now() + SHORTAGE_DURATION;
     }
 }
 

@@ -7,14 +7,8 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use freshledger_protocol::NodeId;
 use parking_lot::Mutex;
 
-use super::cancelled::Cancelled;
-use super::context::StorageContext;
-use super::transfer::PeerClient;
-
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
 const REQUEST_LIFETIME: Duration = Duration::from_secs(5);
 
 /// No method blocks.
@@ -26,38 +20,24 @@ pub(super) struct FullMembers {
 }
 
 impl FullMembers {
+    pub(super) fn record_report(&self, peer_index: usize, is_impaired: bool) {
+        let mut impaired_peers = self.impaired_peers.lock();
+        if is_impaired {
+            impaired_peers.insert(peer_index);
+        } else {
+            impaired_peers.remove(&peer_index);
+        }
+    }
+
+    pub(super) fn has_impaired_peer(&self) -> bool {
+        !self.impaired_peers.lock().is_empty()
+    }
+
     pub(super) fn stop_growth(&self) {
         *self.stopped_at.lock() = Some(Instant::now());
     }
 
     pub(super) fn is_growth_stopped(&self) -> bool {
         self.stopped_at.lock().is_some_and(|at| at.elapsed() < REQUEST_LIFETIME)
-    }
-}
-
-/// Reports to the peer at `peer_index`. Each has a thread, so that one which hangs delays no other.
-pub(super) fn run_reports(context: &StorageContext, peer_index: usize) -> Result<(), Cancelled> {
-    let (members, mut connection) = (&context.full_members, None::<PeerClient>);
-    loop {
-        context.sleep(REPORT_INTERVAL)?;
-        let peer: Option<NodeId> = (context.disk_space.is_nearly_full())
-            .then(|| context.peers.list_peers().get(peer_index).copied())
-            .flatten();
-        connection.take_if(|client| Some(client.peer) != peer || !client.has_open_shard());
-        let mut is_impaired = false;
-        if let Some((peer, shard)) = peer.zip(context.shards.iter().next()) {
-            let must_stop_growth = !members.impaired_peers.lock().is_empty();
-            if must_stop_growth {
-                members.stop_growth();
-            }
-            let client = connection.get_or_insert_with(|| PeerClient::new(context, &shard, peer));
-            is_impaired = client.report_full_disk(must_stop_growth).unwrap_or(true);
-        }
-        let mut impaired_peers = members.impaired_peers.lock();
-        if is_impaired {
-            impaired_peers.insert(peer_index);
-        } else {
-            impaired_peers.remove(&peer_index);
-        }
     }
 }

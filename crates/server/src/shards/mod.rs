@@ -16,6 +16,7 @@ mod mount_tables;
 mod node_archive;
 mod page_scrub;
 mod page_warmup;
+mod periodic_tasks;
 mod rate_limit;
 mod replication_check;
 mod retention_clock;
@@ -246,17 +247,17 @@ impl Shards {
     fn spawn_background_threads(&mut self) -> Result<(), ShardError> {
         self.spawn_thread("checkpoint", checkpoints::run_checkpoints)?;
         self.spawn_thread("replication", replication_check::run_replication_check)?;
-        self.spawn_thread("retention-clock", retention_clock::run_retention_clock)?;
+        self.spawn_thread("retention-clock", periodic_tasks::run_retention_clock)?;
         self.spawn_thread("segments", segment_maintenance::run_maintenance)?;
         self.spawn_thread("segment-scrub", segment_scrub::run_scrub)?;
         self.spawn_thread("archive-listing", segment_scrub::run_listing)?;
         self.spawn_thread("page-warmup", page_warmup::run_page_warmup)?;
         self.spawn_thread("page-scrub", page_scrub::run_page_scrub)?;
         self.spawn_thread("file-scrub", file_scrub::run_shard_file_scrub)?;
-        self.spawn_thread("space-check", disk_space::run_space_check)?;
+        self.spawn_thread("space-check", periodic_tasks::run_space_check)?;
         (0..CELL_SIZE - 1).try_for_each(|peer_index| {
             self.spawn_thread("space-report", move |context| {
-                full_members::run_reports(context, peer_index)
+                periodic_tasks::run_reports(context, peer_index)
             })
         })
     }

@@ -5,7 +5,7 @@
 //! that was sealed before the difference arose has left the horizon anyway.
 
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_storage::StorageError;
@@ -13,15 +13,10 @@ use freshledger_storage::file::FileFormat;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use parking_lot::Mutex;
 
-use super::cancelled::Cancelled;
-use super::context::StorageContext;
 use super::shard::Shard;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGRCLK", version: 3 };
 const FILE_NAME: &str = "retention-clock";
-const TICK_INTERVAL: Duration = Duration::from_secs(1);
-/// A crash loses at most this much uptime, which only delays removals.
-const SAVE_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct ClockState {
@@ -71,30 +66,22 @@ impl RetentionClock {
         Ok(Self { path, state: Mutex::new(state) })
     }
 
+    /// Adds `elapsed_seconds` of uptime, and returns the new Unix time.
+    pub(super) fn advance_time(&self, elapsed_seconds: u64, horizon_seconds: u64) -> u64 {
+        let mut state = self.state.lock();
+        state.advance_time(elapsed_seconds, read_system_seconds(), horizon_seconds);
+        state.unix_seconds
+    }
+
+    pub(super) fn save_state(&self) -> Result<(), StorageError> {
+        // A copy, so that no reader waits for the disk.
+        let state = *self.state.lock();
+        FORMAT.write_record(&self.path, &state)
+    }
+
     /// Returns a Unix time that is right or early, unless both clocks are ahead.
     pub(super) fn read_earliest_seconds(&self) -> u64 {
         self.state.lock().unix_seconds.min(read_system_seconds())
-    }
-}
-
-pub(super) fn run_retention_clock(context: &StorageContext) -> Result<(), Cancelled> {
-    let (clock, start) = (&context.retention_clock, Instant::now());
-    let (mut counted_seconds, mut save_at) = (0, start);
-    loop {
-        let elapsed_seconds = start.elapsed().as_secs() - counted_seconds;
-        counted_seconds += elapsed_seconds;
-        let mut state = *clock.state.lock();
-        let horizon_seconds = context.settings.get_horizon_seconds();
-        state.advance_time(elapsed_seconds, read_system_seconds(), horizon_seconds);
-        *clock.state.lock() = state;
-        context.shards.iter().for_each(|shard| shard.log.set_seal_time_min(state.unix_seconds));
-        if Instant::now() >= save_at {
-            save_at = Instant::now() + SAVE_INTERVAL;
-            if let Err(error) = FORMAT.write_record(&clock.path, &state) {
-                tracing::warn!(%error, "cannot save the retention clock");
-            }
-        }
-        context.sleep(TICK_INTERVAL)?;
     }
 }
 

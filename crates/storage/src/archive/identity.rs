@@ -14,8 +14,7 @@ use super::store::WriteMode;
 use super::watermarks::{Watermark, Watermarks};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::FileFormat;
-use crate::log::get_leaves_name;
+use crate::file::{FileFormat, LEAVES_EXTENSION, format_file_name};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGARCH", version: 2 };
 const OBJECT_NAME: &str = "identity";
@@ -112,7 +111,8 @@ impl ArchiveIdentity {
         for Watermark { shard, segment, .. } in
             own.filter(|_| own != latest).into_iter().chain(latest)
         {
-            let (archive, name) = (self.archive.join_shard(shard), get_leaves_name(segment));
+            let (archive, name) =
+                (self.archive.join_shard(shard), format_file_name(segment, LEAVES_EXTENSION));
             if archive.find_object(&name)?.is_none() {
                 let (path, local_path) = (archive.get_location(&name), self.watermarks.get_path());
                 return Err(StorageError::OutdatedArchive { path, local_path });

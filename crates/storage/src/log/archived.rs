@@ -10,10 +10,6 @@ use crate::StorageError;
 use crate::archive::Archive;
 use crate::file::parse_file_number;
 
-pub(crate) fn get_leaves_name(segment: u64) -> String {
-    FileKind::Leaves.get_name(segment)
-}
-
 /// Returns the numbers of the segments in a shard's `archive`.
 pub fn list_archived_segments(archive: &Archive) -> Result<BTreeSet<u64>, StorageError> {
     let names = archive.list_object_names()?;

@@ -18,7 +18,8 @@ use super::{SEGMENT_LEAF_COUNT, SEGMENT_LEVEL};
 use crate::StorageError;
 use crate::error::WithPath;
 use crate::file::{
-    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, append_checksum, format_file_name, strip_checksum,
+    CHECKSUM_BYTES, FileFormat, HEADER_BYTES, LEAVES_EXTENSION, append_checksum, format_file_name,
+    strip_checksum,
 };
 
 const TILE_HEIGHT: u32 = 4;
@@ -45,7 +46,7 @@ impl FileKind {
 
     pub(super) fn extension(self) -> &'static str {
         match self {
-            Self::Leaves => "leaves",
+            Self::Leaves => LEAVES_EXTENSION,
             Self::Hashes => "hashes",
         }
     }

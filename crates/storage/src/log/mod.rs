@@ -33,7 +33,6 @@ use freshledger_merkle::Hash;
 use parking_lot::{Mutex, RwLock};
 
 use self::active_segment::load_active_segment;
-pub(crate) use self::archived::get_leaves_name;
 pub use self::archived::{list_archived_segments, scan_archived_segment};
 use self::file_cache::{FileCache, ReadMode};
 use self::format::{FileKind, TileEncoder};
