@@ -10,13 +10,12 @@ use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::CallContext;
-use crate::credential::reload_periodically;
+use crate::credential_reload::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
-use crate::fork_reports::report_recorded_forks;
 use crate::frontier_file::load_frontiers;
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
-use crate::tokio_runtime::{TokioRuntime, discover_manifest, resolve_names};
+use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
 use crate::{CallTrace, ClientConfig, ClientOptions, Error, Statistics};
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.

@@ -11,9 +11,10 @@ mod clock_alert;
 pub mod cluster_copy;
 mod config;
 mod credential;
+mod credential_reload;
 pub mod engine;
 mod error;
-mod fork_reports;
+mod fork_report_state;
 mod frontier_file;
 mod head_store;
 mod job;
@@ -32,7 +33,7 @@ pub use api::{
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};
 pub use error::{ConnectionFailure, Error, Unavailable};
-pub use fork_reports::ForkReport;
+pub use fork_report_state::ForkReport;
 pub use freshledger_proof::log::Frontier;
 pub use freshledger_protocol as protocol;
 pub use freshledger_verifier::{

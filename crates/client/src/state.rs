@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
-use crate::fork_reports::ForkReports;
+use crate::fork_report_state::ForkReports;
 use crate::parent_hints::ParentHints;
 use crate::shard_growth::LogGrowth;
 use crate::{ConnectionFailure, Error, Statistics, Unavailable};

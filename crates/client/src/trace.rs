@@ -7,8 +7,6 @@ use freshledger_protocol::NodeId;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::job::Job;
-
 /// Collects what the calls of a [`Client::with_trace`](crate::Client::with_trace) clone send and receive.
 #[derive(Debug, Clone, Default)]
 pub struct CallTrace(Arc<Mutex<TraceRecord>>);
@@ -54,15 +52,14 @@ impl CallTrace {
 pub(crate) struct RequestTraces(SmallVec<[(CallTrace, u32); 1]>);
 
 impl RequestTraces {
-    pub(crate) fn record_request(
-        jobs: &[Job],
+    /// `traces` has the trace of each job in the request, and whether that job is a retry.
+    pub(crate) fn record_request<'a>(
+        traces: impl Iterator<Item = (&'a CallTrace, bool)>,
         node: NodeId,
         initial_node: NodeId,
         now: Instant,
     ) -> Self {
-        let traced =
-            jobs.iter().filter_map(|job| Some((job.trace.as_ref()?, job.failure_count > 0)));
-        let mut calls = SmallVec::<[_; 8]>::from_iter(traced);
+        let mut calls = SmallVec::<[_; 8]>::from_iter(traces);
         calls.sort_unstable_by_key(|(trace, is_retry)| (Arc::as_ptr(&trace.0), !is_retry));
         calls.dedup_by_key(|(trace, _)| Arc::as_ptr(&trace.0));
         let share = 1.0 / calls.len() as f64;

@@ -4,6 +4,7 @@ mod account_filter;
 mod checks;
 mod entry_sorter;
 mod follow_ups;
+mod forks;
 mod heads;
 mod hinted_ancestors;
 mod listings;

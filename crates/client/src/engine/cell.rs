@@ -12,9 +12,9 @@ use freshledger_verifier::VerifyError;
 use smallvec::SmallVec;
 
 use super::context::{Action, Context};
-use super::hedges::HedgePolicy;
+use super::hedge_policy::HedgePolicy;
 use super::pool::Pool;
-use super::probes::Probes;
+use super::probe_results::Probes;
 use super::queue::{Batch, JobQueue};
 use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;

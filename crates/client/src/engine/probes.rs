@@ -3,51 +3,15 @@
 //! Both nodes get a request for a head at the same instant. The next pair evaluates the result, so
 //! probes need no timer.
 
-use std::time::{Duration, Instant};
-
+use freshledger_protocol::ShardId;
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{NodeId, ShardId};
 
 use super::cell::CellClient;
 use super::context::Context;
+use super::probe_results::{Probe, Probes};
 use super::queue::Batch;
-use super::tuning::{
-    PROBE_INTERVAL, PROBE_INTERVAL_MAX, PROBE_MARGIN_MIN, PROBE_REQUEST_COUNT, PROBE_WIN_COUNT,
-};
+use super::tuning::{PROBE_INTERVAL, PROBE_INTERVAL_MAX, PROBE_REQUEST_COUNT, PROBE_WIN_COUNT};
 use crate::job::{Job, Work};
-
-#[derive(Clone, Copy)]
-struct Probe {
-    node: NodeId,
-    id: u64,
-    latency: Option<Duration>,
-}
-
-#[derive(Default)]
-pub(super) struct Probes {
-    /// The requests since the last pair.
-    pub(super) request_count: u64,
-    /// When that count began.
-    counted_since: Option<Instant>,
-    /// With its send time. The second probe went to the spare.
-    last_pair: Option<(Instant, [Probe; 2])>,
-    /// The consecutive pairs in which the spare was faster.
-    win_count: u32,
-}
-
-impl Probes {
-    pub(super) fn record_answer(&mut self, id: u64, latency: Duration) {
-        let probes = self.last_pair.iter_mut().flat_map(|(_, probes)| probes);
-        probes.filter(|probe| probe.id == id).for_each(|probe| probe.latency = Some(latency));
-    }
-
-    fn has_spare_won(&self, nodes: [NodeId; 2]) -> bool {
-        let Some((_, [first, spare])) = self.last_pair else { return false };
-        let first_latency = first.latency.unwrap_or(PROBE_INTERVAL);
-        [first.node, spare.node] == nodes
-            && spare.latency.is_some_and(|it| first_latency > it + PROBE_MARGIN_MIN.max(it / 4))
-    }
-}
 
 impl CellClient {
     /// Sends a pair of probes for `shard` if one is due, or prefers a spare that has won enough pairs.

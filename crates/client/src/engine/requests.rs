@@ -145,7 +145,9 @@ impl SentRequests {
         usage.cost += REQUEST_COST + sum_costs(&jobs);
         usage.last_sent_at = Some(context.now);
         let (initial_node, sent_at) = (*self.initial_node.get_or_insert(node), context.now);
-        let traces = RequestTraces::record_request(&jobs, node, initial_node, sent_at);
+        let job_traces =
+            jobs.iter().filter_map(|job| Some((job.trace.as_ref()?, job.failure_count > 0)));
+        let traces = RequestTraces::record_request(job_traces, node, initial_node, sent_at);
         self.requests.insert(
             (node, id),
             SentRequest { node, class, pending, jobs, sent_at, hedge_delay, traces },

@@ -3,6 +3,7 @@
 mod connection;
 mod discovery;
 mod driver;
+mod fork_reports;
 mod lookup;
 
 use std::sync::{Arc, OnceLock};
@@ -14,9 +15,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::discovery::{discover_manifest, send_request};
 use self::driver::run_driver;
+use self::fork_reports::report_forks_persistently;
+pub(crate) use self::fork_reports::{report_fork, report_recorded_forks};
 pub(crate) use self::lookup::resolve_names;
 use crate::engine::{Engine, Runtime, Step};
-use crate::fork_reports::report_forks_persistently;
 use crate::state::ClientState;
 
 /// Dropping it closes the connections.
