@@ -2,11 +2,17 @@
 groups:
   - name: freshledger
     rules:
-      # The first operand is absent when no node of the cell can be scraped.
+      - record: cell:freshledger_copying_shards:max
+        expr: max by (cell) (freshledger_move_incoming_shards) > 0 and max by (cell) (freshledger_move_phase) == 1
+
+      # The first operand is absent when no node of the cell can be scraped. A new cell has
+      # no active replica until the handover.
       - record: cell:freshledger_active_replicas:min
         expr: |
-          min by (cell) (sum by (cell, shard) (freshledger_replica_active))
-            or 0 * count by (cell) (up{job="freshledger"})
+          (
+            min by (cell) (sum by (cell, shard) (freshledger_replica_active))
+              or 0 * count by (cell) (up{job="freshledger"})
+          ) unless cell:freshledger_copying_shards:max
 
       - alert: FreshledgerCellUnavailable
         expr: cell:freshledger_active_replicas:min < 3
@@ -29,7 +35,9 @@ groups:
           summary: "One more failure stops cell {{ $labels.cell }}."
 
       - alert: FreshledgerShardsWithoutLeader
-        expr: count by (cell) (sum by (cell, shard) (freshledger_replica_leader) == 0)
+        expr: |
+          count by (cell) (sum by (cell, shard) (freshledger_replica_leader) == 0)
+            unless cell:freshledger_copying_shards:max
         for: 1m
         labels: {severity: critical}
         annotations:
@@ -43,7 +51,7 @@ groups:
           summary: "{{ $labels.instance }} cannot be scraped."
 
       - alert: FreshledgerNodeNotActive
-        expr: min by (instance) (freshledger_replica_active) == 0
+        expr: min by (instance) (freshledger_replica_active unless on (cell) cell:freshledger_copying_shards:max) == 0
         for: 15m
         labels: {severity: warning}
         annotations:
@@ -55,6 +63,20 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Cell {{ $labels.cell }} has learners that serve no client."
+
+      - alert: FreshledgerMoveStuckCopying
+        expr: max(freshledger_move_phase) == 1
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "A new cell has not taken over its shards. Repeat or cancel `cluster add-cell`."
+
+      - alert: FreshledgerMoveStuckInHandover
+        expr: max(freshledger_move_phase) == 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A handover of shards is unfinished. Repeat `cluster add-cell`."
 
       - alert: FreshledgerNodeWaitingForPeers
         expr: count by (instance) (freshledger_waiting_for_peer)

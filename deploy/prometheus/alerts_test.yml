@@ -223,3 +223,49 @@ tests:
         eval_time: 21m
         exp_samples:
           - {labels: '{alertname="FreshledgerExpiriesSuspended"}', value: 1}
+
+  - name: a new cell copies for too long, and is then not activated
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_move_phase{cell="1",instance="f"}', values: 1x129 2x12 0x5}
+      - {series: 'freshledger_move_incoming_shards{cell="1",instance="f"}', values: 32x142 0x5}
+      - {series: 'freshledger_replica_active{cell="1",instance="f",shard="63"}', values: 0x142 stale}
+      - {series: 'freshledger_replica_leader{cell="1",instance="f",shard="63"}', values: 0x142 1x5}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 119m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 121m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerMoveStuckCopying"}', value: 1}
+      - expr: *firing
+        eval_time: 139m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
+          - {labels: '{alertname="FreshledgerShardsWithoutLeader"}', value: 1}
+      - expr: *firing
+        eval_time: 141m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerCellUnavailable"}', value: 1}
+          - {labels: '{alertname="FreshledgerShardsWithoutLeader"}', value: 1}
+          - {labels: '{alertname="FreshledgerMoveStuckInHandover"}', value: 1}
+      - expr: *firing
+        eval_time: 144m
+        exp_samples: []
+
+  - name: a learner stops serving, in the view of one voter and then of both
+    interval: 1m
+    input_series:
+      - {series: 'freshledger_learners_listed{cell="0",instance="a"}', values: 2x40}
+      - {series: 'freshledger_learners_listed{cell="0",instance="b"}', values: 2x40}
+      - {series: 'freshledger_learners_serving{cell="0",instance="a"}', values: 1x40}
+      - {series: 'freshledger_learners_serving{cell="0",instance="b"}', values: 2x19 1x20}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 34m
+        exp_samples: []
+      - expr: *firing
+        eval_time: 36m
+        exp_samples:
+          - {labels: '{alertname="FreshledgerLearnerNotServing"}', value: 1}

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::Args;
-use freshledger_cluster::{ClusterDirectory, ClusterError, Launcher};
+use freshledger_cluster::{Address, ClusterDirectory, ClusterError, Launcher};
 
 #[derive(Debug, Args)]
 pub(crate) struct DirectoryArgument {
@@ -16,6 +16,19 @@ impl DirectoryArgument {
     pub(crate) fn open_cluster(&self) -> Result<ClusterDirectory, ClusterError> {
         ClusterDirectory::open(&self.path)
     }
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct LocationArguments {
+    /// Where clients reach the new node [default: a free port on loopback, else that of a replaced node]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(crate) address: Option<Address>,
+    /// Where other nodes reach it [default: the next free port]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub(crate) peer_address: Option<Address>,
+    /// Its zone [default: that of a replaced node, else the cell's zone with the fewest learners]
+    #[arg(long)]
+    pub(crate) zone: Option<String>,
 }
 
 /// Returns a launcher that starts nodes from this program.

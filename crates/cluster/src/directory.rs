@@ -124,6 +124,12 @@ impl ClusterDirectory {
         self.load_manifest_file(&self.path.join(MANIFEST_FILE))
     }
 
+    /// Reads the manifest that an unfinished command has signed, and may have installed.
+    pub(crate) fn load_next_manifest(&self) -> Result<Option<TrustedManifest>, ClusterError> {
+        let path = self.path.join(crate::replace::NEXT_MANIFEST_FILE);
+        path.exists().then(|| self.load_manifest_file(&path)).transpose()
+    }
+
     pub(crate) fn load_manifest_file(&self, path: &Path) -> Result<TrustedManifest, ClusterError> {
         TrustedManifest::open(&self.root_key, SignedManifest::load(path)?).with_path(path)
     }
@@ -131,7 +137,7 @@ impl ClusterDirectory {
     /// Lists the members of `manifest` and the learners, in ascending order of id.
     pub fn list_nodes(&self, manifest: &Manifest) -> Result<Vec<NodeLocation>, ClusterError> {
         let mut nodes = self.load_learners()?.learners;
-        for (index, cell) in manifest.cells.iter().enumerate() {
+        for (index, cell) in manifest.list_cells().enumerate() {
             nodes
                 .extend(cell.members.iter().map(|member| NodeLocation::from_member(member, index)));
         }

@@ -98,7 +98,7 @@ impl ClusterDirectory {
     }
 
     /// Gives `successor` the data of the learner that it promotes, if any, and removes that learner.
-    pub(crate) fn finish_promotion(
+    pub fn finish_promotion(
         &self,
         manifest: &TrustedManifest,
         successor: NodeId,
@@ -123,7 +123,7 @@ impl ClusterDirectory {
     ) -> Result<(), ClusterError> {
         let list = self.load_learners()?;
         let mut voters =
-            manifest.cells.iter().flat_map(|cell| cell.list_members_since(FIRST_EPOCH));
+            manifest.list_cells().flat_map(|cell| cell.list_members_since(FIRST_EPOCH));
         if !(NodeId(1)..=list.last_node_id).contains(&node) || voters.any(|voter| voter.id == node)
         {
             return Err(InputError::new("node", format!("{node} is not a learner")).into());
@@ -136,6 +136,17 @@ impl ClusterDirectory {
         }
         self.distribute_learners(manifest, cell, timeout)?;
         self.decommission_node(node)
+    }
+
+    /// Keeps the ids up to `last_node_id` from being used again, although no manifest lists them.
+    pub(crate) fn reserve_node_ids(&self, last_node_id: NodeId) -> Result<(), ClusterError> {
+        let list = self.load_learners()?;
+        if list.last_node_id < last_node_id {
+            let list = LearnerList { version: list.version + 1, last_node_id, ..list };
+            SignedLearnerList::new(list, &self.load_root_private_key()?.to_signing_key())
+                .save(&self.path.join(LEARNERS_FILE))?;
+        }
+        Ok(())
     }
 
     fn require_learner_support(

@@ -47,20 +47,14 @@ impl ClusterDirectory {
         let next = self.load_manifest_file(&next_path)?;
         let Some(successor) = find_successor(&next, retired) else {
             let other = current.members().find(|member| next.find_node_cell(member.id).is_none());
-            let other = other.ok_or("it retires no member").with_path(&next_path)?.id;
-            let reason = format!("the replacement of node {other} is unfinished; repeat it first");
+            let operation = other.map_or("`cluster add-cell`".to_owned(), |member| {
+                format!("the replacement of node {}", member.id)
+            });
+            let reason = format!("{operation} is unfinished; repeat it first");
             return Err(InputError::new("node", reason).into());
         };
         let successor = options.require_match(successor)?;
-        let peers = list_peers(&current, retired);
-        wait_until_resolved(timeout, || {
-            let results = self.install_manifest(&next, &peers)?;
-            let is_installed = results.iter().any(Result::is_ok);
-            let errors: Vec<_> =
-                results.into_iter().filter_map(Result::err).map(|e| e.to_string()).collect();
-            Ok((!is_installed)
-                .then(|| format!("no node accepted the manifest: {}", errors.join("; "))))
-        })?;
+        self.install_on_any_node(&next, &list_peers(&current, retired), timeout)?;
         fs::rename(&next_path, self.path.join(MANIFEST_FILE)).with_path(&next_path)?;
         Ok(successor)
     }
@@ -128,11 +122,7 @@ impl ClusterDirectory {
     ) -> Result<(), ClusterError> {
         let others = manifest.members().map(|member| member.id).filter(|id| *id != retired);
         let reports = self.query_nodes(manifest, &others.collect::<Vec<_>>())?;
-        if let Some(node) = reports.iter().find(|it| it.manifest_version > Some(manifest.version)) {
-            let reason =
-                format!("node {} has a newer manifest; copy its manifest file here", node.id);
-            return Err(FileError::new(&self.path.join(MANIFEST_FILE), reason).into());
-        }
+        self.require_newest_manifest(manifest, &reports)?;
         let peers = list_peers(manifest, retired);
         let is_active_peer =
             |node: &&NodeReport| node.state == NodeState::Active && peers.contains(&node.id);
@@ -144,6 +134,20 @@ impl ClusterDirectory {
                 ),
             }),
         }
+    }
+
+    /// Fails if any node of `reports` has a newer manifest than this directory's.
+    pub(crate) fn require_newest_manifest(
+        &self,
+        manifest: &Manifest,
+        reports: &[NodeReport],
+    ) -> Result<(), ClusterError> {
+        if let Some(node) = reports.iter().find(|it| it.manifest_version > Some(manifest.version)) {
+            let reason =
+                format!("node {} has a newer manifest; copy its manifest file here", node.id);
+            return Err(FileError::new(&self.path.join(MANIFEST_FILE), reason).into());
+        }
+        Ok(())
     }
 
     fn create_successor(
@@ -164,6 +168,23 @@ impl ClusterDirectory {
         settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));
         self.write_node_files(&node, &root, &next, &settings)?;
         Ok(next)
+    }
+
+    /// Waits until one of `nodes` accepts `manifest`. The others of its cell obtain it from that one.
+    pub(crate) fn install_on_any_node(
+        &self,
+        manifest: &TrustedManifest,
+        nodes: &[NodeId],
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        wait_until_resolved(timeout, || {
+            let results = self.install_manifest(manifest, nodes)?;
+            let is_installed = results.iter().any(Result::is_ok);
+            let errors: Vec<_> =
+                results.into_iter().filter_map(Result::err).map(|e| e.to_string()).collect();
+            Ok((!is_installed)
+                .then(|| format!("no node accepted the manifest: {}", errors.join("; "))))
+        })
     }
 
     fn install_manifest(

@@ -7,8 +7,8 @@ use std::time::Duration;
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{
-    Cell, Epoch, Manifest, NodeId, NodeLocation, NodeRole, NodeStatus, ReplicaState, ReplicaStatus,
-    ShardId, SlowMember, StatusDetails,
+    Cell, Epoch, Manifest, MovePhase, NodeId, NodeLocation, NodeRole, NodeStatus, ReplicaState,
+    ReplicaStatus, ShardId, SlowMember, StatusDetails,
 };
 use serde::Serialize;
 
@@ -28,6 +28,19 @@ pub struct ClusterStatus {
     pub cells: Vec<CellReport>,
     /// The shards.
     pub shards: Vec<ShardReport>,
+    /// The move that `cluster add-cell` has begun and not finished.
+    pub shard_move: Option<MoveReport>,
+}
+
+/// A move of shards to a new cell.
+#[derive(Debug, Clone, Serialize)]
+pub struct MoveReport {
+    /// The index of the new cell.
+    pub cell: usize,
+    /// Its shards.
+    pub shards: Vec<ShardId>,
+    /// Whether it owns them already. Until then it copies them.
+    pub is_handed_over: bool,
 }
 
 /// The state of a node: that of its process, or else of its least advanced replica.
@@ -99,6 +112,9 @@ pub struct NodeReport {
     /// Its replicas; empty if it did not answer.
     #[serde(skip)]
     pub replicas: Vec<ReplicaStatus>,
+    /// Whether its cell is new, and owns no shard yet.
+    #[serde(skip)]
+    pub is_copying: bool,
 }
 
 /// The status of one cell.
@@ -138,6 +154,13 @@ impl NodeReport {
         format!("node {} is {}{detail}", self.id, self.state)
     }
 
+    /// Returns whether the node is active, or has copied all that it can before a handover.
+    fn is_ready(&self) -> bool {
+        let is_copied =
+            self.state == NodeState::CatchingUp && self.missing_segment_count == Some(0);
+        self.state == NodeState::Active || (self.is_copying && is_copied)
+    }
+
     fn apply_status(&mut self, mut status: NodeStatus, manifest: &Manifest) {
         // A node that has missed a replacement names the retired node until a member informs it.
         let is_member = |node: &NodeId| manifest.find_node_cell(*node).is_some();
@@ -164,6 +187,12 @@ impl NodeReport {
                 "its disk is not proven current; it waits for nodes {}",
                 peers.join(", ")
             )),
+            _ if self.is_copying => Some(format!(
+                "{} of {} shards are copied; old log segments to copy: {}",
+                status.replicas.iter().filter(|it| it.state >= ReplicaState::CatchingUp).count(),
+                status.replicas.len(),
+                status.missing_segment_count
+            )),
             _ => {
                 let active_count = count_active(&status.replicas);
                 Some(format!("{active_count} of {} replicas are active", status.replicas.len()))
@@ -180,7 +209,9 @@ impl NodeReport {
 impl ClusterDirectory {
     /// Asks all nodes in parallel. A node that does not answer costs at most two seconds.
     pub fn get_status(&self) -> Result<ClusterStatus, ClusterError> {
-        let manifest = self.load_manifest()?;
+        // Read first, because a concurrent command renames it.
+        let next = self.load_next_manifest().ok().flatten();
+        let mut manifest = self.load_manifest()?;
         let ids = Vec::from_iter(self.list_nodes(&manifest)?.iter().map(|node| node.id));
         let mut nodes = self.query_nodes(&manifest, &ids)?;
         for index in 0..nodes.len() {
@@ -189,11 +220,17 @@ impl ClusterDirectory {
             nodes[index].slow = slow_members.find(|slow| slow.node == nodes[index].id).copied();
         }
         let voters = Vec::from_iter(nodes.iter().filter(|it| it.role == NodeRole::Voter).cloned());
-        let shards: Vec<_> =
-            manifest.shards().iter().map(|shard| build_shard_report(shard, &voters)).collect();
+        if let Some(next) = next.filter(|next| next.move_phase == MovePhase::HandingOver)
+            && nodes.iter().any(|node| node.manifest_version == Some(next.version))
+        {
+            manifest = next;
+        }
+        let shards = manifest.shards().iter();
+        let shards = shards.map(|shard| build_shard_report(&manifest, shard, &voters)).collect();
         let cells = manifest.cells.iter().enumerate();
         let cells = cells.map(|(index, cell)| build_cell_report(index, cell, &voters)).collect();
-        Ok(ClusterStatus { manifest_version: manifest.version, nodes, cells, shards })
+        let shard_move = build_move_report(&manifest);
+        Ok(ClusterStatus { manifest_version: manifest.version, nodes, cells, shards, shard_move })
     }
 
     /// Waits until every replica of every member is active.
@@ -221,7 +258,7 @@ impl ClusterDirectory {
         if let Some(stopped) = reports.iter().find(|node| node.state == NodeState::Stopped) {
             return Err(self.build_exit_error(stopped.id));
         }
-        let inactive = reports.iter().filter(|node| node.state != NodeState::Active);
+        let inactive = reports.iter().filter(|node| !node.is_ready());
         Ok(inactive.map(NodeReport::describe_state).reduce(|all, next| format!("{all}; {next}")))
     }
 
@@ -267,7 +304,7 @@ impl ClusterDirectory {
         let config = config.as_ref();
         Ok(NodeReport {
             id: member.id,
-            role: manifest.find_node_cell(member.id).map_or(NodeRole::Learner, |_| NodeRole::Voter),
+            role: manifest.find_host_cell(member.id).map_or(NodeRole::Learner, |_| NodeRole::Voter),
             cell: member.cell,
             zone: member.zone.clone(),
             pid,
@@ -289,6 +326,7 @@ impl ClusterDirectory {
             metrics_address: config
                 .map(|config| address.with_port(config.metrics_listen_address.port()).to_string()),
             replicas: Vec::new(),
+            is_copying: member.cell >= manifest.cells.len(),
         })
     }
 }
@@ -297,9 +335,16 @@ fn count_active<'a>(replicas: impl IntoIterator<Item = &'a ReplicaStatus>) -> us
     replicas.into_iter().filter(|replica| replica.state == ReplicaState::Active).count()
 }
 
-fn build_shard_report(shard: ShardId, nodes: &[NodeReport]) -> ShardReport {
+fn build_move_report(manifest: &Manifest) -> Option<MoveReport> {
+    let cell = manifest.list_pending_moves().first()?.destination;
+    let shards = manifest.find_cell(cell)?.shards.iter().collect();
+    Some(MoveReport { cell, shards, is_handed_over: manifest.move_phase == MovePhase::HandingOver })
+}
+
+fn build_shard_report(manifest: &Manifest, shard: ShardId, nodes: &[NodeReport]) -> ShardReport {
     let (ids, replicas): (Vec<NodeId>, Vec<&ReplicaStatus>) = nodes
         .iter()
+        .filter(|node| manifest.find_shard_cell(shard) == Some(node.cell))
         .filter_map(|node| Some((node.id, node.replicas.iter().find(|r| r.shard == shard)?)))
         .unzip();
     let term = replicas.iter().map(|replica| replica.term).max();
@@ -325,7 +370,7 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
                         .iter()
                         .any(|it| it.shard == shard && is_counted(node, it.state))
             };
-            nodes.iter().filter(has_replica).count()
+            nodes.iter().filter(|node| node.cell == index).filter(has_replica).count()
         });
         counts.min().expect("a cell has a shard")
     };

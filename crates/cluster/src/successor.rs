@@ -151,7 +151,7 @@ impl ClusterDirectory {
     }
 
     /// Lists the ports of all nodes, running or not, that were ever on the host of `address`.
-    fn list_used_ports(
+    pub(crate) fn list_used_ports(
         &self,
         manifest: &Manifest,
         address: &Address,

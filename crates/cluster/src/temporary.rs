@@ -13,8 +13,8 @@ use crate::{ClusterDirectory, ClusterError, InitOptions, Launcher, PortReservati
 
 /// Reached only by a defect or on a badly overloaded machine.
 const START_TIMEOUT: Duration = Duration::from_secs(180);
-/// Ports are reserved for this many replacement nodes.
-const SPARE_NODE_COUNT: usize = 25;
+/// Ports are reserved for this many later nodes: successors, learners and new cells.
+const SPARE_NODE_COUNT: usize = 37;
 const PRINTED_LOG_LINE_COUNT: usize = 15;
 
 /// A cluster on free loopback ports in a new directory under `TMPDIR`.

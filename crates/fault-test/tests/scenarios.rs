@@ -100,6 +100,8 @@ define_scenario_tests! {
     replacement_survives_a_partition: ReplaceWithPartition,
     replacement_survives_a_crash_of_all_nodes: ReplaceWithCrash,
     stale_and_rolled_back_learners_never_show_a_revoked_grant: Learners,
+    promoted_learner_with_an_old_disk_never_shows_a_revoked_grant: ReplaceWithLearner,
+    moves_of_shards_survive_old_disks_and_a_crash_of_all_nodes: AddCell,
     overlapping_random_faults_break_no_promise: Mixed,
     replica_cut_from_its_leader_hides_no_unacknowledged_write: UnacknowledgedWrite,
     last_write_of_a_quiet_shard_is_in_every_answer: QuietShard,

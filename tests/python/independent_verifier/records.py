@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Annotated
 
-from .borsh import U8, U32, U64, Id, Omissible
+from .borsh import U8, U32, U64, Id, Omissible, Reader, encode_value, read_value
 
 Hash = Annotated[bytes, 32]
 PublicKey = Annotated[bytes, 32]
@@ -36,12 +36,55 @@ class Cell:
 
 
 @dataclass
+class ShardMove:
+    source: U64
+    source_epoch: U64
+    destination: U64
+    shards: U64
+
+
+@dataclass
+class MoveComplete:
+    pass
+
+
+@dataclass
+class HandingOver:
+    pass
+
+
+@dataclass
+class MoveHistory:
+    moves: list[ShardMove]
+    move_phase: MoveComplete | Cell | HandingOver
+
+
+@dataclass
 class Manifest:
     cluster_id: Hash
     version: U64
     shard_count: U8
     window: U64
     cells: list[Cell]
+    move_history: MoveHistory | None = None
+
+    @classmethod
+    def read_from(cls, reader: Reader) -> "Manifest":
+        manifest = cls(*(read_value(schema, reader) for schema in _MANIFEST_SCHEMAS))
+        if manifest.shard_count & _MOVES_FLAG:
+            manifest.shard_count ^= _MOVES_FLAG
+            manifest.move_history = read_value(MoveHistory, reader)
+        return manifest
+
+    def encode(self) -> bytes:
+        flagged_count = self.shard_count | (_MOVES_FLAG if self.move_history else 0)
+        values = (self.cluster_id, self.version, flagged_count, self.window, self.cells)
+        trailer = encode_value(self.move_history) if self.move_history else b""
+        return b"".join(map(encode_value, values, _MANIFEST_SCHEMAS)) + trailer
+
+
+_MANIFEST_SCHEMAS = (Hash, U64, U8, U64, list[Cell])
+_MOVES_FLAG = 0x80
 
 
 @dataclass

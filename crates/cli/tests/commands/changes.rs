@@ -21,7 +21,7 @@ fn parse_lines(text: &str) -> Value {
 }
 
 #[track_caller]
-fn read_changes(cluster: &TestCluster, arguments: &str) -> Value {
+pub(crate) fn read_changes(cluster: &TestCluster, arguments: &str) -> Value {
     parse_lines(&cluster.run_json(&format!("changes {arguments}")).expect_code(0).stdout)
 }
 

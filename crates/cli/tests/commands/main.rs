@@ -1,6 +1,7 @@
 //! End-to-end tests of the `freshledger` command on real node processes.
 
 mod account_filter;
+mod add_cell;
 mod archive;
 mod audit;
 mod backup;

@@ -13,9 +13,8 @@ use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use freshledger_protocol::{
-    Cell, Command, EpochStatement, Head, RequestId, SignedManifest, SigningKey, Write,
-};
+use freshledger_client::TrustedManifest;
+use freshledger_protocol::{Cell, Command, EpochStatement, Head, RequestId, SigningKey, Write};
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 
 use super::store::LogPrefix;
@@ -27,7 +26,7 @@ use crate::files::create_private_directory;
 pub(super) struct Generation<'a> {
     pub(super) backup: &'a VerifiedBackup<'a>,
     /// It replaces every member of the backup's manifest.
-    pub(super) manifest: &'a SignedManifest,
+    pub(super) manifest: &'a TrustedManifest,
     pub(super) root: SigningKey,
 }
 
@@ -42,7 +41,7 @@ impl Generation<'_> {
         let source = &members[0].data_directory;
         let heads = self.backup.heads.heads().iter();
         let heads = Vec::from_iter(heads.filter(|head| cell.shards.contains(head.shard)));
-        map_in_parallel(&heads, |head| self.build_shard(cell, head, source))?;
+        map_in_parallel(&heads, |head| self.build_shard(head, source))?;
         map_in_parallel(&members[1..], |member| {
             copy_directory(source, &member.data_directory).with_path(&member.data_directory)
         })?;
@@ -50,7 +49,7 @@ impl Generation<'_> {
         Ok(members.iter().try_for_each(format_node)?)
     }
 
-    fn build_shard(&self, cell: &Cell, head: &Head, directory: &Path) -> Result<(), ClusterError> {
+    fn build_shard(&self, head: &Head, directory: &Path) -> Result<(), ClusterError> {
         let VerifiedBackup { store, heads, shards, .. } = self.backup;
         let (root_key, runtime) = (self.root.public_key(), store.runtime.handle().clone());
         let mut builder =
@@ -66,26 +65,23 @@ impl Generation<'_> {
             let reason = "the replay does not give the certified head";
             return Err(store.build_chunk_error(LogPrefix::from_head(head), reason));
         }
-        self.append_leaves(cell, &mut builder).with_path(directory)?;
+        self.append_leaves(&mut builder).with_path(directory)?;
         builder.save_checkpoint().with_path(directory)
     }
 
-    /// Brings the shard to the epoch of `cell`, and completes the operations that span shards.
-    fn append_leaves(
-        &self,
-        cell: &Cell,
-        builder: &mut ShardBuilder,
-    ) -> Result<(), ShardBuildError> {
+    /// Brings the shard to the epoch of its cell, and completes the operations that span shards.
+    fn append_leaves(&self, builder: &mut ShardBuilder) -> Result<(), ShardBuildError> {
         let VerifiedBackup { heads, shards, cross_shard, .. } = self.backup;
         let Head { shard, mut epoch, .. } = builder.get_head();
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
         let cluster_id = heads.manifest().cluster_id;
-        while epoch < cell.epoch {
-            epoch = epoch.next();
+        while let Some(next_epoch) = self.manifest.find_next_epoch(shard, epoch) {
+            epoch = next_epoch;
             let signature = self.root.sign(&EpochStatement { cluster_id, shard, epoch });
             let signatures = vec![(EpochStatement::ROOT_SIGNER, signature)];
-            builder.append_command(&Command::Epoch(self.manifest.clone()), timestamp_ms)?;
+            builder
+                .append_command(&Command::Epoch(self.manifest.signed().clone()), timestamp_ms)?;
             builder.append_command(&Command::Activation(epoch, signatures), timestamp_ms)?;
         }
         let credential = cross_shard.choose_credential();

@@ -4,18 +4,18 @@
 //! before that, so an interrupted restore can be repeated.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use freshledger_client::{ClientConfig, TrustedManifest, load_cursor};
-use freshledger_protocol::{InputError, Manifest, NodeId, NodeLocation, SignedManifest};
+use freshledger_protocol::{InputError, Manifest, MovePhase, NodeId, NodeLocation, SignedManifest};
 use freshledger_server::NodeConfig;
-use freshledger_transport::{FileError, PrivateKey, TextFile};
+use freshledger_transport::{PrivateKey, TextFile};
 
 use super::VerifiedBackup;
 use super::generation::Generation;
 use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
-use crate::files::{read_toml, write_toml};
+use crate::files::{read_toml, require_empty_directory, write_toml};
 use crate::lifecycle::require_loopback;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
 use crate::replace::NEXT_MANIFEST_FILE;
@@ -47,7 +47,9 @@ impl ClusterDirectory {
         self.require_stopped_and_empty(&previous)?;
         let (manifest, successors) = self.replace_all_members(&previous)?;
         let signed = SignedManifest::new(manifest.clone(), &root.to_signing_key());
-        let generation = Generation { backup, manifest: &signed, root: root.to_signing_key() };
+        let trusted =
+            TrustedManifest::open(&self.root_key, signed.clone()).with_path(&self.path)?;
+        let generation = Generation { backup, manifest: &trusted, root: root.to_signing_key() };
         for (cell_index, cell) in manifest.cells.iter().enumerate() {
             let members = successors.iter().filter(|it| it.node.placement.cell == cell_index);
             let configs = members
@@ -68,10 +70,7 @@ impl ClusterDirectory {
         backup: &VerifiedBackup,
     ) -> Result<TrustedManifest, ClusterError> {
         let mut manifests = vec![backup.heads.manifest().clone(), self.load_manifest()?];
-        let next_path = self.path.join(NEXT_MANIFEST_FILE);
-        if next_path.exists() {
-            manifests.push(self.load_manifest_file(&next_path)?);
-        }
+        manifests.extend(self.load_next_manifest()?);
         manifests.sort_by_key(|manifest| manifest.version);
         let newest = manifests.pop().expect("there are two or more manifests");
         for older in manifests {
@@ -103,6 +102,10 @@ impl ClusterDirectory {
         previous: &Manifest,
     ) -> Result<(Manifest, Vec<Successor>), ClusterError> {
         let (mut manifest, mut successors) = (previous.clone(), Vec::new());
+        // Every cell is built from the backup, so an unfinished move needs no further step.
+        if let MovePhase::Copying(cell) = std::mem::take(&mut manifest.move_phase) {
+            self.discard_cell(&cell)?;
+        }
         let learners = self.load_learners()?;
         for member in previous.members() {
             let id = learners.compute_unused_node_id(&manifest);
@@ -218,18 +221,4 @@ fn find_archive_location(settings: &mut toml::Table) -> Option<&mut toml::Value>
         Some(_) => archive.get_mut("s3")?.get_mut("url"),
         None => archive.get_mut("directory"),
     }
-}
-
-fn require_empty_directory(path: &Path) -> Result<(), ClusterError> {
-    if !path.try_exists().with_path(path)? {
-        return Ok(());
-    }
-    for entry in fs::read_dir(path).with_path(path)? {
-        if entry.with_path(path)?.file_name() != "lost+found" {
-            let reason =
-                "the data directory is not empty; it may hold newer writes, so move it away";
-            return Err(FileError::new(path, reason).into());
-        }
-    }
-    Ok(())
 }

@@ -38,7 +38,7 @@ impl Positions {
         shard: ShardId,
         membership_leaves: &[(u64, LeafContent)],
     ) -> Self {
-        let epochs = list_epochs(&history.initial_members, membership_leaves);
+        let epochs = list_epochs(shard, &history.initial_members, membership_leaves);
         let mut node_observations = BTreeMap::<NodeId, Vec<Observation>>::new();
         let mut majority_observations = Vec::new();
         for sample in &history.position_samples {
@@ -126,6 +126,7 @@ impl EpochSpan {
 }
 
 fn list_epochs(
+    shard: ShardId,
     initial_members: &[NodeId],
     membership_leaves: &[(u64, LeafContent)],
 ) -> Vec<EpochSpan> {
@@ -137,7 +138,8 @@ fn list_epochs(
             current.size_max = index + 1;
             let (manifest, _): (Manifest, Signature) =
                 decode(&encode(manifest)).expect("a signed value is the value and its signature");
-            let members = manifest.members().map(|member| member.id).collect();
+            let cells = manifest.cells.iter().filter(|cell| cell.shards.contains(shard));
+            let members = cells.flat_map(|cell| &cell.members).map(|member| member.id).collect();
             epochs.push(EpochSpan { members, size_min: u64::MAX, size_max: u64::MAX });
         } else {
             current.size_min = index + 1;

@@ -25,7 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::load_node_tls;
 
 /// Exceeds every node id of a run, replacements included.
-const PORT_COUNT: usize = 32;
+const PORT_COUNT: usize = 64;
 const THREAD_COUNT: usize = 3;
 const CHUNK_BYTES_MAX: usize = 16 << 10;
 const QUEUED_CHUNKS_MAX: usize = 1 << 16;
@@ -65,6 +65,7 @@ pub(crate) struct Network {
     runtime: Runtime,
     shared: Arc<Shared>,
     ports: PortReservation,
+    listeners: BTreeMap<NodeId, JoinHandle<()>>,
 }
 
 /// The proxy for the clients of one node.
@@ -91,18 +92,23 @@ impl Network {
     pub(crate) fn new() -> anyhow::Result<Self> {
         let runtime =
             Builder::new_multi_thread().worker_threads(THREAD_COUNT).enable_all().build()?;
-        Ok(Self { runtime, shared: Arc::default(), ports: PortReservation::new(PORT_COUNT)? })
+        let ports = PortReservation::new(PORT_COUNT)?;
+        Ok(Self { runtime, shared: Arc::default(), ports, listeners: BTreeMap::new() })
     }
 
     /// Puts a proxy in front of `node`, which has not been started yet.
-    pub(crate) fn add_node(&self, cluster: &ClusterDirectory, node: NodeId) -> anyhow::Result<()> {
+    pub(crate) fn add_node(
+        &mut self,
+        cluster: &ClusterDirectory,
+        node: NodeId,
+    ) -> anyhow::Result<()> {
         let proxy_address = cluster.load_node_config(node)?.peer_listen_address;
         let node_address = self.get_reserved_address(node);
         set_listen_address(cluster, node, "peer_listen_address", &node_address)?;
         self.shared.identities.write().insert(node, load_node_tls(cluster, node)?);
         let listener = self.runtime.block_on(TcpListener::bind(proxy_address))?;
         let shared = Arc::clone(&self.shared);
-        self.runtime.spawn(async move {
+        let task = self.runtime.spawn(async move {
             loop {
                 if let Ok((stream, _)) = listener.accept().await {
                     let shared = Arc::clone(&shared);
@@ -110,7 +116,15 @@ impl Network {
                 }
             }
         });
+        self.listeners.insert(node, task);
         Ok(())
+    }
+
+    /// Frees the peer address of the stopped `node`.
+    pub(crate) fn remove_node(&mut self, node: NodeId) {
+        let task = self.listeners.remove(&node).expect("the node was added");
+        task.abort();
+        drop(self.runtime.block_on(task));
     }
 
     fn get_reserved_address(&self, node: NodeId) -> String {

@@ -5,7 +5,8 @@ use super::membership::{Interruption, replace_member};
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
     account_filter, altered_frames, check_races, clocks, disk, duplicate, folders, freshness,
-    late_writes, learners, load, mixed, network, process, proxy, stalled_reads, write_races,
+    growth, late_writes, learners, load, mixed, network, process, proxy, stalled_reads,
+    write_races,
 };
 use crate::injection::{Damage, DiskMode, Encoding};
 
@@ -74,6 +75,10 @@ pub enum Scenario {
     ReplaceWithPartition,
     /// Replace a member while all five are killed
     ReplaceWithCrash,
+    /// Promote a learner with an old disk while a second member is down
+    ReplaceWithLearner,
+    /// Grow to three cells, with old disks in a source cell and a crash in a handover; runs last
+    AddCell,
     /// Learners are cut off with two voters, rolled back, paused and removed
     Learners,
     /// Twenty random, overlapping faults and repairs
@@ -187,6 +192,8 @@ impl Scenario {
             Self::ReplaceWithPowerLoss => replace_member(harness, Interruption::PowerLoss),
             Self::ReplaceWithPartition => replace_member(harness, Interruption::Partition),
             Self::ReplaceWithCrash => replace_member(harness, Interruption::Crash),
+            Self::ReplaceWithLearner => learners::promote_learner(harness),
+            Self::AddCell => growth::add_cells(harness),
             Self::Learners => learners::fail_learners(harness),
             Self::Mixed => mixed::mix_faults(harness),
             Self::UnacknowledgedWrite => freshness::kill_coordinator_before_certificate(harness),

@@ -1,18 +1,19 @@
-//! Learners that are cut off, rolled back, paused and removed, while restored clients spread over them.
+//! Learners that are cut off, rolled back, paused, promoted and removed, while restored clients spread over them.
 
 use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use freshledger_cluster::LearnerOptions;
+use freshledger_cluster::{LearnerOptions, SuccessorOptions};
 
 use super::harness::{Harness, PROGRESS_TIMEOUT};
+use super::membership::{begin_replacement, shuffle_for_replacement};
 use super::probes::REVOCATION;
 use crate::history::Effect;
 use crate::injection::Damage;
 
-/// Each run takes node ids, and with them reserved ports. It raises the list's version by 4.
-const LIST_VERSION_MAX: u64 = 8;
+/// Each learner takes a node id, and with it reserved ports. It raises the list's version by 2.
+const LIST_VERSION_MAX: u64 = 12;
 
 pub(super) fn fail_learners(harness: &mut Harness) -> Result<()> {
     if harness.cluster.load_learners()?.version >= LIST_VERSION_MAX {
@@ -57,4 +58,39 @@ pub(super) fn fail_learners(harness: &mut Harness) -> Result<()> {
         harness.discard_disk(learner)?;
     }
     Ok(())
+}
+
+/// The promoted disk lacks a revocation, and the new member is then needed for every majority.
+pub(super) fn promote_learner(harness: &mut Harness) -> Result<()> {
+    if harness.cluster.load_learners()?.version >= LIST_VERSION_MAX {
+        return harness.log_action("skip the promotion, since the learners' ids are used up");
+    }
+    let (document, voters) = (harness.create_granted_document()?, shuffle_for_replacement(harness));
+    let manifest = harness.cluster.load_manifest()?;
+    let zone = manifest.cells[0].find_member(voters[0]).map(|member| member.zone.clone());
+    let options = LearnerOptions { zone, ..LearnerOptions::default() };
+    let learner = harness.cluster.add_learner(&options, PROGRESS_TIMEOUT)?.id;
+    harness.adopt_members()?;
+    harness.start_nodes(&[learner])?;
+    harness.expect_service(&[learner])?;
+    harness.save_backups(&[learner])?;
+    harness.write_change(None, document, REVOCATION)?;
+    harness.damage_disks(&[learner], Damage::Old)?;
+
+    harness.kill_nodes(&voters[1..2])?;
+    let options = SuccessorOptions { learner: Some(learner), ..SuccessorOptions::default() };
+    let successor = begin_replacement(harness, voters[0], &options)?;
+    let manifest = harness.cluster.load_manifest()?;
+    harness.cluster.finish_promotion(&manifest, successor.id, PROGRESS_TIMEOUT)?;
+    harness.network.remove_node(learner);
+    harness.adopt_members()?;
+    harness.start_nodes(&[successor.id])?;
+    harness.cut_power(&[successor.id])?;
+    harness.start_nodes(&[successor.id])?;
+    harness.probe_coordinator(successor.id, document)?;
+    harness.cluster.activate_successor(&successor, harness.cluster.launcher(), PROGRESS_TIMEOUT)?;
+    harness.cluster.decommission_retired_nodes(successor.id)?;
+    harness.discard_disk(voters[0])?;
+    harness.kill_nodes(&voters[2..3])?;
+    harness.expect_denial(&[successor.id, voters[3], voters[4]], document)
 }

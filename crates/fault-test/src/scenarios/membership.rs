@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use freshledger_cluster::{ClusterError, SuccessorOptions};
+use freshledger_protocol::{Member, NodeId};
 use rand::RngExt;
 
 use super::harness::{Harness, PROGRESS_TIMEOUT, wait_until};
@@ -21,26 +22,39 @@ pub(super) enum Interruption {
     Crash,
 }
 
-/// Performs the steps of `cluster replace`, with `interruption` right after the first.
-pub(super) fn replace_member(harness: &mut Harness, interruption: Interruption) -> Result<()> {
-    let document = harness.create_granted_document()?;
+/// Returns the members in random order, except that the first may be retired.
+pub(super) fn shuffle_for_replacement(harness: &mut Harness) -> Vec<NodeId> {
     let mut nodes = harness.shuffle_members();
     // Restored clients have no seeds, so they need a current member in even the first manifest.
     nodes.sort_by_key(|node| node.0 <= 3);
+    nodes
+}
+
+pub(super) fn begin_replacement(
+    harness: &Harness,
+    retired: NodeId,
+    options: &SuccessorOptions,
+) -> Result<Member> {
+    harness.log_action(&format!("replace {retired:?}"))?;
+    wait_until("the cell accepts the replacement", || {
+        match harness.cluster.begin_replacement(retired, options, PROGRESS_TIMEOUT) {
+            Err(ClusterError::Unavailable { .. }) => Ok(None),
+            result => Ok(Some(result?)),
+        }
+    })
+}
+
+/// Performs the steps of `cluster replace`, with `interruption` right after the first.
+pub(super) fn replace_member(harness: &mut Harness, interruption: Interruption) -> Result<()> {
+    let document = harness.create_granted_document()?;
+    let nodes = shuffle_for_replacement(harness);
     let outdated_client = harness.create_client(None);
     match interruption {
         Interruption::PowerLoss => harness.kill_nodes(&nodes[..1])?,
         Interruption::Partition => harness.network.partition_nodes(&nodes[..2], &nodes[2..]),
         Interruption::Crash => {}
     }
-    harness.log_action(&format!("replace {:?}", nodes[0]))?;
-    let successor = wait_until("the cell accepts the replacement", || {
-        let options = SuccessorOptions::default();
-        match harness.cluster.begin_replacement(nodes[0], &options, PROGRESS_TIMEOUT) {
-            Err(ClusterError::Unavailable { .. }) => Ok(None),
-            result => Ok(Some(result?)),
-        }
-    })?;
+    let successor = begin_replacement(harness, nodes[0], &SuccessorOptions::default())?;
     sleep(Duration::from_millis(harness.rng.random_range(0..10)));
     match interruption {
         Interruption::PowerLoss => harness.cut_power(&nodes[1..2])?,

@@ -9,6 +9,7 @@ mod disk;
 mod duplicate;
 mod folders;
 mod freshness;
+mod growth;
 mod harness;
 mod late_writes;
 mod learners;
@@ -138,6 +139,8 @@ fn inject_faults(harness: &mut Harness) -> Result<()> {
     if scenarios.is_empty() {
         scenarios = Scenario::value_variants().to_vec();
     }
+    // The other scenarios need a cluster of one cell.
+    let has_growth = scenarios.extract_if(.., |it| *it == Scenario::AddCell).count() > 0;
     let schedule_rng = &mut SmallRng::seed_from_u64(seed);
     let start = Instant::now();
     let is_expired = || duration.is_some_and(|duration| start.elapsed() >= duration);
@@ -149,7 +152,11 @@ fn inject_faults(harness: &mut Harness) -> Result<()> {
             harness.rng = SmallRng::from_rng(schedule_rng);
             run_scenario(harness, *scenario)?;
         }
-        if duration.is_none() || is_expired() {
+        if duration.is_none() || is_expired() || scenarios.is_empty() {
+            if has_growth {
+                sleep(HEALTHY_INTERVAL);
+                run_scenario(harness, Scenario::AddCell)?;
+            }
             sleep(HEALTHY_INTERVAL);
             return harness.expect_service(&harness.list_members());
         }

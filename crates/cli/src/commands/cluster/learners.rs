@@ -8,7 +8,7 @@ use freshledger_cluster::{Address, LearnerOptions};
 use freshledger_protocol::{NodeId, NodeLocation};
 use serde_json::json;
 
-use crate::cluster_arguments::{DirectoryArgument, build_launcher};
+use crate::cluster_arguments::{DirectoryArgument, LocationArguments, build_launcher};
 use crate::output::Report;
 use crate::values::{parse_duration, parse_node_id};
 
@@ -19,15 +19,8 @@ pub(crate) struct AddArguments {
     /// The cell to follow, numbered from 0 as in `cluster status`
     #[arg(long, value_name = "N")]
     cell: usize,
-    /// Where clients reach the learner [default: a free port on loopback]
-    #[arg(long, value_name = "HOST:PORT")]
-    address: Option<Address>,
-    /// Where other nodes reach it [default: the next free port]
-    #[arg(long, value_name = "HOST:PORT")]
-    peer_address: Option<Address>,
-    /// Its zone [default: the cell's zone with the fewest learners]
-    #[arg(long)]
-    zone: Option<String>,
+    #[command(flatten)]
+    location: LocationArguments,
     /// How long to wait for it to copy the cell's data
     #[arg(long, default_value = "1h", value_parser = parse_duration)]
     timeout: Duration,
@@ -46,7 +39,8 @@ pub(crate) struct RemoveArguments {
 }
 
 pub(super) fn add_learner(arguments: AddArguments) -> anyhow::Result<Report> {
-    let AddArguments { directory, cell, address, peer_address, zone, timeout } = arguments;
+    let AddArguments { directory, cell, location, timeout } = arguments;
+    let LocationArguments { address, peer_address, zone } = location;
     let cluster = directory.open_cluster()?;
     let options = LearnerOptions { cell, address, peer_address, zone };
     let NodeLocation { id, zone, address, .. } = cluster.add_learner(&options, timeout)?;

@@ -1,6 +1,7 @@
 //! The `cluster` commands.
 
 mod account_filter;
+mod add_cell;
 mod backup;
 mod certificates;
 mod learners;
@@ -26,6 +27,10 @@ pub(crate) enum ClusterCommand {
     Status(DirectoryArgument),
     /// Replace a member with one that has a new key, online; repeat the command to resume
     Replace(replace::ReplaceArguments),
+    /// Add five nodes and move a share of the shards to them, online; repeat the command to resume
+    ///
+    /// Clients of release 0.1.0 are refused from then on, so upgrade them first.
+    AddCell(add_cell::AddCellArguments),
     /// Add a node that serves a cell's clients without a vote, online
     AddLearner(learners::AddArguments),
     /// Remove a learner, online
@@ -52,6 +57,7 @@ pub(crate) fn run_cluster_command(command: ClusterCommand) -> anyhow::Result<Rep
             Ok(status::build_report(directory.open_cluster()?.get_status()?))
         }
         ClusterCommand::Replace(arguments) => replace::run_replace(arguments),
+        ClusterCommand::AddCell(arguments) => add_cell::add_cell(arguments),
         ClusterCommand::AddLearner(arguments) => learners::add_learner(arguments),
         ClusterCommand::RemoveLearner(arguments) => learners::remove_learner(&arguments),
         ClusterCommand::Restart(arguments) => restart::run_restart(&arguments),

@@ -8,7 +8,7 @@ use freshledger_cluster::{Address, SuccessorOptions};
 use freshledger_protocol::{Member, NodeId};
 use serde_json::json;
 
-use crate::cluster_arguments::{DirectoryArgument, build_launcher};
+use crate::cluster_arguments::{DirectoryArgument, LocationArguments, build_launcher};
 use crate::output::{Report, print_diagnostic};
 use crate::values::{parse_duration, parse_node_id};
 
@@ -19,15 +19,8 @@ pub(crate) struct ReplaceArguments {
     /// The member to retire
     #[arg(long, value_name = "ID", value_parser = parse_node_id)]
     node: NodeId,
-    /// Where clients reach the new node [default: a free port on loopback, else the same address]
-    #[arg(long, value_name = "HOST:PORT")]
-    address: Option<Address>,
-    /// Where peers reach the new node [default: the next free port]
-    #[arg(long, value_name = "HOST:PORT")]
-    peer_address: Option<Address>,
-    /// The new node's zone [default: the same zone]
-    #[arg(long)]
-    zone: Option<String>,
+    #[command(flatten)]
+    location: LocationArguments,
     /// Promote this learner of the same cell: the new node takes over its address and its data
     #[arg(long, value_name = "ID", value_parser = parse_node_id)]
     #[arg(conflicts_with_all = ["address", "peer_address", "zone"])]
@@ -38,15 +31,8 @@ pub(crate) struct ReplaceArguments {
 }
 
 pub(crate) fn run_replace(arguments: ReplaceArguments) -> anyhow::Result<Report> {
-    let ReplaceArguments {
-        directory,
-        node: retired,
-        address,
-        peer_address,
-        zone,
-        learner,
-        timeout,
-    } = arguments;
+    let ReplaceArguments { directory, node: retired, location, learner, timeout } = arguments;
+    let LocationArguments { address, peer_address, zone } = location;
     let cluster = directory.open_cluster()?;
     let options = SuccessorOptions { address, peer_address, zone, learner };
     let successor = cluster.begin_replacement(retired, &options, timeout)?;

@@ -1,6 +1,6 @@
 //! The text and the exit code of `cluster status`.
 
-use freshledger_cluster::{CellReport, ClusterStatus, NodeReport, NodeState};
+use freshledger_cluster::{CellReport, ClusterStatus, MoveReport, NodeReport, NodeState};
 use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM};
 use freshledger_protocol::{ClockStatus, ShardId, SlowCause, SlowMember, StatusDetails};
 
@@ -32,8 +32,9 @@ fn format_status(status: &ClusterStatus) -> String {
         .iter()
         .flat_map(|node| [describe_clock(node), describe_slowness(node), describe_mark(node)]);
     let fences = status.shards.iter().map(|shard| describe_fence(shard.shard, &status.nodes));
-    let cells: Vec<_> =
+    let mut cells: Vec<_> =
         problems.chain(fences).flatten().chain(status.cells.iter().map(describe_cell)).collect();
+    cells.extend(status.shard_move.as_ref().map(describe_move));
     let leader_count = status.shards.iter().filter(|shard| shard.leader.is_some()).count();
     let leaf_count: Option<u64> = status.shards.iter().map(|shard| shard.size).sum();
     format!(
@@ -103,6 +104,12 @@ fn describe_fence(shard: ShardId, nodes: &[NodeReport]) -> Option<String> {
 fn describe_mark(node: &NodeReport) -> Option<String> {
     let problem = "its runtime_directory is not private, writable and memory-backed; a restart needs three peers";
     node.details.lacks_runtime_mark.then(|| format!("node {}: {problem}", node.id))
+}
+
+fn describe_move(MoveReport { cell, shards, is_handed_over }: &MoveReport) -> String {
+    let (step, shard_count) =
+        (if *is_handed_over { "taking over" } else { "copying" }, shards.len());
+    format!("cell {cell} is {step} {shard_count} shards; `cluster add-cell` finishes the move")
 }
 
 fn describe_cell(report: &CellReport) -> String {

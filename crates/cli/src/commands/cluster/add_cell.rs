@@ -1,0 +1,85 @@
+//! `cluster add-cell`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use clap::Args;
+use freshledger_cluster::{Address, ClusterDirectory, Topology};
+use freshledger_protocol::{Cell, Member, MovePhase};
+use serde_json::json;
+
+use crate::cluster_arguments::{DirectoryArgument, build_launcher};
+use crate::output::{Report, print_diagnostic};
+use crate::values::parse_duration;
+
+#[derive(Debug, Args)]
+pub(crate) struct AddCellArguments {
+    #[command(flatten)]
+    directory: DirectoryArgument,
+    /// A TOML file with the five new nodes, which may also list members [default: on loopback]
+    #[arg(long, value_name = "FILE")]
+    topology: Option<PathBuf>,
+    /// Discard the cell that is being added; possible only before the handover
+    #[arg(long, conflicts_with = "topology")]
+    cancel: bool,
+    /// How long to wait for each step, such as the copy of the shards
+    #[arg(long, default_value = "1h", value_parser = parse_duration)]
+    timeout: Duration,
+}
+
+pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
+    let AddCellArguments { directory, topology, cancel, timeout } = arguments;
+    let cluster = directory.open_cluster()?;
+    if cancel {
+        return cancel_move(&cluster, timeout);
+    }
+    let topology = topology.as_deref().map(Topology::load).transpose()?;
+    let (index, cell) = cluster.begin_move(topology.as_ref(), timeout)?;
+    if matches!(cluster.load_manifest()?.move_phase, MovePhase::Copying(_)) {
+        print_remote_steps(&cluster, &cell)?;
+    }
+    (cluster.start_local_members(&cell, &build_launcher()?))
+        .and_then(|()| cluster.hand_over_shards(timeout))
+        .and_then(|()| cluster.finish_move(timeout))
+        .context("the move is unfinished; repeat the command to resume it")?;
+    let nodes = cell.members.iter().map(|Member { id, zone, address, .. }| {
+        json!({ "id": id, "zone": zone, "address": address, "config": cluster.node_config_path(*id) })
+    });
+    let (shards, ids) = (Vec::from_iter(cell.shards.iter()), cell.members.iter().map(|it| it.id));
+    let text = format!(
+        "Cell {index}, of nodes {}, serves shards {}.\nClients find it by themselves.",
+        join_values(ids),
+        join_values(&shards)
+    );
+    Ok(Report::new(
+        text,
+        json!({ "cell": index, "nodes": Vec::from_iter(nodes), "shards": shards }),
+    ))
+}
+
+fn print_remote_steps(cluster: &ClusterDirectory, cell: &Cell) -> anyhow::Result<()> {
+    for Member { id, address, .. } in &cell.members {
+        if !address.parse::<Address>()?.is_loopback() {
+            print_diagnostic(&format!(
+                "Waiting for node {id}. Unless it has run before, copy {:?} to its host, with \
+                 `data` as its data directory. Start it at {address}.",
+                cluster.node_directory(*id)
+            ));
+        }
+    }
+    Ok(())
+}
+
+fn cancel_move(cluster: &ClusterDirectory, timeout: Duration) -> anyhow::Result<Report> {
+    let nodes = cluster.cancel_move(timeout)?;
+    let text = format!(
+        "The move is canceled. Stop nodes {} if they still run, and delete their directories.",
+        join_values(&nodes)
+    );
+    Ok(Report::new(text, json!({ "discarded": nodes })))
+}
+
+fn join_values(values: impl IntoIterator<Item: ToString>) -> String {
+    Vec::from_iter(values.into_iter().map(|value| value.to_string())).join(", ")
+}

@@ -1,0 +1,207 @@
+//! The move of an even share of the shards to a new cell.
+//!
+//! Each step signs one manifest, saves it as `manifest.next`, installs it and renames it to
+//! `manifest`. So no two manifests have one version, and repeating the calls resumes a move:
+//!
+//! 1. The new nodes get their files, and copy their shards once they are started.
+//! 2. When all five hold every log segment, the old cells hand the shards over.
+//! 3. When the new cell is active, the old cells delete their copies.
+
+use std::fs;
+use std::time::Duration;
+
+use freshledger_client::TrustedManifest;
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{
+    Cell, FormatVersion, InputError, Manifest, MovePhase, NodeId, SignedManifest,
+};
+use freshledger_transport::TextFile;
+
+use crate::directory::{MANIFEST_FILE, NODES_DIRECTORY};
+use crate::error::WithPath;
+use crate::lifecycle::require_loopback;
+use crate::new_cell::describes_newest_cell;
+use crate::replace::NEXT_MANIFEST_FILE;
+use crate::wait::wait_until_resolved;
+use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
+
+impl ClusterDirectory {
+    /// Performs step 1, and returns the new cell with its index. Without a `topology`, its nodes are
+    /// on loopback. It adds no cell during a move, or if the last move added that of `topology`.
+    pub fn begin_move(
+        &self,
+        topology: Option<&Topology>,
+        timeout: Duration,
+    ) -> Result<(usize, Cell), ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let (current, next) = (self.load_manifest()?, self.load_next_manifest()?);
+        let is_complete = current.move_phase == MovePhase::Complete;
+        if next.as_ref().is_some_and(|next| next.move_phase == current.move_phase) {
+            return Err(build_state_error("a replacement is unfinished; repeat it first"));
+        }
+        let newest = next.as_ref().unwrap_or(&current);
+        let is_same_cell = topology.map(|topology| describes_newest_cell(topology, newest));
+        if !is_complete || next.is_some() {
+            if is_same_cell == Some(false) {
+                let reason = "a cell of other nodes is being added; resume that without --topology";
+                return Err(InputError::new("topology", reason).into());
+            }
+        } else if is_same_cell != Some(true) || current.moves.is_empty() {
+            self.check_movable(&current)?;
+            self.create_cell(&current, topology)?.save(&self.path.join(NEXT_MANIFEST_FILE))?;
+        }
+        if let Some(next) = self.load_next_manifest()? {
+            match (&current.move_phase, &next.move_phase) {
+                (_, MovePhase::Copying(cell)) => {
+                    self.format_cell(cell)?;
+                    self.commit_next_manifest(&next, timeout)?;
+                }
+                (MovePhase::Copying(_), MovePhase::Complete) => {
+                    return Err(build_state_error("a cancellation is unfinished; repeat it first"));
+                }
+                _ => {}
+            }
+        }
+        let manifest = self.load_manifest()?;
+        Ok(manifest.list_cells().cloned().enumerate().last().expect("a manifest has a cell"))
+    }
+
+    /// Starts the members of `cell` that are on loopback and not running.
+    pub fn start_local_members(
+        &self,
+        cell: &Cell,
+        launcher: &Launcher,
+    ) -> Result<(), ClusterError> {
+        let mut nodes = Vec::new();
+        for member in cell.members.iter().filter(|member| require_loopback(*member).is_ok()) {
+            nodes.extend(self.find_pid(member.id)?.is_none().then_some(member.id));
+        }
+        self.start_nodes(&nodes, launcher, |_| {})
+    }
+
+    /// Performs step 2, if a cell is copying.
+    pub fn hand_over_shards(&self, timeout: Duration) -> Result<(), ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let current = self.load_manifest()?;
+        let MovePhase::Copying(cell) = &current.move_phase else { return Ok(()) };
+        let wait_until_copied = || self.wait_until_nodes_active(&list_member_ids(cell), timeout);
+        let next = self.sign_next_manifest(current.hand_over_shards()?, wait_until_copied)?;
+        self.commit_next_manifest(&next, timeout)
+    }
+
+    /// Performs step 3, if shards were handed over.
+    pub fn finish_move(&self, timeout: Duration) -> Result<(), ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        let current = self.load_manifest()?;
+        if current.move_phase != MovePhase::HandingOver {
+            return Ok(());
+        }
+        let nodes = list_member_ids(current.cells.last().expect("a manifest has a cell"));
+        let describe_incomplete = || {
+            let mut reports = self.query_nodes(&current, &nodes)?;
+            // A member that is down must not block this, because it can be replaced only afterward.
+            if reports.iter().filter(|node| !node.replicas.is_empty()).count() >= QUORUM {
+                reports.retain(|node| !node.replicas.is_empty());
+            }
+            let is_incomplete = |node: &&NodeReport| {
+                node.state != NodeState::Active || node.missing_segment_count != Some(0)
+            };
+            Ok(reports.iter().find(is_incomplete).map(NodeReport::describe_state))
+        };
+        let wait_until_complete = || wait_until_resolved(timeout, describe_incomplete);
+        let next = self.sign_next_manifest(current.finish_move()?, wait_until_complete)?;
+        self.commit_next_manifest(&next, timeout)
+    }
+
+    /// Ends a move whose handover is not signed, and returns the nodes of the discarded cell.
+    pub fn cancel_move(&self, timeout: Duration) -> Result<Vec<NodeId>, ClusterError> {
+        let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
+        if let Some(next) = self.load_next_manifest()?
+            && matches!(next.move_phase, MovePhase::Copying(_))
+        {
+            self.commit_next_manifest(&next, timeout)?;
+        }
+        let current = self.load_manifest()?;
+        let MovePhase::Copying(cell) = &current.move_phase else {
+            return Err(build_state_error("no cell is copying shards, and a handover is final"));
+        };
+        // An outdated copy of the directory must not cancel a move that was handed over.
+        let check_nodes = || {
+            let reports = self.query_nodes(&current, &self.list_node_ids()?)?;
+            self.require_newest_manifest(&current, &reports)
+        };
+        let next = self.sign_next_manifest(current.finish_move()?, check_nodes)?;
+        self.discard_cell(cell)?;
+        self.commit_next_manifest(&next, timeout).map(|()| list_member_ids(cell))
+    }
+
+    /// Stops the members of a `cell` that will not join, deletes their keys and retires their ids.
+    pub(crate) fn discard_cell(&self, cell: &Cell) -> Result<(), ClusterError> {
+        let nodes = list_member_ids(cell);
+        self.reserve_node_ids(*nodes.iter().max().expect("a cell has members"))?;
+        nodes.into_iter().try_for_each(|node| self.decommission_node(node))
+    }
+
+    fn check_movable(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
+        let nodes = Vec::from_iter(manifest.members().map(|member| member.id));
+        let reports = self.query_nodes(manifest, &nodes)?;
+        self.require_newest_manifest(manifest, &reports)?;
+        if let Some(shard) = reports.iter().find_map(|node| node.details.fenced_shards.first()) {
+            return Err(ClusterError::Unavailable { reason: format!("shard {shard} is fenced") });
+        }
+        for cell_index in 0..manifest.cells.len() {
+            let is_ready = |node: &&NodeReport| {
+                (node.cell, node.state) == (cell_index, NodeState::Active)
+                    && node.details.format_version >= Some(FormatVersion::V3.0)
+            };
+            let ready_count = reports.iter().filter(is_ready).count();
+            if ready_count < QUORUM {
+                let reason = format!(
+                    "{ready_count} nodes of cell {cell_index} are active with format version 3 or \
+                     later; a move needs {QUORUM}"
+                );
+                return Err(ClusterError::Unavailable { reason });
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves `manifest` as `manifest.next` after `wait_until_ready`, unless an earlier run has.
+    fn sign_next_manifest(
+        &self,
+        manifest: Manifest,
+        wait_until_ready: impl FnOnce() -> Result<(), ClusterError>,
+    ) -> Result<TrustedManifest, ClusterError> {
+        let path = self.path.join(NEXT_MANIFEST_FILE);
+        if !path.exists() {
+            let key = self.load_root_private_key()?.to_signing_key();
+            wait_until_ready()?;
+            SignedManifest::new(manifest.clone(), &key).save(&path)?;
+        }
+        Some(self.load_manifest_file(&path)?).filter(|next| **next == manifest).ok_or_else(|| {
+            build_state_error("another step is already signed; repeat the interrupted command")
+        })
+    }
+
+    /// Installs `next` on every cell, newest first, because only a new cell checks that it is ready.
+    fn commit_next_manifest(
+        &self,
+        next: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        for cell in next.cells.iter().rev() {
+            self.install_on_any_node(next, &list_member_ids(cell), timeout)?;
+        }
+        self.copy_manifest_to_clients(next.signed())?;
+        let path = self.path.join(NEXT_MANIFEST_FILE);
+        fs::rename(&path, self.path.join(MANIFEST_FILE)).with_path(&path)
+    }
+}
+
+fn list_member_ids(cell: &Cell) -> Vec<NodeId> {
+    cell.members.iter().map(|member| member.id).collect()
+}
+
+fn build_state_error(reason: &str) -> ClusterError {
+    InputError::new("cluster state", reason).into()
+}
