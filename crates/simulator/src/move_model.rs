@@ -245,6 +245,11 @@ impl State {
     }
 }
 
+/// Lists the first index of each run of equal `replicas`. The others have the same successors.
+fn list_distinct_indexes(replicas: &[impl PartialEq]) -> impl Iterator<Item = usize> {
+    (0..replicas.len()).filter(|&index| index == 0 || replicas[index] != replicas[index - 1])
+}
+
 impl Model for MoveModel {
     type State = State;
     type Action = Action;
@@ -255,14 +260,16 @@ impl Model for MoveModel {
         vec![state]
     }
 
-    fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::{Activate, Commit, DeleteSource, RebootDestination, SendNonce};
         use DestinationStep::{Copy, Lead, LoseDisk};
         use SourceStep::{Apply, RecoverLog, Restart, Sign};
         actions.extend([Commit, Activate, SendNonce, DeleteSource, RebootDestination]);
-        for index in 0..CELL_SIZE {
+        for index in list_distinct_indexes(&state.sources) {
             let steps = [Apply, Restart(false), Restart(true), RecoverLog, SourceStep::State, Sign];
             actions.extend(steps.map(|step| Action::Source(index, step)));
+        }
+        for index in list_distinct_indexes(&state.destinations) {
             let steps = [Copy, Lead, LoseDisk, DestinationStep::RecoverLog];
             actions.extend(steps.map(|step| Action::Destination(index, step)));
         }
@@ -290,9 +297,12 @@ impl Model for MoveModel {
             }
             Action::Destination(index, step) => self.step_destination(&mut next, index, step),
         }
+        if next == *state || !next.is_within_fault_model() {
+            return None;
+        }
         next.sources.sort_unstable();
         next.destinations.sort_unstable();
-        (next != *state && next.is_within_fault_model()).then_some(next)
+        Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {

@@ -40,6 +40,12 @@ impl World {
         self.environment.increment_counter(Counter::Handover);
     }
 
+    /// Signs the manifest that removes the copying cell. No node is told.
+    pub fn sign_cancellation(&mut self) {
+        let manifest = self.environment.manifest.finish_move();
+        self.environment.publish_manifest(manifest.expect("a move is in progress"));
+    }
+
     /// Offers the manifest that ends the handover to `node` of the new cell. Returns whether the node
     /// accepted it. Only then does it become the operator's manifest.
     pub fn offer_completion(&mut self, node: u32) -> Result<bool, Violation> {

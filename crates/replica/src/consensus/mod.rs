@@ -40,7 +40,6 @@ mod wal_tracker;
 
 use std::time::Duration;
 
-use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
     Cell, NodeId, NodeStatus, ReplicaState, ShardId, ShardMask, StatusDetails,
 };
@@ -294,8 +293,7 @@ impl Consensus {
         let is_incarnation_durable =
             self.incarnation_sequence <= self.context.wal.synced_sequence();
         let is_base = is_incarnation_durable && std::mem::take(&mut self.is_base_record_due);
-        let has_manifest = is_base
-            && (self.context.cell.epoch > FIRST_EPOCH || self.context.moves.are_in_manifest);
+        let has_manifest = is_base && self.manifest_stamp.version > 1;
         let manifest = has_manifest.then(|| self.context.manifest.clone());
         let mut record = WalRecord { is_base, manifest, ..WalRecord::default() };
         if std::mem::take(&mut self.is_manifest_dirty) {

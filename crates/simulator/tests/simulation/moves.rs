@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use freshledger_protocol::{DocumentChange, Principal, ReplicaState, Role, ShardId, WriteBody};
+use freshledger_protocol::{
+    DocumentChange, Outcome, Principal, ReplicaState, Role, ShardId, WriteBody,
+};
 use freshledger_simulator::model::FRESHNESS;
 use freshledger_simulator::move_model::{CONTINUITY, DURABILITY, FENCING, MoveModel, MoveRule};
 use freshledger_simulator::workload::{build_check, build_document_write, build_user};
@@ -234,6 +236,35 @@ fn a_node_that_has_not_copied_its_shards_refuses_the_handover() -> ScriptResult 
     hand_over_through(&mut world, 6)?;
     assert_eq!(world.get_status(6).unwrap().manifest_version, 2);
     check_result(&mut world, DENIED, Property::Progress)
+}
+
+#[test]
+fn a_canceled_move_leaves_all_shards_in_the_source() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    NEW_NODES
+        .into_iter()
+        .try_for_each(|it| world.inject_fault(Fault::Crash(it, CrashKind::Kill)))?;
+    world.sign_cancellation();
+    world.install_manifest(1)?;
+    world.run_for(SECOND)?;
+    restart_nodes(&mut world, &NODES, CrashKind::PowerLoss)?;
+    assert_eq!(world.get_status(5).unwrap().manifest_version, 3);
+    revoke_access(&mut world, &NODES)?;
+    check_result(&mut world, DENIED, Property::Progress)
+}
+
+#[test]
+fn a_write_that_is_retried_in_the_new_cell_is_a_duplicate() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    connect_client(&mut world, WRITER, &[5])?;
+    world.inject_fault(Fault::DelayApplies(5, SECOND))?;
+    let write = Call::Write(build_bodies(DocumentChange::Revoke(build_user(0))));
+    let write = world.start_call(WRITER, &[5], write, CALL_TIMEOUT);
+    world.run_for(Duration::from_millis(20))?;
+    hand_over_through(&mut world, 6)?;
+    assert_eq!(world.wait_for_result(write)?, CallResult::Written(vec![Outcome::Changed]));
+    assert!(count_events(&world, Counter::DuplicateWrite) > 0);
+    Ok(())
 }
 
 /// Nodes 4 and 5 could still certify with a paused earlier process of node 3.

@@ -24,8 +24,6 @@ use super::{Consensus, FrameError};
 #[derive(Default)]
 pub(super) struct Moves {
     cell_index: usize,
-    /// Whether the manifest has any move, even one between other cells.
-    pub(super) are_in_manifest: bool,
     /// The shards that the cell has handed over. A peer with an older manifest may still name them.
     pub(super) former_shards: ShardMask,
     /// The members of the destination, or of all sources.
@@ -59,7 +57,6 @@ impl Moves {
 
     pub(super) fn adopt_manifest(&mut self, manifest: &Manifest) {
         let (cell_index, pending) = (self.cell_index, manifest.list_pending_moves());
-        self.are_in_manifest = manifest.has_moves();
         let handovers = manifest.moves.iter().filter(|it| it.source == cell_index);
         self.former_shards = handovers.flat_map(|it| it.shards.iter()).collect();
         self.partners = manifest.list_move_partners(cell_index).map(|member| member.id).collect();
