@@ -67,10 +67,13 @@ const FINGERPRINT_BYTES: usize = 3;
 const FINGERPRINT_BITS: u8 = 8 * FINGERPRINT_BYTES as u8;
 const BUCKET_SECTION: u8 = 1;
 const PERMIT_SECTION: u8 = 2;
+const SUSPENSION_SECTION: u8 = 3;
 /// A larger bucket is split. State roots depend on it. `journal/account-filter.md` has the choice.
 const BUCKET_LENGTH_MAX: usize = 128;
 /// The fingerprints of one [`FilterChange::Mark`], which must fit in an identifier.
 pub const CHANGE_FINGERPRINTS_MAX: usize = 40;
+/// The notices of one [`FilterChange::Announce`], which must fit in an identifier.
+const CHANGE_NOTICES_MAX: usize = 15;
 
 /// How far the activation of a shard's filter has come. It never decreases.
 #[derive(
@@ -127,10 +130,7 @@ impl Fingerprint {
     }
 
     fn to_key(self) -> Key {
-        let mut digest = Hash::default();
-        digest[..FINGERPRINT_BYTES].copy_from_slice(&self.0);
-        ObjectKey::for_account_filter()
-            .to_entry_key(&EntryPosition { section: BUCKET_SECTION, digest })
+        build_filter_key(BUCKET_SECTION, &self.0)
     }
 
     /// Returns the query whose only result is the [`Bucket`] of this fingerprint, if the shard has any.
@@ -141,7 +141,38 @@ impl Fingerprint {
 
 /// Returns the state key of the permit to delete the account with this `digest`.
 pub fn compute_permit_key(digest: Hash) -> Key {
-    ObjectKey::for_account_filter().to_entry_key(&EntryPosition { section: PERMIT_SECTION, digest })
+    build_filter_key(PERMIT_SECTION, &digest)
+}
+
+/// States that an account may have been suspended at some time. It holds 64 bits of its digest.
+///
+/// A client of wire version 1 cannot order a suspension and a grant on another shard. So every shard
+/// stores this before the suspension, and then refuses that client's checks of the account.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SuspensionNotice([u8; 8]);
+
+impl SuspensionNotice {
+    /// Returns the notice for `account`.
+    pub fn for_account(account: &ObjectKey) -> Self {
+        Self(*account.digest.first_chunk().expect("a digest is longer than a notice"))
+    }
+
+    /// Returns the notice that must precede `body`, if that is a suspension.
+    pub fn for_write(body: &WriteBody) -> Option<Self> {
+        let WriteBody::SuspendAccount(account) = body else { return None };
+        Some(Self::for_account(&ObjectKey::for_account(account)))
+    }
+
+    /// Returns the state key of this notice. No read covers it.
+    pub fn to_key(self) -> Key {
+        build_filter_key(SUSPENSION_SECTION, &self.0)
+    }
+}
+
+fn build_filter_key(section: u8, prefix: &[u8]) -> Key {
+    let mut digest = Hash::default();
+    digest[..prefix.len()].copy_from_slice(prefix);
+    ObjectKey::for_account_filter().to_entry_key(&EntryPosition { section, digest })
 }
 
 /// The marked fingerprints that start with one prefix. The buckets of a shard cover all prefixes.
@@ -221,9 +252,17 @@ pub enum FilterChange {
     Permit(Hash),
     /// Raises the stage. Only an admin may send it.
     Raise(FilterStage),
+    /// Stores notices, at any stage. [`Self::list_announcements`] limits their number.
+    Announce(Vec<SuspensionNotice>),
 }
 
 impl FilterChange {
+    /// Lists the changes that store `notices`.
+    pub fn list_announcements(notices: impl IntoIterator<Item = SuspensionNotice>) -> Vec<Self> {
+        let notices = Vec::from_iter(notices);
+        notices.chunks(CHANGE_NOTICES_MAX).map(|chunk| Self::Announce(chunk.to_vec())).collect()
+    }
+
     /// Returns the write of `changes` to the filter of `shard`.
     ///
     /// # Panics
@@ -240,6 +279,10 @@ impl FilterChange {
                 Self::Mark(marks) => format!(
                     "mark:{}",
                     hex::encode(Vec::from_iter(marks.iter().flat_map(|mark| mark.0)))
+                ),
+                Self::Announce(notices) => format!(
+                    "suspension:{}",
+                    hex::encode(Vec::from_iter(notices.iter().flat_map(|notice| notice.0)))
                 ),
                 Self::Permit(digest) => format!("permit:{}", hex::encode(digest)),
                 Self::Raise(stage) => format!("stage:{}", hex::encode([*stage as u8])),
@@ -275,6 +318,9 @@ impl FilterChange {
         match (name, bytes.as_chunks()) {
             ("mark", (marks, [])) => {
                 Some(Self::Mark(marks.iter().copied().map(Fingerprint).collect()))
+            }
+            ("suspension", _) if let (notices, []) = bytes.as_chunks() => {
+                Some(Self::Announce(notices.iter().copied().map(SuspensionNotice).collect()))
             }
             ("permit", _) => decode(&bytes).ok().map(Self::Permit),
             ("stage", _) => decode(&bytes).ok().map(Self::Raise),

@@ -62,7 +62,12 @@ impl ObjectKey {
 
     /// Returns the key of a user's or service's account.
     pub fn for_account(account: &Principal) -> Self {
-        Self::new(ObjectKind::Account, &account.compute_digest())
+        Self::for_principal_digest(&account.compute_digest())
+    }
+
+    /// Returns the key of the account whose principal has this `digest`.
+    pub fn for_principal_digest(digest: &Hash) -> Self {
+        Self::new(ObjectKind::Account, digest)
     }
 
     /// Returns the key of a credential.

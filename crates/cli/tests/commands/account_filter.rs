@@ -5,7 +5,8 @@ use freshledger_cluster::InitOptions;
 use freshledger_protocol::account_filter::{FilterChange, FilterStage};
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
-    GroupChange, Identifier, NodeId, Principal, RequestId, Role, ShardId, Write, WriteBody,
+    EntryPosition, GroupChange, Identifier, NodeId, ObjectKey, Principal, Read, RequestId, Role,
+    ShardId, Write, WriteBody,
 };
 
 use crate::raw_connection::{RawConnection, build_request, find_document};
@@ -97,6 +98,40 @@ async fn deletion_of_an_older_client_is_refused_with_the_advice_to_upgrade() {
         "{response:?}"
     );
     assert_eq!(cluster.check_access(&format!("{document} {user}")), "viewer");
+}
+
+/// Such a client may have read the account before the suspension, or read it after the resumption.
+#[tokio::test]
+async fn client_of_wire_version_1_gets_no_grant_or_membership_of_an_account_after_its_suspension() {
+    let (cluster, document) = (TestCluster::start(), find_document(DOCUMENT_SHARD));
+    let [resumed, suspended, deleted, active] =
+        Vec::from_iter(list_users().take(4)).try_into().unwrap();
+    cluster.run_script(&format!(
+        "suspend-account {resumed}; resume-account {resumed}; cluster activate-filter --dir .; \
+         suspend-account {suspended}; delete-account {deleted}; grant {document} anyone viewer"
+    ));
+    let mut connection = RawConnection::open(&cluster, NodeId(1), "reader").await;
+    for (user, is_refused) in
+        [(&resumed, true), (&suspended, true), (&deleted, false), (&active, false)]
+    {
+        let position = EntryPosition::for_principal(user);
+        for read in [
+            Read::Access { object: ObjectKey::for_document(&document), position },
+            Read::Entry { object: ObjectKey::for_group(&document), position },
+        ] {
+            let shard = read.object().compute_shard(SHARD_COUNT);
+            let request = ShardRequest { reads: vec![read], ..ShardRequest::new(shard, 0) };
+            match connection.run_request(build_request(vec![request])).await {
+                Response::Refused(_, Refusal::Invalid(reason)) if is_refused => {
+                    assert!(reason.contains("upgrade the client"), "{reason}");
+                }
+                Response::Certified(_) if !is_refused => {}
+                response => panic!("unexpected response for {user}: {response:?}"),
+            }
+        }
+    }
+    assert_eq!(cluster.check_access(&format!("{document} {resumed}")), "viewer");
+    cluster.run_successfully("audit");
 }
 
 #[tokio::test]

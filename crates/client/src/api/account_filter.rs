@@ -1,23 +1,23 @@
-//! The writes to the [account filter](freshledger_protocol::account_filter): the marks and permits
+//! The writes to the [account filter](freshledger_protocol::account_filter): the marks, permits and notices
 //! that precede a deletion or a suspension, and the activation. Each step begins after the previous one
 //! has succeeded on every shard.
 
 use std::collections::BTreeMap;
 
 use freshledger_protocol::account_filter::{
-    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint,
+    CHANGE_FINGERPRINTS_MAX, FilterChange, FilterStage, Fingerprint, SuspensionNotice,
 };
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{CredentialRole, ObjectKey, Read, ShardId};
+use freshledger_protocol::{CredentialRole, FormatVersion, ObjectKey, Read, ShardId};
 use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
-use futures_util::future::{BoxFuture, try_join_all};
+use futures_util::future::{BoxFuture, try_join, try_join_all};
 use serde::Serialize;
 
 use super::write_pipeline::{IndexedResult, WritePipeline};
 use crate::job::ShardResults;
-use crate::{Client, Error, Unavailable};
+use crate::{Client, Error, Receipt, Unavailable};
 
 /// The result of [`Client::activate_account_filter`].
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -28,19 +28,45 @@ pub struct FilterActivation {
 }
 
 impl<'a> WritePipeline<'a> {
-    /// Performs `writes`, each of which changes an account. If a mark or a permit fails, all of them
+    /// Performs `writes`, each of which changes an account. If a mark, a permit or a notice fails, all of them
     /// fail without an effect. A resumption needs neither, and leaves the marks.
     pub(super) async fn change_accounts(
         self,
         writes: Vec<(ShardId, PendingWrite)>,
     ) -> Vec<IndexedResult> {
         let accounts = list_disabled_accounts(writes.iter().map(|(_, write)| write));
+        let notices = writes.iter().filter_map(|(_, it)| SuspensionNotice::for_write(it.body()));
+        let announcements = FilterChange::list_announcements(notices);
         if !accounts.is_empty()
-            && let Err(error) = self.permit_deletions(&accounts).await
+            && let Err(error) = self.prepare_shards(&accounts, &announcements).await
         {
             return writes.iter().map(|(_, write)| (write.index(), Err(error.clone()))).collect();
         }
         self.write_to_shards(writes).await
+    }
+
+    /// Obtains any permits for `accounts`, and meanwhile stores `announcements` on every shard.
+    async fn prepare_shards(
+        self,
+        accounts: &[ObjectKey],
+        announcements: &[FilterChange],
+    ) -> Result<(), Error> {
+        let (has_permits, receipts) =
+            try_join(self.permit_deletions(accounts), self.change_all_filters(announcements))
+                .await?;
+        // A shard below format version 3 ignores a notice. A permit proves that there is none.
+        if !has_permits {
+            try_join_all(receipts.into_iter().map(|receipt| self.require_version_3(receipt)))
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn require_version_3(self, receipt: Receipt) -> Result<(), Error> {
+        match self.context.with_class(Class::Read).read_format_version(receipt).await? {
+            Some(version) if version >= FormatVersion::V3 => Ok(()),
+            _ => Err(Unavailable::OutdatedCell(receipt.shard).into()),
+        }
     }
 
     /// A shard may have begun to require permits after [`Self::change_accounts`] read its stage. So if
@@ -111,21 +137,29 @@ impl<'a> WritePipeline<'a> {
             chunks.map(|chunk| FilterChange::Mark(chunk.to_vec())),
         ))
         .await
+        .map(drop)
     }
 
-    async fn change_all_filters(self, changes: &[FilterChange]) -> Result<(), Error> {
-        try_join_all(self.list_shards().map(|shard| self.change_filter(shard, changes))).await?;
-        Ok(())
+    async fn change_all_filters(self, changes: &[FilterChange]) -> Result<Vec<Receipt>, Error> {
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let writes = self.list_shards().map(|shard| self.change_filter(shard, changes));
+        Ok(try_join_all(writes).await?.concat())
     }
 
     /// No change to a filter alters an answer, so an unknown outcome is reported as its cause.
-    async fn change_filter(self, shard: ShardId, changes: &[FilterChange]) -> Result<(), Error> {
+    async fn change_filter(
+        self,
+        shard: ShardId,
+        changes: &[FilterChange],
+    ) -> Result<Vec<Receipt>, Error> {
         let writes = changes.chunks(WRITE_CHANGES_MAX).map(|chunk| {
             let body = FilterChange::build_write(shard, self.context.state.shard_count, chunk);
             PendingWrite::new(0, body.into())
         });
         let results = self.write_to_shard(shard, writes.collect()).await;
-        results.into_iter().try_for_each(|(_, result)| result.map(drop).map_err(extract_cause))
+        results.into_iter().map(|(_, result)| result.map_err(extract_cause)).collect()
     }
 
     async fn raise_stage(self, stage: FilterStage) -> Result<(), Error> {

@@ -2,8 +2,8 @@
 
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
-    CredentialId, CredentialRole, Identifier, InputError, LeafRead, ObjectKey, ObjectStatus,
-    Principal, Read, ShardId,
+    CredentialId, CredentialRole, FormatVersion, Identifier, InputError, LeafRead, ObjectKey,
+    ObjectStatus, Principal, Read, ShardId,
 };
 use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
 use std::time::Instant;
@@ -11,7 +11,7 @@ use std::time::Instant;
 use super::{unwrap_results, unwrap_single};
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
-use crate::{Client, Error};
+use crate::{Client, Error, Receipt};
 use freshledger_protocol::wire::ShardRequest;
 
 /// Reads wait for a call's earlier reads for at most its remaining time divided by this.
@@ -146,6 +146,17 @@ impl CallContext<'_> {
         };
         let ShardResults { head, leaves, .. } = self.certify_request(request).await?;
         Ok(LeafPage { head, leaves })
+    }
+
+    /// Returns the format version of the leaf of `receipt`, or `None` if the log lacks that leaf.
+    pub(super) async fn read_format_version(
+        self,
+        receipt: Receipt,
+    ) -> Result<Option<FormatVersion>, Error> {
+        let read = LeafRead::Range { start: receipt.leaf_index, count: 1 };
+        let page = self.read_leaves(receipt.shard, read).await?;
+        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
+        Ok(leaf.transpose()?.map(|leaf| leaf.format_version))
     }
 }
 

@@ -12,8 +12,8 @@ use freshledger_protocol::limits::{
 };
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, FormatVersion, GroupChange, Identifier, InputError, LeafRead,
-    Principal, Read, Rejection, WriteBody,
+    DocumentChange, EntryPosition, FormatVersion, GroupChange, Identifier, InputError, Principal,
+    Read, Rejection, WriteBody,
 };
 use freshledger_verifier::BrokenVariant;
 use serde::Serialize;
@@ -156,11 +156,8 @@ impl<BuildBody: Fn(&[Principal]) -> WriteBody> Revocation<'_, BuildBody> {
 
     /// Fails if `fence` has a leaf of version 1, which rejects no late grant to another principal.
     async fn check_format_version(&self, fence: Receipt) -> Result<(), Error> {
-        let read = LeafRead::Range { start: fence.leaf_index, count: 1 };
-        let page = self.get_read_context().read_leaves(fence.shard, read).await?;
-        let leaf = page.leaves.first().map(|leaf| leaf.decode().map_err(Error::InvalidProof));
-        match leaf.transpose()? {
-            Some(leaf) if leaf.format_version >= FormatVersion::V2 => Ok(()),
+        match self.get_read_context().read_format_version(fence).await? {
+            Some(version) if version >= FormatVersion::V2 => Ok(()),
             _ => Err(Unavailable::OutdatedFormat(fence.shard).into()),
         }
     }

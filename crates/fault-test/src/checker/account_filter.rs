@@ -16,6 +16,7 @@ pub(super) struct FilterReplay {
     stage: u8,
     marks: BTreeSet<u32>,
     permits: BTreeSet<Hash>,
+    notices: BTreeSet<[u8; 8]>,
     deleted_accounts: BTreeSet<Hash>,
     /// The newest leaf of each group that carries changes to the filter.
     last_leaf_indexes: HashMap<ObjectKey, u64>,
@@ -41,6 +42,7 @@ impl FilterReplay {
             let bytes = Vec::from_iter(digits.flat_map(|digits| u8::from_str_radix(digits, 16)));
             match name {
                 "stage" => self.stage = self.stage.max(bytes[0]),
+                "suspension" => self.notices.extend(bytes.as_chunks().0),
                 "permit" => self.permits.extend(bytes.first_chunk()),
                 _ => self
                     .marks
@@ -62,6 +64,7 @@ impl FilterReplay {
         }));
         records.extend((self.stage > 0).then(|| (build_key(0, &[]), vec![self.stage])));
         records.extend(self.permits.iter().map(|digest| (build_key(2, digest), Vec::new())));
+        records.extend(self.notices.iter().map(|prefix| (build_key(3, prefix), Vec::new())));
         if !self.marks.is_empty() {
             self.append_buckets(0, 0, &mut records);
         }

@@ -1,15 +1,21 @@
 //! Tells a client of wire version 1 or 2 to upgrade, in place of an answer that it could not use.
 //!
-//! No safety rule depends on this module. Such a client rejects those answers as malformed.
+//! Such a client rejects a newer record as malformed, so that refusal only explains the failure. But
+//! one of wire version 1 reads an account once, in parallel with the document, and could combine a grant
+//! with a status from before or after a suspension. Only the refusal prevents that.
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
-use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest};
-use freshledger_protocol::{Entry, FormatVersion, Header, Leaf, LeafContent, Read, decode};
+use freshledger_protocol::account_filter::SuspensionNotice;
+use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest, WIRE_VERSION_MIN};
+use freshledger_protocol::{
+    Entry, FormatVersion, Header, Leaf, LeafContent, ObjectKey, Read, decode,
+};
 
 use crate::state_machine::lacks_permit;
 
-/// Returns the refusal that an older client gets instead of `answer`, which was built from `state`.
+/// Returns the refusal that a client of `wire_version` gets instead of `answer`, which was built from `state`.
 pub fn find_upgrade_refusal(
+    wire_version: u16,
     request: &ShardRequest,
     answer: &ShardAnswer,
     state: &StateTree,
@@ -23,11 +29,32 @@ pub fn find_upgrade_refusal(
             return Ok(Some(Refusal::Invalid(reason.to_owned())));
         }
     }
+    if wire_version == WIRE_VERSION_MIN && has_suspension_notice(&request.reads, state, access)? {
+        let reason = "the account is or was suspended; upgrade the client to the nodes' release";
+        return Ok(Some(Refusal::Invalid(reason.to_owned())));
+    }
     let is_unreadable = answer.leaves.iter().any(|(_, leaf)| is_newer_leaf(leaf))
         || has_newer_record(&request.reads, state, access)?;
     let reason = "the answer holds a parent, an expiry, a suspension or an actor; \
         upgrade the client to the nodes' release";
     Ok(is_unreadable.then(|| Refusal::Invalid(reason.to_owned())))
+}
+
+/// Returns whether one of `reads` asks for the access or a membership of an account with a notice.
+fn has_suspension_notice(
+    reads: &[Read],
+    state: &StateTree,
+    access: PageAccess,
+) -> Result<bool, PageError> {
+    for read in reads {
+        let (Read::Access { position, .. } | Read::Entry { position, .. }) = read else { continue };
+        let account = ObjectKey::for_principal_digest(&position.digest);
+        let key = SuspensionNotice::for_account(&account).to_key();
+        if state.get_with_access(&key, access)?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn is_newer_leaf(bytes: &[u8]) -> bool {

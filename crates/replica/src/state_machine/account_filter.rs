@@ -54,6 +54,9 @@ impl Batch {
                 FilterChange::Permit(digest) if stage > FilterStage::Absent => {
                     self.editor.insert(compute_permit_key(digest), &[])?
                 }
+                FilterChange::Announce(notices) if self.format_version >= FormatVersion::V3 => {
+                    notices.iter().try_for_each(|it| self.editor.insert(it.to_key(), &[]))?
+                }
                 _ => {}
             }
         }

@@ -173,7 +173,9 @@ impl NodeBackend {
         if self.wire_version >= ACCOUNT_FILTER_WIRE_VERSION {
             return Ok(Ok(answer));
         }
-        Ok(find_upgrade_refusal(request, &answer, &version.state, access)?.map_or(Ok(answer), Err))
+        let refusal =
+            find_upgrade_refusal(self.wire_version, request, &answer, &version.state, access)?;
+        Ok(refusal.map_or(Ok(answer), Err))
     }
 
     /// A failed task or channel means that the process is stopping.
