@@ -174,6 +174,9 @@ async fn report_fork(client: &Client, evidence: &ForkEvidence) {
             format!("The nodes verified the evidence and fenced shard {shard}.")
         }
         Ok(ForkReport::Consistent) => format!("The nodes found no conflict on shard {shard}."),
+        Ok(ForkReport::Retired) => format!(
+            "Shard {shard} is not fenced, because only retired members signed the older head."
+        ),
         Ok(ForkReport::Disabled) => return,
         Err(error) => format!("The evidence cannot be reported to the nodes: {error}"),
     });

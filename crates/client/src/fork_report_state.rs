@@ -15,6 +15,8 @@ pub enum ForkReport {
     Fenced,
     /// The cell's log contains every certified head of the evidence.
     Consistent,
+    /// The cell refuses a head of the evidence, because its signers are retired, as after a restore.
+    Retired,
     /// [`crate::Client::disable_fork_reports`] was called.
     Disabled,
 }

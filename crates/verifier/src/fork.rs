@@ -1,5 +1,6 @@
 //! Compares two trusted heads of one shard, and keeps them as evidence if they conflict.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -7,6 +8,10 @@ use freshledger_proof::{Hash, log};
 use freshledger_protocol::wire::Request;
 
 use crate::{CertifiedHead, InvalidProof, TrustedHead, VerifyError};
+
+const RESTORE_ADVICE: &str = "; all members changed in between, as in `cluster restore`. If the operator confirms a restore, \
+    it has lost writes that this client has seen: stop the client, rename its head file and cursors to keep them as \
+    evidence, and repeat its writes since the backup";
 
 /// How two trusted heads conflict.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -42,6 +47,17 @@ impl ForkEvidence {
     pub fn kind(&self) -> &ForkKind {
         &self.kind
     }
+
+    /// Returns whether the shard has no member in both heads' manifests, as after a restore of the
+    /// cluster from a backup.
+    pub fn has_disjoint_members(&self) -> bool {
+        let [smaller, larger] = [&self.heads.smaller, &self.heads.larger].map(|head| {
+            let cells = head.manifest().cells.iter();
+            let cells = cells.filter(|cell| cell.shards.contains(head.shard));
+            BTreeSet::from_iter(cells.flat_map(|cell| &cell.members).map(|member| member.id))
+        });
+        smaller.is_disjoint(&larger)
+    }
 }
 
 impl fmt::Display for ForkEvidence {
@@ -57,7 +73,8 @@ impl fmt::Display for ForkEvidence {
                 formatter,
                 "fork on shard {shard}: the certified heads of sizes {smaller} and {larger} conflict"
             ),
-        }
+        }?;
+        if self.has_disjoint_members() { formatter.write_str(RESTORE_ADVICE) } else { Ok(()) }
     }
 }
 

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use freshledger_client::{
     Client, ClientConfig, ClientOptions, Decision, SavedHeads, load_cursor, save_cursor,
 };
-use freshledger_cluster::InitOptions;
+use freshledger_cluster::{InitOptions, PortReservation, TemporaryCluster};
 use freshledger_protocol::{NodeId, ShardId, WriteBody};
 use freshledger_server::ArchiveSettings;
 use serde_json::{Value, json};
@@ -73,7 +73,9 @@ fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing
     let files = ["admin", "writer"].map(|it| cluster.path().join(format!("clients/{it}/heads")));
     assert_eq!(report["newer_head_files"], json!(files));
     for config in ["client.toml", "admin.toml", "client.toml"] {
-        cluster.run_json(&format!("check plan user:bob --config {config}")).expect_code(4);
+        let output = cluster.run_json(&format!("check plan user:bob --config {config}"));
+        let output = output.expect_error(4, "`cluster restore`").expect_error(4, "is not fenced");
+        output.expect_error(4, "rename its head file");
     }
     cluster.write_file("clients/reader/manifest", old_manifest);
     assert_eq!(cluster.check_access("plan user:alice --config reader.toml"), "denied");
@@ -90,6 +92,37 @@ fn older_client_continues_after_a_restore_and_newer_client_fails_without_fencing
     lose_all_disks(&cluster);
     restore_and_start(&cluster);
     assert_eq!(cluster.check_access("plan user:bob"), "denied");
+}
+
+#[test]
+fn rehearsal_serves_the_backup_under_a_manifest_that_the_real_clients_reject() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_script(&format!("grant plan user:alice editor; {BACKUP}"));
+    // The log then has five epochs that only the real root key verifies.
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    cluster.run_script(&format!("{BACKUP}; revoke plan user:alice"));
+    let manifest = cluster.read_file("manifest");
+    fs::remove_file(cluster.path().join("root.key")).unwrap();
+    cluster.run_command("cluster restore --dir . --from backup").expect_error(2, "root.key");
+
+    let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::new(15).unwrap());
+    let (path, port) = (directory.path().display().to_string(), ports.base_port());
+    let command =
+        format!("cluster restore --dir . --from backup --rehearse {path} --base-port {port}");
+    cluster.run_command(&format!("{command} --yes")).expect_code(2);
+    cluster.run_command(&command).expect_code(0);
+    cluster.run_command(&command.replace(&path, ".")).expect_error(2, "exists");
+    let program = env!("CARGO_BIN_EXE_freshledger");
+    let rehearsal = TemporaryCluster::adopt(program, directory, ports).unwrap();
+    rehearsal.start_stopped_nodes().unwrap();
+    let arguments = format!("plan user:alice --config {path}/client.toml");
+    assert_eq!(cluster.check_access(&arguments), "editor");
+    assert_eq!(cluster.check_access("plan user:alice"), "denied");
+    assert_eq!(cluster.read_file("manifest"), manifest);
+
+    fs::copy(format!("{path}/manifest"), cluster.path().join("clients/reader/manifest")).unwrap();
+    cluster.run_json("check plan user:alice --config reader.toml").expect_error(2, "root key");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::path::Path;
 use freshledger_proof::Hash;
 use freshledger_proof::log::Frontier;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{Head, InputError, PublicKey, ShardId};
+use freshledger_protocol::{Head, InputError, PublicKey, ShardId, ShardMask};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
 use freshledger_verifier::{
     self as verifier, CertifiedHead, SavedHeads, UnlinkedHeads, VerifyError,
@@ -13,7 +13,7 @@ use freshledger_verifier::{
 
 use crate::call::{Call, CallContext};
 use crate::job::{ShardResults, Work};
-use crate::{Client, Error};
+use crate::{Client, Error, Unavailable};
 
 /// Atomically writes `heads` to the cursor file at `path`.
 pub fn save_cursor(path: &Path, heads: &SavedHeads) -> Result<(), FileError> {
@@ -111,11 +111,42 @@ impl Client {
 
     /// Returns a fresh head of every shard, each proven to extend the head in `cursor`.
     pub async fn fetch_heads_since(&self, cursor: &SavedHeads) -> Result<SavedHeads, Error> {
-        if cursor.manifest().cluster_id != self.manifest().cluster_id {
-            return Err(InputError::new("cursor", "it belongs to another cluster").into());
-        }
+        self.validate_cursor(cursor)?;
         let context = self.begin_call();
         let heads = context.fetch_heads().await?;
         context.link_heads(UnlinkedHeads::for_cursor(cursor, &heads)).await
+    }
+
+    /// Like [`Self::fetch_heads_since`], but a fenced shard keeps its head in `cursor`. Also returns
+    /// those shards.
+    pub async fn fetch_unfenced_heads_since(
+        &self,
+        cursor: &SavedHeads,
+    ) -> Result<(SavedHeads, ShardMask), Error> {
+        self.validate_cursor(cursor)?;
+        let context = self.begin_call();
+        let (mut call, mut heads, mut fenced_shards) =
+            (Call::new(context), Vec::new(), ShardMask::EMPTY);
+        for shard in cursor.manifest().shards().iter() {
+            call.add_job(shard, shard, |reply| Work::Certify(ShardRequest::new(shard, 0), reply));
+        }
+        while let Some((shard, result)) = call.receive_result().await {
+            heads.push(match (result, cursor.get_head(shard)) {
+                (Err(Error::Unavailable(Unavailable::Fenced(_))), Some(earlier)) => {
+                    fenced_shards.insert(shard);
+                    earlier.clone()
+                }
+                (result, _) => result?.head,
+            });
+        }
+        let heads = SavedHeads::new(self.manifest(), heads);
+        Ok((context.link_heads(UnlinkedHeads::for_cursor(cursor, &heads)).await?, fenced_shards))
+    }
+
+    fn validate_cursor(&self, cursor: &SavedHeads) -> Result<(), InputError> {
+        if cursor.manifest().cluster_id != self.manifest().cluster_id {
+            return Err(InputError::new("cursor", "it belongs to another cluster"));
+        }
+        Ok(())
     }
 }

@@ -61,7 +61,7 @@ pub(crate) async fn report_fork(
     for member in cells.flat_map(|cell| &cell.members) {
         results.push(send_heads(state, member, evidence, timeout));
     }
-    let (mut conflict_count, mut consistent_count) = (0, 0);
+    let (mut conflict_count, mut consistent_count, mut retired_count) = (0, 0, 0);
     let mut failure = Error::from(Unavailable::Timeout(shard));
     // Three fenced members leave no quorum, whether or not the others have heard of them.
     while conflict_count < QUORUM
@@ -70,12 +70,14 @@ pub(crate) async fn report_fork(
         match result {
             Ok(true) => conflict_count += 1,
             Ok(false) => consistent_count += 1,
+            Err(Error::InvalidInput(_)) if evidence.has_disjoint_members() => retired_count += 1,
             Err(error) => failure = error,
         }
     }
     let report = match (conflict_count, consistent_count) {
         (FENCE_WITNESS_COUNT.., _) => ForkReport::Fenced,
         (_, QUORUM..) => ForkReport::Consistent,
+        _ if retired_count >= QUORUM => ForkReport::Retired,
         _ => return Err(failure),
     };
     state.fork_reports.decided.lock().insert(shard, (evidence.clone(), report));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_audit::RangeReader;
 use freshledger_client::{Client, SavedHeads};
-use freshledger_protocol::Head;
+use freshledger_protocol::{Head, ShardMask};
 
 use super::store::{CHUNK_BYTES_TARGET, Chunk, LogPrefix};
 use super::{BackupStore, map_in_parallel};
@@ -17,11 +17,13 @@ pub struct BackupSummary {
     pub heads: SavedHeads,
     /// The leaves that the previous backup lacked.
     pub added_leaf_count: u64,
+    /// The shards that stay at the previous backup's heads, because they are fenced.
+    pub fenced_shards: ShardMask,
 }
 
 impl ClusterDirectory {
-    /// Makes `store` hold every write that was acknowledged before the call. `timeout` limits each
-    /// request. After an error, `store` still holds its previous backup.
+    /// Makes `store` hold every write that was acknowledged before the call, except on a fenced shard.
+    /// `timeout` limits each request. After an error, `store` still holds its previous backup.
     pub fn update_backup(
         &self,
         store: &BackupStore,
@@ -31,16 +33,18 @@ impl ClusterDirectory {
         let _lock = self.lock_subdirectory(".")?;
         let previous = store.load_heads(&self.root_key)?;
         let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
-        let heads = match &previous {
-            Some(previous) => store.runtime.block_on(client.fetch_heads_since(previous))?,
-            None => store.runtime.block_on(client.fetch_heads())?,
+        let (heads, fenced_shards) = match &previous {
+            Some(previous) => {
+                store.runtime.block_on(client.fetch_unfenced_heads_since(previous))?
+            }
+            None => (store.runtime.block_on(client.fetch_heads())?, ShardMask::EMPTY),
         };
         let leaf_counts = map_in_parallel(heads.heads(), |head| {
             let stored = previous.as_ref().and_then(|previous| previous.get_head(head.shard));
             download_shard(&client, store, stored.map(|it| it.head()), head)
         })?;
-        store.save_heads(&heads)?;
-        Ok(BackupSummary { heads, added_leaf_count: leaf_counts.iter().sum() })
+        store.save_heads(&heads, fenced_shards)?;
+        Ok(BackupSummary { heads, added_leaf_count: leaf_counts.iter().sum(), fenced_shards })
     }
 }
 

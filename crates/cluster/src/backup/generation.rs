@@ -25,8 +25,9 @@ use crate::files::create_private_directory;
 
 pub(super) struct Generation<'a> {
     pub(super) backup: &'a VerifiedBackup<'a>,
-    /// It replaces every member of the backup's manifest.
+    /// It has no member of the backup's manifest.
     pub(super) manifest: &'a TrustedManifest,
+    /// The backup's root key, except in a rehearsal.
     pub(super) root: SigningKey,
 }
 
@@ -53,8 +54,9 @@ impl Generation<'_> {
         let VerifiedBackup { store, heads, shards, .. } = self.backup;
         let (root_key, runtime) = (self.root.public_key(), store.runtime.handle().clone());
         let mut builder =
-            ShardBuilder::create(directory, root_key, heads.manifest(), head.shard, runtime)
+            ShardBuilder::create(directory, root_key, self.manifest, head.shard, runtime)
                 .with_path(directory)?;
+        builder.set_root_key(*heads.manifest().root_key());
         for end in &shards[head.shard.index()].chunk_ends {
             match builder.replay_leaves(&store.load_chunk(*end)?.leaves) {
                 Err(ShardBuildError::Replay(error)) => Err(store.build_chunk_error(*end, error)),
@@ -65,6 +67,7 @@ impl Generation<'_> {
             let reason = "the replay does not give the certified head";
             return Err(store.build_chunk_error(LogPrefix::from_head(head), reason));
         }
+        builder.set_root_key(root_key);
         self.append_leaves(&mut builder).with_path(directory)?;
         builder.save_checkpoint().with_path(directory)
     }
@@ -75,7 +78,7 @@ impl Generation<'_> {
         let Head { shard, mut epoch, .. } = builder.get_head();
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
-        let cluster_id = heads.manifest().cluster_id;
+        let cluster_id = self.manifest.cluster_id;
         while let Some(next_epoch) = self.manifest.find_next_epoch(shard, epoch) {
             epoch = next_epoch;
             let signature = self.root.sign(&EpochStatement { cluster_id, shard, epoch });

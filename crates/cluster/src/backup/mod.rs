@@ -3,6 +3,7 @@
 mod cross_shard;
 mod download;
 mod generation;
+mod rehearsal;
 mod restore;
 mod store;
 mod verification;

@@ -42,10 +42,30 @@ impl ClusterDirectory {
     /// **The caller asserts that every other copy of those keys is destroyed.**
     pub fn restore_backup(&self, backup: &VerifiedBackup) -> Result<RestoreSummary, ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        let root = self.load_root_private_key()?;
         let previous = self.select_newest_manifest(backup)?;
         self.require_stopped_and_empty(&previous)?;
-        let (manifest, successors) = self.replace_all_members(&previous)?;
+        self.start_generation(&previous, backup)
+    }
+
+    /// Fails if this directory lacks a key or a configuration that a restore of `backup` needs.
+    /// It signs and changes nothing.
+    pub fn validate_restore(&self, backup: &VerifiedBackup) -> Result<(), ClusterError> {
+        self.load_root_private_key()?;
+        self.replace_all_members(&*self.select_newest_manifest(backup)?).map(drop)
+    }
+
+    /// Replaces the members of `previous` by ones that hold `backup`.
+    pub(super) fn start_generation(
+        &self,
+        previous: &Manifest,
+        backup: &VerifiedBackup,
+    ) -> Result<RestoreSummary, ClusterError> {
+        let root = self.load_root_private_key()?;
+        let (mut manifest, mut successors) = self.replace_all_members(previous)?;
+        // Only a rehearsal's manifest can begin below the backup's epochs.
+        while !exceeds_epochs(&manifest, backup) {
+            (manifest, successors) = self.replace_all_members(&manifest)?;
+        }
         let signed = SignedManifest::new(manifest.clone(), &root.to_signing_key());
         let trusted =
             TrustedManifest::open(&self.root_key, signed.clone()).with_path(&self.path)?;
@@ -199,6 +219,16 @@ impl ClusterDirectory {
         };
         Ok(self.list_client_directories()?.into_iter().filter_map(find_newer_file).collect())
     }
+}
+
+/// Returns whether every shard has a later epoch in `manifest` than in `backup`.
+fn exceeds_epochs(manifest: &Manifest, backup: &VerifiedBackup) -> bool {
+    backup.heads.heads().iter().all(|head| {
+        manifest
+            .cells
+            .iter()
+            .any(|cell| cell.shards.contains(head.shard) && cell.epoch > head.epoch)
+    })
 }
 
 /// Returns whether `settings` changed, which they do not when an interrupted restore is repeated.

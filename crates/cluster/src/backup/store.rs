@@ -10,7 +10,7 @@ use std::path::Path;
 use freshledger_client::SavedHeads;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, hash_leaf};
-use freshledger_protocol::{Head, InputError, PublicKey, ShardId, decode, encode};
+use freshledger_protocol::{Head, InputError, PublicKey, ShardId, ShardMask, decode, encode};
 use freshledger_storage::archive::Archive;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,6 +18,8 @@ use crate::ClusterError;
 use crate::error::WithPath;
 
 const HEADS_OBJECT: &str = "heads.json";
+/// The mask of the shards whose heads the last backup kept from an earlier one. It only adds a warning.
+const FENCED_SHARDS_OBJECT: &str = "fenced-shards";
 /// The last byte is the version of the format.
 const CHUNK_MAGIC: [u8; 8] = *b"FLDGBAK1";
 /// A chunk ends with the leaf that reaches this length.
@@ -120,9 +122,23 @@ impl BackupStore {
         Err(ClusterError::InvalidBackup { path: self.location().join(HEADS_OBJECT), reason })
     }
 
-    /// Completes a backup. The store must hold every chunk of `heads`.
-    pub(super) fn save_heads(&self, heads: &SavedHeads) -> Result<(), ClusterError> {
-        Ok(self.archive.replace_object(HEADS_OBJECT, heads.to_json().as_bytes())?)
+    /// Completes a backup. The store must hold every chunk of `heads`. After an interruption, the
+    /// stored mask covers the `fenced_shards` of whichever heads are stored.
+    pub(super) fn save_heads(
+        &self,
+        heads: &SavedHeads,
+        fenced_shards: ShardMask,
+    ) -> Result<(), ClusterError> {
+        let save_mask = |mask| self.archive.replace_object(FENCED_SHARDS_OBJECT, &encode(&mask));
+        save_mask(self.load_fenced_shards()? | fenced_shards)?;
+        self.archive.replace_object(HEADS_OBJECT, heads.to_json().as_bytes())?;
+        Ok(save_mask(fenced_shards)?)
+    }
+
+    /// A damaged mask stands for every shard.
+    pub(super) fn load_fenced_shards(&self) -> Result<ShardMask, ClusterError> {
+        let bytes = self.archive.read_object(FENCED_SHARDS_OBJECT, OBJECT_BYTES_MAX)?;
+        Ok(bytes.map_or(ShardMask::EMPTY, |bytes| decode(&bytes).unwrap_or(ShardMask(u64::MAX))))
     }
 
     /// Returns the verified last chunk of `end`.

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use freshledger_client::SavedHeads;
-use freshledger_protocol::{Head, Leaf, PublicKey, decode};
+use freshledger_protocol::{Head, Leaf, PublicKey, ShardId, ShardMask, decode};
 
 use super::cross_shard::CrossShardState;
 use super::store::LogPrefix;
@@ -19,6 +19,7 @@ pub struct VerifiedBackup<'a> {
     /// Indexed by shard.
     pub(super) shards: Vec<VerifiedShard>,
     pub(super) cross_shard: CrossShardState,
+    fenced_shards: ShardMask,
 }
 
 #[derive(Debug, Default)]
@@ -38,6 +39,13 @@ impl VerifiedBackup<'_> {
     pub fn find_last_timestamp_ms(&self) -> Option<u64> {
         self.shards.iter().filter_map(|shard| shard.last_timestamp_ms).max()
     }
+
+    /// Lists the shards that were fenced during the last backup, and so are older than the others.
+    /// Each has the Unix time of its last leaf.
+    pub fn list_fenced_shards(&self) -> impl Iterator<Item = (ShardId, Option<u64>)> {
+        let shards = (self.fenced_shards & self.heads.manifest().shards()).iter();
+        shards.map(|shard| (shard, self.shards[shard.index()].last_timestamp_ms))
+    }
 }
 
 impl BackupStore {
@@ -48,7 +56,8 @@ impl BackupStore {
         let cross_shard = Mutex::default();
         let shards = map_in_parallel(heads.heads(), |head| self.verify_shard(head, &cross_shard))?;
         let cross_shard = cross_shard.into_inner().expect("no thread panicked");
-        Ok(VerifiedBackup { store: self, heads, shards, cross_shard })
+        let fenced_shards = self.load_fenced_shards()?;
+        Ok(VerifiedBackup { store: self, heads, shards, cross_shard, fenced_shards })
     }
 
     fn verify_shard(

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshledger_merkle::state::PageError;
-use freshledger_protocol::{Command, Leaf, LeafContent, Outcome, Rejection, decode};
+use freshledger_protocol::{Command, Leaf, LeafContent, Outcome, PublicKey, Rejection, decode};
 
 use super::StateMachine;
 use crate::RaftPosition;
@@ -63,6 +63,11 @@ impl StateMachine {
         }
         self.finish_batch(batch, self.version.position);
         Ok(())
+    }
+
+    /// Verifies later commands under `root_key`, so that one cluster can replay the log of another.
+    pub fn set_root_key(&mut self, root_key: PublicKey) {
+        self.config.root_key = root_key;
     }
 
     /// Declares that the replayed leaves are the log up to the Raft entry at `position`.

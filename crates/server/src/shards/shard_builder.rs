@@ -91,6 +91,11 @@ impl ShardBuilder {
         Ok(self.shard.log.sync()?)
     }
 
+    /// Makes later commands verify under `root_key`.
+    pub fn set_root_key(&mut self, root_key: PublicKey) {
+        self.machine.set_root_key(root_key);
+    }
+
     /// Executes `command` under the newest format version, and fails unless it adds a leaf.
     pub fn append_command(
         &mut self,

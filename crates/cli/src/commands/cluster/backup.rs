@@ -1,10 +1,11 @@
 //! `cluster backup` and `cluster restore`.
 
+use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
 use clap::Args;
 use freshledger_client::SavedHeads;
-use freshledger_cluster::{Address, BackupStore, ClusterDirectory, RestoreSummary};
+use freshledger_cluster::{Address, BackupStore, ClusterDirectory, RestoreSummary, VerifiedBackup};
 use serde_json::{Value, json};
 
 use crate::cluster_arguments::DirectoryArgument;
@@ -13,7 +14,8 @@ use crate::output::{Report, format_table, print_diagnostic};
 use crate::values::parse_duration;
 
 const LOSS_WARNING: &str = "A restore loses every write after this position, including revocations of access and of credentials.";
-const CONFIRMATION_REQUEST: &str = "Nothing was changed. Stop every node, empty its data directory, and destroy every copy of its \
+const CONFIRMATION_REQUEST: &str = "Nothing was changed. To test the backup, use --rehearse, never --yes: every client of this \
+    cluster accepts the result of --yes. For a real restore, stop every node, empty its data directory, and destroy every copy of its \
     signing.key and tls.pem outside this directory. Then confirm that and the loss with --yes.";
 
 #[derive(Debug, Args)]
@@ -38,10 +40,22 @@ pub(crate) struct RestoreArguments {
     /// A directory, or s3://BUCKET/PREFIX with the AWS_* environment variables
     #[arg(long, value_name = "LOCATION")]
     from: String,
-    /// Accept the loss of later writes, and confirm that the old nodes' keys are destroyed on their
-    /// hosts. Without it, the command only verifies the backup and states its position
+    /// Replace the real cluster: accept the loss of later writes, and confirm that the old nodes' keys
+    /// are destroyed. Without it, the command verifies the backup and DIR, and changes neither
     #[arg(long)]
     yes: bool,
+    /// Test the backup: restore it into a new local cluster, whose keys no real client accepts
+    #[arg(long, value_name = "NEW_DIR", conflicts_with = "yes")]
+    rehearse: Option<PathBuf>,
+    /// The first of the 15 ports of that cluster
+    #[arg(
+        long,
+        value_name = "PORT",
+        requires = "rehearse",
+        conflicts_with = "yes",
+        default_value_t = 8400
+    )]
+    base_port: u16,
 }
 
 pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> {
@@ -53,21 +67,55 @@ pub(super) fn run_backup(arguments: &BackupArguments) -> anyhow::Result<Report> 
     }
     let mut json = describe_position(&summary.heads);
     json["added_leaf_count"] = json!(summary.added_leaf_count);
-    let text = format!(
-        "The backup is complete. Leaves: {}, of which {} are new.",
-        json["leaf_count"], summary.added_leaf_count
-    );
-    Ok(Report::new(text, json))
+    let fenced_shards = Vec::from_iter(summary.fenced_shards.iter());
+    json["fenced_shards"] = json!(fenced_shards);
+    let counts =
+        format!("Leaves: {}, of which {} are new.", json["leaf_count"], summary.added_leaf_count);
+    if fenced_shards.is_empty() {
+        return Ok(Report::new(format!("The backup is complete. {counts}"), json));
+    }
+    for shard in fenced_shards {
+        print_diagnostic(&format!(
+            "Shard {shard} stays at the previous backup. It is fenced, because a client proved a rollback or fork."
+        ));
+    }
+    let text = format!("The backup is updated, except for the fenced shards. {counts}");
+    Ok(Report::new(text, json).with_status(ExitStatus::Unavailable))
 }
 
 pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report> {
     let cluster = arguments.directory.open_cluster()?;
     let store = BackupStore::open(&arguments.from)?;
     let backup = store.verify_backup(&cluster.root_key())?;
-    let last_write_time = backup.find_last_timestamp_ms().map(|timestamp_ms| {
+    let (mut lines, mut json) = describe_backup(&backup);
+    json["restored"] = json!(arguments.yes);
+    if let Some(path) = &arguments.rehearse {
+        ClusterDirectory::rehearse_restore(path, arguments.base_port, &backup)?;
+        json["rehearsal_directory"] = json!(path);
+        lines.push(format!(
+            "The real cluster is unchanged. Start the restored copy with `freshledger cluster up --dir {path:?}`."
+        ));
+        return Ok(Report::new(lines.join("\n"), json));
+    }
+    if !arguments.yes {
+        cluster.validate_restore(&backup)?;
+        print_diagnostic(CONFIRMATION_REQUEST);
+        return Ok(Report::new(lines.join("\n"), json).with_status(ExitStatus::BadInput));
+    }
+    let summary = cluster.restore_backup(&backup)?;
+    json["nodes"] = json!(Vec::from_iter(summary.manifest.members().map(|member| member.id)));
+    json["newer_head_files"] = json!(summary.newer_head_files);
+    lines.extend(list_next_steps(&cluster, &summary)?);
+    Ok(Report::new(lines.join("\n"), json))
+}
+
+/// Returns the lines and the JSON that state the position of `backup`, and what a restore loses.
+fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
+    let format_time = |timestamp_ms| {
         humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(timestamp_ms))
             .to_string()
-    });
+    };
+    let last_write_time = backup.find_last_timestamp_ms().map(format_time);
     let rows = backup.heads().heads().iter();
     let rows = rows.map(|it| format!("{}\t{}\t{}", it.shard, it.size, hex::encode(it.log_root)));
     let mut lines = vec![
@@ -78,19 +126,20 @@ pub(super) fn run_restore(arguments: &RestoreArguments) -> anyhow::Result<Report
         ),
         LOSS_WARNING.to_owned(),
     ];
+    let mut fenced_shards = Vec::new();
+    for (shard, timestamp_ms) in backup.list_fenced_shards() {
+        let time = timestamp_ms.map(format_time);
+        lines.push(format!(
+            "Shard {shard} was fenced, so it is from an earlier backup. Its last write: {}.",
+            time.as_deref().unwrap_or("none")
+        ));
+        fenced_shards.push(json!({ "shard": shard, "last_write_time": time }));
+    }
     let mut json = describe_position(backup.heads());
     json["last_write_time"] = json!(last_write_time);
+    json["fenced_shards"] = json!(fenced_shards);
     json["warning"] = json!(LOSS_WARNING);
-    json["restored"] = json!(arguments.yes);
-    if !arguments.yes {
-        print_diagnostic(CONFIRMATION_REQUEST);
-        return Ok(Report::new(lines.join("\n"), json).with_status(ExitStatus::BadInput));
-    }
-    let summary = cluster.restore_backup(&backup)?;
-    json["nodes"] = json!(Vec::from_iter(summary.manifest.members().map(|member| member.id)));
-    json["newer_head_files"] = json!(summary.newer_head_files);
-    lines.extend(list_next_steps(&cluster, &summary)?);
-    Ok(Report::new(lines.join("\n"), json))
+    (lines, json)
 }
 
 fn describe_position(heads: &SavedHeads) -> Value {
