@@ -156,7 +156,8 @@ def test_new_writes_and_records_arrive_under_timed_certificates(
 ) -> None:
     user = records.User("ann")
     grant = records.GrantUntil(user, records.Role.OWNER, 1000)
-    changes = [grant, records.ClearParent(), records.SetParent(parent, [bytes(32)])]
+    hints = [records.Object(0, bytes(32))]
+    changes = [grant, records.ClearParent(), records.SetParent(parent, hints)]
     with connect_client(cluster, document, schedule) as client:
         write = dataclasses.replace(client.build_write(changes), actor=records.Actor(user))
         assert client.fetch_answer(writes=[write]).writes[0].outcome == records.Changed()

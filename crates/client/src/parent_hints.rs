@@ -1,56 +1,82 @@
-//! The parents that a client expects documents to have, so that a check reads a chain in one step.
+//! The ancestors and inherited groups that a client expects documents to have, so that a check reads
+//! them in one step.
 //!
 //! No safety rule depends on this module. A hint only selects a read, and a check uses that read only
-//! if a record that it has proven names the same parent.
+//! if a record that it has proven names the same parent or group.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::OnceLock;
 
 use freshledger_proof::Hash;
+use freshledger_protocol::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX};
 use freshledger_protocol::{ObjectKey, ObjectKind, Read};
 use freshledger_verifier::{Check, ProvenRead};
 use parking_lot::Mutex;
 
 /// Fills a hash table of 16,384 slots, which takes about 1 MiB.
-const GENERATION_ENTRIES_MAX: usize = 14_336;
+const PARENT_ENTRIES_MAX: usize = 14_336;
+/// Takes at most 0.7 MiB.
+const GROUP_ENTRIES_MAX: usize = 3_584;
 
-/// Maps the digest of a document to that of its parent. An entry that is unused for a whole
-/// generation is dropped.
+/// A value for the digests of some documents. An entry that is not set for a whole generation of
+/// `ENTRIES_MAX` is dropped.
 #[derive(Default)]
-struct ParentTable {
-    current: HashMap<Hash, Hash>,
-    previous: HashMap<Hash, Hash>,
+struct HintTable<Value, const ENTRIES_MAX: usize> {
+    current: HashMap<Hash, Value>,
+    previous: HashMap<Hash, Value>,
 }
 
-impl ParentTable {
-    fn find_parent(&self, child: &Hash) -> Option<Hash> {
-        self.current.get(child).or_else(|| self.previous.get(child)).copied()
+impl<Value, const ENTRIES_MAX: usize> HintTable<Value, ENTRIES_MAX> {
+    fn find_value(&self, document: &Hash) -> Option<&Value> {
+        self.current.get(document).or_else(|| self.previous.get(document))
     }
 
-    fn set_parent(&mut self, child: Hash, parent: Option<Hash>) {
-        let Some(parent) = parent else {
-            self.current.remove(&child);
-            self.previous.remove(&child);
+    fn set_value(&mut self, document: Hash, value: Option<Value>) {
+        let Some(value) = value else {
+            self.current.remove(&document);
+            self.previous.remove(&document);
             return;
         };
-        if self.current.len() == GENERATION_ENTRIES_MAX {
+        if self.current.len() == ENTRIES_MAX {
             self.previous = std::mem::take(&mut self.current);
         }
-        self.current.insert(child, parent);
+        self.current.insert(document, value);
+    }
+}
+
+#[derive(Default)]
+struct HintTables {
+    parents: HintTable<Hash, PARENT_ENTRIES_MAX>,
+    /// The groups with a grant on a folder or on its ancestors.
+    groups: HintTable<Box<[ObjectKey]>, GROUP_ENTRIES_MAX>,
+}
+
+impl HintTables {
+    fn list_ancestors(&self, document: &ObjectKey) -> impl Iterator<Item = ObjectKey> {
+        let first = self.parents.find_value(&document.digest);
+        let digests = std::iter::successors(first, |child| self.parents.find_value(child));
+        digests.take(ANCESTORS_MAX).map(|&digest| ObjectKey { kind: ObjectKind::Document, digest })
     }
 }
 
 /// A client that has met no parent takes no lock.
 #[derive(Default)]
-pub(crate) struct ParentHints(OnceLock<Mutex<ParentTable>>);
+pub(crate) struct ParentHints(OnceLock<Box<Mutex<HintTables>>>);
 
 impl ParentHints {
-    /// Takes a node's `chains`. They date from each document's last move, so they replace no entry.
-    pub(crate) fn record_chains(&self, chains: &[Vec<Hash>]) {
-        let mut table = self.0.get_or_init(Mutex::default).lock();
-        for pair in chains.iter().flat_map(|chain| chain.windows(2)) {
-            if table.find_parent(&pair[0]).is_none() {
-                table.set_parent(pair[0], Some(pair[1]));
+    /// Takes a node's `chains`. They date from each document's last move, so they replace no parent.
+    pub(crate) fn record_chains(&self, chains: &[Vec<ObjectKey>]) {
+        let mut tables = self.0.get_or_init(Box::default).lock();
+        for chain in chains {
+            let is_document = |object: &&ObjectKey| object.kind == ObjectKind::Document;
+            let (documents, groups) = chain.split_at(chain.iter().take_while(is_document).count());
+            for pair in documents.windows(2) {
+                if tables.parents.find_value(&pair[0].digest).is_none() {
+                    tables.parents.set_value(pair[0].digest, Some(pair[1].digest));
+                }
+            }
+            if let ([first, ..], 1..=HINTED_GROUPS_MAX) = (documents, groups.len()) {
+                tables.groups.set_value(first.digest, Some(groups.into()));
             }
         }
     }
@@ -60,28 +86,51 @@ impl ParentHints {
         if self.0.get().is_none() && results.iter().all(|result| result.parent().is_none()) {
             return;
         }
-        let table = self.0.get_or_init(Mutex::default);
+        let mut tables = self.0.get_or_init(Box::default).lock();
         for result in results {
             let Read::Access { object, .. } = result.read() else { continue };
-            let parent = compute_parent_key(result).map(|parent| parent.digest);
-            table.lock().set_parent(object.digest, parent);
+            tables.parents.set_value(object.digest, result.parent_key().map(|it| it.digest));
         }
     }
 
-    /// Lists the reads of the ancestors that the next step of `check` will probably lead to.
+    /// Lists the reads of the ancestors and groups that the next step of `check` will probably lead to.
     pub(crate) fn list_reads(&self, check: &Check) -> Vec<Read> {
-        let Some(table) = self.0.get().map(Mutex::lock) else { return Vec::new() };
-        check.list_predicted_reads(|child| {
-            Some(ObjectKey {
-                kind: ObjectKind::Document,
-                digest: table.find_parent(&child.digest)?,
-            })
+        let Some(tables) = self.0.get().map(|tables| tables.lock()) else { return Vec::new() };
+        check.list_predicted_reads(|document| {
+            let groups = tables.groups.find_value(&document.digest).into_iter().flatten();
+            tables.list_ancestors(document).chain(groups.copied()).collect()
         })
     }
-}
 
-pub(crate) fn compute_parent_key(document: &ProvenRead) -> Option<ObjectKey> {
-    Some(ObjectKey::for_document(&document.parent()?.document))
+    /// Lists the reads of the probable ancestors of each [`Read::Access`] among `reads`.
+    pub(crate) fn list_ancestor_reads<'a>(
+        &self,
+        reads: impl Iterator<Item = &'a Read>,
+    ) -> Vec<Read> {
+        let Some(tables) = self.0.get().map(|tables| tables.lock()) else { return Vec::new() };
+        let mut ancestor_reads = Vec::new();
+        for read in reads {
+            let Read::Access { object, position } = *read else { continue };
+            let ancestors = tables.list_ancestors(&object);
+            ancestor_reads.extend(ancestors.map(|object| Read::Access { object, position }));
+        }
+        ancestor_reads
+    }
+
+    /// Lists the reads of the groups that hints have named above each [`Read::Access`] among `reads`.
+    pub(crate) fn list_group_reads<'a>(
+        &self,
+        reads: impl Iterator<Item = &'a Read>,
+    ) -> HashSet<Read> {
+        let mut group_reads = HashSet::new();
+        let Some(tables) = self.0.get().map(|tables| tables.lock()) else { return group_reads };
+        for read in reads {
+            let Read::Access { object, position } = *read else { continue };
+            let groups = tables.groups.find_value(&object.digest).into_iter().flatten();
+            group_reads.extend(groups.map(|&object| Read::Entry { object, position }));
+        }
+        group_reads
+    }
 }
 
 #[cfg(test)]
@@ -92,11 +141,11 @@ mod tests {
 
     #[test]
     fn table_keeps_only_two_generations() {
-        let mut table = ParentTable::default();
-        let children = (0..3 * GENERATION_ENTRIES_MAX).map(|index| hash_leaf(&index.to_le_bytes()));
-        children.clone().for_each(|child| table.set_parent(child, Some([0; _])));
+        let mut table = HintTables::default().parents;
+        let children = (0..3 * PARENT_ENTRIES_MAX).map(|index| hash_leaf(&index.to_le_bytes()));
+        children.clone().for_each(|child| table.set_value(child, Some([0; _])));
         for (index, child) in children.enumerate() {
-            assert_eq!(table.find_parent(&child).is_some(), index >= GENERATION_ENTRIES_MAX);
+            assert_eq!(table.find_value(&child).is_some(), index >= PARENT_ENTRIES_MAX);
         }
     }
 }

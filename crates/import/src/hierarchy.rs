@@ -1,13 +1,13 @@
-//! The documents that a file names as parents, with their own parents. Other documents take no memory.
+//! The documents that a file names as parents, with their own parents and groups. Other documents take no memory.
 
 use std::collections::HashMap;
 
 use freshledger_client::Client;
-use freshledger_protocol::limits::ANCESTORS_MAX;
-use freshledger_protocol::{Identifier, ObjectKey};
+use freshledger_protocol::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX};
+use freshledger_protocol::{EntryPosition, Identifier, NewParent, ObjectKey, Principal, Read};
 
 use crate::ImportError;
-use crate::record::Object;
+use crate::record::{Attribute, Object, Record};
 use crate::spill_queue::Run;
 
 /// The number of documents whose ancestors are read within one timeout.
@@ -21,27 +21,43 @@ pub(crate) fn record_parent_line(lines: &mut ParentLines, parent: Identifier, li
     *first_line = line_number.min(*first_line);
 }
 
+/// The groups with a grant on each document, up to one more than fits into the hints.
+type Groups = HashMap<Identifier, Vec<ObjectKey>>;
+
+fn insert_group(groups: &mut Groups, document: &Identifier, group: ObjectKey) {
+    let groups = groups.entry(document.clone()).or_default();
+    if groups.len() <= HINTED_GROUPS_MAX && !groups.contains(&group) {
+        groups.push(group);
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Hierarchy {
     parents: HashMap<Identifier, Option<Identifier>>,
+    groups: Groups,
 }
 
 impl Hierarchy {
     /// Fails if the parents in `shard_rows` form a cycle or too long a chain.
     pub(crate) fn from_rows(shard_rows: &[Run], lines: &ParentLines) -> Result<Self, ImportError> {
-        let mut parents: HashMap<_, _> = lines.keys().map(|id| (id.clone(), None)).collect();
+        let parents = lines.keys().map(|id| (id.clone(), None)).collect();
+        let mut hierarchy = Self { parents, groups: HashMap::new() };
         for mut rows in shard_rows.iter().filter(|_| !lines.is_empty()).cloned() {
             while let Some(row) = rows.read_record()? {
-                if let Some(parent) = row.find_parent()
-                    && let (Object::Document(document), _) = row.key.decode_fields()
-                    && let Some(entry) = parents.get_mut(&document)
-                {
-                    *entry = Some(parent.clone());
-                }
+                hierarchy.record_row(&row);
             }
         }
-        let hierarchy = Self { parents };
         hierarchy.validate_chains(lines).map(|()| hierarchy)
+    }
+
+    fn record_row(&mut self, row: &Record) {
+        let (Object::Document(document), attribute) = row.key.decode_fields() else { return };
+        let Some(parent) = self.parents.get_mut(&document) else { return };
+        if let Attribute::Entry(Principal::Group(group)) = attribute {
+            insert_group(&mut self.groups, &document, ObjectKey::for_group(&group));
+        } else if let Some(new_parent) = row.find_parent() {
+            *parent = Some(new_parent.clone());
+        }
     }
 
     fn validate_chains(&self, lines: &ParentLines) -> Result<(), ImportError> {
@@ -58,16 +74,30 @@ impl Hierarchy {
         Err(ImportError::at_line(line_number, reason))
     }
 
-    /// Continues each chain with the parents in the ledger, so that its hints are complete.
+    /// Continues each chain with the parents and groups in the ledger, so that its hints are complete.
     pub(crate) async fn extend_from_ledger(&mut self, client: &Client) -> Result<(), ImportError> {
         let roots = self.parents.iter().filter(|(_, parent)| parent.is_none());
         let roots = Vec::from_iter(roots.map(|(id, _)| id.clone()));
         for batch in roots.chunks(READ_BATCH_DOCUMENT_COUNT) {
             for (document, header) in client.read_ancestor_headers(batch).await {
+                let entry = self.parents.entry(document).or_default();
                 if let Some(parent) = header?.parent() {
-                    let entry = self.parents.entry(document).or_default();
                     entry.get_or_insert_with(|| parent.document.clone());
                 }
+            }
+        }
+        self.read_groups(client).await
+    }
+
+    async fn read_groups(&mut self, client: &Client) -> Result<(), ImportError> {
+        for batch in Vec::from_iter(self.parents.keys()).chunks(READ_BATCH_DOCUMENT_COUNT) {
+            let objects = batch.iter().map(|id| ObjectKey::for_document(id));
+            let position = EntryPosition::HEADER;
+            let reads = Vec::from_iter(objects.map(|object| Read::Access { object, position }));
+            for (document, read) in batch.iter().zip(client.read_many(&reads).await) {
+                read?
+                    .list_groups()
+                    .for_each(|group| insert_group(&mut self.groups, document, group));
             }
         }
         Ok(())
@@ -83,8 +113,8 @@ impl Hierarchy {
     }
 
     /// Returns the `ancestor_hints` of a move into `parent`.
-    pub(crate) fn list_hints(&self, parent: &Identifier) -> Vec<[u8; 32]> {
-        let ancestors = self.list_chain(parent).take(ANCESTORS_MAX).skip(1);
-        ancestors.map(|id| ObjectKey::for_document(id).digest).collect()
+    pub(crate) fn list_hints(&self, parent: &Identifier) -> Vec<ObjectKey> {
+        let list_groups = |id| self.groups.get(id).into_iter().flatten().copied();
+        NewParent::build_hints(self.list_chain(parent), list_groups)
     }
 }

@@ -1,9 +1,11 @@
 //! The changes that a write holds, and the value that each gives a key of its object.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_proof::Hash;
+use std::collections::BTreeSet;
 
-use crate::{Identifier, ObjectStatus, Principal, Role, UnixTime};
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX};
+use crate::{Identifier, ObjectKey, ObjectStatus, Principal, Role, UnixTime};
 
 /// One change to a document.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -31,9 +33,27 @@ pub enum DocumentChange {
 pub struct NewParent {
     /// The parent's id.
     pub document: Identifier,
-    /// The digests of the parent's ancestors as the writer saw them, nearest first. Nodes pass them
-    /// to restores as hints, and they decide nothing.
-    pub ancestor_hints: Vec<Hash>,
+    /// The parent's ancestors as the writer saw them, nearest first, and then the groups with a grant
+    /// on the parent or on those. Nodes pass them to checks as hints, and they decide nothing.
+    pub ancestor_hints: Vec<ObjectKey>,
+}
+
+impl NewParent {
+    /// Returns the `ancestor_hints` for `chain`, which lists the parent and its ancestors.
+    /// `list_groups` returns the groups with a grant on one of them. If there are too many, a check
+    /// needs a further step in any case, so the hints name none.
+    pub fn build_hints<'a, Groups: IntoIterator<Item = ObjectKey>>(
+        chain: impl Iterator<Item = &'a Identifier>,
+        list_groups: impl FnMut(&'a Identifier) -> Groups,
+    ) -> Vec<ObjectKey> {
+        let chain = Vec::from_iter(chain.take(ANCESTORS_MAX));
+        let mut hints = Vec::from_iter(chain.iter().skip(1).map(|id| ObjectKey::for_document(id)));
+        let groups = BTreeSet::from_iter(chain.into_iter().flat_map(list_groups));
+        if groups.len() <= HINTED_GROUPS_MAX {
+            hints.extend(groups);
+        }
+        hints
+    }
 }
 
 /// One change to a group. Members are users and services.

@@ -41,6 +41,8 @@ pub const LINK_TOKEN_BYTES_MIN: usize = 16;
 pub const WRITE_CHANGES_MAX: usize = 1_000;
 /// Ancestors of one document. A check of a document with more denies.
 pub const ANCESTORS_MAX: usize = 16;
+/// Groups in the hints of one move.
+pub const HINTED_GROUPS_MAX: usize = 4;
 /// Group grants on one document. Every check of the document proves all of them.
 pub const DOCUMENT_GROUPS_MAX: usize = 256;
 /// Grants to `anyone` and to groups on one document. A document that has this many has no untrash

@@ -15,8 +15,8 @@ use crate::schedule::{
     serialize_trailer,
 };
 use crate::{
-    Certificate, Head, HeadEvidence, InputError, LeafRead, NodeId, NodeStatus, Nonce, Read,
-    ShardId, ShardMask, SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
+    Certificate, Head, HeadEvidence, InputError, LeafRead, NodeId, NodeStatus, Nonce, ObjectKey,
+    Read, ShardId, ShardMask, SignedCredential, SignedLearnerList, SignedManifest, Write, encode,
 };
 
 /// The version of these messages.
@@ -263,7 +263,7 @@ pub enum Response {
         is_down: bool,
     },
     /// Precedes the answers to an admitted [`Request::Certified`] of the restore class, and to a
-    /// [`Request::FollowUp`] with a [`Read::Access`]. It lists the reads of memberships and ancestors
+    /// [`Request::FollowUp`] with a [`Read::Access`]. It lists the reads of memberships
     /// that its checks would need in the node's applied state, and proves nothing.
     /// It also repeats each [`Read::Mark`] that is marked, and has the header read of the account
     /// filter if that is incomplete.
@@ -282,9 +282,10 @@ pub enum Response {
         /// Whether the log lacks the head, so that the node has durably fenced the shard.
         is_conflict: bool,
     },
-    /// May precede a [`Self::Certified`] outside the restore class. For each of its documents with
-    /// several ancestors, it lists their object digests, nearest first. It proves nothing.
-    AncestorHints(Vec<Vec<Hash>>),
+    /// May precede the answer to a [`Read::Access`]. Each list has a document's ancestors, nearest first,
+    /// and then their groups. Before a [`Self::GroupHints`] for a [`Request::Certified`], it begins with the
+    /// document itself. It proves nothing.
+    AncestorHints(Vec<Vec<ObjectKey>>),
 }
 
 /// Answers for one or more shards under one certificate.

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::account_filter::FilterChange;
-use crate::limits::{ANCESTORS_MAX, WRITE_CHANGES_MAX};
+use crate::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX, WRITE_CHANGES_MAX};
 use crate::{
     Access, Assignment, CredentialId, CredentialRole, DocumentChange, EntryPosition, FormatVersion,
     GroupChange, Identifier, InputError, LinkHash, ObjectKey, ObjectStatus, Principal, Read,
@@ -241,7 +241,8 @@ impl WriteBody {
                     return Err(InputError::new("parent", reason));
                 }
                 let hint_count = parent.ancestor_hints.len();
-                InputError::check_limit("ancestor_hints", hint_count, "hints", ANCESTORS_MAX - 1)
+                let limit = ANCESTORS_MAX - 1 + HINTED_GROUPS_MAX;
+                InputError::check_limit("ancestor_hints", hint_count, "hints", limit)
             }
             _ => Ok(()),
         }

@@ -365,8 +365,11 @@ fn messages_of_a_restore_match_their_vectors() {
         "080100000009010000000a",
     );
     assert_hex(
-        encode(&Response::AncestorHints(vec![vec![[3; 32]]])),
-        &format!("0d0100000001000000{}", "03".repeat(32)),
+        encode(&Response::AncestorHints(vec![vec![ObjectKey {
+            kind: ObjectKind::Group,
+            digest: [3; 32],
+        }]])),
+        &format!("0d010000000100000001{}", "03".repeat(32)),
     );
     assert_hex(encode(&Refusal::NotRetained), "08");
 }
@@ -417,7 +420,11 @@ fn records_and_writes_of_format_version_3() {
     let changes = vec![
         DocumentChange::GrantUntil(Principal::Anyone, Role::Editor, UnixTime(9)),
         DocumentChange::SetParent(
-            NewParent { document: build_id("f"), ancestor_hints: vec![[7; 32]] }.into(),
+            NewParent {
+                document: build_id("f"),
+                ancestor_hints: vec![ObjectKey { kind: ObjectKind::Document, digest: [7; 32] }],
+            }
+            .into(),
         ),
         DocumentChange::ClearParent,
     ];
@@ -426,7 +433,7 @@ fn records_and_writes_of_format_version_3() {
     assert_hex(
         encode(&write),
         "aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa050000000000000001010400000000000000800105000000616c6963\
-         6500010000006403000000050002090000000000000006010000006601000000070707070707070707070707\
+         650001000000640300000005000209000000000000000601000000660100000000070707070707070707070707\
          070707070707070707070707070707070707070707",
     );
     assert_eq!(decode(&encode(&write)), Ok(write));

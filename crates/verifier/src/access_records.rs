@@ -162,6 +162,11 @@ impl<'a> AccessRecords<'a> {
         })
     }
 
+    /// Returns whether a grant to a group could exceed the base role.
+    pub(crate) fn may_group_raise_role(&self) -> bool {
+        self.principal.is_account() && self.find_base_grant().is_none_or(|it| it.role < Role::Owner)
+    }
+
     /// Returns the highest grant to the principal itself or to `anyone`. Among equals, that is the
     /// one that lasts longest, then the nearest, then the oldest.
     fn find_base_grant(&self) -> Option<Grant<'a>> {

@@ -33,9 +33,8 @@ impl<'a> Chain<'a> {
     ) -> Self {
         let mut chain = Self { document, ancestors: Vec::new(), end: ChainEnd::Root };
         while chain.end == ChainEnd::Root
-            && let Some(parent) = chain.get_document(chain.ancestors.len()).parent()
+            && let Some(&parent) = chain.get_document(chain.ancestors.len()).parent_key()
         {
-            let parent = ObjectKey::for_document(&parent.document);
             if chain.list_documents().any(|read| *read.read().object() == parent) {
                 chain.end = ChainEnd::Invalid(DenialReason::ParentCycle);
             } else if chain.ancestors.len() == ANCESTORS_MAX {

@@ -17,7 +17,6 @@
 //! predicted. Only changes to the records that the decision rests on add more.
 
 use freshledger_protocol::account_filter::Fingerprint;
-use freshledger_protocol::limits::ANCESTORS_MAX;
 use freshledger_protocol::{
     EntryPosition, Identifier, Nonce, ObjectKey, ObjectKind, Principal, Read, ShardId, UnixTime,
 };
@@ -41,6 +40,8 @@ pub struct Check {
     first_nonce: Option<Nonce>,
     /// The newest read of each record in the earlier steps.
     earlier_records: Vec<ProvenRead>,
+    /// Whether those records leave open that a group of an unread ancestor raises the role.
+    may_inherit_group_role: bool,
 }
 
 impl Check {
@@ -68,8 +69,17 @@ impl Check {
         } else {
             vec![access]
         };
-        let (clocks, first_nonce, earlier_records) = Default::default();
-        Self { principal, position, goals, clocks, reads, first_nonce, earlier_records }
+        let (clocks, first_nonce, earlier_records, may_inherit_group_role) = Default::default();
+        Self {
+            principal,
+            position,
+            goals,
+            clocks,
+            reads,
+            first_nonce,
+            earlier_records,
+            may_inherit_group_role,
+        }
     }
 
     /// Takes the client's wall clock, read after a step's results have arrived. Without it, only the
@@ -128,30 +138,45 @@ impl Check {
     }
 
     /// Returns the index in [`Self::reads`] of the document or ancestor that no earlier step has read.
-    pub fn find_unread_document(&self) -> Option<usize> {
+    fn find_unread_document(&self) -> Option<usize> {
         let index = self.reads.iter().rposition(|read| matches!(read, Read::Access { .. }))?;
         (!self.has_earlier_result(&self.reads[index])).then_some(index)
     }
 
-    /// Lists the reads of the ancestors that `predict_parent` expects above that document, nearest
-    /// first. It repeats no read, so a prediction cannot keep the check from ending.
+    /// Lists the reads of the ancestors, nearest first, and then of the groups that `predict_objects`
+    /// expects for the document that the next step reads for the first time. It repeats no read, so a
+    /// prediction cannot keep the check from ending.
     pub fn list_predicted_reads(
         &self,
-        predict_parent: impl Fn(&ObjectKey) -> Option<ObjectKey>,
+        predict_objects: impl FnOnce(&ObjectKey) -> Vec<ObjectKey>,
     ) -> Vec<Read> {
-        let mut reads = Vec::new();
-        let mut child = self.find_unread_document().map(|index| self.reads[index]);
-        while reads.len() < ANCESTORS_MAX
-            && let Some(object) = child.and_then(|read| predict_parent(read.object()))
-        {
-            child = Some(Read::Access { object, position: self.position }).filter(|read| {
-                !(reads.contains(read)
-                    || self.reads.contains(read)
-                    || self.has_earlier_result(read))
-            });
-            reads.extend(child);
+        let Some(index) = self.find_unread_document() else { return Vec::new() };
+        let (position, mut reads) = (self.position, Vec::new());
+        for object in predict_objects(self.reads[index].object()) {
+            let read = match object.kind {
+                ObjectKind::Document => Read::Access { object, position },
+                ObjectKind::Group if self.may_inherit_group_role => {
+                    Read::Entry { object, position }
+                }
+                _ => continue,
+            };
+            if !(reads.contains(&read)
+                || self.reads.contains(&read)
+                || self.has_earlier_result(&read))
+            {
+                reads.push(read);
+            }
         }
         reads
+    }
+
+    /// Returns whether `results`, which answer [`Self::reads`], confirm that the check needs the
+    /// predicted `read`.
+    pub fn confirms_prediction(&self, results: &[ProvenRead], read: &Read) -> bool {
+        let Read::Access { object, .. } = read else {
+            return self.draw_conclusion(results).missing_reads.contains(read);
+        };
+        self.find_unread_document().is_some_and(|index| results[index].parent_key() == Some(object))
     }
 
     fn has_earlier_result(&self, read: &Read) -> bool {
@@ -200,7 +225,9 @@ impl Check {
             return Some(CheckResult { signers_time, ..predecessor.to_result(nonce) });
         }
         let reads = list_next_reads(&conclusion, self.earlier_records.is_empty());
+        let may_be_raised = conclusion.has_role && conclusion.records.may_group_raise_role();
         (self.earlier_records, self.reads) = (conclusion.records.clone_reads(), reads);
+        self.may_inherit_group_role = may_be_raised;
         None
     }
 }

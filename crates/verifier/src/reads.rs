@@ -7,8 +7,8 @@ use freshledger_proof::state::{self, Record};
 use freshledger_protocol::account_filter::{Bucket, FilterStage, Fingerprint};
 use freshledger_protocol::limits::{ACCESS_RECORD_LIMIT, INDIRECT_GRANTS_MAX};
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectKind, ObjectStatus, Parent, Read,
-    ShardId, UnixTime, UntrashRecord, Version, decode,
+    Entry, EntryPosition, Header, Nonce, ObjectKey, ObjectKind, ObjectStatus, Parent, Principal,
+    Read, ShardId, UnixTime, UntrashRecord, Version, decode,
 };
 
 use crate::request_start::RequestStart;
@@ -31,6 +31,8 @@ pub struct ProvenRead {
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 struct ObjectRecords {
     header: Option<Header>,
+    /// The key of the header's parent. A check follows it many times.
+    parent_key: Option<Box<ObjectKey>>,
     untrash_index: Option<u64>,
     entries: Vec<Entry>,
     /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
@@ -65,6 +67,11 @@ impl ProvenRead {
         self.header()?.parent.as_deref()
     }
 
+    /// Returns the key of the document's parent.
+    pub fn parent_key(&self) -> Option<&ObjectKey> {
+        self.records.parent_key.as_deref()
+    }
+
     /// Returns the latest clock of the head's signers, if their round was timed.
     pub fn signers_time(&self) -> Option<UnixTime> {
         self.signers_time
@@ -93,6 +100,14 @@ impl ProvenRead {
     /// are the grants to `anyone`, to groups and to the principal.
     pub fn entries(&self) -> &[Entry] {
         &self.records.entries
+    }
+
+    /// Lists the groups among the principals of [`Self::entries`].
+    pub fn list_groups(&self) -> impl Iterator<Item = ObjectKey> {
+        self.entries().iter().filter_map(|entry| match &entry.principal {
+            Principal::Group(group) => Some(ObjectKey::for_group(group)),
+            _ => None,
+        })
     }
 
     /// Returns [`Self::entries`] without copying them.
@@ -259,7 +274,9 @@ fn decode_records(
         None => None,
     };
     let entries = records.map(|record| decode(record.value)).collect::<Result<_, _>>()?;
-    Ok(ObjectRecords { header, untrash_index, entries, ..ObjectRecords::default() })
+    let parent = header.as_ref().and_then(|header| header.parent.as_ref());
+    let parent_key = parent.map(|parent| Box::new(ObjectKey::for_document(&parent.document)));
+    Ok(ObjectRecords { header, parent_key, untrash_index, entries, ..ObjectRecords::default() })
 }
 
 fn decode_mark(

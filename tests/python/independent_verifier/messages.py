@@ -350,7 +350,7 @@ class HeadChecked:
 
 @dataclass
 class AncestorHints:
-    chains: list[list[Hash]]
+    chains: list[list[Object]]
 
 
 Response = (

@@ -214,7 +214,7 @@ class GrantUntil:
 @dataclass
 class SetParent:
     document: Id
-    ancestor_hints: list[Hash]
+    ancestor_hints: list[Object]
 
 
 @dataclass

@@ -221,15 +221,25 @@ async fn move_expiry_and_removal_during_the_import_win() {
 #[tokio::test]
 async fn hints_name_the_ancestors_in_the_file_and_in_the_ledger() {
     let cluster = TestCluster::start_one_shard();
-    cluster.write_file("tree", "document,parent\na,b\nb,c\n");
-    cluster.run_script("set-parent c d; import tree");
-    let start = cluster.run_successfully("acl a")["version"].as_u64().unwrap();
-    let (client, read) = (cluster.open_client().await, LeafRead::Range { start, count: 1 });
-    let leaf = client.read_leaves(ShardId(0), read).await.unwrap().leaves[0].decode().unwrap();
-    let LeafContent::Write { write, .. } = leaf.content else { panic!("not a write") };
-    let Some(Assignment::Parent(Some(parent))) = write.body.list_assignments().next() else {
-        panic!("{write:?} is not a move")
-    };
-    let expected = ["c", "d"].map(|id| ObjectKey::for_document(&build_id(id)).digest);
-    assert_eq!(parent.ancestor_hints, expected);
+    let rows = [
+        json!({ "document": "a", "parent": "b" }),
+        json!({ "document": "b", "parent": "c" }),
+        json!({ "document": "b", "principal": "group:g", "role": "viewer" }),
+    ];
+    cluster.write_file("tree", String::from_iter(rows.map(|row| format!("{row}\n"))));
+    cluster.run_script("set-parent c d; grant d group:h viewer; import tree; set-parent z b");
+    for document in ["a", "z"] {
+        let start =
+            cluster.run_successfully(&format!("acl {document}"))["version"].as_u64().unwrap();
+        let (client, read) = (cluster.open_client().await, LeafRead::Range { start, count: 1 });
+        let leaf = client.read_leaves(ShardId(0), read).await.unwrap().leaves[0].decode().unwrap();
+        let LeafContent::Write { write, .. } = leaf.content else { panic!("not a write") };
+        let Some(Assignment::Parent(Some(parent))) = write.body.list_assignments().next() else {
+            panic!("{write:?} is not a move")
+        };
+        let ancestors = ["c", "d"].map(|id| ObjectKey::for_document(&build_id(id)));
+        let mut groups = ["g", "h"].map(|id| ObjectKey::for_group(&build_id(id)));
+        groups.sort();
+        assert_eq!(parent.ancestor_hints, [ancestors, groups].concat());
+    }
 }

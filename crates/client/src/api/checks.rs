@@ -9,10 +9,10 @@ use std::time::Instant;
 
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::{Identifier, Principal};
+use freshledger_protocol::{Identifier, Principal, Read};
 use freshledger_verifier::{Check, CheckResult, ProvenRead};
 
-use super::hinted_ancestors::HintedAncestors;
+use super::hinted_reads::HintedReads;
 use super::reads::{JobTags, ReadCall};
 use super::{unwrap_results, unwrap_single};
 use crate::call::CallContext;
@@ -31,7 +31,7 @@ const SAMPLE_CHECK_COUNT: usize = 32;
 pub(super) struct ReadTag {
     check_index: usize,
     step_index: u32,
-    /// The index among the step's reads, which its hinted ancestors follow.
+    /// The index among the step's reads, which its hinted reads follow.
     read_index: u32,
 }
 
@@ -40,7 +40,7 @@ struct RunningCheck {
     check: Check,
     reads: Vec<Option<ProvenRead>>,
     missing_count: usize,
-    ancestors: HintedAncestors,
+    hinted_reads: Option<Box<HintedReads>>,
     step_index: u32,
 }
 
@@ -52,34 +52,27 @@ impl RunningCheck {
         result: Result<ProvenRead, Error>,
     ) -> Option<Result<Vec<ProvenRead>, Error>> {
         // The read of a wrong hint can outlast its step.
-        if tag.step_index != self.step_index || self.reads.is_empty() {
+        if tag.step_index != self.step_index {
             return None;
         }
         let read_index = tag.read_index as usize;
-        match (read_index.checked_sub(self.reads.len()), result) {
-            (Some(index), result) => self.ancestors.record_result(index, result),
-            (None, Err(error)) => return Some(Err(error)),
-            (None, Ok(read)) => {
-                self.reads[read_index] = Some(read);
+        match (&mut self.hinted_reads, self.reads.get_mut(read_index), result) {
+            (Some(hinted), None, result) => hinted.record_result(read_index, result),
+            (None, None, _) => return None,
+            (_, Some(_), Err(error)) => return Some(Err(error)),
+            (_, Some(slot), Ok(read)) => {
+                *slot = Some(read);
                 self.missing_count -= 1;
             }
         }
         if self.missing_count > 0 {
             return None;
         }
-        let ancestors = match self.ancestors.is_empty() {
-            true => Ok(Vec::new()),
-            false => {
-                let index = self.check.find_unread_document().expect("hints start at a document");
-                self.ancestors.take_chain(self.reads[index].as_ref()?)?
-            }
-        };
-        Some(ancestors.map(|ancestors| {
-            ancestors.iter().for_each(|result| self.check.add_dependent_read(*result.read()));
-            let mut results = unwrap_results(std::mem::take(&mut self.reads));
-            results.extend(ancestors);
-            results
-        }))
+        let results = unwrap_results(std::mem::take(&mut self.reads));
+        let Some(hinted) = &mut self.hinted_reads else { return Some(Ok(results)) };
+        let step = hinted.extend_step(&mut self.check, results)?;
+        self.hinted_reads = None;
+        Some(step)
     }
 }
 
@@ -125,7 +118,7 @@ impl<'a> CheckCall<'a> {
                 check,
                 reads: Vec::new(),
                 missing_count: 0,
-                ancestors: HintedAncestors::default(),
+                hinted_reads: None,
                 step_index: 0,
             })
         }));
@@ -175,6 +168,14 @@ impl<'a> CheckCall<'a> {
         &mut self.checks[check_index].unwrap_running().check
     }
 
+    /// Lists the reads of the steps that are in progress.
+    pub(super) fn list_pending_reads(&self) -> impl Iterator<Item = &Read> {
+        self.checks.iter().flat_map(|state| match state {
+            CheckState::Running(running) if running.missing_count > 0 => running.check.reads(),
+            _ => &[],
+        })
+    }
+
     /// Turns waiting steps, and then new checks, into jobs. A new check counts with the mean number
     /// of reads of the earlier ones, because its first step returns a grant for each group read.
     pub(super) fn start_round(&mut self) {
@@ -208,7 +209,7 @@ impl<'a> CheckCall<'a> {
             (Class::Restore, 0) => Vec::new(),
             _ => context.state.parent_hints.list_reads(&running.check),
         };
-        running.ancestors = HintedAncestors::new(&hinted_reads);
+        running.hinted_reads = HintedReads::new(running.missing_count, &hinted_reads);
         for (read_index, read) in (0..).zip(running.check.reads().iter().chain(&hinted_reads)) {
             let tag = ReadTag { check_index, step_index: running.step_index, read_index };
             self.reads.add_read(context.compute_shard(read), *read, tag);

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
 use freshledger_protocol::account_filter::Fingerprint;
-use freshledger_protocol::limits::{ANCESTORS_MAX, GROUP_HINTS_MAX, SHARD_READS_MAX};
+use freshledger_protocol::limits::{GROUP_HINTS_MAX, SHARD_READS_MAX};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Nonce, ObjectKey, ObjectKind, Read, ShardId};
 use freshledger_verifier::{CertifiedState, ProvenRead};
 use tokio::sync::mpsc;
 
+use super::checks::CheckCall;
 use crate::call::{Call, CallContext};
 use crate::job::{Step, Work};
 
@@ -43,18 +44,27 @@ impl<'a> FollowUps<'a> {
         }
     }
 
-    /// Submits `step`, and requests the reads that its hints name, and then those that the hints for
-    /// any ancestors name. `accounts` are those whose marks the step reads.
-    pub(super) async fn submit_with_hints(&mut self, mut step: Step, accounts: &[ObjectKey]) {
-        for _ in 0..=ANCESTORS_MAX {
-            let reads = self.fetch_hints(step, accounts).await;
-            self.add_jobs(reads.iter());
-            step = self.call.take_step();
-            if step.jobs.is_empty() {
-                return;
-            }
+    /// Submits `step`, and requests the reads that its hints name, and then those of the groups that an
+    /// ancestor has gained since. It is the first step of `checks`, and reads the marks of `accounts`.
+    pub(super) async fn submit_with_hints(
+        &mut self,
+        step: Step,
+        checks: &mut CheckCall<'_>,
+        accounts: &[ObjectKey],
+    ) {
+        let parent_hints = &self.call.context.state.parent_hints;
+        let mut reads = self.fetch_hints(step, accounts).await;
+        reads.extend(parent_hints.list_ancestor_reads(checks.list_pending_reads()));
+        self.add_jobs(reads.iter());
+        let step = self.call.take_step();
+        if step.jobs.is_empty() {
+            return;
         }
-        self.call.context.runtime.submit_step(step);
+        let reads = self.fetch_hints(step, &[]).await;
+        // The first hints have omitted these for an owner, which the node of an ancestor cannot know.
+        let known_reads = parent_hints.list_group_reads(checks.list_pending_reads());
+        self.add_jobs(reads.iter().filter(|read| !known_reads.contains(read)));
+        self.call.submit_jobs();
     }
 
     /// Submits `step`, and waits for all its hints, so that each cell gets one follow-up for them.
@@ -127,9 +137,12 @@ impl<'a> FollowUps<'a> {
         }
     }
 
-    /// Requests those of `reads` that no hint has named, and waits until each has ended.
+    /// Requests those of `reads` that no hint has named, with their probable ancestors, and waits until
+    /// each of `reads` has ended.
     pub(super) async fn fetch_reads(&mut self, reads: Vec<Read>) {
-        self.add_jobs(reads.iter());
+        let new_reads = reads.iter().filter(|read| !self.requested_reads.contains_key(read));
+        let ancestor_reads = self.call.context.state.parent_hints.list_ancestor_reads(new_reads);
+        self.add_jobs(reads.iter().chain(&ancestor_reads));
         self.call.submit_jobs();
         let mut awaited_reads: HashSet<_> = reads
             .into_iter()

@@ -6,7 +6,7 @@ mod entry_sorter;
 mod follow_ups;
 mod forks;
 mod heads;
-mod hinted_ancestors;
+mod hinted_reads;
 mod listings;
 mod nodes;
 mod parents;

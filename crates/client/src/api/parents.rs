@@ -5,7 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshledger_protocol::limits::ANCESTORS_MAX;
-use freshledger_protocol::{Assignment, Identifier, InputError, ObjectKey, Read, WriteBody};
+use freshledger_protocol::{
+    Assignment, EntryPosition, Identifier, InputError, NewParent, ObjectKey, Read, WriteBody,
+};
 use freshledger_verifier::{ProvenRead, WriteRequest};
 
 use crate::call::CallContext;
@@ -18,14 +20,18 @@ pub type AncestorHeaders = BTreeMap<Identifier, Result<ProvenRead, Error>>;
 type Parents = BTreeMap<Identifier, Result<Option<Identifier>, Error>>;
 
 impl CallContext<'_> {
-    async fn read_ancestor_headers(self, mut level: BTreeSet<Identifier>) -> AncestorHeaders {
+    async fn read_chains(
+        self,
+        mut level: BTreeSet<Identifier>,
+        build_read: impl Fn(ObjectKey) -> Read,
+    ) -> AncestorHeaders {
         let mut headers = AncestorHeaders::new();
         for _ in 0..=ANCESTORS_MAX {
             if level.is_empty() {
                 break;
             }
-            let build_read = |id| Read::Header { object: ObjectKey::for_document(id) };
-            let results = self.read_many(&Vec::from_iter(level.iter().map(build_read))).await;
+            let reads = Vec::from_iter(level.iter().map(ObjectKey::for_document).map(&build_read));
+            let results = self.read_many(&reads).await;
             let parents = BTreeSet::from_iter(results.iter().flatten().filter_map(clone_parent));
             headers.extend(std::mem::replace(&mut level, parents).into_iter().zip(results));
             level.retain(|parent| !headers.contains_key(parent));
@@ -37,10 +43,13 @@ impl CallContext<'_> {
     /// hints. Returns the index and the error of each that must not be sent.
     pub(super) async fn validate_moves(self, requests: &mut [WriteRequest]) -> Vec<(usize, Error)> {
         let new_parents = requests.iter().filter_map(|request| find_move(request.body())?.1);
-        let headers = self.read_ancestor_headers(new_parents.cloned().collect()).await;
-        let mut parents = Parents::from_iter(
-            headers.into_iter().map(|(id, read)| (id, read.map(|read| clone_parent(&read)))),
-        );
+        let position = EntryPosition::HEADER;
+        let build_read = |object| Read::Access { object, position };
+        let folders = self.read_chains(new_parents.cloned().collect(), build_read).await;
+        let mut parents =
+            Parents::from_iter(folders.iter().map(|(id, read)| {
+                (id.clone(), read.as_ref().map(clone_parent).map_err(Error::clone))
+            }));
         let mut errors = Vec::new();
         for (index, request) in requests.iter().enumerate() {
             let Some((document, parent)) = find_move(request.body()) else { continue };
@@ -50,9 +59,10 @@ impl CallContext<'_> {
             }
         }
         for parent in requests.iter_mut().filter_map(WriteRequest::find_new_parent_mut) {
-            let ancestors = list_chain(&parents, &parent.document).take(ANCESTORS_MAX).skip(1);
-            parent.ancestor_hints =
-                ancestors.map(|id| ObjectKey::for_document(id).digest).collect();
+            let chain = list_chain(&parents, &parent.document);
+            parent.ancestor_hints = NewParent::build_hints(chain, |id| {
+                folders.get(id).into_iter().flatten().flat_map(ProvenRead::list_groups)
+            });
         }
         errors
     }
@@ -107,6 +117,7 @@ impl Client {
     ///
     /// Together they are not a snapshot. [`Self::get_document_statuses`] proves an inherited status.
     pub async fn read_ancestor_headers(&self, documents: &[Identifier]) -> AncestorHeaders {
-        self.begin_call().read_ancestor_headers(documents.iter().cloned().collect()).await
+        let level = documents.iter().cloned().collect();
+        self.begin_call().read_chains(level, |object| Read::Header { object }).await
     }
 }

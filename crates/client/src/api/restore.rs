@@ -71,7 +71,7 @@ impl<'a> Restore<'a> {
         let mut step = self.checks.reads.call.take_step();
         step.jobs.append(&mut self.head_call.take_step().jobs);
         let mut follow_ups = FollowUps::new(self.head_call.context, hold_deadline);
-        follow_ups.submit_with_hints(step, accounts).await;
+        follow_ups.submit_with_hints(step, &mut self.checks, accounts).await;
 
         let mut incomplete_checks = self.receive_first_reads(hold_deadline).await;
         while let Some(((), result)) = self.head_call.receive_result_until(hold_deadline).await {

@@ -15,8 +15,14 @@ fn list_documents(shard: u8) -> impl Iterator<Item = Identifier> {
     ids.filter(move |id| ObjectKey::for_document(id).compute_shard(3) == ShardId(shard))
 }
 
-fn compute_digests(ids: &[Identifier]) -> Vec<[u8; 32]> {
-    ids.iter().map(|id| ObjectKey::for_document(id).digest).collect()
+/// Returns an account in the first cell.
+fn find_user() -> Principal {
+    let mut users = (0..).map(build_id).map(Principal::User);
+    users.find(|user| ObjectKey::for_account(user).compute_shard(3) == ShardId(0)).unwrap()
+}
+
+fn compute_keys(ids: &[Identifier]) -> Vec<ObjectKey> {
+    ids.iter().map(ObjectKey::for_document).collect()
 }
 
 fn write_change(harness: &mut Harness, document: &Identifier, change: DocumentChange) {
@@ -28,7 +34,7 @@ fn build_chain() -> (Harness, Vec<Identifier>) {
     let mut harness = Harness::new(0);
     let chain = Vec::from_iter(list_documents(0).take(1).chain(list_documents(2).take(3)));
     for depth in 0..3 {
-        let ancestor_hints = compute_digests(&chain[depth + 2..]);
+        let ancestor_hints = compute_keys(&chain[depth + 2..]);
         let parent = NewParent { document: chain[depth + 1].clone(), ancestor_hints };
         write_change(&mut harness, &chain[depth], DocumentChange::SetParent(parent.into()));
     }
@@ -43,8 +49,7 @@ fn start_check(
     document: &Identifier,
 ) -> CallResult<Result<Decision, Error>> {
     let id = document.clone();
-    harness
-        .start_call(async move |client| Ok(client.check(&id, &Principal::Anyone).await?.decision))
+    harness.start_call(async move |client| Ok(client.check(&id, &find_user()).await?.decision))
 }
 
 /// Answers with the prover's hints if `has_hints`. Returns the decision and the number of steps.
@@ -89,7 +94,7 @@ fn stale_hints_give_no_access_and_a_proven_parent_replaces_them() {
 fn forged_cycle_in_the_hints_changes_no_decision() {
     let (mut harness, chain) = build_chain();
     let (result, request) = (start_check(&mut harness, &chain[0]), harness.take_request());
-    let cycle = compute_digests(&[1, 3, 2, 3].map(|depth| chain[depth].clone()));
+    let cycle = compute_keys(&[1, 3, 2, 3].map(|depth| chain[depth].clone()));
     harness.send_response(&request, Response::AncestorHints(vec![cycle]), None);
     harness.send_answer(&request);
     harness.answer_requests();
@@ -130,4 +135,33 @@ fn late_result_of_a_wrong_hint_does_not_answer_a_later_step() {
     assert_eq!(result.take(), None);
     harness.send_answer(&second);
     assert_eq!(result.take(), Some(Ok(Decision::Denied)));
+}
+
+#[test]
+fn hinted_group_is_read_with_the_ancestors_and_counts_only_while_one_has_its_grant() {
+    let group = Principal::Group(build_id(0));
+    for (is_hinted, is_granted, expected) in [
+        (false, true, (ALLOWED, 3)),
+        (true, true, (ALLOWED, 2)),
+        (true, false, (Decision::Denied, 2)),
+    ] {
+        let (mut harness, chain) = build_chain();
+        let mut ancestor_hints = compute_keys(&chain[2..]);
+        ancestor_hints.extend(is_hinted.then(|| ObjectKey::for_group(&build_id(0))));
+        let parent = NewParent { document: chain[1].clone(), ancestor_hints };
+        write_change(&mut harness, &chain[0], DocumentChange::SetParent(parent.into()));
+        write_change(&mut harness, &chain[3], DocumentChange::Revoke(Principal::Anyone));
+        if is_granted {
+            write_change(
+                &mut harness,
+                &chain[3],
+                DocumentChange::Grant(group.clone(), Role::Viewer),
+            );
+        }
+        let changes = vec![GroupChange::Add(find_user())];
+        harness.ledger.write(WriteBody::Group { group: build_id(0), changes });
+        let _results = [0, 1, 2].map(|shard| harness.start_head_call(shard));
+        harness.answer_requests();
+        assert_eq!(run_check(&mut harness, &chain[0], true), expected);
+    }
 }

@@ -198,7 +198,9 @@ fn write_to_the_document_after_the_greeting_costs_the_version_but_no_second_nonc
 
 #[test]
 fn three_folders_and_their_group_are_requested_before_any_certificate_and_need_no_second_nonce() {
-    for has_hints in [true, false] {
+    for (has_hints, is_group_new, follow_up_count) in
+        [(true, false, 1), (true, true, 2), (false, true, 4)]
+    {
         let mut harness = Harness::new(0);
         let is_in_second_cell = |id: &_| ObjectKey::for_document(id).compute_shard(3) == ShardId(2);
         let folders = Vec::from_iter((0..).map(build_id).filter(is_in_second_cell).take(3));
@@ -215,24 +217,28 @@ fn three_folders_and_their_group_are_requested_before_any_certificate_and_need_n
         harness
             .ledger
             .write(WriteBody::Group { group, changes: vec![GroupChange::Add(find_user())] });
+        let chain = [&document].into_iter().chain(&folders).map(ObjectKey::for_document);
+        let known_read = (!is_group_new).then(|| build_membership_read(&find_user()));
+        let chain = chain.chain(known_read.map(|read| *read.object())).collect();
         let result = start_greeted_restore(&mut harness, document, [vec![1, 0], vec![4]]);
 
-        let position = EntryPosition::for_principal(&find_user());
-        let hints =
-            folders.iter().map(|id| Read::Access { object: ObjectKey::for_document(id), position });
-        let requests = send_hints(&mut harness, hints.filter(|_| has_hints).collect());
+        let chains = Vec::from_iter(has_hints.then_some(chain));
+        let first_request = harness.requests.pop_front().unwrap();
+        harness.send_response(&first_request, Response::AncestorHints(chains), None);
+        harness.requests.push_front(first_request);
+        let requests = send_hints(&mut harness, Vec::from_iter(known_read));
         if has_hints {
             let (first, hints) =
                 (harness.take_request(), vec![build_membership_read(&find_user())]);
             harness.send_response(&first, Response::GroupHints(hints), None);
-            let second = harness.take_request();
-            [first, second].iter().for_each(|request| answer_follow_up(&mut harness, request));
+            let second = is_group_new.then(|| harness.take_request());
+            [first].iter().chain(&second).for_each(|it| answer_follow_up(&mut harness, it));
         }
         requests.iter().for_each(|request| harness.send_answer(request));
         while !has_hints && let Some(request) = harness.requests.pop_front() {
             answer_follow_up(&mut harness, &request);
         }
-        let result = assert_allowed(&harness, &result, [2, if has_hints { 2 } else { 4 }, 8]);
+        let result = assert_allowed(&harness, &result, [2, follow_up_count, 8]);
         assert_eq!(result.grant.unwrap().inherited_from.as_ref(), folders.last());
     }
 }

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 
 use borsh::BorshSerialize;
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, Hash, ObjectKey, ObjectStatus, Outcome, Rejection, ShardId,
-    Write, WriteBody, encode,
+    DocumentChange, EntryPosition, ObjectKey, ObjectStatus, Outcome, Rejection, ShardId, Write,
+    WriteBody, encode,
 };
 
 use super::hashing::StateRecord;
@@ -31,7 +31,7 @@ pub(super) struct ObjectLog {
     /// The index of the newest leaf that lowered a role or made an entry expire earlier.
     lowering_index: Option<u64>,
     /// The hints of the newest move that was not rejected.
-    ancestor_hints: Vec<Hash>,
+    ancestor_hints: Vec<ObjectKey>,
     /// The index of the first leaf of format version 2, unless all of this object's leaves precede it.
     upgrade_index: Option<u64>,
 }
@@ -167,7 +167,10 @@ impl ObjectLog {
         let mut records =
             vec![(encode(&(key, EntryPosition::HEADER)), encode_with_trailer(header, parent))];
         if state.parent.is_some() && !self.ancestor_hints.is_empty() {
-            records.push((encode(&(key, 0xff_u8, [0_u8; 32])), self.ancestor_hints.concat()));
+            records.push((
+                encode(&(key, 0xff_u8, [0_u8; 32])),
+                self.ancestor_hints.iter().flat_map(encode).collect(),
+            ));
         }
         if let Some(index) = self.lowering_index.filter(|_| state.status != ObjectStatus::Deleted) {
             records.push((encode(&(key, [0xff_u8; 33])), encode(&index)));
@@ -216,7 +219,7 @@ pub(super) struct WriteLeaf {
     /// The write without its hints, which its client chose.
     pub(super) write: Write,
     /// `None` unless it sets a parent.
-    pub(super) ancestor_hints: Option<Vec<Hash>>,
+    pub(super) ancestor_hints: Option<Vec<ObjectKey>>,
     pub(super) outcome: Outcome,
     pub(super) previous_leaf_index: Option<u64>,
 }

@@ -4,8 +4,8 @@ use std::collections::HashMap;
 
 use anyhow::Context;
 use freshledger_protocol::{
-    DocumentChange, FormatVersion, Hash, Leaf, LeafContent, ObjectKey, ObjectStatus, Outcome,
-    Rejection, ShardId, Version, Write, WriteBody, decode,
+    DocumentChange, FormatVersion, Leaf, LeafContent, ObjectKey, ObjectStatus, Outcome, Rejection,
+    ShardId, Version, Write, WriteBody, decode,
 };
 
 use super::account_filter::FilterReplay;
@@ -218,7 +218,7 @@ impl Replay {
     }
 }
 
-fn take_hints(body: &mut WriteBody) -> Option<Vec<Hash>> {
+fn take_hints(body: &mut WriteBody) -> Option<Vec<ObjectKey>> {
     let WriteBody::Document { changes, .. } = body else { return None };
     changes.iter_mut().find_map(|change| match change {
         DocumentChange::SetParent(parent) => Some(std::mem::take(&mut parent.ancestor_hints)),

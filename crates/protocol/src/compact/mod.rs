@@ -27,7 +27,7 @@ pub use self::encoder::ResponseEncoder;
 pub use self::leaves::{WriteLocation, locate_writes};
 pub use self::state_proof::may_prove_parent;
 use crate::limits::SHARD_COUNT_MAX;
-use crate::{ABSENT_HEAD_HASH, Head, ShardId, ShardMask, UnixTime};
+use crate::{ABSENT_HEAD_HASH, Head, ObjectKey, ShardId, ShardMask, UnixTime};
 
 /// Stands where the Borsh encoding of a frame has the tag of its response.
 const COMPACT_TAG: u8 = u8::MAX;
@@ -56,7 +56,7 @@ pub struct EncodingHints {
     /// The result of [`locate_writes`].
     pub write_locations: Vec<Option<WriteLocation>>,
     /// The answer's part of a [`Response::AncestorHints`](crate::wire::Response::AncestorHints).
-    pub ancestor_chains: Vec<Vec<Hash>>,
+    pub ancestor_chains: Vec<Vec<ObjectKey>>,
 }
 
 impl PartialEq for EncodingHints {

@@ -1,40 +1,71 @@
 //! Predicts the reads of ancestors, memberships and accounts that checks will need. A wrong prediction
 //! costs only time.
 
-use freshledger_merkle::Hash;
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
 use freshledger_protocol::account_filter::{Bucket, FilterStage};
 use freshledger_protocol::limits::GROUP_HINTS_MAX;
 use freshledger_protocol::{
-    Entry, EntryPosition, Header, ObjectKey, ObjectKind, Parent, Principal, Read, decode,
+    Entry, EntryPosition, Header, ObjectKey, ObjectKind, Parent, Principal, Read, Role, decode,
 };
 
-/// Appends to `hints` the reads that depend on each [`Read::Access`] among `reads`, and the hints for
-/// each [`Read::Mark`], up to [`GROUP_HINTS_MAX`]. It skips the records whose pages are not cached.
-pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut Vec<Read>) {
-    _ = append_mark_hints(reads, state, hints);
-    let mut queries = Vec::new();
+/// What the checks of a restore will probably read next. Each list has at most [`GROUP_HINTS_MAX`] items.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct RestoreHints {
+    /// The reads of memberships, and the hints for accounts.
+    pub reads: Vec<Read>,
+    /// Each document that has a parent, followed by its ancestors and their groups.
+    pub chains: Vec<Vec<ObjectKey>>,
+}
+
+/// Appends to `hints` what depends on each [`Read::Access`] and each [`Read::Mark`] among `reads`.
+/// It skips the records whose pages are not cached.
+pub fn append_hints(reads: &[Read], state: &StateTree, hints: &mut RestoreHints) {
+    _ = append_mark_hints(reads, state, &mut hints.reads);
+    let (mut queries, first_index) = (Vec::new(), hints.chains.len());
     for read in reads {
-        if hints.len() >= GROUP_HINTS_MAX {
+        if hints.reads.len().max(hints.chains.len()) >= GROUP_HINTS_MAX {
             break;
         }
         let Read::Access { object, position } = *read else { continue };
-        queries.clear();
-        read.append_queries(&mut queries);
-        _ = append_access_hints(&object, position, &queries, state, hints);
+        let Ok((Some(parent), base_role)) =
+            append_own_groups(read, state, &mut queries, &mut hints.reads)
+        else {
+            continue;
+        };
+        let mut chain = vec![object];
+        append_ancestors(&object, &parent, state, &mut chain);
+        if base_role < Some(Role::Owner) {
+            let groups = chain.iter().filter(|object| object.kind == ObjectKind::Group);
+            hints.reads.extend(groups.map(|&object| Read::Entry { object, position }));
+        }
+        if hints.chains[first_index..].iter().all(|other| other[0] != object) {
+            hints.chains.push(chain);
+        }
+    }
+    hints.reads.truncate(GROUP_HINTS_MAX);
+}
+
+/// Like [`append_hints`], but only for the groups that the documents of `reads` name themselves.
+pub fn append_group_hints(reads: &[Read], state: &StateTree, hints: &mut Vec<Read>) {
+    let mut queries = Vec::new();
+    for read in reads {
+        if hints.len() < GROUP_HINTS_MAX {
+            _ = append_own_groups(read, state, &mut queries, hints);
+        }
     }
     hints.truncate(GROUP_HINTS_MAX);
 }
 
-/// Appends a read of each group that would raise the role on `document` of the principal at
-/// `position`, and of each of the document's ancestors. `queries` are those of its [`Read::Access`].
-fn append_access_hints(
-    document: &ObjectKey,
-    position: EntryPosition,
-    queries: &[Query],
+/// If `read` is a [`Read::Access`], appends a read of each group that would raise its principal's role.
+/// Returns the document's parent, and the role without groups. `queries` is a buffer.
+fn append_own_groups(
+    read: &Read,
     state: &StateTree,
+    queries: &mut Vec<Query>,
     hints: &mut Vec<Read>,
-) -> Result<(), PageError> {
+) -> Result<(Option<Box<Parent>>, Option<Role>), PageError> {
+    let Read::Access { object: document, position } = *read else { return Ok((None, None)) };
+    read.append_queries(queries);
     let (header_key, access) = (document.to_header_key(), PageAccess::CachedOnly);
     let (mut parent, mut base_role, mut groups) = (None, None, Vec::new());
     let mut visit_record = |key: &Key, value: &[u8]| {
@@ -50,40 +81,41 @@ fn append_access_hints(
             _ => {}
         }
     };
-    for Query { first, last, limit } in queries {
-        state.visit_range(first, last, *limit as usize, access, &mut visit_record)?;
+    for Query { first, last, limit } in queries.drain(..) {
+        state.visit_range(&first, &last, limit as usize, access, &mut visit_record)?;
     }
     let raising_groups = groups.iter().filter(|(_, role)| *role > base_role);
     hints.extend(
         raising_groups
             .map(|(group, _)| Read::Entry { object: ObjectKey::for_group(group), position }),
     );
-    let Some(parent) = parent else { return Ok(()) };
-    hints.extend(list_ancestors(document, &parent, state).into_iter().map(|digest| Read::Access {
-        object: ObjectKey { kind: ObjectKind::Document, digest },
-        position,
-    }));
-    Ok(())
+    Ok((parent, base_role))
 }
 
-/// Lists the digests of `parent`, and of the further ancestors that the last move of `document` stated.
-fn list_ancestors(document: &ObjectKey, parent: &Parent, state: &StateTree) -> Vec<Hash> {
-    let mut ancestors = vec![ObjectKey::for_document(&parent.document).digest];
+/// Appends `parent` to `chain`, and the ancestors and groups that the last move of `document` stated.
+fn append_ancestors(
+    document: &ObjectKey,
+    parent: &Parent,
+    state: &StateTree,
+    chain: &mut Vec<ObjectKey>,
+) {
+    chain.push(ObjectKey::for_document(&parent.document));
     let key = document.to_entry_key(&EntryPosition::ANCESTOR_HINTS);
-    if let Ok(Some(digests)) = state.get_with_access(&key, PageAccess::CachedOnly) {
-        ancestors.extend_from_slice(digests.as_chunks().0);
+    if let Ok(Some(value)) = state.get_with_access(&key, PageAccess::CachedOnly) {
+        chain.extend(value.chunks(size_of::<ObjectKey>()).flat_map(decode::<ObjectKey>));
     }
-    ancestors
 }
 
-/// Lists the distinct chains of several ancestors above the documents of each [`Read::Access`].
-pub(super) fn list_ancestor_chains(reads: &[Read], state: &StateTree) -> Vec<Vec<Hash>> {
+/// Lists the distinct chains above the documents of each [`Read::Access`], with their groups. It
+/// omits a chain of only the parent, which the answer names.
+pub fn list_ancestor_chains(reads: &[Read], state: &StateTree) -> Vec<Vec<ObjectKey>> {
     let mut chains = Vec::from_iter(reads.iter().filter_map(|read| {
         let Read::Access { object, .. } = read else { return None };
         let header =
             state.get_with_access(&object.to_header_key(), PageAccess::CachedOnly).ok()??;
-        let parent = decode::<Header>(&header).ok()?.parent?;
-        Some(list_ancestors(object, &parent, state)).filter(|chain| chain.len() > 1)
+        let (parent, mut chain) = (decode::<Header>(&header).ok()?.parent?, Vec::new());
+        append_ancestors(object, &parent, state, &mut chain);
+        (chain.len() > 1).then_some(chain)
     }));
     chains.sort_unstable();
     chains.dedup();

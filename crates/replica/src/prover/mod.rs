@@ -12,8 +12,8 @@ use freshledger_merkle::state::{PageAccess, PageError};
 use freshledger_protocol::compact::{EncodingHints, locate_writes, may_prove_parent};
 use freshledger_protocol::wire::{CertifiedResponse, ShardAnswer, ShardRequest};
 
-pub use self::hints::append_hints;
 pub(crate) use self::hints::has_complete_filter;
+pub use self::hints::{RestoreHints, append_group_hints, append_hints, list_ancestor_chains};
 pub use self::older_clients::find_upgrade_refusal;
 use crate::{CertifiedRound, ShardVersion};
 
@@ -62,7 +62,7 @@ pub fn prove_shard(
         version.state.prove_with_parts(&queries, access)?
     };
     let ancestor_chains = match may_prove_parent(&state_proof, &state_proof_parts) {
-        true => hints::list_ancestor_chains(&request.reads, &version.state),
+        true => list_ancestor_chains(&request.reads, &version.state),
         false => Vec::new(),
     };
 

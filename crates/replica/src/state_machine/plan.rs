@@ -10,7 +10,7 @@ use freshledger_protocol::limits::{
 };
 use freshledger_protocol::{
     Access, Assignment, Entry, EntryPosition, FormatVersion, Header, Identifier, NewParent,
-    ObjectKey, ObjectStatus, Parent, Principal, UntrashRecord, WriteBody, decode,
+    ObjectKey, ObjectStatus, Parent, Principal, UntrashRecord, WriteBody, decode, encode,
 };
 use smallvec::SmallVec;
 
@@ -99,7 +99,7 @@ impl<'a> Assignments<'a> {
         let Some(parent) = is_deleted.then_some(None).or(self.parent) else { return Ok(()) };
         let key = object.to_entry_key(&EntryPosition::ANCESTOR_HINTS);
         match parent.filter(|parent| !parent.ancestor_hints.is_empty()) {
-            Some(parent) => editor.insert(key, parent.ancestor_hints.as_flattened()),
+            Some(parent) => editor.insert(key, &encode(&parent.ancestor_hints)[size_of::<u32>()..]),
             None => editor.remove(&key).map(drop),
         }
     }

@@ -10,7 +10,7 @@ use freshledger_protocol::{
     Command, EntryPosition, FormatVersion, GroupChange, NewParent, ObjectKey, Principal, Read,
     ShardId, UnixTime, Write,
 };
-use freshledger_replica::prover::append_hints;
+use freshledger_replica::prover::{RestoreHints, append_hints};
 use freshledger_replica::state_machine::StateMachine;
 
 use crate::shard::{TestShard, WRITER, build_body, build_id, build_user};
@@ -186,21 +186,30 @@ fn new_writes_add_no_leaf_before_format_version_3() {
 fn hints_name_the_ancestors_that_the_last_move_stated() {
     let mut shard = TestShard::new(100);
     let position = EntryPosition::for_principal(&build_user("u"));
-    let [document, parent, first, second] = ["d", "f", "1", "2"]
-        .map(|id| Read::Access { object: ObjectKey::for_document(&build_id(id)), position });
-    let build_hinted_move = |ancestors: &[Read]| {
-        let ancestor_hints = ancestors.iter().map(|read| read.object().digest).collect();
+    let [document, parent, first, second] =
+        ["d", "f", "1", "2"].map(|id| ObjectKey::for_document(&build_id(id)));
+    let group = ObjectKey::for_group(&build_id("g"));
+    let build_hinted_move = |hints: &[ObjectKey]| {
+        let ancestor_hints = hints.to_vec();
         DocumentChange::SetParent(NewParent { document: build_id("f"), ancestor_hints }.into())
     };
-    for (change, expected) in [
-        (build_hinted_move(&[first, second]), vec![parent, first, second]),
-        (build_hinted_move(&[second]), vec![parent, second]),
-        (build_hinted_move(&[]), vec![parent]),
-        (ClearParent, vec![]),
+    for (change, chain, groups) in [
+        (build_hinted_move(&[first, second]), vec![document, parent, first, second], None),
+        (build_hinted_move(&[second, group]), vec![document, parent, second, group], Some(group)),
+        (
+            DocumentChange::Grant(build_user("u"), freshledger_protocol::Role::Owner),
+            vec![document, parent, second, group],
+            None,
+        ),
+        (build_hinted_move(&[]), vec![document, parent], None),
+        (ClearParent, vec![], None),
     ] {
         shard.apply_body(build_change(change));
-        let mut hints = Vec::new();
-        append_hints(&[document], &shard.machine.version().state, &mut hints);
-        assert_eq!(hints, expected);
+        let (read, mut hints) =
+            (Read::Access { object: document, position }, RestoreHints::default());
+        append_hints(&[read], &shard.machine.version().state, &mut hints);
+        let reads = Vec::from_iter(groups.map(|object| Read::Entry { object, position }));
+        let chains = Vec::from_iter((!chain.is_empty()).then_some(chain));
+        assert_eq!(hints, RestoreHints { reads, chains });
     }
 }

@@ -1,4 +1,4 @@
-//! A restore's group reads: the hints that name them, and the certified versions that answer them.
+//! A restore's reads of groups and ancestors: the hints that name them, and the certified versions that answer them.
 //!
 //! No safety rule depends on this module. A client verifies a follow-up's proof against the head that
 //! it has accepted for the nonce, and uses a hint only to choose what it reads.
@@ -11,7 +11,9 @@ use freshledger_merkle::state::prefetch_paths;
 use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{Refusal, Response, ResponseFrame};
 use freshledger_protocol::{Nonce, Read, ShardId, ShardMask};
-use freshledger_replica::prover::append_hints;
+use freshledger_replica::prover::{
+    RestoreHints, append_group_hints, append_hints, list_ancestor_chains,
+};
 use freshledger_replica::{RequestHandle, ShardVersion};
 
 use super::{Backend, Session, Stage};
@@ -52,14 +54,31 @@ impl<Address: Clone> Session<Address> {
             let documents = reads.iter().filter(|read| matches!(read, Read::Access { .. }));
             documents.map(|read| (&version.state, read.to_start_key()))
         }));
-        let mut hints = Vec::new();
+        let mut hints = RestoreHints::default();
         for (reads, version) in &shards {
-            append_hints(reads, &version.state, &mut hints);
+            let Work::FollowUp { nonce, .. } = request.work else {
+                append_hints(reads, &version.state, &mut hints);
+                continue;
+            };
+            append_group_hints(reads, &version.state, &mut hints.reads);
+            // The chains of a first follow-up would repeat those of its request, unless they are stale.
+            if self
+                .retained_versions
+                .iter()
+                .any(|it| it.nonce == nonce && it.has_answered_follow_up)
+            {
+                hints.chains.extend(list_ancestor_chains(reads, &version.state));
+            }
         }
-        let (id, response) = (request.id, Response::GroupHints(hints));
+        let (id, response) = (request.id, Response::GroupHints(hints.reads));
         // Not recorded as sent, so a follow-up that must wait still gets its early notice.
         let credit = Some(self.compute_credit(now, Class::Restore));
-        Some(ResponseFrame { id, response, credit })
+        let group_frame = ResponseFrame { id, response, credit };
+        if hints.chains.is_empty() || !self.is_client_current {
+            return Some(group_frame);
+        }
+        self.responses.push_front(group_frame);
+        Some(ResponseFrame::new(id, Response::AncestorHints(hints.chains)))
     }
 
     pub(super) fn retain_versions(

@@ -134,7 +134,7 @@ pub struct Session<Address: Clone> {
     address: Address,
     credential: Credential,
     connection_id: u64,
-    /// Whether the client knows timed certificates, and hints for a follow-up.
+    /// Whether the client knows timed certificates, and ancestor hints.
     is_client_current: bool,
     requests: BTreeMap<RequestHandle, LiveRequest>,
     classes: PerClass<ClassState>,
@@ -411,11 +411,14 @@ impl<Address: Clone> Session<Address> {
 
     /// Returns the next frame to send. It builds proofs, so call it only while the socket is not blocked.
     pub fn poll_response(&mut self, now: Instant, backend: &impl Backend) -> Option<ResponseFrame> {
+        // A follow-up's reads leave its request once their shards are certified.
+        let hints = self.poll_hints(now, backend);
         self.advance_follow_ups(now, backend);
-        let frame = (self.poll_hints(now, backend).or_else(|| self.responses.pop_front()))
+        let frame = (hints.or_else(|| self.responses.pop_front()))
             .or_else(|| self.build_response(now, backend))?;
         self.silent_since = now;
-        self.has_sent_frame |= !matches!(frame.response, Response::GroupHints(_));
+        self.has_sent_frame |=
+            !matches!(frame.response, Response::GroupHints(_) | Response::AncestorHints(_));
         self.unflushed_since.get_or_insert(now);
         Some(frame)
     }

@@ -1,8 +1,12 @@
 //! Reads at the versions that a restore's request has certified.
 
+use std::sync::Arc;
+
 use freshledger_protocol::schedule::Class;
-use freshledger_protocol::wire::{FollowUpRequest, Refusal, Request, Response};
-use freshledger_protocol::{EntryPosition, Nonce, Read, ShardId, ShardMask};
+use freshledger_protocol::wire::{FollowUpRequest, Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::{
+    EntryPosition, Header, Identifier, Nonce, ObjectKey, Parent, Read, ShardId, ShardMask, encode,
+};
 use freshledger_service::Action;
 
 use crate::harness::*;
@@ -155,6 +159,40 @@ fn follow_up_for_an_ancestor_gets_hints_before_the_certificate() {
 }
 
 #[test]
+fn restore_gets_ancestor_hints_with_its_request_and_with_every_follow_up_but_the_first() {
+    let parent_id = Identifier::parse("id", "f").unwrap();
+    let parent = ObjectKey::for_document(&parent_id);
+    let [document, root] = [1, 2].map(|byte| ObjectKey { digest: [byte; _], ..parent });
+    let link = Parent { document: parent_id, added_index: 0 };
+    let header = Header { parent: Some(link.into()), ..Header::default() };
+    let mut harness = Harness::new(1);
+    let leased_version = &mut harness.connections[0].backend.leased_version;
+    let version = Arc::make_mut(leased_version.insert(build_version(ShardId(0), 5)));
+    let mut editor = version.state.edit();
+    editor.insert(document.to_header_key(), &encode(&header)).unwrap();
+    editor.insert(document.to_entry_key(&EntryPosition::ANCESTOR_HINTS), &encode(&root)).unwrap();
+    version.state = editor.finish();
+
+    let reads = vec![Read::Access { object: document, position: EntryPosition::LAST }];
+    let request = build_request([ShardRequest { reads: reads.clone(), ..build_reads(0, 0) }]);
+    harness.send_request(0, request, build_schedule(Class::Restore));
+    let chains = Response::AncestorHints(vec![vec![document, parent, root]]);
+    assert_eq!(harness.take_responses(0), [(1, chains), (1, Response::GroupHints(Vec::new()))]);
+    harness.complete_action(0, 0, Some(5));
+    harness.take_responses(0);
+    let request = FollowUpRequest { nonce: Nonce([1; 32]), reads: vec![(ShardId(0), reads)] };
+    for is_hinted in [false, true] {
+        let request = Request::FollowUp(request.clone());
+        let id = harness.send_request(0, request, build_schedule(Class::Restore));
+        let mut responses = harness.take_responses(0);
+        assert!(matches!(responses.pop(), Some((_, Response::StateProofs(..)))));
+        assert_eq!(responses.pop(), Some((id, Response::GroupHints(Vec::new()))));
+        let expected = is_hinted.then(|| (id, Response::AncestorHints(vec![vec![parent, root]])));
+        assert_eq!(responses, expected.as_slice());
+    }
+}
+
+#[test]
 fn ancestor_hints_precede_only_the_answers_of_current_clients_outside_a_restore() {
     for (wire_version, class, is_hinted) in [
         (3, Some(Class::Read), true),
@@ -162,7 +200,7 @@ fn ancestor_hints_precede_only_the_answers_of_current_clients_outside_a_restore(
         (3, None, false),
         (2, Some(Class::Read), false),
     ] {
-        let (mut harness, chains) = (Harness::new(1), vec![vec![[1; 32], [2; 32]]]);
+        let (mut harness, chains) = (Harness::new(1), vec![vec![ObjectKey::for_membership(); 2]]);
         let Connection { session, backend, .. } = &mut harness.connections[0];
         *session = session.take().map(|session| session.with_wire_version(wire_version));
         backend.hints.ancestor_chains.clone_from(&chains);

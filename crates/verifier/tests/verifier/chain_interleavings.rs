@@ -130,21 +130,25 @@ impl Scenario {
         Self { history, documents, states, predicted_parents: BTreeMap::new() }
     }
 
+    /// A client with predicted parents also predicts the group.
+    fn predict_objects(&self, document: &ObjectKey) -> Vec<ObjectKey> {
+        let chain = std::iter::successors(Some(document), |it| self.predicted_parents.get(it));
+        let group = (!self.predicted_parents.is_empty())
+            .then(|| ObjectKey::for_group(&build_id(&self.history.ids.groups[0])));
+        chain.skip(1).copied().chain(group).collect()
+    }
+
     fn explore_check(&mut self, check: &Check, schedule: &Schedule) {
-        let predicted = check.list_predicted_reads(|it| self.predicted_parents.get(it).copied());
+        let predicted = check.list_predicted_reads(|document| self.predict_objects(document));
         let reads = [check.reads(), &predicted].concat();
         for (schedule, mut results) in schedule.list_steps(&mut self.history, &reads) {
-            let (mut child_index, mut check) = (check.find_unread_document(), check.clone());
-            // A client uses the predicted reads as far as the proven parents confirm them.
-            for read in &predicted {
-                let parent = results[child_index.unwrap()].parent();
-                if parent.map(|it| ObjectKey::for_document(&it.document)) != Some(*read.object()) {
-                    break;
+            let mut check = check.clone();
+            for result in results.split_off(check.reads().len()) {
+                if check.confirms_prediction(&results, result.read()) {
+                    check.add_dependent_read(*result.read());
+                    results.push(result);
                 }
-                child_index = Some(check.reads().len());
-                check.add_dependent_read(*read);
             }
-            results.truncate(check.reads().len());
             match check.handle_reads(&results) {
                 Some(result) => self.assert_result(&result, &schedule),
                 None => self.explore_check(&check, &schedule),
