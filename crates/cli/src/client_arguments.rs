@@ -31,7 +31,7 @@ pub(crate) struct ClientArguments {
     no_fork_report: bool,
 }
 
-/// The option of every command that writes.
+// A doc comment here would replace the description of each command that has this option.
 #[derive(Debug, Args)]
 pub(crate) struct ActorArgument {
     /// Record in the history that the write is made for this principal, such as user:ID

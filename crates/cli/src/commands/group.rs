@@ -4,6 +4,7 @@ use clap::{Args, Subcommand};
 use freshledger_protocol::{GroupChange, Identifier, Principal, UnixTime, WriteBody};
 use serde_json::json;
 
+use super::history::print_history;
 use super::listing::run_listing;
 use super::revoke_all::{RemoveAllArguments, run_remove_all};
 use super::write::{WriteCondition, submit_write};
@@ -40,6 +41,11 @@ enum GroupCommand {
         /// group:ID
         group: String,
     },
+    /// List every write to a group: who changed what, and when
+    History {
+        /// group:ID
+        group: String,
+    },
     /// Decide whether a principal is a member
     Check(MemberArguments),
 }
@@ -72,6 +78,11 @@ pub(crate) fn run_group_command(
         GroupCommand::RemoveAll(arguments) => run_remove_all(&client, &arguments),
         GroupCommand::List { group } => {
             run_listing(&client, ReadTarget::Group(&Identifier::parse_group(&group)?), is_json)
+        }
+        GroupCommand::History { group } => {
+            let group = Identifier::parse_group(&group)?;
+            let target = ReadTarget::Group(&group);
+            print_history(&client, target.to_object(), target.describe_unknown().1, is_json)
         }
         GroupCommand::Check(arguments) => check_membership(&client, &arguments),
     }

@@ -1,11 +1,11 @@
-//! `history`, which prints every write to one document.
+//! `history`, which prints every write to one document, group or account.
 
 use std::path::PathBuf;
 
 use clap::Args;
 use freshledger_audit::{History, read_history};
 use freshledger_client::SavedHistory;
-use freshledger_protocol::ObjectKey;
+use freshledger_protocol::{ObjectKey, ObjectKind};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use serde::Serialize;
 
@@ -37,16 +37,25 @@ pub(crate) fn run_history(arguments: &HistoryArguments, is_json: bool) -> anyhow
         write_file_atomically(path, saved.to_json().as_bytes(), FileAccess::Private)?;
         return print_saved_history(&saved, is_json);
     }
-    let object = ObjectKey::for_document(&document);
-    let history =
-        arguments.client.run_operation(async |client| Ok(read_history(client, object).await?))?;
+    let (_, empty_text) = ReadTarget::Document(&document).describe_unknown();
+    print_history(&arguments.client, ObjectKey::for_document(&document), empty_text, is_json)
+}
+
+/// Prints the history of `object`, or `empty_text` if it has none.
+pub(crate) fn print_history(
+    client: &ClientArguments,
+    object: ObjectKey,
+    empty_text: String,
+    is_json: bool,
+) -> anyhow::Result<Report> {
+    let history = client.run_operation(async |client| Ok(read_history(client, object).await?))?;
     // A report holds both formats, which would multiply the memory of a long history.
     let text = if is_json {
         serde_json::to_string(&history)?
     } else if history.entries.is_empty() {
-        ReadTarget::Document(&document).describe_unknown().1
+        empty_text
     } else {
-        format_history(&history)
+        format_history(&history, object.kind)
     };
     print_line(&text).map(|_| Report::empty())
 }
@@ -66,14 +75,15 @@ pub(crate) fn print_saved_history(saved: &SavedHistory, is_json: bool) -> anyhow
     let text = if is_json {
         serde_json::to_string(&Output { valid: true, document, nonce, history })?
     } else {
-        let (shard, size, table) = (history.shard, history.size, format_history(history));
+        let (shard, size, table) =
+            (history.shard, history.size, format_history(history, ObjectKind::Document));
         let document = quote_id(document);
         format!("valid: history of {document} (shard {shard}, size {size}, nonce {nonce})\n{table}")
     };
     print_line(&text).map(|_| Report::empty())
 }
 
-fn format_history(history: &History) -> String {
-    let header = "INDEX\tTIME\tCREDENTIAL\tOUTCOME\tDOCUMENT\tCHANGES";
-    format_table(header, history.entries.iter().map(format_change_row))
+fn format_history(history: &History, kind: ObjectKind) -> String {
+    let header = format!("INDEX\tTIME\tCREDENTIAL\tOUTCOME\t{kind:?}\tCHANGES").to_uppercase();
+    format_table(&header, history.entries.iter().map(format_change_row))
 }

@@ -85,6 +85,8 @@ pub(crate) enum Command {
     Changes(changes::ChangesArguments),
     /// List every write to a document: who changed what, and when
     History(history::HistoryArguments),
+    /// List who suspended, resumed or deleted an account, and when
+    AccountHistory(read::AccountArguments),
     /// Replay every shard's log, and compare both roots with a certified head
     Audit(audit::AuditArguments),
     /// Serve verified reads and writes to local programs over HTTP/JSON and AuthZEN
@@ -128,6 +130,7 @@ pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Rep
         Command::Import(arguments) => import::run_import(&arguments),
         Command::Reconcile(arguments) => reconcile::run_reconcile(&arguments, is_json),
         Command::Changes(arguments) => changes::run_changes(&arguments, is_json),
+        Command::AccountHistory(arguments) => read::run_account_history(&arguments, is_json),
         Command::History(arguments) => history::run_history(&arguments, is_json),
         Command::Audit(arguments) => audit::run_audit(&arguments),
     }

@@ -7,6 +7,7 @@ use freshledger_client::{ObjectSummary, save_cursor};
 use freshledger_protocol::{Head, ObjectKey, Principal};
 use serde_json::json;
 
+use super::history::print_history;
 use super::listing::run_listing;
 use crate::client_arguments::ClientArguments;
 use crate::output::{Report, format_table, format_value};
@@ -87,4 +88,13 @@ pub(crate) fn run_heads(
         format!("{shard}\t{epoch}\t{size}\t{}", hex::encode(log_root))
     });
     Ok(Report::new(format_table("SHARD\tEPOCH\tSIZE\tLOG ROOT", rows), json!({ "heads": heads })))
+}
+
+pub(crate) fn run_account_history(
+    arguments: &AccountArguments,
+    is_json: bool,
+) -> anyhow::Result<Report> {
+    let object = ObjectKey::for_account(&Principal::parse_account(&arguments.principal)?);
+    let empty_text = "the account was never suspended or deleted".to_owned();
+    print_history(&arguments.client, object, empty_text, is_json)
 }

@@ -3,12 +3,15 @@
 use std::str::FromStr;
 
 use clap::Args;
-use freshledger_client::{Receipt, WriteRequest};
-use freshledger_protocol::{DocumentChange, Identifier, Principal, UnixTime, Version, WriteBody};
+use freshledger_client::{Client, Receipt, WriteRequest};
+use freshledger_protocol::{
+    DocumentChange, Identifier, ObjectKey, ObjectStatus, Principal, UnixTime, Version, WriteBody,
+};
 use serde_json::json;
 
 use crate::client_arguments::{ActorArgument, ClientArguments};
-use crate::output::Report;
+use crate::output::{Report, print_diagnostic};
+use crate::quoting::quote_id;
 use crate::unknown_target::describe_write_target;
 use crate::values::{parse_document, parse_expiry};
 
@@ -130,12 +133,16 @@ pub(crate) fn submit_write(
     if let Some(ExpectedVersion(version)) = condition.if_version {
         request = request.if_version(version);
     }
-    let Receipt { shard, leaf_index, size, is_changed, target } =
+    let (Receipt { shard, leaf_index, size, is_changed, target }, warning) =
         client.run_operation(async |client| {
             let client = condition.actor.build_client(client)?;
             let client = if condition.exact_ids { client.with_exact_ids() } else { client };
-            Ok(client.write(request).await?)
+            let receipt = client.write(request).await?;
+            Ok((receipt, find_parent_warning(&client, &body).await))
         })?;
+    if let Some(warning) = warning {
+        print_diagnostic(&format!("warning: {warning}"));
+    }
     let text = if is_changed {
         format!("saved (shard {shard}, version {leaf_index})")
     } else {
@@ -144,4 +151,24 @@ pub(crate) fn submit_write(
     let json =
         json!({ "changed": is_changed, "shard": shard, "leaf_index": leaf_index, "size": size });
     Ok(Report::new(text, json).with_target(target, describe_write_target(&body, target)))
+}
+
+/// After a move or an untrash, describes a parent that is unknown, trashed or deleted. The write has
+/// succeeded, so a failed read only omits the warning.
+async fn find_parent_warning(client: &Client, body: &WriteBody) -> Option<String> {
+    let WriteBody::Document { document, changes } = body else { return None };
+    let read_summary = async |id| client.read_summary(ObjectKey::for_document(id)).await.ok();
+    let parent = match &changes[..] {
+        [DocumentChange::SetParent(parent)] => parent.document.clone(),
+        [DocumentChange::Untrash] => read_summary(document).await?.parent?,
+        _ => return None,
+    };
+    let summary = read_summary(&parent).await?;
+    let state = match (summary.status, summary.version) {
+        (ObjectStatus::Deleted, _) => "is deleted, so checks report the document as deleted",
+        (ObjectStatus::Trashed, _) => "is in the trash, and so is the document",
+        (_, None) => "has no record in the ledger yet",
+        _ => return None,
+    };
+    Some(format!("the parent {} {state}", quote_id(&parent)))
 }

@@ -214,3 +214,28 @@ async fn older_client_is_told_to_upgrade_only_for_a_new_record() {
         }
     }
 }
+
+#[test]
+fn commands_show_the_actors_of_accounts_and_groups_and_warn_of_an_unusable_parent() {
+    let cluster = TestCluster::start_one_shard();
+    for (write, read) in [
+        ("suspend-account user:ann", "account-history user:ann"),
+        ("group add group:staff user:ann", "group history group:staff"),
+    ] {
+        cluster.run_successfully(&format!("{write} --actor user:admin"));
+        assert_eq!(list_field(&cluster.run_successfully(read)["entries"], "actor"), ["user:admin"]);
+    }
+    cluster.run_script("trash bin; delete gone; grant team anyone viewer");
+    for (command, expected) in [
+        ("set-parent plan taem", Some("the parent taem has no record")),
+        ("set-parent plan gone", Some("the parent gone is deleted")),
+        ("set-parent plan bin", Some("the parent bin is in the trash")),
+        ("untrash plan", Some("the parent bin is in the trash")),
+        ("set-parent plan team", None),
+    ] {
+        let stderr = cluster.run_json(command).expect_code(0).stderr;
+        assert!(expected.map_or(stderr.is_empty(), |text| stderr.contains(text)), "{stderr}");
+    }
+    let help = cluster.run_command("import --help").expect_code(0).stdout;
+    assert!(help.starts_with("Load grants"), "{help}");
+}
