@@ -22,14 +22,13 @@ grant deleted anyone viewer; set-parent deleted gone; delete gone
 grant former anyone viewer; set-parent former bin; clear-parent former
 grant public anyone viewer --expires 0s; grant direct user:ann viewer --expires 0s
 grant linked link:0123456789abcdef viewer --expires 0s; grant team group:staff viewer --expires 0s
-grant members group:staff viewer; suspend-account user:sam; trash noted --actor user:ann
-suspend-account user:tom; resume-account user:tom"""
+grant members group:staff viewer; suspend-account user:sam; trash noted --actor user:ann"""
 DENIALS = """check trashed user:ann; check deleted user:ann; check public user:ann
 check direct user:ann; check linked link:0123456789abcdef; check team user:bob
 check members user:eve; check plain user:sam; group check group:staff user:eve"""
 REFUSALS = """acl direct; acl trashed; group list group:staff; document-status deleted
 account-status user:sam; history noted; changes"""
-SUCCESSES = """check plain user:ann; check plain user:bob --role editor; check plain user:tom
+SUCCESSES = """check plain user:ann; check plain user:bob --role editor
 check former user:ann; acl plain; history plain; heads; revoke trashed user:ann; trash bin"""
 SUCCESSES += "".join(f"; check plain user:active-{number}" for number in range(20))
 

@@ -41,7 +41,9 @@ def race_check(directory: str, user: str) -> None:
 
 
 with tempfile.TemporaryDirectory() as cluster_directory:
-    run_command(f"cluster up --dir {cluster_directory} --nodes 10 --shards 2 --base-port {base_port}")
+    run_command(
+        f"cluster up --dir {cluster_directory} --nodes 10 --shards 2 --base-port {base_port}"
+    )
     try:
         # About half of the accounts are in the other cell.
         for number in range(8):
