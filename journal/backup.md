@@ -53,3 +53,23 @@ One run of a debug build on a busy machine, with 64 shards and 300,320 leaves: t
 - A restore of one cell. It would have to copy marks and revocations from the running cells, while clients continue their deletions.
 - A parallel restore on the nodes' hosts. One machine replays every log, and stores five copies.
 - A first backup that resumes after an interruption, and the removal of chunks that no head reaches.
+
+## Rehearsals and fenced shards
+
+[A review](learners-fencing-backup-review.md) left three faults.
+
+**A test of a restore signed a manifest that the real clients accept.** A real restore may also run in a copy of the directory, with no node reachable, so the command cannot tell the two apart.
+
+| Option | Verdict |
+| --- | --- |
+| Replay every log by default, and discard the result | It delays the preview during an outage by a whole replay, and nobody can query the result. |
+| A flag in the manifest | Released clients could not decode it, and the test's TLS identities would still be valid. |
+| **`--rehearse`: a new cluster with its own root key** | Chosen. It replays under the backup's public key, and needs no `root.key`. It has no archive, so it cannot write to the real one. |
+
+The command without options still signs nothing. It now also checks the root key and the configurations, and points to `--rehearse`. A test with `--yes` remains possible, and dangerous.
+
+**One fenced shard stopped every backup.** It now keeps its previous head, which is safe because a restore completes any set of certified heads. The command exits with 3, and a later restore names
+that shard with its own last write, since the other shards' time would understate the loss. A first backup still fails, because it has no certified head of that shard.
+
+**A client with newer heads reported a fork, and then that every signer was retired.** If the two heads share no member, the error now names the restore and the steps to take. Five replacements or a move look the same,
+so it asks for the operator's confirmation. The library also stopped repeating such a report every 30 s.
