@@ -282,6 +282,7 @@ pub(crate) fn a_source_member_gives_no_statement_before_log_recovery() -> Script
             "the new cell is active although only two source members have recovered".to_owned();
         return Err(Violation { property: Property::Majority, detail });
     }
+    assert!(!world.offer_completion(6)?, "the sources would never give the third statement");
     world.heal_faults()?;
     check_result(&mut world, ALLOWED, Property::Progress)
 }

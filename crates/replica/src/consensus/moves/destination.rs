@@ -235,6 +235,8 @@ impl Consensus {
             "fewer than three members of a source cell answer"
         } else if is_handover && self.replicas.iter().any(is_behind) {
             "this node has not caught up with the source cells"
+        } else if !is_handover && !context.cell.shards.iter().all(|shard| self.is_active(shard)) {
+            "this node has not activated every shard"
         } else if !is_handover && self.count_active_members(&context.cell) < QUORUM {
             "fewer than three members of the new cell are active"
         } else if self.list_answering_peers().count() + 1 < QUORUM {
