@@ -98,7 +98,9 @@ impl Deliveries {
         let answers = match answers {
             Ok(answers) => answers,
             Err(error) => {
-                return cells[context.state.get_cell_index(jobs[0].shard)]
+                // The shard may have moved since, but the connection to close has not.
+                let index = super::find_node_cell(cells, node);
+                return cells[index.unwrap_or_else(|| context.state.get_cell_index(jobs[0].shard))]
                     .handle_verify_error(context, node, jobs, error);
             }
         };

@@ -108,7 +108,7 @@ impl Engine {
     }
 
     fn find_cell_index(&self, node: NodeId) -> Option<usize> {
-        self.cells.iter().position(|cell| cell.pool.find_member(node).is_some())
+        find_node_cell(&self.cells, node)
     }
 
     /// Completes an [`Action::Connect`].
@@ -300,6 +300,10 @@ impl Engine {
     pub fn list_timers(&self) -> impl Iterator<Item = (Timer, Instant)> {
         self.context.timers.list_timers()
     }
+}
+
+fn find_node_cell(cells: &[CellClient], node: NodeId) -> Option<usize> {
+    cells.iter().position(|cell| cell.pool.find_member(node).is_some())
 }
 
 /// Returns whether there was any job.
