@@ -200,6 +200,14 @@ fn backups_from_before_and_after_a_move_are_restored_to_both_cells() {
     cluster.run_successfully("audit");
 }
 
+/// A deleted file keeps its disk space while it is open.
+fn has_open_file(cluster: &TestCluster, node: NodeId, path_part: &str) -> bool {
+    let pid = cluster.find_pid(node).unwrap().unwrap();
+    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let mut paths = descriptors.flat_map(|descriptor| descriptor.path().read_link());
+    paths.any(|path| path.to_string_lossy().contains(path_part))
+}
+
 /// Archives a segment of shard 1, moves that shard, and reads the segment without the old cell.
 async fn move_archived_segment(archive_settings: &str) -> TestCluster {
     let settings = format!(
@@ -215,8 +223,13 @@ async fn move_archived_segment(archive_settings: &str) -> TestCluster {
     for directory in (1..=5).map(|node| get_data_directory(&cluster, NodeId(node))) {
         wait_until(|| !directory.join("shards/01/log/000000000000.leaves").exists());
     }
+    let read_cache_bytes =
+        || fetch_node_metric(&cluster, NodeId(1), "cache_resident_bytes").unwrap();
+    let previous_cache_bytes = read_cache_bytes();
     cluster.run_successfully(ADD_CELL);
     (1..=5).for_each(|node| wait_until(|| list_stored_shards(&cluster, node) == [0]));
+    wait_until(|| read_cache_bytes() < previous_cache_bytes / 10);
+    wait_until(|| !has_open_file(&cluster, NodeId(1), "/shards/01/"));
     cluster.stop_node(NodeId(1)).unwrap();
     cluster.start_stopped_nodes().unwrap();
     assert_eq!(fetch_node_metric(&cluster, NodeId(1), "archive_errors_total"), Some(0));
