@@ -57,5 +57,5 @@ valid TOML or lack a value were refused with the cause.
 
 Each of these fails a test: deleting from a configured archive; deleting at the handover; signing the third manifest
 without waiting; canceling after a signed handover; keeping a deleted shard's watermark; reusing a canceled cell's ids;
-sending the manifest to an older client; leaving queued jobs on the old cell. The wait for old segments and the
-exception in the replication check have no such test.
+sending the manifest to an older client; leaving queued jobs on the old cell; handing over
+before the old segments are copied; counting such a segment as lost.

@@ -208,8 +208,8 @@ fn has_open_file(cluster: &TestCluster, node: NodeId, path_part: &str) -> bool {
     paths.any(|path| path.to_string_lossy().contains(path_part))
 }
 
-/// Archives a segment of shard 1, moves that shard, and reads the segment without the old cell.
-async fn move_archived_segment(archive_settings: &str) -> TestCluster {
+/// Starts a cluster that has archived a segment of shard 1.
+fn start_with_archived_segment(archive_settings: &str) -> TestCluster {
     let settings = format!(
         "[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\n{archive_settings}"
     );
@@ -223,29 +223,52 @@ async fn move_archived_segment(archive_settings: &str) -> TestCluster {
     for directory in (1..=5).map(|node| get_data_directory(&cluster, NodeId(node))) {
         wait_until(|| !directory.join("shards/01/log/000000000000.leaves").exists());
     }
+    cluster
+}
+
+/// Moves shard 1, and reads its archived segment after the old cell has freed the shard.
+async fn move_archived_segment(cluster: &TestCluster) {
     let read_cache_bytes =
-        || fetch_node_metric(&cluster, NodeId(1), "cache_resident_bytes").unwrap();
+        || fetch_node_metric(cluster, NodeId(1), "cache_resident_bytes").unwrap();
     let previous_cache_bytes = read_cache_bytes();
     cluster.run_successfully(ADD_CELL);
-    (1..=5).for_each(|node| wait_until(|| list_stored_shards(&cluster, node) == [0]));
+    (1..=5).for_each(|node| wait_until(|| list_stored_shards(cluster, node) == [0]));
     wait_until(|| read_cache_bytes() < previous_cache_bytes / 10);
-    wait_until(|| !has_open_file(&cluster, NodeId(1), "/shards/01/"));
+    wait_until(|| !has_open_file(cluster, NodeId(1), "/shards/01/"));
     cluster.stop_node(NodeId(1)).unwrap();
     cluster.start_stopped_nodes().unwrap();
-    assert_eq!(fetch_node_metric(&cluster, NodeId(1), "archive_errors_total"), Some(0));
+    assert_eq!(fetch_node_metric(cluster, NodeId(1), "archive_errors_total"), Some(0));
     for node in (6..=10).map(NodeId) {
         let options = ClientOptions { timeout: TIMEOUT, coordinator: Some(node) };
         let client = Client::open(&cluster.load_client_config(), options).await.unwrap();
         let page = client.read_leaves(ShardId(1), LeafRead::Range { start: 0, count: 10 }).await;
         assert_eq!(page.unwrap().leaves.len(), 10);
     }
-    cluster
 }
 
 #[tokio::test]
 async fn segments_of_a_default_archive_move_with_their_shard() {
-    let cluster = move_archived_segment("").await;
+    let cluster = start_with_archived_segment("");
     let name = format!("archive/{}/01", hex::encode(cluster.root_key().to_cluster_id().0));
+    let rename_segments = |from, to| {
+        for node in (1..=5).map(NodeId) {
+            let path = get_data_directory(&cluster, node).join(&name).join("000000000000");
+            std::fs::rename(path.with_extension(from), path.with_extension(to)).unwrap();
+        }
+    };
+    // No handover is signed while the new cell lacks the segment, which it must not count as lost.
+    rename_segments("leaves", "hidden");
+    let (_, cell) = cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_local_members(&cell, cluster.launcher()).unwrap();
+    let expected = "1 of 1 shards are copied; old log segments to copy: 1";
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "detail")[5..] == [expected; 5]);
+    // Longer than the delay between two queries for the peers' segments.
+    assert!(cluster.hand_over_shards(Duration::from_secs(3)).is_err());
+    assert!(!cluster.path().join("manifest.next").exists());
+    assert!(!cluster.read_file("nodes/6/node.log").contains("no member holds"));
+    rename_segments("hidden", "leaves");
+
+    move_archived_segment(&cluster).await;
     assert!(!get_data_directory(&cluster, NodeId(1)).join(&name).exists());
     wait_until(|| get_data_directory(&cluster, NodeId(6)).join(&name).exists());
 }
@@ -254,7 +277,8 @@ async fn segments_of_a_default_archive_move_with_their_shard() {
 async fn shared_archive_keeps_the_segments_of_a_moved_shard() {
     let directory = tempfile::tempdir().unwrap();
     let cluster =
-        move_archived_segment(&format!("archive.directory = {:?}", directory.path())).await;
+        start_with_archived_segment(&format!("archive.directory = {:?}", directory.path()));
+    move_archived_segment(&cluster).await;
     let report =
         cluster.run_successfully(&format!("audit --archive {}", directory.path().display()));
     assert_eq!(report["archived_leaf_count"], 65_536);
