@@ -25,6 +25,8 @@ use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
 
 pub(crate) const NEXT_MANIFEST_FILE: &str = "manifest.next";
+/// Time for running peers to answer as active. One status request can fail during a brief stall.
+const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ClusterDirectory {
     /// Performs steps 1 and 2 for the member `retired`, and returns its successor.
@@ -115,6 +117,18 @@ impl ClusterDirectory {
         Ok(())
     }
 
+    fn wait_until_replaceable(
+        &self,
+        manifest: &TrustedManifest,
+        retired: NodeId,
+    ) -> Result<(), ClusterError> {
+        let find_unmet_condition = || match self.check_replaceable(manifest, retired) {
+            Err(ClusterError::Unavailable { reason }) => Ok(Some(reason)),
+            result => result.map(|()| None),
+        };
+        wait_until_resolved(PEER_TIMEOUT, find_unmet_condition)
+    }
+
     fn check_replaceable(
         &self,
         manifest: &TrustedManifest,
@@ -162,7 +176,7 @@ impl ClusterDirectory {
             NewNode::generate(self.load_learners()?.compute_unused_node_id(manifest), placement);
         let next = manifest.replace_member(retired, node.to_member())?;
         validate_hosts(&next.cells, |member| member == node.id)?;
-        self.check_replaceable(manifest, retired)?;
+        self.wait_until_replaceable(manifest, retired)?;
         let next = SignedManifest::new(next, &root.to_signing_key());
         let mut settings = self.load_node_settings(options.learner.unwrap_or(retired))?;
         settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::process::Stdio;
+use std::time::Duration;
 
 use freshledger_cluster::{InitOptions, PortReservation, SuccessorOptions, Watchdog};
 use freshledger_protocol::NodeId;
@@ -76,6 +77,17 @@ fn refused_replacement_changes_nothing() {
 }
 
 #[test]
+fn replacement_waits_for_peers_that_stall_briefly() {
+    let (cluster, stalled_nodes) = (TestCluster::start_one_shard(), [4, 5].map(NodeId));
+    stalled_nodes.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+    let mut command = build_command(cluster.path(), "cluster replace --dir . --node 1");
+    let mut child = command.stdout(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(Duration::from_secs(1));
+    stalled_nodes.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+    assert_eq!(child.wait().unwrap().code(), Some(0));
+}
+
+#[test]
 fn replacement_resumes_after_each_step() {
     let cluster = TestCluster::start();
     let old_manifest = cluster.read_file("manifest");
@@ -97,7 +109,9 @@ fn replacement_resumes_after_each_step() {
         let mut command =
             build_command(cluster.path(), &format!("cluster replace --dir . --node {node}"));
         let mut child = command.stdout(Stdio::null()).spawn().unwrap();
-        wait_until(|| cluster.path().join(last_file).exists());
+        let has_file = || cluster.path().join(last_file).exists();
+        wait_until(|| has_file() || child.try_wait().unwrap().is_some());
+        assert!(has_file(), "the replacement of node {node} ended before it wrote {last_file}");
         child.kill().and_then(|()| child.wait()).unwrap();
         assert_eq!(replace(node).expect_json(0)["id"], node + 5);
     }
