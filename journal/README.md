@@ -124,7 +124,7 @@ The earlier designs:
 - [unknown-targets](unknown-targets.md): how a write knows that its target was unknown, and how ids are printed.
 - [stray-characters](stray-characters.md): refusing a narrowing that a padded id would make miss.
 - [copied-directories-and-hosts](copied-directories-and-hosts.md): the owner of a runtime directory, and hosts with a majority.
-- [operator-signals](operator-signals.md): three lost disks, a deleted runtime mark, the checker role, and why CI has no dependency audit.
+- [operator-signals](operator-signals.md): three lost disks, a deleted runtime mark, and the checker role.
 - [process-identity](process-identity.md): finding a node's process, and vouching for it.
 
 ## Verification and measurement
@@ -142,6 +142,8 @@ The earlier designs:
 - [learners-fencing-backup-review](learners-fencing-backup-review.md): a model's verdicts on those three features, their combinations and the generalised checkers.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [weakened-tests](weakened-tests.md): tests that were weakened or deleted, what they hid, and what stands now.
+- [intermittent-failures](intermittent-failures.md): five tests that failed by chance, and which causes were confirmed.
+- [ci](ci.md): the dependency audit, and where the time of `.ci/run` goes.
 - [checkpoint-wait](checkpoint-wait.md): a test that restarted a node before its checkpoint had committed.
 - [machine-limits](machine-limits.md): how much of the latency on real machines is their own.
 - [roofline](roofline.md): the least work of a restore, a check and a write.

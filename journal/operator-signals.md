@@ -59,8 +59,3 @@ with `protobuf-codegen-pure`. The generated code differs in how it would parse a
 
 On an idle loopback cell of 3582383, and on one of dddd2cd, we wrote a grant and ran both audits after each of the five restarts. The new one passed
 all ten times. The old one passed until the fifth restart, and then gave its documented false alarm. No code changed.
-
-## No dependency audit in CI
-
-`cargo audit` and `cargo deny` read the RustSec database, which is a Git repository. CI reaches only package registries, and we found no package of it
-for Debian, PyPI or npm. Run `cargo audit` on a connected machine before a release. RUSTSEC-2024-0437 is [known](../docs/internals/replication.md).

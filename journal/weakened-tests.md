@@ -157,7 +157,27 @@ The first and third are exact again: every batch's results need a `version` unle
 
 Two `herds_restore_beside_…` tests failed on a busy machine with `send_time_count` 0. Their scenario leaves that case, and an allow without a version, to the random workload.
 
-## An open failure on two cores
+## A review of `17b37f2` to `368ab8d`
 
-In one run of the command line's tests on two cores of a busy machine, `revoked_credential_is_refused_before_any_certified_request` failed: a valid credential's uncertified request was refused as `Lagging`.
-The likely cause is the rule that a node without a recent quorum gives no consistency proof. The refusal is safe, but the cause was not traced, and the test is unchanged.
+A model that wrote none of these changes read each hunk of a test, simulator or checker that removed a line, and each added
+`continue`, early return or ignored test. It did not compare the Python verifier's moved step rules line by line.
+It first matched three assertions that `f261fc8` had removed from the client's engine tests.
+
+| Assertion in `dddd2cd` | Replacement | Verdict |
+| --- | --- | --- |
+| at most two handshakes for each client in an overload | exactly two, for all 120 orders of the members | Stricter. |
+| `elapsed_ms_max <= 5` with a dead zone | at most 4.5 ms, compared exactly | Stricter. |
+| `wait_for_request() < 200` after 100 ms of dropped packets | less than 300 ms from the start | The same limit and all orders, but **10 seeds of jitter instead of 100**. The original is back beside it, and passes. |
+
+| Change | Verdict |
+| --- | --- |
+| `restarted_node_without_peers_reads_a_revocation_from_its_checkpoint` sets `cache_mib = 1` | As strict. The warm-up would load the page that the test needs cold, and the test still asserts that the request read it. `revoked_credential_is_refused_before_any_certified_request` restarts with the default cache. |
+| The test of `omit_versions` | **Weak, and now fixed.** It asserts the count of nonces on three attempts, and discards only those with a refusal or a retry. It fails if the agent ignores `omit_versions`. |
+| The fault test's comparison with the newest proven head skips a document that has a parent and shares its shard with a sibling | Looser only in histories with parents, which are new. R4 is still checked for those allows. |
+| The fault test accepts `InvalidMove` | As strict: another check requires that a cycle was possible. |
+| Both checkers' rules for roles, allows and late writes cover chains, expiries and suspensions | As strict without those records. The simulator's is stricter, because it also compares the deciding grant. |
+| The simulator's check of P5 and its limits on bad disks and clocks treat learners separately | Unchanged for voters. For a learner, the check does not require that the delegate heard its peers before it replied. |
+| Two rollback tests pass `--no-fork-report` | As strict. The Python one then also requires the fence without the option. |
+| `[::]` for a DNS name; the versions of saved files; the media types of the agent's replies | As strict. Each follows a documented change. |
+
+That model changed two tests itself, in `5926b71` and `53a6fd1`. [The entry](intermittent-failures.md) gives the reasons.
