@@ -29,3 +29,7 @@ An earlier log, from a busy machine, showed where the time went:
 
 Below 8 cores the jobs still run in sequence, because they would starve each other's clusters.
 `cargo nextest` would overlap the binaries too, but CI must run the README's command.
+
+One run afterwards took 798 s and 96 minutes of CPU time, on 32 shared cores at a load average of 80 to 230. Its first 208 s built the workspace from built dependencies.
+The linters and the broken variants started from an empty target directory, and `cargo test` ended last. All tests passed, but the linters stopped at a
+formatting error in `fuzz/`. No run on an idle machine or with an empty cache was timed.
