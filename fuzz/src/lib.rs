@@ -78,8 +78,7 @@ pub fn build_startup(node: u8) -> Startup {
         members: members.collect(),
         replacements: Vec::new(),
     };
-    let manifest =
-        Manifest::new(cluster_id, 1, 1, vec![cell]);
+    let manifest = Manifest::new(cluster_id, 1, 1, vec![cell]);
     let machine =
         StateMachine::new(StateMachineConfig { root_key, shard, shard_count: 1, window: 1 });
     let mut wal = WalReplay::default();
