@@ -18,6 +18,7 @@ use crate::files::{read_toml, write_toml};
 use crate::{ClusterError, CredentialRecord};
 
 pub(crate) const ROOT_KEY_FILE: &str = "root.key";
+pub(crate) const NEXT_MANIFEST_FILE: &str = "manifest.next";
 pub(crate) const MANIFEST_FILE: &str = "manifest";
 pub(crate) const CLIENTS_DIRECTORY: &str = "clients";
 pub(crate) const CLIENT_CONFIG_FILE: &str = "client.toml";
@@ -126,7 +127,7 @@ impl ClusterDirectory {
 
     /// Reads the manifest that an unfinished command has signed, and may have installed.
     pub(crate) fn load_next_manifest(&self) -> Result<Option<TrustedManifest>, ClusterError> {
-        let path = self.path.join(crate::replace::NEXT_MANIFEST_FILE);
+        let path = self.path.join(NEXT_MANIFEST_FILE);
         path.exists().then(|| self.load_manifest_file(&path)).transpose()
     }
 

@@ -16,7 +16,9 @@ use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Cell, InputError, Manifest, Member, NodeId, SignedManifest};
 use freshledger_transport::{FileError, TextFile};
 
-use crate::directory::{CLIENTS_DIRECTORY, MANIFEST_FILE, NODES_DIRECTORY, get_member};
+use crate::directory::{
+    CLIENTS_DIRECTORY, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY, get_member,
+};
 use crate::error::WithPath;
 use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
@@ -24,7 +26,6 @@ use crate::node_files::{NewNode, SIGNING_KEY_FILE, TLS_IDENTITY_FILE};
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
 
-pub(crate) const NEXT_MANIFEST_FILE: &str = "manifest.next";
 /// Time for running peers to answer as active. One status request can fail during a brief stall.
 const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 

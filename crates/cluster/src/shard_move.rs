@@ -17,11 +17,10 @@ use freshledger_protocol::{
 };
 use freshledger_transport::TextFile;
 
-use crate::directory::{MANIFEST_FILE, NODES_DIRECTORY};
+use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
 use crate::lifecycle::require_loopback;
 use crate::new_cell::describes_newest_cell;
-use crate::replace::NEXT_MANIFEST_FILE;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
 

@@ -13,12 +13,11 @@ use freshledger_transport::{PrivateKey, TextFile};
 
 use super::VerifiedBackup;
 use super::generation::Generation;
-use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NODES_DIRECTORY};
+use crate::directory::{CLIENT_CONFIG_FILE, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::error::WithPath;
 use crate::files::{read_toml, require_empty_directory, write_toml};
 use crate::lifecycle::require_loopback;
 use crate::node_files::{DATA_DIRECTORY, NewNode};
-use crate::replace::NEXT_MANIFEST_FILE;
 use crate::{ClusterDirectory, ClusterError};
 
 /// The result of [`ClusterDirectory::restore_backup`].

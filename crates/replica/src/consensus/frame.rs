@@ -9,9 +9,10 @@ use freshledger_protocol::{
 };
 
 use super::clock::ClockReading;
+use super::delays::DelayReport;
 use super::error::FrameError;
 use super::incarnation::IncarnationVector;
-use super::member_report::MemberReport;
+use super::placement::Fitness;
 use super::raft_message::RaftMessage;
 use super::recovery::{RecoveryNonce, ReplicaReport};
 use crate::RaftPosition;
@@ -53,6 +54,17 @@ impl PeerMessage {
     pub(super) fn is_deferrable(&self) -> bool {
         matches!(self, Self::Forward(..) | Self::Commit(..))
     }
+}
+
+/// A member's state at the instant at which it answers a [`PeerMessage::ReportRequest`].
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct MemberReport {
+    /// Echoes the request, so that the receiver can compute the round trip.
+    pub(super) requested_at: ClockReading,
+    /// The sender's wall clock.
+    pub(super) unix_ms: u64,
+    pub(super) fitness: Fitness,
+    pub(super) delays: DelayReport,
 }
 
 /// What a member tells its peers whenever it has changed.

@@ -1,24 +1,10 @@
 //! The report that each member sends to each peer once in a heartbeat interval, from version 3 on.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_protocol::{FormatVersion, NodeId};
 
 use super::Consensus;
 use super::clock::ClockReading;
-use super::delays::DelayReport;
-use super::frame::PeerMessage;
-use super::placement::Fitness;
-
-/// A member's state at the instant at which it answers a [`PeerMessage::ReportRequest`].
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct MemberReport {
-    /// Echoes the request, so that the receiver can compute the round trip.
-    pub(super) requested_at: ClockReading,
-    /// The sender's wall clock.
-    pub(super) unix_ms: u64,
-    pub(super) fitness: Fitness,
-    pub(super) delays: DelayReport,
-}
+use super::frame::{MemberReport, PeerMessage};
 
 impl Consensus {
     pub(super) fn request_reports(&mut self) {

@@ -16,7 +16,6 @@ use crate::consensus::FrameError;
 use crate::consensus::clock::ClockReading;
 use crate::consensus::incarnation::IncarnationVector;
 use crate::consensus::log::LogEntry;
-use crate::consensus::moves::SourceReport;
 use crate::consensus::outbox::FRAME_BYTES_TARGET;
 
 /// Raft's frames begin with a manifest version, which is never zero.
@@ -77,6 +76,15 @@ pub(in crate::consensus) struct Ping {
     pub(super) manifest_version: u64,
     /// Whether clients should use the sender.
     pub(super) is_serving: bool,
+}
+
+/// A source member's state at the instant at which it answers a [`LearnerMessage::MovePing`].
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub(in crate::consensus) struct SourceReport {
+    pub(in crate::consensus) requested_at: ClockReading,
+    pub(in crate::consensus) unix_ms: u64,
+    /// The last index that it can send of each moving shard.
+    pub(in crate::consensus) commit_indexes: BTreeMap<ShardId, u64>,
 }
 
 /// A voter's state at the instant at which it answers a ping.

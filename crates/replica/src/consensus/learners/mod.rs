@@ -15,7 +15,7 @@ mod voters;
 
 pub(crate) use self::follower::Follower;
 pub use self::message::is_learner_frame;
-pub(super) use self::message::{Cursor, LearnerMessage, Subscription};
+pub(super) use self::message::{Cursor, LearnerMessage, SourceReport, Subscription};
 pub(super) use self::voter_side::LearnerPeers;
 
 /// Totals and gauges of a node's work for learners, or as one.

@@ -3,100 +3,19 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
-use freshledger_protocol::{Cell, Manifest, NodeId, ShardId, ShardMask, ShardMove};
+use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::{Manifest, NodeId, ShardMask};
 use rand::RngExt;
 
-use super::{Moves, SourceReport};
-use crate::consensus::clock::CellClock;
+use crate::BrokenVariant;
 use crate::consensus::configuration::Configuration;
 use crate::consensus::learners::{LearnerMessage, Subscription};
-use crate::consensus::lease::ShardLease;
 use crate::consensus::replica::Replica;
-use crate::consensus::tuning::{HEARTBEAT_TICKS, Tuning};
+use crate::consensus::tuning::HEARTBEAT_TICKS;
 use crate::consensus::{Consensus, FrameError, MembershipError};
-use crate::{BrokenVariant, Time};
 
 /// A source member counts as silent after this many ticks without a report.
 const SILENCE_TICKS: u64 = 3 * HEARTBEAT_TICKS;
-
-/// The shards that arrive from one source cell.
-pub(super) struct IncomingMove {
-    source: Cell,
-    shards: BTreeMap<ShardId, CopyProgress>,
-    /// The source cell's time.
-    clock: CellClock,
-    /// Each source member's last report, with the tick of its arrival.
-    reports: BTreeMap<NodeId, (SourceReport, u64)>,
-    /// The index in `source.members` of the member that sends the entries.
-    sender_index: usize,
-    /// Changes whenever that member must start again at this node's cursors.
-    stream_id: Option<u64>,
-}
-
-#[derive(Default)]
-struct CopyProgress {
-    /// Lasts while the replica has applied what the source had committed an election timeout ago.
-    recency: ShardLease,
-    /// Its last index, if it lacked a committed entry at the last heartbeat and had applied all others.
-    starved_index: Option<u64>,
-}
-
-impl IncomingMove {
-    pub(super) fn new(manifest: &Manifest, shard_move: ShardMove, node: NodeId) -> Self {
-        let mut members =
-            manifest.find_cell(shard_move.destination).into_iter().flat_map(|cell| &cell.members);
-        Self {
-            source: manifest.cells[shard_move.source].clone(),
-            shards: shard_move.shards.iter().map(|it| (it, CopyProgress::default())).collect(),
-            clock: CellClock::default(),
-            reports: BTreeMap::new(),
-            // Each source member serves one copy, usually within its zone.
-            sender_index: members.position(|member| member.id == node).unwrap_or(0),
-            stream_id: None,
-        }
-    }
-
-    fn get_sender(&self) -> NodeId {
-        self.source.members[self.sender_index].id
-    }
-
-    /// Continues with the next member that answers, if there is one.
-    fn replace_sender(&mut self) {
-        let mut indexes = (1..=CELL_SIZE).map(|offset| (self.sender_index + offset) % CELL_SIZE);
-        let is_answering =
-            |index: &usize| self.reports.contains_key(&self.source.members[*index].id);
-        if let Some(index) = indexes.find(is_answering) {
-            (self.sender_index, self.stream_id) = (index, None);
-        }
-    }
-}
-
-impl Moves {
-    /// Returns the source member that sends the entries of `shard`.
-    pub(in crate::consensus) fn find_sender(&self, shard: ShardId) -> Option<NodeId> {
-        self.incoming.iter().find(|it| it.shards.contains_key(&shard)).map(IncomingMove::get_sender)
-    }
-
-    /// Returns whether `shard` is arriving, and does not yet keep up with its source.
-    pub(in crate::consensus) fn is_copying(&self, shard: ShardId, now: Time) -> bool {
-        let mut progress = self.incoming.iter().filter_map(|it| it.shards.get(&shard));
-        progress.any(|progress| progress.recency.expiry <= now.monotonic)
-    }
-
-    pub(in crate::consensus) fn update_clocks(&mut self, node: NodeId, tuning: &Tuning, now: Time) {
-        for IncomingMove { clock, source, .. } in &mut self.incoming {
-            clock.update_estimate(node, source, tuning, now);
-        }
-    }
-
-    /// Returns whether a leader of each source could check an expiry with the timestamp of `clock`.
-    /// A client may have derived that expiry from a leaf which the source stamped.
-    pub(in crate::consensus) fn accepts_timestamp(&self, clock: &CellClock) -> bool {
-        self.incoming.iter().all(|it| it.clock.accepts_timestamp_of(clock))
-            || BrokenVariant::UncomparedSourceClocks.is_enabled()
-    }
-}
 
 impl Consensus {
     /// Runs once in each heartbeat interval.

@@ -9,83 +9,13 @@
 
 mod destination;
 mod source;
+mod state;
 
-use std::collections::BTreeMap;
+use freshledger_protocol::NodeId;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use freshledger_protocol::{Epoch, Manifest, NodeId, ShardId, ShardMask, Signature};
-
-use self::destination::IncomingMove;
-use super::clock::ClockReading;
+pub(super) use self::state::Moves;
 use super::learners::LearnerMessage;
 use super::{Consensus, FrameError};
-
-/// A node's part in the move that is in progress, if there is one.
-#[derive(Default)]
-pub(super) struct Moves {
-    cell_index: usize,
-    /// The shards that the cell has handed over. A peer with an older manifest may still name them.
-    pub(super) former_shards: ShardMask,
-    /// The members of the destination, or of all sources.
-    partners: Vec<NodeId>,
-    /// On a source, the moving shards and the destination's first epoch.
-    outgoing: Option<(ShardMask, Epoch)>,
-    /// On the destination, one for each source.
-    incoming: Vec<IncomingMove>,
-    /// Verified signatures of each shard's statement for the destination's first epoch.
-    statements: BTreeMap<ShardId, BTreeMap<NodeId, Signature>>,
-}
-
-/// A source member's state at the instant at which it answers a [`LearnerMessage::MovePing`].
-#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct SourceReport {
-    requested_at: ClockReading,
-    unix_ms: u64,
-    /// The last index that it can send of each moving shard.
-    commit_indexes: BTreeMap<ShardId, u64>,
-}
-
-impl Moves {
-    pub(super) fn new(manifest: &Manifest, cell_index: usize, node: NodeId) -> Self {
-        let pending = manifest.list_pending_moves().into_iter();
-        let incoming = pending.filter(|it| it.destination == cell_index);
-        let incoming = incoming.map(|it| IncomingMove::new(manifest, it, node)).collect();
-        let mut moves = Self { cell_index, incoming, ..Self::default() };
-        moves.adopt_manifest(manifest);
-        moves
-    }
-
-    pub(super) fn adopt_manifest(&mut self, manifest: &Manifest) {
-        let (cell_index, pending) = (self.cell_index, manifest.list_pending_moves());
-        let handovers = manifest.moves.iter().filter(|it| it.source == cell_index);
-        self.former_shards = handovers.flat_map(|it| it.shards.iter()).collect();
-        self.partners = manifest.list_move_partners(cell_index).map(|member| member.id).collect();
-        self.outgoing = (pending.iter().find(|it| it.source == cell_index))
-            .and_then(|it| Some((it.shards, manifest.find_cell(it.destination)?.first_epoch())));
-        if !self.is_destination_in(manifest) {
-            self.incoming.clear();
-            self.statements.clear();
-        }
-    }
-
-    fn is_destination_in(&self, manifest: &Manifest) -> bool {
-        manifest.list_pending_moves().iter().any(|it| it.destination == self.cell_index)
-    }
-
-    pub(super) fn is_partner(&self, node: NodeId) -> bool {
-        self.partners.contains(&node)
-    }
-
-    /// Returns the epoch that this source's seals begin.
-    pub(super) fn find_seal_epoch(&self) -> Option<Epoch> {
-        self.outgoing.map(|(_, epoch)| epoch)
-    }
-
-    /// Lists the statements for the activation of `shard`, in ascending order of node.
-    pub(super) fn list_statements(&self, shard: ShardId) -> Vec<(NodeId, Signature)> {
-        self.statements.get(&shard).cloned().into_iter().flatten().collect()
-    }
-}
 
 impl Consensus {
     /// Handles a message from a member of the other cell.

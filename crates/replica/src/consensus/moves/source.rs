@@ -2,10 +2,9 @@
 
 use freshledger_protocol::{NodeId, ShardId, ShardMask};
 
-use super::SourceReport;
 use crate::BrokenVariant;
 use crate::consensus::clock::ClockReading;
-use crate::consensus::learners::LearnerMessage;
+use crate::consensus::learners::{LearnerMessage, SourceReport};
 use crate::consensus::{Consensus, FrameError};
 
 impl Consensus {
