@@ -18,6 +18,7 @@ An entry whose decision was replaced says so below its title.
 - [grant-indexes](grant-indexes.md): grants and untrashes record their index, which saves checks a step.
 - [account-filter](account-filter.md): an account's status beside the document: layouts, bytes and the activation.
 - [access-records](access-records.md): parents, suspensions and actors, and how older clients fail closed.
+- [folder-costs](folder-costs.md): the roofline of checks in folders; hints for their groups, and compact follow-ups.
 - [suspension-notices](suspension-notices.md): a released client allowed a suspended account, and how its nodes prevent that.
 - [ancestor-hints](ancestor-hints.md): an ordinary check reads a whole chain in one step; the least work with folders.
 - [signers-time](signers-time.md): expiries without a second signature, and without a cost for ledgers that have none.

@@ -24,7 +24,7 @@ A predicted read counts only if the proven child names it. So it is the read tha
 [rule for one instant](common-instant.md) is unchanged. A wrong prediction is not awaited: otherwise a former folder's unavailable cell would fail the check.
 It can still delay a further step by a quarter of the remaining timeout.
 
-The interleaving tests and their broken variants now also run with fixed predictions, which the moves make right or wrong. Only the model that wrote this argument has checked it.
+The interleaving tests and their broken variants now also run with fixed predictions, which the moves make right or wrong. Another model has [reviewed](folder-costs.md#review-of-the-ancestor-hints) this argument.
 
 ## Measurements
 15 loopback nodes, 200,000 records, 100 clients and the test profile. Both versions ran at the same time on a busy host, so only the counts are reliable. Ranges cover three seeds.
@@ -43,5 +43,5 @@ The herd's p99 on 15 machines was not measured again, and a herd that is bound b
 
 | Option | Gain | Verdict |
 | --- | --- | --- |
-| [Short forms for a follow-up's records](../experiments/compact-follow-ups.patch) | 226 to 203 KB | Not adopted: in three of three runs the client's CPU time rose by 2 to 5%, and the p50 by 3 to 11%. Other commits also separated the two builds. It may pay on a slow link. |
+| Short forms for a follow-up's records | 226 to 203 KB | Not adopted: in three of three runs the client's CPU time rose by 2 to 5%, and the p50 by 3 to 11%. Other commits also separated the two builds. It was [adopted later](folder-costs.md). |
 | Naming a principal once for all hints of a chain | 9 KB, computed | Not built. |

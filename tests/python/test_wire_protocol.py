@@ -301,8 +301,10 @@ def test_greeting_comes_to_cover_a_write_under_another_members_signature(cluster
         verify_greeting(client.manifest, client.member.id, greeting)
 
 
-def test_restore_gets_hints_and_a_follow_up_under_its_certificate(client):
-    client.write_changes([Grant(keys.parse_principal("group:g"), Role.VIEWER), GRANTS[2]])
+@pytest.mark.parametrize("parents", [[], ["root"]], ids=["borsh", "compact"])
+def test_restore_gets_hints_and_a_follow_up_under_its_certificate(client, parents):
+    moves = [records.SetParent(parent, []) for parent in parents]
+    client.write_changes([Grant(keys.parse_principal("group:g"), Role.VIEWER), GRANTS[2], *moves])
     positions = [keys.get_position(user) for user in (User("ann"), GRANTS[2].principal)]
     reads: list[messages.Read] = [messages.AccessRead(client.object, item) for item in positions]
     connection, shards = client.connection, [ShardRequest(client.shard, client.head.size, reads)]
@@ -316,6 +318,8 @@ def test_restore_gets_hints_and_a_follow_up_under_its_certificate(client):
         assert time.monotonic() < deadline, follow_up
         request = messages.CertifiedRequest(os.urandom(32), client.manifest.version, False, shards)
         connection.send_request(request, schedule)
+        for parent in parents:
+            assert next(responses).chains == [[client.object, keys.get_document_object(parent)]]
         assert next(responses).reads == [
             messages.EntryRead(keys.get_group_object("g"), positions[0])
         ]

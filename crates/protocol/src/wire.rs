@@ -6,7 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use freshledger_proof::Hash;
 
-use crate::compact::{Declaration, EncodingHints};
+use crate::compact::{Declaration, EncodingHints, ProofParts};
 use crate::limits::{
     LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX, SHARD_WRITES_MAX,
 };
@@ -269,7 +269,7 @@ pub enum Response {
     /// filter if that is incomplete.
     GroupHints(Vec<Read>),
     /// Answers some shards of a [`Request::FollowUp`], each with the state proof of its reads.
-    StateProofs(Vec<(ShardId, Vec<u8>)>),
+    StateProofs(Vec<(ShardId, Vec<u8>)>, #[borsh(skip)] ProofParts),
     /// Answers [`Request::GetDetailedStatus`], with the JSON of [`NodeStatus::details`].
     DetailedStatus(NodeStatus, String),
     /// Answers [`Request::WatchMemberSpeed`]: the member answers, but this client should avoid it

@@ -361,7 +361,7 @@ fn messages_of_a_restore_match_their_vectors() {
     );
     assert_hex(encode(&Response::GroupHints(Vec::new())), "0700000000");
     assert_hex(
-        encode(&Response::StateProofs(vec![(ShardId(9), vec![10])])),
+        encode(&Response::StateProofs(vec![(ShardId(9), vec![10])], Default::default())),
         "080100000009010000000a",
     );
     assert_hex(

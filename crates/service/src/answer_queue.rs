@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_merkle::state::prefetch_paths;
+use freshledger_protocol::compact::ProofParts;
 use freshledger_protocol::wire::{Refusal, Response, ShardAnswer, ShardRequest};
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::prover::build_response;
@@ -102,8 +103,10 @@ impl Batch {
 
     fn build_response(&self, answers: Vec<ShardAnswer>) -> Response {
         let Some((round, nonce_index)) = &self.round else {
-            let proofs = answers.into_iter().map(|answer| (answer.head.shard, answer.state_proof));
-            return Response::StateProofs(proofs.collect());
+            let (proofs, parts) = (answers.into_iter())
+                .map(|it| ((it.head.shard, it.state_proof), it.hints.state_proof_parts))
+                .unzip();
+            return Response::StateProofs(proofs, ProofParts(parts));
         };
         Response::Certified(build_response(round, *nonce_index, answers))
     }

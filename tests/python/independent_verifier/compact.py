@@ -22,6 +22,8 @@ from .messages import (
     ResponseFrame,
     ShardAnswer,
     ShardRequest,
+    StateProof,
+    StateProofs,
 )
 from .primitives import VerificationError, require
 from .records import Entry, Group, Header, Parent, Principal, Role, Service, Status, User, Write
@@ -30,6 +32,7 @@ from .state_tree import compute_state_root
 
 COMPACT_TAG = 255
 RELATIVE_TAG = 254
+STATE_PROOFS_TAG = 253
 ABSENT_HASHES = list(accumulate([bytes(32)] * 6, lambda child, _: hash_children(child, child)))
 UUID_PRINCIPALS: dict[int, type[User | Service | Group]] = {0x81: User, 0x82: Service, 0x84: Group}
 # The hashes of complete subtrees, by their first leaf and the leaf after their last.
@@ -193,6 +196,18 @@ class CompactDecoder:
                 heads, self._shard_count, response.heads_proof
             )
         return ResponseFrame(frame_id, response), credit
+
+    def decode_state_proofs(self, data: bytes) -> tuple[ResponseFrame, int]:
+        """Decode the compact `data` that answers a follow-up into a frame and its credit."""
+        reader = _CompactReader(data)
+        frame_id, _ = reader.read_integer(8), reader.read_integer(1)
+        credit = reader.read_varint(1 << 32)
+        proofs = [
+            StateProof(reader.read_integer(1), self._read_state_proof(reader))
+            for _ in range(reader.read_varint(256))
+        ]
+        reader.require_end()
+        return ResponseFrame(frame_id, StateProofs(proofs)), credit
 
     def _read_answer(
         self, reader: _CompactReader, requests: dict[int, ShardRequest] | None

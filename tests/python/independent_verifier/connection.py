@@ -8,7 +8,7 @@ from pathlib import Path
 from cryptography import x509
 
 from .borsh import U16, U32, decode_value, decode_with_trailer, encode_value
-from .compact import COMPACT_TAG, RELATIVE_TAG, CompactDecoder
+from .compact import COMPACT_TAG, RELATIVE_TAG, STATE_PROOFS_TAG, CompactDecoder
 from .json_file import parse_hex
 from .messages import (
     CertifiedRequest,
@@ -101,6 +101,8 @@ class Connection:
             RELATIVE_TAG,
         }:
             frame, self.last_credit = self._decoder.decode_frame(data, self._request)
+        elif STATE_PROOFS_TAG in data[8:9]:
+            frame, self.last_credit = self._decoder.decode_state_proofs(data)
         else:
             frame, self.last_credit = decode_with_trailer(ResponseFrame, U32, data)
         require(frame.id in (0, self._request_id), f"unexpected response id {frame.id}")

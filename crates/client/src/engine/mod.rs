@@ -379,7 +379,7 @@ fn handle_response(
                 response,
             });
         }
-        Response::StateProofs(proofs) => deliver_state_proofs(context, &request.jobs, proofs),
+        Response::StateProofs(proofs, _) => deliver_state_proofs(context, &request.jobs, proofs),
         Response::ConsistencyProof(proof) => deliver_proof(context, &request.jobs[0], proof),
         _ => Err(InvalidProof::UnrequestedData(request.jobs[0].shard).into()),
     };

@@ -168,7 +168,7 @@ impl SentRequests {
                 let shards = response.answers.iter().map(|answer| answer.head.shard);
                 shards.filter(|shard| unanswered.contains(*shard)).collect()
             }
-            Response::StateProofs(proofs) => {
+            Response::StateProofs(proofs, _) => {
                 let shards = proofs.iter().map(|(shard, _)| *shard);
                 shards.filter(|shard| unanswered.contains(*shard)).collect()
             }

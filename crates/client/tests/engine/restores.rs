@@ -69,7 +69,7 @@ fn answer_follow_up(harness: &mut Harness, received: &Received) {
     let response = harness.ledger.handle_request(&Request::Certified(request), &mut [0; _]);
     let Response::Certified(response) = response else { panic!("unexpected {response:?}") };
     let proofs = vec![(shard, response.answers[0].state_proof.clone())];
-    harness.send_response(received, Response::StateProofs(proofs), None);
+    harness.send_response(received, Response::StateProofs(proofs, Default::default()), None);
 }
 
 /// Checks the decision, and the numbers of nonces, follow-ups and signature checks.
@@ -121,8 +121,8 @@ fn wrong_or_missing_hint_costs_one_more_follow_up() {
 fn refused_invalid_or_disconnected_follow_up_leads_to_new_nonces() {
     for response in [
         Some(Response::Refused(ShardMask(0b100), Refusal::NotRetained)),
-        Some(Response::StateProofs(vec![(ShardId(2), vec![0; 32])])),
-        Some(Response::StateProofs(Vec::new())),
+        Some(Response::StateProofs(vec![(ShardId(2), vec![0; 32])], Default::default())),
+        Some(Response::StateProofs(Vec::new(), Default::default())),
         None,
     ] {
         let mut harness = Harness::new(0);

@@ -56,7 +56,7 @@ impl OldMessages {
     pub(super) fn record_frame(&mut self, payload: &[u8], frame: &ResponseFrame) {
         match &frame.response {
             Response::Certified(_) => self.compact_payload = payload.to_vec(),
-            Response::StateProofs(proofs) => self.state_proofs.clone_from(proofs),
+            Response::StateProofs(proofs, _) => self.state_proofs.clone_from(proofs),
             _ => {}
         }
     }
@@ -134,14 +134,14 @@ impl RestoreTampering {
                     }
                 }
             }
-            (Self::ReplayFollowUp, Response::StateProofs(proofs)) => {
+            (Self::ReplayFollowUp, Response::StateProofs(proofs, _)) => {
                 proofs.clone_from(&old.state_proofs);
             }
-            (Self::CorruptFollowUp, Response::StateProofs(proofs)) => {
+            (Self::CorruptFollowUp, Response::StateProofs(proofs, _)) => {
                 let last_bytes = proofs.iter_mut().filter_map(|(_, proof)| proof.last_mut());
                 last_bytes.for_each(|byte| *byte ^= 1);
             }
-            (Self::EmptyFollowUp, Response::StateProofs(proofs)) => {
+            (Self::EmptyFollowUp, Response::StateProofs(proofs, _)) => {
                 proofs.iter_mut().for_each(|(_, proof)| proof.clear());
             }
             _ => {}

@@ -13,7 +13,7 @@ use super::primitives::Reader;
 use super::state_proof::read_state_proof;
 use super::{
     ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, Dictionary, HeadEncoding,
-    OMITTED_ROOT, PreviousHead, RELATIVE_TAG, TIMED_COUNT_OFFSET,
+    OMITTED_ROOT, PreviousHead, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
 use crate::limits::{RESPONSE_BYTES_MAX, SHARD_COUNT_MAX};
 use crate::wire::{
@@ -88,8 +88,10 @@ impl ResponseDecoder {
         find_request: impl FnOnce(u64) -> Option<&'a CertifiedRequest>,
     ) -> Result<ResponseFrame, DecodeError> {
         let reader = &mut Reader(payload);
-        let (id, tag @ (COMPACT_TAG | RELATIVE_TAG)) = reader.read_value()? else {
-            return decode(payload);
+        let (id, tag) = match reader.read_value()? {
+            (id, STATE_PROOFS_TAG) => return self.read_state_proofs(reader, id),
+            (id, tag @ (COMPACT_TAG | RELATIVE_TAG)) => (id, tag),
+            _ => return decode(payload),
         };
         let (is_relative, request) = (tag == RELATIVE_TAG, find_request(id));
         let credit = Some(reader.read_varint()?);
@@ -120,6 +122,24 @@ impl ResponseDecoder {
             derive_roots(&mut response, request, self.shard_count).map_err(DecodeError::new)?;
         }
         Ok(ResponseFrame { id, response: Response::Certified(response), credit })
+    }
+
+    fn read_state_proofs(
+        &mut self,
+        reader: &mut Reader,
+        id: u64,
+    ) -> Result<ResponseFrame, DecodeError> {
+        let (credit, proof_count): (u32, u8) = (reader.read_varint()?, reader.read_varint()?);
+        let (mut proofs, mut bytes_max) = (Vec::new(), RESPONSE_BYTES_MAX);
+        for _ in 0..proof_count {
+            let shard = reader.read_value()?;
+            let proof = read_state_proof(reader, &mut self.cache, bytes_max)?;
+            bytes_max = bytes_max.saturating_sub(proof.len());
+            proofs.push((shard, proof));
+        }
+        decode::<()>(reader.0)?;
+        let response = Response::StateProofs(proofs, Default::default());
+        Ok(ResponseFrame { id, response, credit: Some(credit) })
     }
 
     fn read_certificate(

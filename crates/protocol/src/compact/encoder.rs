@@ -9,10 +9,10 @@ use super::cache::SentCache;
 use super::dictionary::compute_frontier_checksum;
 use super::leaves::write_leaves;
 use super::primitives::Writer;
-use super::state_proof::write_state_proof;
+use super::state_proof::{may_prove_parent, write_state_proof};
 use super::{
     ABSENT_SUBTREE_HASHES, COMPACT_TAG, ConnectionState, Declaration, HeadEncoding, OMITTED_ROOT,
-    PreviousHead, RELATIVE_TAG, TIMED_COUNT_OFFSET,
+    PreviousHead, ProofParts, RELATIVE_TAG, STATE_PROOFS_TAG, TIMED_COUNT_OFFSET,
 };
 use crate::wire::{ACCOUNT_FILTER_WIRE_VERSION, Response, ResponseFrame, ShardAnswer};
 use crate::{Certificate, Head, ShardId, encode};
@@ -54,12 +54,13 @@ impl ResponseEncoder {
     }
 
     /// Returns the compact encoding of a certified response with a credit, which only a request with
-    /// a [`Schedule`](crate::schedule::Schedule) gets, and the Borsh encoding of any other `frame`.
+    /// a [`Schedule`](crate::schedule::Schedule) gets, and of the proofs of ancestors. Any other `frame`
+    /// has its Borsh encoding.
     pub fn encode_frame(&mut self, frame: &ResponseFrame) -> Vec<u8> {
         let ResponseFrame { id, response: Response::Certified(response), credit: Some(credit) } =
             frame
         else {
-            return encode(frame);
+            return self.encode_ancestor_proofs(frame).unwrap_or_else(|| encode(frame));
         };
         let writer = &mut Writer(Vec::with_capacity(borsh::object_length(frame).unwrap_or(0)));
         writer.write_value(&(id, if self.is_relative { RELATIVE_TAG } else { COMPACT_TAG }));
@@ -72,6 +73,27 @@ impl ResponseEncoder {
         writer.write_varint(response.answers.len() as u64);
         response.answers.iter().for_each(|answer| self.write_answer(writer, answer));
         std::mem::take(&mut writer.0)
+    }
+
+    /// Shortens the records of a follow-up that proves a parent. Other follow-ups are too small to gain.
+    fn encode_ancestor_proofs(&self, frame: &ResponseFrame) -> Option<Vec<u8>> {
+        let Response::StateProofs(proofs, ProofParts(parts)) = &frame.response else { return None };
+        let pairs = proofs.iter().zip(parts);
+        if self.is_client_outdated
+            || proofs.len() != parts.len()
+            || !pairs.clone().any(|((_, proof), parts)| may_prove_parent(proof, parts))
+        {
+            return None;
+        }
+        let mut writer = Writer(Vec::with_capacity(borsh::object_length(frame).unwrap_or(0)));
+        writer.write_value(&(frame.id, STATE_PROOFS_TAG));
+        writer.write_varint(frame.credit?);
+        writer.write_varint(proofs.len() as u64);
+        for ((shard, proof), parts) in pairs {
+            writer.write_value(shard);
+            write_state_proof(&mut writer, proof, parts, None, true);
+        }
+        Some(writer.0)
     }
 
     fn write_certificate(&mut self, writer: &mut Writer, certificate: &Certificate) {
@@ -97,7 +119,13 @@ impl ResponseEncoder {
         writer.write_value(&head.shard);
         self.write_head(writer, answer);
         let cache = (!self.is_client_outdated).then_some(&mut self.cache);
-        write_state_proof(writer, &answer.state_proof, &answer.hints.state_proof_parts, cache);
+        write_state_proof(
+            writer,
+            &answer.state_proof,
+            &answer.hints.state_proof_parts,
+            cache,
+            !self.is_client_outdated,
+        );
         let has_leaves =
             !(write_leaf_indexes.is_empty() && leaves.is_empty() && leaves_proof.is_empty());
         writer.write_value(&has_leaves);

@@ -33,6 +33,8 @@ use crate::{ABSENT_HEAD_HASH, Head, ObjectKey, ShardId, ShardMask, UnixTime};
 const COMPACT_TAG: u8 = u8::MAX;
 /// Like [`COMPACT_TAG`], for a frame without the roots and the writes that follow from its request.
 const RELATIVE_TAG: u8 = u8::MAX - 1;
+/// Marks the state proofs of a follow-up, with their records in short forms.
+const STATE_PROOFS_TAG: u8 = u8::MAX - 2;
 /// Is added to the number of a certificate's signatures if each has a time.
 const TIMED_COUNT_OFFSET: u64 = 256;
 
@@ -60,6 +62,16 @@ pub struct EncodingHints {
 }
 
 impl PartialEq for EncodingHints {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+/// The parts of each of a follow-up's proofs. They are never transmitted, and all compare equal.
+#[derive(Debug, Clone, Default, Eq)]
+pub struct ProofParts(pub Vec<Vec<ProofPart>>);
+
+impl PartialEq for ProofParts {
     fn eq(&self, _: &Self) -> bool {
         true
     }

@@ -38,15 +38,20 @@ pub(super) fn write_state_proof(
     proof: &[u8],
     parts: &[ProofPart],
     mut cache: Option<&mut SentCache>,
+    is_client_current: bool,
 ) {
     let mut start = 0;
     for part in parts {
         let (ProofPart::Hash { offset } | ProofPart::Value { offset }) = *part;
         let Some(literal) = proof.get(start..offset) else { continue };
         let part_bytes = match (part, &mut cache) {
-            (ProofPart::Value { .. }, cache) => {
-                write_value(writer, literal, &proof[offset..], cache.as_deref_mut())
-            }
+            (ProofPart::Value { .. }, cache) => write_value(
+                writer,
+                literal,
+                &proof[offset..],
+                cache.as_deref_mut(),
+                is_client_current,
+            ),
             (_, Some(cache)) => (proof[offset..].first_chunk())
                 .map(|hash| write_cached(writer, literal, hash, hash, cache)),
             (_, None) => None,
@@ -95,13 +100,14 @@ fn write_value(
     literal: &[u8],
     input: &[u8],
     cache: Option<&mut SentCache>,
+    is_client_current: bool,
 ) -> Option<usize> {
     let value = parse_value(input)?;
     let bytes = &input[..size_of::<u16>() + value.len()];
     if value.len() < CACHED_VALUE_BYTES_MIN {
         return None;
     }
-    match write_record(writer, literal, value, cache.is_some()) {
+    match write_record(writer, literal, value, is_client_current) {
         Some(()) => Some(bytes.len()),
         None => cache.map(|cache| write_cached(writer, literal, bytes, &hash_leaf(bytes), cache)),
     }

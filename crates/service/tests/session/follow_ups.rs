@@ -41,7 +41,7 @@ fn early_follow_up_is_answered_right_after_the_certificate_without_a_round() {
     harness.complete_action(0, 0, Some(5));
     let responses = harness.take_responses(0);
     assert!(
-        matches!(&responses[..], [(1, Response::Certified(_)), (2, Response::StateProofs(proofs))] if proofs.len() == 2),
+        matches!(&responses[..], [(1, Response::Certified(_)), (2, Response::StateProofs(proofs, _))] if proofs.len() == 2),
         "{responses:?}"
     );
 }
@@ -61,7 +61,7 @@ fn late_follow_up_reads_the_certified_version_after_a_newer_head_was_sent() {
         "{action:?}"
     );
     harness.complete_action(0, 0, Some(5));
-    let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())]);
+    let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())], Default::default());
     assert_eq!(harness.take_responses(0), [(id, expected)]);
 }
 
@@ -93,7 +93,7 @@ fn versions_are_retained_until_a_follow_up_is_answered() {
     for delay_ms in [2_000, 200] {
         harness.advance_ms(delay_ms);
         let id = send_follow_up(&mut harness, 0, 1, &[0]);
-        let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())]);
+        let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())], Default::default());
         assert_eq!(harness.take_responses(0), [(id, expected)]);
     }
     harness.advance_ms(250);

@@ -53,7 +53,7 @@ fn check_responses(responses: Vec<(u64, Response)>, mut requests: Requests, seed
         let shards = match response {
             Response::Refused(shards, _) => shards,
             Response::GroupHints(_) => continue,
-            Response::StateProofs(proofs) => proofs.iter().map(|(shard, _)| *shard).collect(),
+            Response::StateProofs(proofs, _) => proofs.iter().map(|(shard, _)| *shard).collect(),
             Response::Certified(response) => {
                 ShardMask::from_iter(response.answers.iter().map(|answer| {
                     let previous_size = std::mem::replace(

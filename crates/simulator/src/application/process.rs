@@ -214,7 +214,7 @@ impl ClientProcess {
                 );
                 environment.increment_counter(Counter::RejectedReplay);
             }
-            Response::Certified(_) | Response::ConsistencyProof(_) | Response::StateProofs(_)
+            Response::Certified(_) | Response::ConsistencyProof(_) | Response::StateProofs(..)
                 if is_rejected =>
             {
                 return Err(build_violation!(ValidResponse, "the client rejected {frame:?}"));
@@ -228,7 +228,7 @@ impl ClientProcess {
                 }
             }
             Response::ConsistencyProof(_) => environment.increment_counter(Counter::Link),
-            Response::StateProofs(_) => environment.increment_counter(Counter::FollowUpAnswer),
+            Response::StateProofs(..) => environment.increment_counter(Counter::FollowUpAnswer),
             Response::Refused(_, Refusal::NotRetained) => {
                 environment.increment_counter(Counter::RefusedFollowUp);
             }

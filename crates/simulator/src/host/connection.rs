@@ -200,7 +200,7 @@ impl Connection {
                     );
                 }
             }
-            Response::StateProofs(proofs) => {
+            Response::StateProofs(proofs, _) => {
                 proofs.iter().try_for_each(|(shard, _)| take_request(*shard).map(drop))?;
             }
             Response::Refused(shards, refusal) => {

@@ -58,7 +58,7 @@ impl Forger {
                 *reads = (0..read_count).map(|_| generate_membership_read(random)).collect();
             }
             Response::AncestorHints(chains) => chains.iter_mut().for_each(|chain| chain.reverse()),
-            Response::StateProofs(proofs) if random.random() => {
+            Response::StateProofs(proofs, _) if random.random() => {
                 std::mem::swap(&mut self.last_proof, &mut proofs[0].1);
             }
             _ => return,

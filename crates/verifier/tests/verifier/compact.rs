@@ -1,6 +1,6 @@
 //! The compact encoding delivers exactly what the prover built, and omits what the client has.
 
-use freshledger_protocol::compact::ResponseEncoder;
+use freshledger_protocol::compact::{ProofParts, ResponseDecoder, ResponseEncoder};
 use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::{CertifiedResponse, Response, ResponseFrame, ShardRequest};
 use freshledger_protocol::{EntryPosition, Header, ObjectKey, ObjectStatus, Read, encode};
@@ -177,4 +177,28 @@ fn client_of_wire_version_2_gets_no_short_form_that_it_lacks() {
         [UUID.as_bytes(), &suspension].map(|bytes| count_occurrences(&payload, bytes))
     };
     assert_eq!([2, 3].map(count_literals), [[2, 1], [0, 0]]);
+}
+
+#[test]
+fn follow_up_is_shortened_only_with_a_parent_and_for_a_current_client() {
+    for (has_parent, wire_version) in [(true, 3), (true, 2), (false, 3)] {
+        let mut ledger = TestLedger::new(1, &format!("grant d user:{UUID} viewer"));
+        if has_parent {
+            ledger.apply_script(&format!("set-parent d {UUID}"));
+        }
+        let request = build_read_request(SHARD, build_access("d", "user:ann"));
+        let answer = ledger.prove_request(&request, 0);
+        let parts = ProofParts(vec![answer.hints.state_proof_parts]);
+        let response = Response::StateProofs(vec![(SHARD, answer.state_proof)], parts);
+        let frame = ResponseFrame { id: 1, response, credit: Some(1) };
+        let payload = ResponseEncoder::new(wire_version).encode_frame(&frame);
+        match has_parent && wire_version == 3 {
+            true => assert_eq!(count_occurrences(&payload, UUID.as_bytes()), 0),
+            false => assert_eq!(payload, encode(&frame)),
+        }
+        let decode_frame = |bytes: &[u8]| ResponseDecoder::default().decode_frame(bytes, |_| None);
+        assert_eq!(decode_frame(&payload), Ok(frame));
+        assert!(decode_frame(&payload[..payload.len() - 1]).is_err());
+        assert!(decode_frame(&[&payload[..], &[0]].concat()).is_err());
+    }
 }
