@@ -121,6 +121,15 @@ impl SlowMembers {
         })
     }
 
+    /// Returns how long the fastest majority of the reporting members takes for a WAL sync.
+    pub(super) fn compute_majority_sync_delay(&self) -> Duration {
+        let reports = self.reports.values().map(|(_, report)| report);
+        let mut delays_micros =
+            Vec::from_iter(reports.map(|it| it.local_micros[SlowCause::DiskSync as usize]));
+        delays_micros.sort_unstable();
+        Duration::from_micros(delays_micros.get(QUORUM - 1).copied().unwrap_or(0).into())
+    }
+
     pub(super) fn list_shares(&self) -> AvoidedShares {
         let shares = self.assessments.iter().map(|(&node, it)| (node, it.get_percent()));
         AvoidedShares(shares.filter(|(_, percent)| *percent > 0).collect())

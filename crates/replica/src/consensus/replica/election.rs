@@ -163,7 +163,8 @@ impl Replica {
             return;
         }
         let rank = self.compute_campaign_rank(context);
-        if elapsed_ticks < ELECTION_TICKS + rank * RANK_TICKS + self.timers.backoff_ticks {
+        let delay_ticks = self.timers.backoff_ticks + self.count_vote_sync_ticks(context);
+        if elapsed_ticks < ELECTION_TICKS + rank * RANK_TICKS + delay_ticks {
             return;
         }
         if !self.can_campaign(context) {
@@ -177,6 +178,16 @@ impl Replica {
         self.step_local(MessageType::MsgHup, context.node);
         // A pre-vote disturbs nobody, so it is repeated sooner than an election.
         self.raft.election_elapsed = (ELECTION_TICKS / 2) as usize;
+    }
+
+    /// Returns how long an election in progress may wait for its voters' syncs: one that has begun,
+    /// and that of the vote. A new term would discard those votes, and need as long for its own.
+    fn count_vote_sync_ticks(&self, context: &Context) -> u64 {
+        if self.leader().is_some() || self.raft.state == StateRole::PreCandidate {
+            return 0;
+        }
+        let delay = 2 * context.slow_members.compute_majority_sync_delay();
+        (delay.div_duration_f32(context.tuning.tick_interval()) as u64).min(BACKOFF_TICKS_MAX)
     }
 
     /// Counts the peers that should campaign before this replica. Fit nodes precede unfit ones.
@@ -248,6 +259,8 @@ impl Replica {
             .filter(|&node| is_urgent || !context.detector.has_lagged_within(node, lag_ticks, tick))
             .filter(|&node| must_transfer || context.detector.is_stable(node, tick))
             .filter(|&node| context.detector.has_majority(node, tick))
+            // A slow sync that every majority needs leaves a node fit, but outlasts the transfer.
+            .filter(|&node| is_urgent || !context.slow_members.is_slow(node))
             .min_by_key(|&node| !context.detector.is_fit(node, tick))
             .filter(|&node| is_urgent || context.detector.is_fit(node, tick));
         if let Some(successor) = successor {

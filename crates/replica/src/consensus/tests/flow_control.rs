@@ -174,3 +174,36 @@ fn a_first_node_regains_its_shard_within_two_seconds_of_its_lag() {
     run_load(&mut cluster, 1_000, 2_000);
     assert!(cluster.is_leader(1));
 }
+
+/// Node 5 completes its syncs every 800 ms, so each of its votes outlasts the election timeout.
+#[test]
+fn election_waits_for_a_slow_sync_that_every_majority_needs() {
+    const SHARD_COUNT: u8 = 20;
+    let mut cluster = Cluster::start_with(SHARD_COUNT, Tuning::default());
+    cluster.run_for_ms(4_000);
+    let run_slow_syncs = |cluster: &mut Cluster, sync_count| {
+        for _ in 0..sync_count {
+            cluster.host_mut(5).is_sync_stalled = true;
+            (0..SHARD_COUNT).for_each(|shard| offer_commands(cluster, ShardId(shard), 1));
+            cluster.run_for_ms(799);
+            cluster.host_mut(5).is_sync_stalled = false;
+            cluster.run_for_ms(1);
+        }
+    };
+    let list_applied_counts = |cluster: &Cluster| {
+        Vec::from_iter(cluster.host(3).machines.iter().map(|machine| machine.commands.len()))
+    };
+    run_slow_syncs(&mut cluster, 4);
+    cluster.kill_nodes(&[1, 2]);
+    // Two terms with a vote each, and the new leader's first entry.
+    run_slow_syncs(&mut cluster, 4);
+    for _ in 0..12 {
+        let old_counts = list_applied_counts(&cluster);
+        run_slow_syncs(&mut cluster, 1);
+        let counts = list_applied_counts(&cluster);
+        assert!(
+            counts.iter().zip(&old_counts).all(|(new, old)| new > old),
+            "{old_counts:?} {counts:?}"
+        );
+    }
+}

@@ -1,0 +1,70 @@
+# The promises on 20 machines
+
+The [fault test](fault-test.md) had run on only one machine. A model that wrote neither the product nor the checker repeated it on VMs, with
+3f3ee28 and the first version of `cluster add-cell`, built without LTO. It found no wrong answer, and one failure of availability.
+
+## Method
+
+18 VMs of 2 cores held two and later three cells, three learners and 24 shards. One of 8 cores ran `freshledger-fault-test record` with
+1,000 writes/s, 2,000 reads/s, restores, write races, folders, expiries and suspensions. One of 4 cores ran `freshledger-bench herd` with
+25 restores/s, and 500 clients with 10,000 checks/s and 1,000 writes/s. The peak was 2.5 times that. Every history was checked against the
+logs after the last power loss. The script depends on the VMs' fault injection, so it is not in the repository.
+
+| Gap in the checker | Remedy |
+| --- | --- |
+| `record` pinned no client to a learner. | It pins one to each. |
+| On machines, P5 was checked only if no cell had a majority. | A fault can name isolated nodes and their shards. |
+| Nothing showed that a recording holds enough evidence to fail. | `check --self-test` corrupts it in eight ways. On the second history below, each was rejected: P1 to P5, R1, R3, R4, R7 and expiry. |
+| It cannot read the histories of 3582383's client. | The script converts them. They have no positions, signers or deadlines, so they show neither R1 to R3 nor the second half of R7. |
+| It recomputes no state root beside a fleet. | `audit` did, but with the product's own code. |
+
+## Results
+
+| History | Faults | Calls | Begun without a majority | Violations |
+| --- | --- | --- | --- | --- |
+| 3582383's client | rolling upgrade of a ledger that 3582383 wrote; a zone paused while versions were mixed | 131,061 | 0 | 0 |
+| processes | crashes; a minority and a majority paused; two old or empty disks in each cell, also beside two lagging peers; two wrong clocks in each cell, from -30 to +3 s; a backup; a learner's promotion; `add-cell` with a crash in each cell | 359,728 | 23,303 | 0 |
+| machines, without the peak fleet, which failed to start | six slow nodes, each with a zone down for 7 s; minority, one-way and three-way partitions; power loss in a zone, and twice on all nodes | 758,534 | 16,516 | 0 |
+| machines, repeated with it | the same | 757,352 | 16,578 | 0 |
+
+The fleet had no wrong answer. At the peak it was overloaded before the first fault, and 43 to 51% of its calls timed out. Whether the nodes
+or the generator limited it is unknown, so this run says nothing about latency.
+
+The longest gaps between a shard's answers, in seconds. About 0.15 and 0.4 s come from the workload's own rate.
+
+| Fault | Reads | Writes |
+| --- | --- | --- |
+| upgrade, promotion, `add-cell`, wrong clocks, or any failed minority | at most 0.17 | at most 0.51 |
+| a zone down, and one core | 0.14, 0.16 | 0.50, 0.41 |
+| and stops of 30 ms | 0.81, 0.19 | 0.92, 0.55 |
+| and 5% loss | 0.30, 0.63 | 0.69, 0.70 |
+| and 300 ms of delay | 1.4, 1.8 | 2.4, 4.2 |
+| and 100 ms on each disk operation | **6.6, 4.0** | **7.5, 7.6** |
+| and a hung disk, which may stop the cell | 7.4, 7.4 | 8.0, 8.1 |
+
+At the end of the fault, no node reported itself slow for one of its two cores or for loss, nor for the stops at the peak.
+
+These held through the command line:
+
+- Heads, cursors and a proof of 3582383 stay valid. Its client is told to upgrade for a parent, an expiry or a suspension.
+- A checker, a reader and a writer have exactly their roles in seven commands, and a revoked credential is refused after 1 s.
+- After a rollback of all disks, a client with a newer head fences the shard on all five members, also across a reboot. With `--no-fork-report` it does not.
+- A backup from before the promotion and the move restores. A flipped bit is refused. A client within the backup continues; one beyond it exits with 4 and fences nothing.
+
+## Elections that a slow disk prevented
+
+With 100 ms on each operation, a WAL sync took 400 ms, and a vote up to 800 ms. With a zone down every election needs that vote, but the two fast
+nodes began a new term after about 300 ms. So up to half of the shards had no leader, and seven of 24 got none until the zone returned. The
+fault test had missed it, because its scenario requires a write to only one document.
+
+An election in progress now also waits for twice the sync delay that the fastest majority reports. That alone was not enough: a deterministic test showed
+that leaders kept returning shards to the slow node, which counts as fit while every majority needs it, and loses the election after the transfer
+times out. Now only an urgent transfer goes to a slow member. The guess that every shard then needs one term was wrong; 2 of 20 need a sync longer.
+`election_waits_for_a_slow_sync_that_every_majority_needs` requires a commit on every shard in each sync from the fifth on. The fix has not run on machines.
+
+## Not checked
+
+- Lying nodes and altered messages, and so most of R3, R5 and R6. No corruption in the self-test covers R2. [Other tests](promise-tests.md) do.
+- Corrupt or full disks, archives and S3, `vouch`, certificate renewal, `cluster restart --command`, systemd and containers.
+- The agent, `import`, `changes --follow`, alerts, the client of format 2, a wrong clock on a client, and every figure for speed or capacity.
+- A power loss or a partition during a move, which took 5 s. A power loss here drops unsynced writes, but tears no block.
