@@ -7,7 +7,9 @@ use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential, SignedManifest,
 };
-use freshledger_verifier::{HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest};
+use freshledger_verifier::{
+    FilterCache, HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest,
+};
 use parking_lot::Mutex;
 
 use crate::clock_alert::ClockAlert;
@@ -47,6 +49,7 @@ pub(crate) struct ClientState {
     pub(crate) manifest_version: AtomicU64,
     /// 0 while [`Self::is_filter_complete`] is `None`, 1 for `false` and 2 for `true`.
     filter_state: AtomicU8,
+    pub(crate) filter_cache: Mutex<FilterCache>,
     pub(crate) parent_hints: ParentHints,
     pub(crate) dictionary: Dictionary,
     pub(crate) statistics: Mutex<Statistics>,
@@ -93,6 +96,7 @@ impl ClientState {
             trust: Mutex::new(trust),
             manifest_version: AtomicU64::new(manifest.version),
             filter_state: AtomicU8::new(0),
+            filter_cache: Mutex::default(),
             parent_hints: ParentHints::default(),
             dictionary: Dictionary::default(),
             clock_alert: ClockAlert::default(),

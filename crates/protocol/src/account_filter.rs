@@ -208,6 +208,12 @@ impl Bucket {
         (1 << (FINGERPRINT_BITS - self.depth)) - 1
     }
 
+    /// Returns the fingerprints that have this bucket's prefix.
+    pub fn to_range(&self) -> std::ops::RangeInclusive<Fingerprint> {
+        let last = self.first | self.compute_suffix_mask();
+        Fingerprint::from_number(self.first)..=Fingerprint::from_number(last)
+    }
+
     /// Returns whether `fingerprint` is marked.
     pub fn contains_mark(&self, fingerprint: Fingerprint) -> bool {
         self.marks.binary_search(&fingerprint.to_number()).is_ok()

@@ -59,15 +59,13 @@ pub(crate) struct AccessRecords<'a> {
 }
 
 impl<'a> AccessRecords<'a> {
-    /// Combines the `earlier` steps' records, from [`Self::clone_reads`], with a step's `results`.
+    /// `records` are those of the earlier steps, from [`Self::clone_reads`], and then a step's results.
     /// The first of them all is a read of the checked document.
     pub(crate) fn new(
         principal: &'a Principal,
         now: UnixTime,
-        earlier: &'a [ProvenRead],
-        results: &'a [ProvenRead],
+        mut records: impl Iterator<Item = &'a ProvenRead>,
     ) -> Self {
-        let mut records = earlier.iter().chain(results);
         let mut document = records.next().expect("the first step reads the document");
         let (mut replaced_document, mut account, mut time) = (None, None, None);
         let mut others = BTreeMap::new();

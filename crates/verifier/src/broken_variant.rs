@@ -31,6 +31,8 @@ pub enum BrokenVariant {
     IncompleteFilter,
     /// A check takes a marked account for active.
     IgnoredMark,
+    /// A check uses a cached bucket at a head that has another account filter.
+    StaleFilterCache,
     /// A deletion gets its permit without marks on the shards.
     PermitWithoutMarks,
     /// An activation copies the deleted accounts before the shards require permits.
@@ -84,6 +86,7 @@ impl BrokenVariant {
         Self::SinglePassRevokeAll,
         Self::IncompleteFilter,
         Self::IgnoredMark,
+        Self::StaleFilterCache,
         Self::PermitWithoutMarks,
         Self::CopyBeforeRequired,
         Self::IgnoredMove,
@@ -116,6 +119,7 @@ impl BrokenVariant {
             Self::SinglePassRevokeAll => "SinglePassRevokeAll",
             Self::IncompleteFilter => "IncompleteFilter",
             Self::IgnoredMark => "IgnoredMark",
+            Self::StaleFilterCache => "StaleFilterCache",
             Self::PermitWithoutMarks => "PermitWithoutMarks",
             Self::CopyBeforeRequired => "CopyBeforeRequired",
             Self::IgnoredMove => "IgnoredMove",

@@ -25,6 +25,7 @@ use crate::access_records::AccessRecords;
 use crate::chain::ChainEnd;
 use crate::clocks::Clocks;
 use crate::conclusion::{Conclusion, Goals};
+use crate::filter_cache::{AbsentMark, FilterCache};
 use crate::{CheckResult, ProvenRead};
 
 /// One check in progress. Perform [`Self::reads`] and pass the results to [`Self::handle_reads`]
@@ -36,6 +37,8 @@ pub struct Check {
     goals: Goals,
     clocks: Clocks,
     reads: Vec<Read>,
+    /// Replaces the first step's read of the account.
+    cached_mark: Option<AbsentMark>,
     /// The nonce of the first read of the document.
     first_nonce: Option<Nonce>,
     /// The newest read of each record in the earlier steps.
@@ -76,6 +79,7 @@ impl Check {
             goals,
             clocks,
             reads,
+            cached_mark: None,
             first_nonce,
             earlier_records,
             may_inherit_group_role,
@@ -102,6 +106,16 @@ impl Check {
         self.reads.truncate(1 + usize::from(is_header_read));
         self.reads.push(read);
         true
+    }
+
+    /// Omits the read of the mark that [`Self::use_account_filter`] has added, if `cache` expects that
+    /// the document's head has no such mark. If that head has another filter, the first step is repeated.
+    pub fn use_filter_cache(&mut self, cache: &FilterCache, shard_count: u8) {
+        if let (&[_, read @ Read::Mark { object, .. }], None) = (&self.reads[..], self.first_nonce)
+        {
+            self.cached_mark = cache.find_absent_mark(object.compute_shard(shard_count), read);
+            self.reads.pop_if(|_| self.cached_mark.is_some());
+        }
     }
 
     /// Makes the first step read the account's mark on the shard that `select_shard` returns, instead
@@ -203,8 +217,17 @@ impl Check {
     }
 
     fn draw_conclusion<'a>(&'a self, results: &'a [ProvenRead]) -> Conclusion<'a> {
+        self.draw_conclusion_with_mark(results, None)
+    }
+
+    fn draw_conclusion_with_mark<'a>(
+        &'a self,
+        results: &'a [ProvenRead],
+        mark: Option<&'a ProvenRead>,
+    ) -> Conclusion<'a> {
         let now = self.clocks.with_results(results).get_latest_time();
-        let records = AccessRecords::new(&self.principal, now, &self.earlier_records, results);
+        let records = self.earlier_records.iter().chain(results).chain(mark);
+        let records = AccessRecords::new(&self.principal, now, records);
         Conclusion::new(records, self.position, self.goals)
     }
 
@@ -214,17 +237,23 @@ impl Check {
     /// If `results` do not answer [`Self::reads`] in order.
     pub fn handle_reads(&mut self, results: &[ProvenRead]) -> Option<CheckResult> {
         assert!(results.iter().map(ProvenRead::read).eq(&self.reads), "results must match reads");
+        let mark = self.cached_mark.as_ref().and_then(|cached| cached.prove_at_head(&results[0]));
+        if let (Some(cached), None) = (self.cached_mark.take(), &mark) {
+            self.reads = vec![self.reads[0], cached.read];
+            return None;
+        }
+        let is_first_step = self.first_nonce.is_none();
         self.clocks = self.clocks.with_results(results);
         let nonce = *self.first_nonce.get_or_insert(results[0].nonce());
         let signers_time = self.clocks.signers_time;
-        let conclusion = self.draw_conclusion(results);
+        let conclusion = self.draw_conclusion_with_mark(results, mark.as_ref());
         if conclusion.is_proven() {
             return Some(CheckResult { signers_time, ..conclusion.to_result(nonce) });
         }
         if let Some(predecessor) = conclusion.find_proven_predecessor(self.position) {
             return Some(CheckResult { signers_time, ..predecessor.to_result(nonce) });
         }
-        let reads = list_next_reads(&conclusion, self.earlier_records.is_empty());
+        let reads = list_next_reads(&conclusion, is_first_step);
         let may_be_raised = conclusion.has_role && conclusion.records.may_group_raise_role();
         (self.earlier_records, self.reads) = (conclusion.records.clone_reads(), reads);
         self.may_inherit_group_role = may_be_raised;

@@ -26,6 +26,7 @@ mod conclusion;
 mod decision;
 mod error;
 mod file;
+mod filter_cache;
 mod fork;
 mod history_search;
 mod interval;
@@ -57,6 +58,7 @@ pub use file::{
     CheckRecorder, FileError, HistoryRecorder, Recorder, SavedCheck, SavedHeads, SavedHistory,
     VerifiedFile, verify_file,
 };
+pub use filter_cache::FilterCache;
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
 pub use history_search::{HistorySearch, SearchError, WriteAbsent, WriteProof};
 pub use leaves::{ProvenLeaf, WriteReceipt};

@@ -37,6 +37,8 @@ struct ObjectRecords {
     entries: Vec<Entry>,
     /// For a [`Read::Mark`], the filter's stage and whether it marks the fingerprint.
     mark: Option<(FilterStage, bool)>,
+    /// For a [`Read::Mark`], the bucket of the fingerprint.
+    bucket: Option<Arc<Bucket>>,
     /// The result of a [`Read::Accounts`].
     accounts: Box<[(ObjectKey, Version)]>,
 }
@@ -150,6 +152,23 @@ impl ProvenRead {
         self.records.mark.is_some()
             && self.filter_hash.is_some()
             && self.filter_hash == other.filter_hash
+    }
+
+    pub(crate) fn filter_hash(&self) -> Option<Hash> {
+        self.filter_hash
+    }
+
+    /// For a [`Read::Mark`] of a complete filter, returns the fingerprint's bucket.
+    pub(crate) fn get_complete_bucket(&self) -> Option<&Bucket> {
+        self.records.bucket.as_deref().filter(|_| self.is_filter_complete() == Some(true))
+    }
+
+    /// Returns the result of the [`Read::Mark`] `read` at this read's head, whose filter the caller has
+    /// proven complete and without that mark.
+    pub(crate) fn to_absent_mark(&self, read: Read) -> Self {
+        let mark = Some((FilterStage::Complete, false));
+        let records = ObjectRecords { mark, ..ObjectRecords::default() };
+        Self { read, records, start: Arc::clone(&self.start), ..*self }
     }
 
     /// Lists the accounts in the page of a [`Read::Accounts`] that were ever deleted or suspended.
@@ -285,11 +304,11 @@ fn decode_mark(
     bucket: &[Record],
 ) -> Result<ObjectRecords, InvalidProof> {
     let stage = FilterStage::from_record(stage.first().map(|record| record.value))?;
-    let is_marked = match bucket.first() {
-        Some(record) => Bucket::from_record(fingerprint, record.value)?.contains_mark(fingerprint),
-        None => false,
-    };
-    Ok(ObjectRecords { mark: Some((stage, is_marked)), ..ObjectRecords::default() })
+    // A filter without a bucket for one fingerprint has no bucket at all.
+    let bucket = bucket.first().map(|record| Bucket::from_record(fingerprint, record.value));
+    let bucket = bucket.transpose()?.unwrap_or_default();
+    let mark = Some((stage, bucket.contains_mark(fingerprint)));
+    Ok(ObjectRecords { mark, bucket: Some(Arc::new(bucket)), ..ObjectRecords::default() })
 }
 
 fn decode_accounts(headers: &[Record]) -> Result<ObjectRecords, InvalidProof> {

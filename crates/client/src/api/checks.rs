@@ -157,6 +157,10 @@ impl<'a> CheckCall<'a> {
             checks.into_iter().map(|mut check| {
                 if is_complete || !has_probe {
                     has_probe = check.use_account_filter(!is_complete);
+                    check.use_filter_cache(
+                        &context.state.filter_cache.lock(),
+                        context.state.shard_count,
+                    );
                 }
                 check
             }),
@@ -263,6 +267,7 @@ impl<'a> CheckCall<'a> {
         self.first_step_count += usize::from(is_first_step);
         let CallContext { runtime, state, .. } = self.reads.call.context;
         state.parent_hints.record_results(reads);
+        state.filter_cache.lock().record_results(reads);
         let now = runtime.get_unix_time();
         running.check.set_client_time(now);
         if let Some(result) = running.check.handle_reads(reads) {

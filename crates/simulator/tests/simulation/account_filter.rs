@@ -61,6 +61,19 @@ pub(crate) fn a_check_needs_the_shard_of_its_account_only_after_a_deletion() -> 
 }
 
 #[test]
+pub(crate) fn a_deletion_invalidates_the_cached_filter() -> ScriptResult {
+    let mut world = start_with_filter()?;
+    for _ in 0..10 {
+        assert_eq!(check_twice(&mut world)?, ALLOWED);
+    }
+    complete_change(&mut world, &[1], build_deletion())?;
+    for _ in 0..20 {
+        assert_eq!(world.complete_call(READER, &[5], build_check(0, 0))?, DENIED);
+    }
+    Ok(())
+}
+
+#[test]
 pub(crate) fn an_account_that_was_deleted_without_a_filter_stays_deleted() -> ScriptResult {
     let mut world = start_world(FormatVersion::V1)?;
     complete_change(&mut world, &[1], build_deletion())?;

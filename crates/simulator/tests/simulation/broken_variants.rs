@@ -7,8 +7,8 @@ use freshledger_simulator::records::{CheckRace, LateWrite, RECORD_SEED_BIT};
 use freshledger_simulator::{Property, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
     CopyBeforeRequired, IgnoredMark, IgnoredUntrash, IncompleteFilter, PermitWithoutMarks,
-    SelfSignedSizes, SinglePassRevokeAll, UnboundedAttemptLifetime, UncheckedReissue,
-    UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
+    SelfSignedSizes, SinglePassRevokeAll, StaleFilterCache, UnboundedAttemptLifetime,
+    UncheckedReissue, UnfencedRevokeAll, UnvalidatedAccount, UnverifiedSizes,
 };
 
 use crate::account_filter::*;
@@ -205,6 +205,11 @@ fn ignoring_a_higher_own_incarnation_excludes_the_node_forever() {
 
 #[test]
 fn without_any_rule_of_the_account_filter_a_deleted_account_is_allowed() {
+    assert_violation(
+        StaleFilterCache,
+        Property::AtomicAllow,
+        a_deletion_invalidates_the_cached_filter,
+    );
     let script = a_check_needs_the_shard_of_its_account_only_after_a_deletion;
     assert_violation(IgnoredMark, Property::AtomicAllow, script);
     assert_violation(PermitWithoutMarks, Property::AtomicAllow, script);

@@ -39,8 +39,7 @@ impl CheckV1 {
         let records = AccessRecords::new(
             &self.principal,
             UnixTime::default(),
-            &self.earlier_records,
-            results,
+            self.earlier_records.iter().chain(results),
         );
         let nonce = *self.first_nonce.get_or_insert(records.chain.document.nonce());
         let position = EntryPosition::for_principal(&self.principal);

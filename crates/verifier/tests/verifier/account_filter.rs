@@ -9,7 +9,7 @@ use freshledger_protocol::{
     Read, decode,
 };
 use freshledger_replica::state_machine::{StateMachine, StateMachineConfig};
-use freshledger_verifier::Check;
+use freshledger_verifier::{Check, FilterCache};
 
 use crate::ledger::*;
 
@@ -54,6 +54,60 @@ fn exactly_the_marked_fingerprints_need_a_second_step() {
         let is_marked = marks.contains(&compute_fingerprint(index));
         assert_eq!(check.handle_reads(&results).is_none(), is_marked, "user {index}");
     }
+}
+
+/// Runs the first step of the check of user `index`. Returns its number of reads, and whether it decides.
+fn run_cached_step(
+    ledger: &mut TestLedger,
+    cache: &mut FilterCache,
+    index: usize,
+) -> (usize, bool) {
+    let (mut check, mut tracker) = (build_check(index), ledger.create_tracker());
+    check.use_filter_cache(cache, 1);
+    let results =
+        Vec::from_iter(check.reads().iter().map(|read| ledger.run_read(&mut tracker, *read)));
+    cache.record_results(&results);
+    (results.len(), check.handle_reads(&results).is_some())
+}
+
+#[test]
+fn the_cache_replaces_only_reads_of_absent_marks_in_an_unchanged_filter() {
+    let mut ledger = TestLedger::new(1, "complete-filter; grant d anyone viewer");
+    mark_users(&mut ledger, &Vec::from_iter(0..3_000), 1_000);
+    let cache = &mut FilterCache::default();
+    for index in 0..200 {
+        assert_eq!(run_cached_step(&mut ledger, cache, index), (2, false), "user {index}");
+    }
+    for index in 3_000..3_020 {
+        assert_eq!(run_cached_step(&mut ledger, cache, index), (1, true), "user {index}");
+    }
+    mark_users(&mut ledger, &[3_000], 1);
+    assert_eq!(run_cached_step(&mut ledger, cache, 3_000), (1, false));
+    for _ in 0..20 {
+        assert_eq!(run_cached_step(&mut ledger, cache, 3_000), (2, false));
+    }
+}
+
+#[test]
+fn the_cache_ignores_an_incomplete_filter() {
+    let mut ledger = TestLedger::new(1, "grant d anyone viewer");
+    ledger.change_filters(&[FilterChange::Raise(FilterStage::Required)]);
+    let cache = &mut FilterCache::default();
+    for _ in 0..20 {
+        assert_eq!(run_cached_step(&mut ledger, cache, 0), (2, false));
+    }
+}
+
+#[test]
+fn the_cache_ignores_a_bucket_of_another_filter() {
+    let mut ledger = TestLedger::new(1, "complete-filter; grant d anyone viewer");
+    let (reads, mut tracker) = (build_check(0).reads().to_vec(), ledger.create_tracker());
+    let old_mark = ledger.run_read(&mut tracker, reads[1]);
+    mark_users(&mut ledger, &[0], 1);
+    let results = [ledger.run_read(&mut tracker, reads[0]), old_mark];
+    let cache = &mut FilterCache::default();
+    (0..20).for_each(|_| cache.record_results(&results));
+    assert_eq!(run_cached_step(&mut ledger, cache, 0), (2, false));
 }
 
 #[test]
