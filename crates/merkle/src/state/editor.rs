@@ -65,6 +65,24 @@ impl Editor {
         self.tree.scan(first, last, limit)
     }
 
+    /// Unpacks the block of `key`, which the caller is about to change, so that no read of that block
+    /// decodes it again. No record changes.
+    pub fn unpack_block(&mut self, key: &Key) -> Result<(), PageError> {
+        let Some(mut node) = self.tree.root_node.as_mut() else { return Ok(()) };
+        while node.has_prefix_of(key) {
+            let Node::Branch(branch) = node else {
+                _ = make_draft(node)?.unpack_block_of(key);
+                limit_draft_size(node);
+                break;
+            };
+            let branch = Arc::make_mut(branch);
+            let side = get_bit(key, branch.prefix.bit_count());
+            branch.is_stale[side] = true;
+            node = &mut branch.children[side];
+        }
+        Ok(())
+    }
+
     /// Inserts a record or replaces its value.
     ///
     /// # Panics
@@ -88,10 +106,14 @@ impl Editor {
         // A removal that changes nothing must not copy a path or make a page dirty.
         let mut has_record = false;
         self.tree.visit_range(first, last, 1, PageAccess::Load, |_, _| has_record = true)?;
-        if !has_record {
+        if has_record { self.remove_expected(first, last) } else { Ok(0) }
+    }
+
+    /// Like [`Self::remove_range`], without the search that keeps an empty range from making a page dirty.
+    pub fn remove_expected(&mut self, first: &Key, last: &Key) -> Result<u64, PageError> {
+        let Some(root) = self.tree.root_node.as_mut().filter(|_| first <= last) else {
             return Ok(0);
-        }
-        let root = self.tree.root_node.as_mut().expect("a tree with a record has a root");
+        };
         let removed_count =
             remove_existing_records(root, first, last, count_common_bits(first, last))?;
         self.tree.record_count -= removed_count;

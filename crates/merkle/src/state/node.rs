@@ -50,6 +50,15 @@ impl Node {
         }
     }
 
+    /// Returns whether `key` has the prefix of this node.
+    #[inline]
+    pub(super) fn has_prefix_of(&self, key: &Key) -> bool {
+        match self {
+            Self::Branch(branch) => branch.prefix.locate_key(key).is_eq(),
+            _ => self.get_prefix().locate_key(key).is_eq(),
+        }
+    }
+
     pub(super) fn count_records(&self) -> u64 {
         match self {
             Self::Branch(branch) => branch.children.iter().map(Self::count_records).sum(),

@@ -265,7 +265,8 @@ impl<'a> Plan<'a> {
                     Entry { principal: Principal::clone(principal), role, added_index, expires_at };
                 write_record(editor, build_key(position), &entry)?;
             } else {
-                editor.remove(&build_key(position))?;
+                let key = build_key(position);
+                editor.remove_expected(&key, &key)?;
             }
         }
         Ok(())

@@ -42,6 +42,7 @@ impl StateMachine {
         }
         batch.results.push(WriteResult { request_id, leaf_index: Some(size) });
 
+        batch.editor.unpack_block(&object.to_header_key())?;
         let editor = &batch.editor;
         let old_header: Option<Header> = read_record(editor, &object.to_header_key())?;
         let previous_leaf_index = old_header.as_ref().map(|header| header.last_leaf_index);

@@ -142,7 +142,7 @@ impl Page {
             }
             let (record_count, weight) = (header[6], header[7]);
             let entry = Entry { record_count, weight, is_stale: true, ..Entry::default() };
-            page.push_block_start(&prefix, [hash, &[0; HASH_BYTES]], entry);
+            page.push_block_start(&prefix, hash, entry);
             page.data.extend_from_slice(payload);
             page.update_common_bit_count(index);
         }

@@ -8,6 +8,7 @@
 
 mod edit;
 mod encoding;
+mod pack;
 
 use std::cmp::Ordering;
 use std::ops::{Deref, Range};
