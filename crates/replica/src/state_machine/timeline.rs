@@ -15,7 +15,12 @@ pub(super) struct Timeline {
     timestamps: VecDeque<(u64, u64)>,
     /// The object and index of each revocation, removal of a member, and trash, oldest first.
     removals: VecDeque<(ObjectKey, u64)>,
-    sorted_removals: BTreeSet<(ObjectKey, u64)>,
+    /// The same with truncated digests, which compare in one instruction.
+    sorted_removals: BTreeSet<(u64, u64)>,
+}
+
+fn truncate_digest(object: &ObjectKey) -> u64 {
+    u64::from_le_bytes(*object.digest.first_chunk().expect("a digest is longer than a u64"))
 }
 
 impl Timeline {
@@ -29,13 +34,15 @@ impl Timeline {
 
     pub(super) fn record_removal(&mut self, leaf_index: u64, object: ObjectKey) {
         self.removals.push_back((object, leaf_index));
-        self.sorted_removals.insert((object, leaf_index));
+        self.sorted_removals.insert((truncate_digest(&object), leaf_index));
     }
 
     pub(super) fn remove_below(&mut self, start_index: u64) {
         while self.timestamps.pop_front_if(|(_, index)| *index < start_index).is_some() {}
-        while let Some(removal) = self.removals.pop_front_if(|(_, index)| *index < start_index) {
-            self.sorted_removals.remove(&removal);
+        while let Some((object, index)) =
+            self.removals.pop_front_if(|(_, index)| *index < start_index)
+        {
+            self.sorted_removals.remove(&(truncate_digest(&object), index));
         }
     }
 
@@ -51,6 +58,10 @@ impl Timeline {
     /// before `timestamp_ms`.
     pub(super) fn is_contended(&self, object: ObjectKey, size: u64, timestamp_ms: u64) -> bool {
         let start_index = self.find_size_before(timestamp_ms, CONTENTION_INTERVAL_MS).min(size);
-        self.sorted_removals.range((object, start_index)..(object, size)).next().is_some()
+        let digest = truncate_digest(&object);
+        self.sorted_removals.range((digest, start_index)..(digest, size)).any(|(_, index)| {
+            let offset = self.removals.partition_point(|(_, other)| other < index);
+            self.removals[offset].0 == object
+        })
     }
 }

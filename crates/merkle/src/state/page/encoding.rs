@@ -31,10 +31,20 @@ pub enum PageFormat {
 impl<D: Deref<Target = [u8]>> Page<D> {
     /// Returns the number of prefix bytes that the item at `index` shares with the previous item,
     /// and the remaining bytes without trailing zeros.
+    #[inline]
     fn compress_prefix(&self, index: usize) -> (usize, &[u8]) {
-        let Entry { common_bit_count, bit_count, .. } = self.entries[index];
+        let Entry { offset, common_bit_count, bit_count, .. } = self.entries[index];
         let range = usize::from(common_bit_count / 8)..usize::from(bit_count.div_ceil(8));
-        (range.start, trim_trailing_zeros(&self.get_key(index)[range]))
+        let bytes = &self.data[usize::from(offset) + range.start..];
+        let suffix = match bytes.first_chunk().filter(|_| range.len() < size_of::<u64>()) {
+            // Most suffixes are this short, and a loop over their bytes would be mispredicted.
+            Some(word) => {
+                let word = u64::from_le_bytes(*word) & ((1 << (8 * range.len())) - 1);
+                &bytes[..(u64::BITS - word.leading_zeros()).div_ceil(8) as usize]
+            }
+            None => trim_trailing_zeros(&bytes[..range.len()]),
+        };
+        (range.start, suffix)
     }
 
     /// Returns the size in the packed format without padding. It is an estimate until `finish`.
