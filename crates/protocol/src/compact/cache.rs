@@ -1,10 +1,10 @@
 //! The parts of state proofs that a connection has carried: hashes outside the documents, and the
 //! buckets of the account filter. They change far less often than documents do.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use freshledger_proof::Hash;
+use hashbrown::HashMap;
 
 use super::dictionary::{DECLARED_VALUES_MAX, Dictionary, truncate_digest};
 use crate::DecodeError;

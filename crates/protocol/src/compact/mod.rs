@@ -113,11 +113,13 @@ struct ConnectionState {
     time: UnixTime,
     /// In ascending order of shard.
     heads: Vec<PreviousHead>,
+    /// The shards of `heads`. A search of the heads themselves would miss the CPU cache at each step.
+    head_shards: Vec<ShardId>,
 }
 
 impl ConnectionState {
     fn search_shard(&self, shard: ShardId) -> Result<usize, usize> {
-        self.heads.binary_search_by_key(&shard, |previous| previous.head.shard)
+        self.head_shards.binary_search(&shard)
     }
 
     fn find_head(&self, shard: ShardId) -> Option<&PreviousHead> {
@@ -127,7 +129,10 @@ impl ConnectionState {
     fn set_head(&mut self, head: Head, frontier: Option<Arc<Frontier>>) {
         match self.search_shard(head.shard) {
             Ok(index) => self.heads[index] = PreviousHead { head, frontier },
-            Err(index) => self.heads.insert(index, PreviousHead { head, frontier }),
+            Err(index) => {
+                self.heads.insert(index, PreviousHead { head, frontier });
+                self.head_shards.insert(index, head.shard);
+            }
         }
     }
 
