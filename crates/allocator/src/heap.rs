@@ -9,12 +9,15 @@ use std::cell::Cell;
 use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::ptr::NonNull;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use rlsf::{GRANULARITY, Tlsf};
 
 /// Each thread uses the arenas in turn, so that threads rarely wait for each other.
 const ARENA_COUNT: usize = 8;
+/// A turn has this many allocations, so that the arena's free lists stay in the thread's CPU cache.
+const TURN_ALLOCATION_COUNT: usize = 32;
 /// An arena grows by this size. The remainder of 1 MiB is for the global allocator's header.
 const CHUNK_BYTES: usize = (1 << 20) - (4 << 10);
 
@@ -41,9 +44,8 @@ impl HeapBytes {
     /// # Panics
     /// If `bytes` has 64 KiB or more.
     pub fn new(bytes: &[u8]) -> Self {
-        thread_local!(static ALLOCATION_COUNT: Cell<usize> = const { Cell::new(0) });
         let length = u16::try_from(bytes.len()).expect("a heap buffer is below 64 KiB");
-        let arena_index = ALLOCATION_COUNT.replace(ALLOCATION_COUNT.get() + 1) % ARENA_COUNT;
+        let arena_index = select_arena();
         let start = allocate_block(&ARENAS[arena_index], Layout::for_value(bytes));
         // SAFETY: the new block holds `bytes.len()` bytes, and has no other user.
         unsafe { start.as_ptr().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len()) };
@@ -54,6 +56,15 @@ impl HeapBytes {
     pub fn count_allocated_bytes(&self) -> usize {
         (self.len() + GRANULARITY / 2).next_multiple_of(GRANULARITY)
     }
+}
+
+fn select_arena() -> usize {
+    static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
+    thread_local! {
+        static ALLOCATION_COUNT: Cell<usize> =
+            Cell::new(THREAD_COUNT.fetch_add(1, Ordering::Relaxed) * TURN_ALLOCATION_COUNT);
+    }
+    ALLOCATION_COUNT.replace(ALLOCATION_COUNT.get() + 1) / TURN_ALLOCATION_COUNT % ARENA_COUNT
 }
 
 fn allocate_block(arena: &Mutex<Arena>, layout: Layout) -> NonNull<u8> {

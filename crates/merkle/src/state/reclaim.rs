@@ -30,6 +30,9 @@ pub fn drop_trees(trees: impl IntoIterator<Item = StateTree>) {
             Node::Page(_) | Node::Draft(_) => {}
         }
     }
+    for handle in &unused_pages {
+        handle.resident.read().iter().for_each(|page| page.prefetch_heap_headers());
+    }
 }
 
 /// Prefetches the reference count, which shares a line with the first field, and any children.

@@ -46,5 +46,11 @@ impl StateMachine {
     pub(super) fn prefetch_commands(&mut self, batch: &Batch, commands: &[KeyedCommand]) {
         let keys = commands.iter().map(|keyed| keyed.object.to_header_key());
         self.has_missed_page |= !batch.editor.prefetch_keys(keys);
+        for KeyedCommand { command, .. } in commands {
+            if let Command::Write(_, write) = command {
+                // The table has no prefetch, but the CPU overlaps consecutive lookups.
+                std::hint::black_box(self.window.find_request(&write.request_id));
+            }
+        }
     }
 }

@@ -65,3 +65,21 @@ impl Timeline {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshledger_protocol::ObjectKind;
+
+    use super::*;
+
+    #[test]
+    fn a_removal_does_not_count_for_another_object_with_the_same_truncated_digest() {
+        let object = ObjectKey { kind: ObjectKind::Document, digest: [1; 32] };
+        let (mut other, mut timeline) = (object, Timeline::default());
+        other.digest[31] = 2;
+        timeline.record_removal(0, object);
+        timeline.record_leaf(0, 5_000);
+        assert!(timeline.is_contended(object, 1, 5_000));
+        assert!(!timeline.is_contended(other, 1, 5_000));
+    }
+}

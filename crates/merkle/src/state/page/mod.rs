@@ -17,7 +17,7 @@ pub use encoding::{PAGE_BYTES, PageFormat};
 use freshledger_allocator::HeapBytes;
 
 use super::block::PackedBlock;
-use super::cache_line::prefetch_slice;
+use super::cache_line::{prefetch_line, prefetch_slice};
 use super::prefix::{count_common_bits, get_bit};
 use super::{Key, Prefix};
 use crate::Hash;
@@ -94,6 +94,11 @@ impl ResidentPage {
     pub(super) fn new(page: &Page) -> Self {
         let Page { entries, data, root_middle } = page;
         Self { entries: entries.clone(), data: HeapBytes::new(data), root_middle: *root_middle }
+    }
+
+    /// Prefetches both ends of the data, next to which the heap keeps what it needs to free them.
+    pub(super) fn prefetch_heap_headers(&self) {
+        self.data.first().into_iter().chain(self.data.last()).for_each(prefetch_line);
     }
 
     pub(super) fn resident_bytes(&self) -> usize {
