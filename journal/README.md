@@ -46,6 +46,7 @@ An entry whose decision was replaced says so below its title.
 - [reference-runs](reference-runs.md): every run on 15 machines, up to a billion records.
 - [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
+- [batch-throughput](batch-throughput.md): a client's cache of the account filter, one traversal for a changed page, and the roofline of batched writes.
 - [burst](burst.md): designs for batched writes on saturated cores, and what each costs.
 - [throughput](throughput.md): checks and writes on saturated cores, beside earlier releases.
 - [wal](wal.md): one frame for each fsync.

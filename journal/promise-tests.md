@@ -43,7 +43,7 @@ The simulator's and the verifier's need the feature `broken-variants`. The fault
 | R2 | `SignedFloors`, `KeepRoundsAcrossIncarnations` | simulator: `signed_floors_omit_a_revocation_that_a_majority_applied`, `keeping_rounds_across_incarnations_lets_a_superseded_process_hide_a_revocation` | `lagging_coordinator_is_reported_unless_it_refuses_or_catches_up` |
 | R3 | `ClosedRounds` | simulator: `closed_rounds_let_a_faulty_coordinator_choose_the_floor` | `signature_below_the_signers_own_position_is_reported` |
 | R4 | `UnvalidatedAccount`, `IgnoredUntrash` | simulator: `an_unvalidated_account_allows_a_user_who_never_had_access`, `an_ignored_untrash_allows_a_user_who_had_no_access_during_the_check` | `allow_is_reported_if_the_account_was_deleted_before_it_got_access` |
-| R4, account filter | `IncompleteFilter`, `IgnoredMark`, `PermitWithoutMarks`, `DeletionWithoutPermit`, `CopyBeforeRequired` | simulator: `without_any_rule_of_the_account_filter_a_deleted_account_is_allowed` | |
+| R4, account filter | `IncompleteFilter`, `IgnoredMark`, `PermitWithoutMarks`, `DeletionWithoutPermit`, `CopyBeforeRequired`, `StaleFilterCache` | simulator: `without_any_rule_of_the_account_filter_a_deleted_account_is_allowed` | |
 | R4, chains | `IgnoredMove`, `UnvalidatedUpperChain`, `UnvalidatedLowerChain`, `UnvalidatedStatus`, `UninheritedStatus`, `IgnoredCycle`, `IgnoredSuspension`, `IgnoredResumption` | verifier: `broken_variants_decide_on_a_chain_that_never_held`; simulator: `each_rule_for_chains_expiries_and_suspensions_decides_a_race` | `concurrent_answer_is_reported_unless_its_chain_held_at_one_instant` |
 | Expiry | `IgnoredSignersTime`, `IgnoredClientTime`, `UntimedExpiry`, `UnvalidatedTime`, `IgnoredMembershipExpiry` | verifier: `broken_variants_allow_an_expired_grant`; simulator: `each_rule_for_chains_expiries_and_suspensions_decides_a_race` | `expired_allow_and_early_denial_are_reported` |
 | [Learners](../docs/internals/replication.md#learners) | `NoFloorCheck`, `LearnerSizesAsQuorumSizes`, `LearnerLeaseFromTwoVoters`, `LearnerIgnoresIncarnations` | simulator: `a_learner_depends_on_the_floors_and_sizes_of_voters`, `a_learners_lease_never_ends_unless_it_needs_three_current_voters` | |
