@@ -38,7 +38,7 @@ pub struct Check {
     clocks: Clocks,
     reads: Vec<Read>,
     /// Replaces the first step's read of the account.
-    cached_mark: Option<AbsentMark>,
+    cached_mark: Option<Box<AbsentMark>>,
     /// The nonce of the first read of the document.
     first_nonce: Option<Nonce>,
     /// The newest read of each record in the earlier steps.
@@ -113,7 +113,8 @@ impl Check {
     pub fn use_filter_cache(&mut self, cache: &FilterCache, shard_count: u8) {
         if let (&[_, read @ Read::Mark { object, .. }], None) = (&self.reads[..], self.first_nonce)
         {
-            self.cached_mark = cache.find_absent_mark(object.compute_shard(shard_count), read);
+            self.cached_mark =
+                cache.find_absent_mark(object.compute_shard(shard_count), read).map(Box::new);
             self.reads.pop_if(|_| self.cached_mark.is_some());
         }
     }
