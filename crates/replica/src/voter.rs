@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
-use freshledger_protocol::{Cell, FormatVersion, NodeId, ShardId, ShardMask, SignedManifest};
+use freshledger_protocol::{Cell, FormatVersion, NodeId, ShardId, SignedManifest};
 
 use crate::certification::{
     Certification, CertificationMessage, CertificationTuning, Delegate, LogAccess, RaftAccess,
@@ -128,10 +128,6 @@ impl RaftAccess for Consensus {
         let last_peer = self.list_answering_peers().max_by_key(|peer| self.rank_peer(*peer))?;
         let (_, is_slow, _) = self.rank_peer(last_peer);
         (is_slow && self.list_answering_peers().count() >= QUORUM).then_some(last_peer)
-    }
-
-    fn list_arriving_shards(&self) -> ShardMask {
-        Consensus::list_arriving_shards(self)
     }
 
     fn get_quorum_delay(&self) -> Duration {

@@ -35,11 +35,6 @@ pub(crate) trait RaftAccess: LogAccess {
     /// Returns whether all peers can decode a paired proposal and a timed one.
     fn can_exchange_floors(&self) -> bool;
 
-    /// Returns the shards that should become active soon, at the end of a handover.
-    fn list_arriving_shards(&self) -> ShardMask {
-        ShardMask::EMPTY
-    }
-
     /// Returns the round trip to a delayed member that every quorum needs, or else zero.
     fn get_quorum_delay(&self) -> Duration {
         Duration::ZERO

@@ -21,7 +21,6 @@ mod exchange;
 mod fast_peers;
 mod floors;
 mod heads_tree_cache;
-mod held_requests;
 mod history;
 mod learner_coordinator;
 mod learner_round;
@@ -51,7 +50,6 @@ pub use tuning::CertificationTuning;
 
 use self::context::Context;
 use self::coordinator::Coordinator;
-use self::held_requests::HeldRequests;
 use self::requests::Requests;
 use self::signer::Signer;
 use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Time};
@@ -60,7 +58,6 @@ use crate::{AppliedEntry, ClientRequest, Output, RequestHandle, ShardVersion, Ti
 pub(crate) struct Certification {
     context: Context,
     requests: Requests,
-    held_requests: HeldRequests,
     coordinator: Coordinator,
     signer: Signer,
 }
@@ -77,7 +74,6 @@ impl Certification {
         Self {
             context: Context::new(identity, tuning, now, versions),
             requests: Requests::new(),
-            held_requests: HeldRequests::default(),
             coordinator: Coordinator::new(seed),
             signer: Signer::default(),
         }
@@ -93,18 +89,6 @@ impl Certification {
         handle: RequestHandle,
         request: ClientRequest,
     ) {
-        if (request.shards & raft.list_arriving_shards()).is_empty() {
-            return self.admit_request(raft, handle, request);
-        }
-        self.held_requests.push(handle, request, self.context.now);
-    }
-
-    fn admit_request(
-        &mut self,
-        raft: &mut impl RaftAccess,
-        handle: RequestHandle,
-        request: ClientRequest,
-    ) {
         self.requests.admit_request(
             &mut self.context,
             raft,
@@ -115,7 +99,6 @@ impl Certification {
     }
 
     pub(crate) fn cancel_request(&mut self, handle: RequestHandle) {
-        self.held_requests.remove(handle);
         self.requests.remove_request(handle);
         self.context.discard_refusals(handle);
     }
@@ -194,13 +177,6 @@ impl Certification {
 
     /// Acts on the inputs since the last call. Messages and proposals go to `raft`.
     pub(crate) fn flush(&mut self, raft: &mut impl RaftAccess, outputs: &mut Vec<Output>) {
-        let (arriving_shards, now) = (raft.list_arriving_shards(), self.context.now);
-        while let Some((handle, request, received_at)) =
-            self.held_requests.pop_ready(arriving_shards, now, self.context.tuning.lag_timeout)
-        {
-            self.admit_request(raft, handle, request);
-            self.requests.set_admission_time(&self.context, handle, received_at);
-        }
         self.signer.advance_proposals(&mut self.context, raft);
         self.requests.advance_requests(
             &mut self.context,

@@ -166,19 +166,6 @@ impl Requests {
         self.enqueue_shards(handle, read_shards);
     }
 
-    /// Makes the timeout of a request run from `admitted_at`, if it is live.
-    pub(super) fn set_admission_time(
-        &mut self,
-        context: &Context,
-        handle: RequestHandle,
-        admitted_at: Duration,
-    ) {
-        if let Some(live) = self.live.get_mut(&handle) {
-            live.admitted_at = admitted_at;
-            self.reset_timer(context, handle);
-        }
-    }
-
     /// Forgets a request, if it is live. None of its writes is proposed again.
     pub(super) fn remove_request(&mut self, handle: RequestHandle) {
         let Some(live) = self.live.remove(&handle) else { return };

@@ -37,14 +37,6 @@ impl Consensus {
         }
     }
 
-    /// Returns the shards that are moving to this cell, and are not yet active on this node.
-    pub(crate) fn list_arriving_shards(&self) -> ShardMask {
-        let shards = self.context.moves.incoming.iter().flat_map(|it| it.shards.keys().copied());
-        shards
-            .filter(|&it| !self.is_active(it) && self.replicas.get(it).has_recovered_log())
-            .collect()
-    }
-
     fn assess_progress(&mut self, index: usize) {
         let (incoming, tick) = (&mut self.context.moves.incoming[index], self.context.tick);
         let expiry = self.context.now.monotonic + self.context.tuning.election_timeout;
