@@ -34,14 +34,16 @@ two columns have 0.5 ms links and 1 ms syncs, and the third 1 ms links and 10 ms
 
 | | All nodes up | A zone down in both cells | The same, with slow disks |
 | --- | --- | --- | --- |
-| As built | 20 (27) | 35 (69) | 125 (139) |
+| With every mechanism | 20 (27) | 35 (69) | 125 (139) |
 | The first campaign waits for its timeout | 259 (274) | 202 (275) | 387 (454) |
 | The activation does not repeat the ReadIndex | 125 (135) | 125 (135) | 179 (209) |
 | Statements wait for a ping | 52 (59) | 53 (61) | 122 (133) |
 | The manifest waits for a ping | 26 (68) | 26 (69) | 125 (163) |
-| The new cell refuses requests instead of holding them | 21 (21) | 22 (26) | 150 (153) |
+| The new cell refuses requests instead of holding them (**chosen**) | 21 (21) | 22 (26) | 150 (153) |
 
-HOLD_RESULT
+Holding requests for up to 150 ms was expected to save the clients a backoff. That guess was wrong. In three alternating
+runs of `move_pause` on loopback, the longest calls of the six handovers took 49 to 94 ms with it, and 44 to 62 ms
+without. So it was [removed](../experiments/held-requests.patch).
 
 ## Time
 
@@ -66,7 +68,8 @@ The simulator has seven broken variants, each with a script that fails. Its rand
 | **A new member accepted the third manifest before the activation.** It asked whether three members could lead, which they can before they have the statements. The sources then dropped the shard, which never served again. | 3 of 2,500 |
 | The client rejected an invalid proof for a shard that had just moved, but looked for its connection in the wrong cell and left it open. | 3 of 2,500 |
 
-SEED_RESULT No seed gave a wrong answer. A healed run sets all clocks right before it
+After the fixes, those six seeds and 2,000 new ones pass, with 2,773 handovers. Half of them have bit 31 set. Another 200
+pass without the holding of requests. No seed gave a wrong answer. A healed run sets all clocks right before it
 finishes a move, because a move does not end while the cells disagree about the time.
 
 ## Limits
