@@ -316,7 +316,22 @@ fn reconcile_compares_each_answer_with_the_writes_after_the_cursor() {
         let servers = "--servers 4 --documents 3000 --arrival-window 0s --timeout 120s";
         run_command(&format!("reconcile --cursor cursor {counts} {servers} {options}")).unwrap()
     };
-    parse_report(run_reconcile(4000, 9, 3, "--prepare"));
+    let assert_error = |output: Output, exit_code, expected| {
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(exit_code) && message.contains(expected),
+            "{output:?}"
+        );
+    };
+    assert_error(run_reconcile(4000, 9, 3, ""), 2, "--prepare has not run");
+    parse_report(run_reconcile(4000, 9, 3, "--prepare --part 0/2"));
+    assert_error(run_reconcile(4000, 9, 3, ""), 2, "1 of 2 parts");
+    parse_report(run_reconcile(4000, 9, 3, "--prepare --part 1/2"));
+    assert_error(
+        run_reconcile(4000, 8, 3, ""),
+        4,
+        "12 ids, expected 11; missing 0 [], unexpected 1",
+    );
     for (options, expected_count) in [("", 4), ("--principals 5", 4), ("--part 1/2", 2)] {
         let report = parse_report(run_reconcile(4000, 9, 3, options));
         let counts = ["server_count", "failed_count", "wrong_count"].map(|it| report[it].as_u64());

@@ -1,6 +1,8 @@
 //! The writes after a backup's cursor, and the model that a reconciliation is compared with.
 
 use std::collections::HashSet;
+use std::fmt::Display;
+use std::hash::Hash;
 use std::ops::Range;
 
 use clap::{Args, value_parser};
@@ -13,6 +15,7 @@ use crate::dataset::{Dataset, mix_bits};
 
 /// One document in this many is written.
 const WRITTEN_DOCUMENT_PERIOD: u64 = 7;
+const PRINTED_IDS_MAX: usize = 3;
 
 #[derive(Debug, Clone, Copy, Args)]
 pub(crate) struct MissedWriteOptions {
@@ -42,6 +45,10 @@ impl MissedWrites {
         let leaf_count = cursor.heads().iter().map(|head| head.size).sum();
         let new_user = dataset.user_count + (mix_bits(leaf_count) >> 1);
         Self { dataset, options: MissedWriteOptions { changed_groups, ..options }, new_user }
+    }
+
+    pub(crate) fn get_cursor_id(&self) -> u64 {
+        self.new_user
     }
 
     pub(crate) fn count_writes(&self) -> u64 {
@@ -90,13 +97,13 @@ impl MissedWrites {
         (server * count..(server + 1) * count).flat_map(build_pair).collect()
     }
 
-    /// Returns whether `actual` is the result for the documents of `indexes`.
-    pub(crate) fn are_documents_correct(
+    /// Describes how `actual` differs from the result for the documents of `indexes`.
+    pub(crate) fn compare_documents(
         &self,
         indexes: Range<u64>,
         actual: &DocumentChanges,
         has_other_writes: bool,
-    ) -> bool {
+    ) -> Vec<String> {
         let (mut expected, mut changed) = (DocumentChanges::default(), Vec::new());
         let reported = HashSet::<_>::from_iter(actual.changed.iter().flatten());
         for index in indexes.map(|index| index % self.dataset.document_count) {
@@ -116,20 +123,55 @@ impl MissedWrites {
             };
             changed.extend(is_changed.then_some(id));
         }
-        *actual == DocumentChanges { changed: Some(changed), ..expected }
+        let DocumentChanges { deleted, trashed, changed: actual_changed, unknown_count } = actual;
+        let differences = [
+            compare_lists("deleted", &expected.deleted, deleted),
+            compare_lists("trashed", &expected.trashed, trashed),
+            match actual_changed {
+                Some(actual) => compare_lists("changed", &changed, actual),
+                None => Some("changed: the list is absent".to_owned()),
+            },
+            (*unknown_count > 0).then(|| format!("unknown_count is {unknown_count}; expected 0")),
+        ];
+        differences.into_iter().flatten().collect()
     }
 
-    /// Returns whether `actual` holds each changed group and deleted account among `listed` once.
-    pub(crate) fn are_principals_correct(
+    /// Describes how `actual` differs from the changed groups and deleted accounts among `listed`.
+    pub(crate) fn compare_principals(
         &self,
         listed: Option<Vec<Principal>>,
-        actual: Vec<Principal>,
-    ) -> bool {
+        mut actual: Vec<Principal>,
+    ) -> Option<String> {
         let groups = (0..self.options.changed_groups).map(|it| self.format_group(it));
         let accounts = (0..self.options.deleted_accounts).map(|it| self.format_account(it));
         let listed = listed.map(HashSet::<_>::from_iter);
         let is_listed = |it: &Principal| listed.as_ref().is_none_or(|listed| listed.contains(it));
-        let expected: HashSet<_> = groups.chain(accounts).filter(is_listed).collect();
-        actual.len() == expected.len() && HashSet::from_iter(actual) == expected
+        let mut expected = Vec::from_iter(groups.chain(accounts).filter(is_listed));
+        expected.sort_unstable();
+        actual.sort_unstable();
+        compare_lists("principals", &expected, &actual)
     }
+}
+
+/// Describes the difference between two versions of the list `name`, if any.
+fn compare_lists<T: Display + Eq + Hash>(
+    name: &str,
+    expected: &[T],
+    actual: &[T],
+) -> Option<String> {
+    let describe_excess = |list: &[T], other: &[T]| {
+        let other = HashSet::<_>::from_iter(other);
+        let ids = Vec::from_iter(list.iter().filter(|id| !other.contains(id)));
+        let first_ids = Vec::from_iter(ids.iter().take(PRINTED_IDS_MAX).map(|id| id.to_string()));
+        format!("{} {first_ids:?}", ids.len())
+    };
+    (expected != actual).then(|| {
+        format!(
+            "{name} has {} ids, expected {}; missing {}, unexpected {}",
+            actual.len(),
+            expected.len(),
+            describe_excess(expected, actual),
+            describe_excess(actual, expected)
+        )
+    })
 }

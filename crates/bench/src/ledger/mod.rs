@@ -27,6 +27,7 @@ mod cluster;
 mod load;
 mod missed_writes;
 mod old_heads;
+mod preparation;
 mod reconcile;
 mod session;
 

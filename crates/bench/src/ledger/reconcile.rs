@@ -18,6 +18,7 @@ use tokio::task::JoinSet;
 
 use super::load::{CLIENT_COUNT, create_client, write_all};
 use super::missed_writes::{MissedWriteOptions, MissedWrites};
+use super::preparation::{FINISHED, STARTED, ensure_finished, record_stage};
 use super::{LedgerCluster, ensure_dataset, find_endpoints, load_client_parts};
 use crate::clock::convert_to_instant;
 use crate::dataset::DatasetOptions;
@@ -113,6 +114,29 @@ impl fmt::Display for ReconcileReport {
     }
 }
 
+impl ReconcileReport {
+    fn record_result(&mut self, server: u64, result: Result<Comparison, Error>, latency: Duration) {
+        let (count, message) = match result {
+            Ok(Comparison::Equal { result_count }) => return self.result_count += result_count,
+            Ok(Comparison::Different(lines)) => (&mut self.wrong_count, lines.join("\n    ")),
+            Err(error @ (Error::InvalidProof(_) | Error::Fork(_))) => {
+                (&mut self.wrong_count, error.to_string())
+            }
+            Err(error) => (&mut self.failed_count, error.to_string()),
+        };
+        *count += 1;
+        if *count <= PRINTED_FAILURES_MAX {
+            eprintln!("  server {server} after {latency:.1?}: {message}");
+        }
+    }
+}
+
+/// One server's results against the expected ones.
+enum Comparison {
+    Equal { result_count: u64 },
+    Different(Vec<String>),
+}
+
 /// What all servers of a run share.
 struct Scenario {
     parts: ClientParts,
@@ -174,13 +198,16 @@ impl Scenario {
 
     async fn send_writes(&self, part: Part) -> Result<()> {
         let (mut writers, missed_writes) = (JoinSet::new(), self.missed_writes);
+        let client = create_client(self.parts.clone())?;
+        record_stage(&client, &missed_writes, part, STARTED).await?;
         for part in part.split_into(CLIENT_COUNT) {
             let indexes = part.list_indexes(missed_writes.count_writes());
             let bodies = indexes.map(move |index| missed_writes.build_write(index));
             writers.spawn(write_all(create_client(self.parts.clone())?, bodies));
         }
         let results = writers.join_all().await.into_iter().try_for_each(|result| result.map(drop));
-        results.context("cannot send the writes after the cursor")
+        results.context("cannot send the writes after the cursor")?;
+        record_stage(&client, &missed_writes, part, FINISHED).await
     }
 
     async fn run_servers(
@@ -189,6 +216,7 @@ impl Scenario {
         config_path: &Path,
         part: Part,
     ) -> Result<ReconcileReport> {
+        ensure_finished(&create_client(self.parts.clone())?, &self.missed_writes).await?;
         let metrics_addresses = find_endpoints(config_path)?.metrics_addresses;
         let default_start = || Instant::now() + Duration::from_millis(100);
         let start = options.start_at.map_or_else(default_start, convert_to_instant);
@@ -200,32 +228,23 @@ impl Scenario {
             let (scenario, arrival) = (self.clone(), start + options.arrival_window.mul_f64(share));
             servers.spawn(async move {
                 tokio::time::sleep_until(arrival.into()).await;
-                (scenario.run_server(&client, server).await, arrival.elapsed(), client.statistics())
+                let result = scenario.run_server(&client, server).await;
+                (server, result, arrival.elapsed(), client.statistics())
             });
         }
         let (mut report, mut latencies) = (ReconcileReport::default(), Latencies::default());
-        for (result, latency, statistics) in servers.join_all().await {
+        for (server, result, latency, statistics) in servers.join_all().await {
             report.server_count += 1;
             report.clients += statistics;
             latencies.record_call(result.is_ok().then_some(latency));
-            match result {
-                Ok(Some(result_count)) => report.result_count += result_count,
-                Ok(None) | Err(Error::InvalidProof(_) | Error::Fork(_)) => report.wrong_count += 1,
-                Err(error) => {
-                    report.failed_count += 1;
-                    if report.failed_count <= PRINTED_FAILURES_MAX {
-                        eprintln!("  a server failed after {latency:.1?}: {error}");
-                    }
-                }
-            }
+            report.record_result(server, result, latency);
         }
         report.seconds = start.elapsed().as_secs_f64();
         [report.p50_ms, report.p99_ms] = [0.5, 0.99].map(|it| latencies.compute_quantile_ms(it));
         Ok(ReconcileReport { nodes: scraper.collect_usage().0, ..report })
     }
 
-    /// Returns the number of results, or `None` if they differ from the expected ones.
-    async fn run_server(&self, client: &Client, server: u64) -> Result<Option<u64>, Error> {
+    async fn run_server(&self, client: &Client, server: u64) -> Result<Comparison, Error> {
         let missed_writes = &self.missed_writes;
         let indexes = server * self.document_count..(server + 1) * self.document_count;
         let mut reconciliation = Reconciliation::begin(client, Some(&self.cursor)).await?;
@@ -250,10 +269,13 @@ impl Scenario {
         let changed_count = actual.changed.as_ref().map_or(0, Vec::len);
         let result_count =
             actual.deleted.len() + actual.trashed.len() + changed_count + principals.len();
-        let is_correct = is_partitioned
-            && reconciliation.check_completeness().is_ok()
-            && missed_writes.are_documents_correct(indexes, &actual, self.has_other_writes)
-            && missed_writes.are_principals_correct(listed, principals);
-        Ok(is_correct.then_some(result_count as u64))
+        let mut lines = missed_writes.compare_documents(indexes, &actual, self.has_other_writes);
+        lines.extend(missed_writes.compare_principals(listed, principals));
+        lines.extend(reconciliation.check_completeness().err().map(|error| error.to_string()));
+        lines.extend((!is_partitioned).then(|| "a principal is in the wrong list".to_owned()));
+        Ok(match lines.is_empty() {
+            true => Comparison::Equal { result_count: result_count as u64 },
+            false => Comparison::Different(lines),
+        })
     }
 }
