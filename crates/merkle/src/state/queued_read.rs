@@ -15,6 +15,14 @@ impl QueuedRead {
     pub fn start_read(self) {
         self.0.read_ahead();
     }
+
+    /// Starts all `reads`, and waits until their pages are resident.
+    pub fn load_pages(reads: Vec<Self>) {
+        let pages = Vec::from_iter(reads.iter().map(|read| Arc::clone(&read.0)));
+        reads.into_iter().for_each(Self::start_read);
+        // A failed load queues the page for repair, and the proof reports it.
+        pages.iter().for_each(|page| _ = page.load_into_cache());
+    }
 }
 
 impl Drop for QueuedRead {

@@ -1,7 +1,7 @@
 //! The threads that read the disk for clients: ahead of a proof during its round, or for the proof.
 //!
-//! A page that has arrived by the end of the round is proven on the client thread, so no thread
-//! sleeps for it. See `journal/cold-cache.md`.
+//! A page that has arrived by the end of the round is proven on the client thread.
+//! See `journal/cold-cache.md`.
 
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,8 +14,9 @@ use super::reader_pool::ReaderPool;
 
 /// Threads that wait for cold pages and segments.
 const PROOF_THREAD_COUNT: usize = 64;
-/// Threads that submit reads. They block only while the device's queue is full.
-const READ_AHEAD_THREAD_COUNT: usize = 2;
+/// Threads that read ahead. Each waits for its pages, which bounds the device's FIFO queue.
+/// Otherwise the reads of restores and of the apply threads would wait there behind all others.
+const READ_AHEAD_THREAD_COUNT: usize = 8;
 /// Beyond this many waiting tasks of a class, each proof reads its own pages.
 const READ_AHEAD_TASKS_MAX: usize = 4_096;
 /// Classes share the disk by tasks, so the tasks of large and small requests must be alike.
@@ -58,8 +59,7 @@ impl DiskReaders {
         {
             self.record_miss();
             let batch = reads.split_off(reads.len().saturating_sub(PAGES_PER_TASK));
-            self.read_ahead
-                .submit_task(class, || batch.into_iter().for_each(QueuedRead::start_read));
+            self.read_ahead.submit_task(class, || QueuedRead::load_pages(batch));
         }
     }
 

@@ -38,6 +38,9 @@ fn cached_only_access_does_not_try_the_file_while_a_read_is_queued() {
     assert!(!read_and_evict());
     reads.pop().unwrap().start_read();
     assert_eq!(read_and_evict(), is_file_readable);
+    tree.queue_reads([make_key(0)], &mut reads);
+    freshledger_merkle::state::QueuedRead::load_pages(reads);
+    assert!(tree.list_pages(&KEY_MIN, usize::MAX).iter().any(|page| page.evict().is_some()));
 }
 
 #[test]
