@@ -104,9 +104,10 @@ impl<Address: Clone> Session<Address> {
     }
 
     /// Drops the versions whose time has ended, unless a follow-up is expected. In a herd, a client
-    /// can wait long for the hints of another cell, and its follow-up for this node's window.
+    /// can wait long for the hints of another cell, and its follow-up for this node's window. A page
+    /// that was not cached gave no hint, so its groups need a further follow-up.
     pub(super) fn expire_versions(&mut self, now: Instant) {
-        let Self { retained_versions, requests, service, .. } = self;
+        let Self { retained_versions, requests, service, disk_busy_at, .. } = self;
         let count_later_leaves = |version: &Arc<ShardVersion>| {
             let size = service.certified_sizes[version.head.shard.index()].load(Ordering::Relaxed);
             size.saturating_sub(version.head.size)
@@ -119,6 +120,7 @@ impl<Address: Clone> Session<Address> {
             let is_follow_up =
                 |work: &Work| matches!(work, Work::FollowUp { nonce, .. } if *nonce == retained.nonce);
             let is_expected = !retained.has_answered_follow_up
+                || *disk_busy_at >= Some(retained.certified_at)
                 || requests.values().any(|request| is_follow_up(&request.work));
             let leaf_count: u64 = retained.versions.iter().map(count_later_leaves).sum();
             is_expected && now < retained.deadline && leaf_count < RETENTION_LEAF_COUNT_MAX

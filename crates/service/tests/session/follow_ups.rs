@@ -102,6 +102,25 @@ fn versions_are_retained_until_a_follow_up_is_answered() {
 }
 
 #[test]
+fn versions_of_a_restore_that_read_the_disk_outlast_its_first_follow_up() {
+    let mut harness = start_restore();
+    let backend = &mut harness.connections[0].backend;
+    backend.leased_version = Some(build_version(ShardId(0), 5));
+    backend.cold_shards = ShardId(1).into();
+    harness.complete_action(0, 0, Some(5));
+    send_follow_up(&mut harness, 0, 1, &[0]);
+    harness.advance_ms(600);
+    harness.complete_action(0, 0, Some(5));
+    harness.advance_ms(600);
+    harness.take_responses(0);
+    let id = send_follow_up(&mut harness, 0, 1, &[0]);
+    let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())]);
+    assert_eq!(harness.take_responses(0), [(id, expected)]);
+    harness.advance_ms(4_000);
+    harness.assert_idle();
+}
+
+#[test]
 fn many_later_leaves_end_the_retention() {
     let mut harness = certify_restore();
     harness.send_reads(1, 1);
