@@ -28,6 +28,7 @@ pub(crate) struct NodeContext {
     /// When each shard's lease ends, by shard index and as of that flush.
     pub(crate) lease_expiries: Mutex<[Option<Instant>; u64::BITS as usize]>,
     pub(crate) disk_readers: crate::clients::DiskReaders,
+    pub(crate) bulk_provers: crate::clients::BulkProvers,
     pub(crate) core: CoreHandle,
     pub(crate) shards: Shards,
     pub(crate) service: Arc<Service<CompletionSender>>,

@@ -17,7 +17,7 @@ use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::clients::{DiskReaders, accept_clients, tick_service};
+use crate::clients::{BulkProvers, DiskReaders, accept_clients, tick_service};
 use crate::context::NodeContext;
 use crate::core_loop::{Clock, CoreLoop};
 use crate::data_directory::{RecoveredWal, lock_data_directory, recover_wal, watch_disk_space};
@@ -227,6 +227,7 @@ fn open_context(
         tls: dialer.tls.clone(),
         greeting: Default::default(),
         pauses: Default::default(),
+        bulk_provers: BulkProvers::start()?,
         disk_readers: Default::default(),
         lease_expiries: [None; _].into(),
         core: core.clone(),

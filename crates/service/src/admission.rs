@@ -93,8 +93,13 @@ impl<Address> Admission<Address> {
         self.window_size.load(Ordering::Relaxed) * factor as usize / self.window_divisor
     }
 
-    fn get_disk_limit(&self, class: Class) -> usize {
-        self.disk_limit_sizes[class].load(Ordering::Relaxed)
+    /// Returns the cost of `class` that may be in progress, apart from the node's window.
+    fn get_class_limit(&self, class: Class) -> usize {
+        let disk_limit = self.disk_limit_sizes[class].load(Ordering::Relaxed);
+        match class {
+            Class::Bulk => disk_limit.min(self.bulk_window_size.load(Ordering::Relaxed)),
+            _ => disk_limit,
+        }
     }
 
     /// Sets the time for which each request waits for a delayed member. It uses no capacity
@@ -114,11 +119,8 @@ impl<Address> Admission<Address> {
     /// A request of any cost starts while there is capacity, so a large one cannot starve.
     fn has_capacity(&self, class: Class) -> bool {
         self.in_progress.has_capacity(class, self.get_window_size())
-            && self.in_progress.get_usage(class) < self.get_disk_limit(class)
+            && self.in_progress.get_usage(class) < self.get_class_limit(class)
             && self.response_bytes.has_capacity(class, MEMORY_BYTES_MAX)
-            && (class != Class::Bulk
-                || self.in_progress.get_usage(class)
-                    < self.bulk_window_size.load(Ordering::Relaxed))
     }
 
     /// The working set of one restore may exceed the window, and must not stop the rest of a herd.
@@ -176,7 +178,7 @@ impl<Address> Admission<Address> {
     /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
     pub(crate) fn compute_credit(&self, class: Class) -> usize {
         let connection_count = self.connections.get_usage(class).max(1);
-        let window_size = self.get_window_size().min(self.get_disk_limit(class));
+        let window_size = self.get_window_size().min(self.get_class_limit(class));
         CREDIT_MAX.min(CREDIT_WINDOW_COUNT * window_size / connection_count)
     }
 
@@ -224,7 +226,10 @@ impl<Address> Admission<Address> {
         let was_full = std::mem::replace(&mut self.state.lock().was_full, is_full);
         let is_bulk_full = !self.state.lock().queues[Class::Bulk].is_empty();
         let bulk_size = self.bulk_window.lock().adapt_size(is_bulk_full);
-        self.bulk_window_size.store(bulk_size.unwrap_or(usize::MAX), Ordering::Relaxed);
+        // A stall also has few answered reads, and must not release a whole window of bulk work.
+        if bulk_size.is_some() || self.connections.get_usage(Class::Read) == 0 {
+            self.bulk_window_size.store(bulk_size.unwrap_or(usize::MAX), Ordering::Relaxed);
+        }
         let mut window = self.window.lock();
         let has_loss = window.detect_loss(segments);
         // On the delayed member itself, even the fastest round trip includes the delay.

@@ -57,6 +57,10 @@ pub(crate) const ELIGIBLE_BACKLOG_MAX: u64 = 16 << 10;
 pub(crate) const ARRIVAL_ORDER_INTERVAL: u64 = 8;
 /// A request waits at most this long, whatever its timeout.
 pub(crate) const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for bulk work, of which one turn of all connections takes 10 s in a herd of reconciliations.
+pub(crate) const BULK_WAIT_TIMEOUT: Duration = Duration::from_secs(60);
+/// A client thread proves a shard's bulk reads itself up to this cost, which takes about 0.2 ms.
+pub(crate) const BULK_INLINE_COST_MAX: usize = 32 << 10;
 /// A client of wire version 1 states no timeout, and repeats a request elsewhere after about 2 s.
 pub(crate) const UNSTATED_WAIT_TIMEOUT: Duration = Duration::from_millis(1_800);
 /// Bounds the memory of unanswered requests, and separately that of unsent responses.

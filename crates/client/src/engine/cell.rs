@@ -19,8 +19,8 @@ use super::queue::{Batch, JobQueue};
 use super::requests::{SentRequest, SentRequests};
 use super::timers::Timer;
 use super::tuning::{
-    BATCH_COST_MAX, BATCH_DELAY, FENCED_RETRIES_MAX, INITIAL_CREDIT, QUEUED_JOBS_MAX,
-    RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
+    BATCH_COST_MAX, BATCH_DELAY, FENCED_RETRIES_MAX, INITIAL_BULK_CREDIT, INITIAL_CREDIT,
+    QUEUED_JOBS_MAX, RETRY_BACKOFF, SAME_NODE_RETRIES_MAX, SILENCE_BACKOFF,
 };
 use crate::job::{Job, Work};
 use crate::{Error, Unavailable};
@@ -48,7 +48,10 @@ impl CellClient {
             shards: ShardMask::EMPTY,
             pool: Pool::new(now),
             requests: SentRequests::default(),
-            credits: PerClass([INITIAL_CREDIT; _]),
+            credits: PerClass(Class::ALL.map(|class| match class {
+                Class::Bulk => INITIAL_BULK_CREDIT,
+                _ => INITIAL_CREDIT,
+            })),
             waiting_since: None,
             hedges: HedgePolicy::new(now),
             probes: Probes::default(),
@@ -156,9 +159,11 @@ impl CellClient {
         {
             return;
         }
+        // A node admits a request whole, so only small ones let it limit bulk work beside checks.
+        let cost_max = if class == Class::Bulk { self.credits[class] } else { usize::MAX };
         for &(node, shards) in &routes {
             while self.requests.usage[class].cost < self.credits[class]
-                && let Some(batch) = self.queues[class].take_batch(shards, context.now)
+                && let Some(batch) = self.queues[class].take_batch(shards, cost_max, context.now)
             {
                 self.send_batch(context, node, class, batch);
                 self.probes.request_count += u64::from(class == Class::Read);

@@ -84,11 +84,19 @@ impl JobQueue {
         wakers
     }
 
-    /// Removes as many jobs on `shards` as fit in one request, and marks them as sent.
-    pub(super) fn take_batch(&mut self, shards: ShardMask, now: Instant) -> Option<Batch> {
+    /// Removes as many jobs on `shards` as fit in one request, and marks them as sent. Only a
+    /// single job may exceed `cost_max`.
+    pub(super) fn take_batch(
+        &mut self,
+        shards: ShardMask,
+        cost_max: usize,
+        now: Instant,
+    ) -> Option<Batch> {
         let (mut batch, mut skipped) = (Batch::default(), Vec::new());
-        while let Some(job) =
-            self.jobs.pop_front_if(|job| !shards.contains(job.shard) || batch.has_capacity(job))
+        let cost_max = cost_max.min(BATCH_COST_MAX);
+        while let Some(job) = self
+            .jobs
+            .pop_front_if(|job| !shards.contains(job.shard) || batch.has_capacity(job, cost_max))
         {
             if !shards.contains(job.shard) {
                 skipped.push(job);
@@ -118,17 +126,17 @@ fn find_shareable_request(job: &Job) -> Option<&ShardRequest> {
 }
 
 impl Batch {
-    fn has_capacity(&self, job: &Job) -> bool {
+    fn has_capacity(&self, job: &Job, cost_max: usize) -> bool {
         let Some(first) = self.jobs.first() else { return true };
         if let (Work::FollowUp(nonce, ..), Work::FollowUp(other, ..)) = (&first.work, &job.work) {
             return nonce == other
-                && self.cost + job.cost <= BATCH_COST_MAX
+                && self.cost + job.cost <= cost_max
                 && !self.shards.contains_key(&job.shard);
         }
         let Some(request) = find_shareable_request(first).and(find_shareable_request(job)) else {
             return false;
         };
-        self.cost + job.cost <= BATCH_COST_MAX
+        self.cost + job.cost <= cost_max
             && self.shards.get(&job.shard).is_none_or(|merged| {
                 merged.reads.len() + request.reads.len() <= SHARD_READS_MAX
                     && merged.writes.len() + request.writes.len() <= SHARD_WRITES_MAX

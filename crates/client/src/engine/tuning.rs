@@ -14,6 +14,8 @@ use crate::backoff::Backoff;
 pub(super) const BATCH_COST_MAX: usize = 1_152 << 10;
 /// The credit of each class until a node states one.
 pub(super) const INITIAL_CREDIT: usize = 4 * BATCH_COST_MAX;
+/// The same for bulk work, so that the first requests of a herd of reconciliations fit in a node's memory.
+pub(super) const INITIAL_BULK_CREDIT: usize = 256 << 10;
 /// While two requests of a class are unanswered, calls accumulate this long to share the next one.
 pub(super) const BATCH_DELAY: Duration = Duration::from_millis(2);
 /// The jobs that may wait for credit, and those that may wait for each cell.

@@ -66,6 +66,23 @@ fn unanswered_reads_follow_the_credit_to_within_one_request() {
 }
 
 #[test]
+fn bulk_jobs_share_a_request_only_within_the_credit() {
+    let mut harness = Harness::new(0);
+    for expected_counts in [&[300, 300][..], &[600]] {
+        let reads = [build_reads(0, 300), build_reads(1, 300)].concat();
+        harness.start_call(async move |client| {
+            client.with_bulk_priority().read_many(&reads).await.len()
+        });
+        for &expected_count in expected_counts {
+            let request = harness.take_request();
+            assert_eq!(count_reads([&request]), expected_count);
+            let response = harness.build_response(&request);
+            harness.send_response(&request, response, Some(1 << 20));
+        }
+    }
+}
+
+#[test]
 fn each_call_states_its_class_and_timeout_and_has_its_own_credit() {
     let mut harness = Harness::new(0);
     for shard in [0, 2] {

@@ -65,7 +65,9 @@ impl Connection {
                     self.completions
                         .push(Completion::Answered(handle, backend.answer_query(query)));
                 }
-                Action::ReadDisk(batch, job, ..) => self.disk_jobs.push((batch, job)),
+                Action::ReadDisk(batch, job, ..) | Action::ProveBulk(batch, job, _) => {
+                    self.disk_jobs.push((batch, job))
+                }
                 Action::Close => self.must_close = true,
             }
         }

@@ -14,7 +14,7 @@ use freshledger_protocol::{
 use freshledger_replica::ShardVersion;
 use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::{ProveError, find_upgrade_refusal, prove_shard};
-use freshledger_service::{Answer, AnswerJob, Backend, Query, StageTimes};
+use freshledger_service::{Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 
@@ -133,12 +133,48 @@ impl NodeBackend {
         Err(if has_lease { Refusal::Invalid(reason.to_owned()) } else { Refusal::Lagging })
     }
 
+    pub(super) fn submit_disk_proof(
+        self: Arc<Self>,
+        batch: BatchId,
+        job: AnswerJob,
+        deadline: Option<Instant>,
+        class: Class,
+    ) {
+        let read = self.context.service.track_disk_read(Instant::now(), &job);
+        Arc::clone(&self.context).disk_readers.submit_proof(class, move || {
+            let answer = self.prove_blocking(&job, deadline);
+            drop(read);
+            drop(self.completions.send(Completion::Proven(batch, job.request.shard, answer)));
+        });
+    }
+
+    /// A job that needs the disk continues on a disk reader, because there are few bulk provers.
+    pub(super) fn submit_bulk_proof(
+        self: Arc<Self>,
+        batch: BatchId,
+        job: AnswerJob,
+        deadline: Option<Instant>,
+    ) {
+        Arc::clone(&self.context).bulk_provers.submit_proof(move || {
+            let is_awaited = !self.is_cancelled(deadline);
+            match is_awaited.then(|| self.prove_cached(&job)).flatten() {
+                Some(answer) => drop(self.completions.send(Completion::Proven(
+                    batch,
+                    job.request.shard,
+                    answer,
+                ))),
+                None => self.submit_disk_proof(batch, job, deadline, Class::Bulk),
+            }
+        });
+    }
+
+    fn is_cancelled(&self, deadline: Option<Instant>) -> bool {
+        self.completions.is_closed() || deadline.is_some_and(|deadline| Instant::now() >= deadline)
+    }
+
     /// Its reads end at `deadline`, or when the connection closes.
-    pub(super) fn prove_blocking(&self, job: &AnswerJob, deadline: Option<Instant>) -> Answer {
-        let is_cancelled = || {
-            self.completions.is_closed()
-                || deadline.is_some_and(|deadline| Instant::now() >= deadline)
-        };
+    fn prove_blocking(&self, job: &AnswerJob, deadline: Option<Instant>) -> Answer {
+        let is_cancelled = || self.is_cancelled(deadline);
         if is_cancelled() {
             return Err(Refusal::Overloaded { retry_after_ms: 0 });
         }

@@ -179,16 +179,10 @@ impl SessionDriver<'_> {
                     ))
                 }
                 Action::ReadDisk(batch, job, deadline, class) => {
-                    let read = backend.context.service.track_disk_read(Instant::now(), &job);
-                    self.backend.context.disk_readers.submit_proof(class, move || {
-                        let answer = backend.prove_blocking(&job, deadline);
-                        drop(read);
-                        drop(completions.send(Completion::Proven(
-                            batch,
-                            job.request.shard,
-                            answer,
-                        )));
-                    });
+                    backend.submit_disk_proof(batch, job, deadline, class)
+                }
+                Action::ProveBulk(batch, job, deadline) => {
+                    backend.submit_bulk_proof(batch, job, deadline)
                 }
                 Action::Query(handle, query) => drop(tokio::spawn(async move {
                     let result = backend.answer_query(query).await;

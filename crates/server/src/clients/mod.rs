@@ -1,6 +1,7 @@
 //! Connects the sessions of `freshledger-service` to sockets, the core and the disk.
 
 mod backend;
+mod bulk_provers;
 mod connection;
 mod credentials;
 mod disk_readers;
@@ -16,6 +17,7 @@ use freshledger_service::SERVICE_TICK_INTERVAL;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 
+pub(crate) use self::bulk_provers::BulkProvers;
 use self::credentials::Credentials;
 pub(crate) use self::disk_readers::DiskReaders;
 pub(crate) use self::pauses::PauseDetector;

@@ -7,7 +7,7 @@ use freshledger_protocol::schedule::Class;
 use freshledger_service::DiskQueue;
 use parking_lot::Mutex;
 
-type Task = Box<dyn FnOnce() + Send>;
+pub(super) type Task = Box<dyn FnOnce() + Send>;
 
 #[derive(Default)]
 struct State {

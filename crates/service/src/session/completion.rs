@@ -13,6 +13,7 @@ use crate::answer_queue::{Answer, AnswerJob, BatchId, count_bytes};
 use crate::request::{UncertifiedShard, Work};
 use crate::service::Notification;
 use crate::stages::StageTimes;
+use crate::tuning::BULK_INLINE_COST_MAX;
 
 /// An input of a [`Session`] that does not come from its socket, as a value that a driver can queue.
 pub enum Completion {
@@ -26,6 +27,18 @@ pub enum Completion {
     Proven(BatchId, ShardId, Answer),
     /// The response to a query.
     Answered(RequestHandle, Response),
+}
+
+impl LiveRequest {
+    /// Returns whether `job` of this request gets an [`Action::ProveBulk`]. One that was overtaken does
+    /// not, because the later heads of its connection would wait twice as long for it.
+    fn is_background_job(&self, AnswerJob { request, .. }: &AnswerJob) -> bool {
+        self.class == Class::Bulk
+            && self.repeat_count == 0
+            && request.writes.is_empty()
+            && request.leaf_read.is_none()
+            && request.estimate_cost() > BULK_INLINE_COST_MAX
+    }
 }
 
 impl<Address: Clone> Session<Address> {
@@ -234,17 +247,22 @@ impl<Address: Clone> Session<Address> {
         }
         let (handle, shards, mut response) =
             self.answers.poll_response(|handle, batch, job, is_overtaken| {
-                let answer = if is_overtaken { None } else { backend.prove_cached(job) };
-                if answer.is_none() {
-                    let LiveRequest { class, certified_at, deadline, .. } = self.requests[&handle];
+                let request = &self.requests[&handle];
+                let LiveRequest { class, certified_at, deadline, .. } = *request;
+                if request.is_background_job(job) {
+                    self.disk_busy_at = Some(now);
+                    self.actions.push_back(Action::ProveBulk(batch, job.clone(), deadline));
+                } else if !is_overtaken && let Some(answer) = backend.prove_cached(job) {
+                    return Some(answer);
+                } else {
                     // Its wait for a CPU ends here.
                     if self.disk_busy_at.replace(now).is_none_or(|busy_at| busy_at < certified_at) {
                         self.service.admission.record_miss(class, now - certified_at);
                     }
-                    self.disk_job_count += 1;
                     self.actions.push_back(Action::ReadDisk(batch, job.clone(), deadline, class));
                 }
-                answer
+                self.disk_job_count += 1;
+                None
             })?;
         let (admission, class, bytes) =
             (&self.service.admission, self.requests[&handle].class, count_bytes(&response));

@@ -30,8 +30,8 @@ use crate::request::{Query, UncertifiedShard, Work, build_client_request};
 use crate::service::{Notification, Service};
 use crate::stages::StageTimes;
 use crate::tuning::{
-    CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL, STALL_TIMEOUT,
-    UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
+    BULK_WAIT_TIMEOUT, CREDIT_MAX, MEMORY_BYTES_MAX, QUEUE_DELAY_MAX, SESSION_TICK_INTERVAL,
+    STALL_TIMEOUT, UNSTATED_WAIT_TIMEOUT, WAIT_TIMEOUT, WRITE_TIMEOUT,
 };
 
 const OVERLOADED: Refusal =
@@ -80,6 +80,8 @@ pub enum Action {
     /// Prove the job on a thread that may block, unless the deadline passes, and call
     /// [`Session::handle_disk_answer`].
     ReadDisk(BatchId, AnswerJob, Option<Instant>, Class),
+    /// Like [`Self::ReadDisk`], for a large job of bulk reads, on a thread that yields to all others.
+    ProveBulk(BatchId, AnswerJob, Option<Instant>),
     /// Answer the query, and call [`Session::handle_query_response`].
     Query(RequestHandle, Query),
     /// Close the connection, because the client does not read its responses.
@@ -139,7 +141,7 @@ pub struct Session<Address: Clone> {
     requests: BTreeMap<RequestHandle, LiveRequest>,
     classes: PerClass<ClassState>,
     answers: AnswerQueue,
-    /// The number of unfinished [`Action::ReadDisk`], and the last time at which one could delay a response.
+    /// The number of jobs on other threads, and the last time at which one could delay a response.
     disk_job_count: usize,
     disk_busy_at: Option<Instant>,
     /// Oldest first.
@@ -298,7 +300,8 @@ impl<Address: Clone> Session<Address> {
         let timeout = schedule.map(|schedule| Duration::from_millis(schedule.timeout_ms.into()));
         // An answer that would arrive after the timeout only wastes the capacity.
         let wait_timeout = timeout.map_or(UNSTATED_WAIT_TIMEOUT, |timeout| {
-            WAIT_TIMEOUT.min(timeout - (timeout / 2).min(4 * QUEUE_DELAY_MAX))
+            let wait_max = if class == Class::Bulk { BULK_WAIT_TIMEOUT } else { WAIT_TIMEOUT };
+            wait_max.min(timeout - (timeout / 2).min(4 * QUEUE_DELAY_MAX))
         });
         let request = LiveRequest {
             id,

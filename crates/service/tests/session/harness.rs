@@ -231,7 +231,7 @@ impl Harness {
             (Action::Certify(handle, request), None) => {
                 session.handle_refused(now, backend, handle, request.shards, Refusal::NoQuorum);
             }
-            (Action::ReadDisk(batch, job, ..), _) => {
+            (Action::ReadDisk(batch, job, ..) | Action::ProveBulk(batch, job, _), _) => {
                 let answer = size.map(|_| backend.build_answer(&job)).ok_or(OVERLOADED);
                 session.handle_disk_answer(batch, job.request.shard, answer);
             }

@@ -3,6 +3,7 @@
 mod admission;
 mod answers;
 mod batches;
+mod bulk;
 mod cold_pages;
 mod fairness;
 mod follow_ups;

@@ -100,7 +100,8 @@ impl Connection {
                     *shards = *shards | request.shards;
                     requests.submit_request(backend, self.id, handle, request);
                 }
-                Action::ReadDisk(batch, job, deadline, _) => {
+                Action::ReadDisk(batch, job, deadline, _)
+                | Action::ProveBulk(batch, job, deadline) => {
                     backend.environment.increment_counter(Counter::DiskAnswer);
                     self.schedule_task(backend, ConnectionTask::ReadDisk(batch, job, deadline));
                 }
