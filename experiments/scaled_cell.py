@@ -82,7 +82,9 @@ class Cell:
         with ExitStack() as stack:
             for index, node in enumerate(nodes):
                 path = self.directory / f"nodes/{node}/node.toml"
-                path.write_text(re.sub(r"(cache_mib = )\d+", rf"\g<1>{cache_mib}", path.read_text()))
+                path.write_text(
+                    re.sub(r"(cache_mib = )\d+", rf"\g<1>{cache_mib}", path.read_text())
+                )
                 cpus = CPUS[NODE_CPU_COUNT * index :][:NODE_CPU_COUNT]
                 command = f"{self.programs}/freshledger node --config {path}"
                 process = start_command(f"ip netns exec node{node} {command}", cpus)

@@ -61,6 +61,7 @@ An entry whose decision was replaced says so below its title.
 - [startup-file-scrub](startup-file-scrub.md): scrubbing every file that a start needs.
 - [restart-time](restart-time.md): bounding the replay after a restart.
 - [page-heap](page-heap.md): a coalescing heap for cached pages, and what else writes add to the resident size.
+- [long-ids](long-ids.md): layouts that would store long random ids in less space, and why none was kept.
 - [page-relocation](page-relocation.md): extents of two slots, pages that leave sparse extents, and shorter ids.
 - [node-memory](node-memory.md): the memory beyond the cache, and the default cache size.
 - [full-disk](full-disk.md): who refuses growth, snapshots that fit, and a restart on a full disk.
@@ -122,6 +123,7 @@ The earlier designs:
 - [import-formats](import-formats.md): telling CSV from PostgreSQL's `COPY` text, truncated files, and integer ids.
 - [import-records](import-records.md): parents, expiries and statuses in `import` and `reconcile`.
 - [audit](audit.md): complete results, and locating a tampered leaf.
+- [background-proofs](background-proofs.md): reconciliations that yield to checks, and the check of their results.
 - [reconcile-cost](reconcile-cost.md): an index of groups and accounts by version, against scans of the log and of the headers.
 - [cursor-safety](cursor-safety.md): when a cursor may advance.
 - [unknown-targets](unknown-targets.md): how a write knows that its target was unknown, and how ids are printed.
