@@ -79,6 +79,29 @@ These runs add `--check-rate 90000 --zipf 0 --timeout 4s --clients 600 --arrival
 The machine was busier in each run of `9914ad1`, so the gain is overstated. In three earlier pairs with a timeout of 10 s, the herd's p99 was 9.5, 0.9 and 0.7 s
 for `9914ad1`, and a timeout, 3.1 and 3.2 s for `2aaede2`.
 
+## A bounded device queue
+
+The [herd after a restart](reference-runs.md#a-billion-records) still took 4.3 s. [`scaled_cell.py`](../experiments/scaled_cell.py) showed no such delay until each node's disk was limited to
+11,250 reads/s, its share of the reference's. With a cache of a twentieth, which stands for the first seconds after a restart, the load then exceeds the disk.
+
+The two read-ahead threads never waited, so their reads queued in the kernel, where no class has a share. The apply threads' reads waited behind them, and every round waited for those.
+Now eight threads each wait for their four pages. Each row is one run on a busy machine, with 1,200 restores. Times are p50/p99 in ms.
+
+| Cache | Read-ahead | Herd | Failed restores | Failed writes | Failed check calls | The fleet's retries |
+| --- | --- | --- | --- | --- | --- | --- |
+| warm | | 26/108 | 0 | 0 | 0 | 0 |
+| a fifth | unbounded | 29/100 | 0 | 0 | 0 | 0 |
+| a fifth | **bounded** | 23/155 | 0 | 0 | 0 | 0 |
+| a twentieth | unbounded | timeout | 1,168 | 66,623 | 59,455 | 126,505 |
+| a twentieth | **bounded** | 594/3,211 | 0 | 0 | 9,132 | 7,484 |
+
+So a cache of a fifth meets its target here, and **the first seconds after a restart still miss theirs**. No scheduling can answer more checks than the disk has reads.
+A restore still checked 14 signatures instead of 4, and 38% more requests were sent. Its round's second trip took 159 ms on average, so the apply threads probably still wait for the disk.
+The next step would be to limit the fleet's reads by that wait.
+
+A document that is not cached gives no hint, so most cold restores send a second follow-up. The node dropped their versions 250 ms after the first, which would cause a second certificate.
+It now retains them if the connection has needed the disk. All rows have that change, so its gain was not measured.
+
 ## Limits
 
 - The warm-up's 128 MiB/s and the scrubs' quarter rate while clients wait are estimates. A warm-up of 5 million pages can then take 150 s instead of 33.

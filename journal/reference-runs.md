@@ -89,7 +89,7 @@ so the answers no longer grow. But the 128 writers stopped at different, unrecor
 | 38 million | nothing | 48 | 0 | 1,011 |
 
 Exactly 5,000 servers have documents beyond the first 20 million writes, whose trashed documents the model expects unchanged. The 1,011 fit a slowest writer that stopped at about 31 million.
-**That explanation was not verified**, because the tool prints no differences. A local run of the same build, with 2 million records, 300 servers and all of 200,000 writes, had none. The run must be repeated with a complete preparation.
+The tool printed no differences, but [a later reproduction](background-proofs.md) supports that explanation. A local run of the same build, with 2 million records, 300 servers and all of 200,000 writes, had none. The run must be repeated with a complete preparation.
 
 The servers received 122 GB. Beside the fleet, half of their requests were retries, and the fleet's checks took 131/2,023 ms.
 
