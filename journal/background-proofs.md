@@ -20,6 +20,9 @@ A script took the written documents from the log, and predicted how many servers
 A first attempt, with staggered writers on a busier machine, gave 240 against a predicted 223 and 228. It did not check that the writes to groups and accounts were complete,
 and one missing write there changes every server's result. The benchmark now prints differences, and refuses a preparation of which any part has not finished.
 
+In another run, 200 servers reconciled 40,000 documents each on two shards, with three pages of changed groups and accounts on each, while two nodes were killed.
+They retried 763 requests, and no result differed.
+
 ## Causes of the latency and the retries
 
 The latency and the retries were reproduced. Their causes come from reading the code, and the changes were measured only together.
@@ -47,7 +50,7 @@ documents after a complete preparation of 1 million writes. The limit of 180 s e
 
 - The machine's load average was about 100 after the first row, and the cell had a higher priority. The p99 rose 1.0 and 2.1 times, so **the limit of 2 is not confirmed**. A quiet machine may show a higher ratio.
 - Without that priority the cell lacked CPU time: the fleet's calls timed out, and 6 of 1,000 servers could not connect.
-- All remaining retries are hedges, and none follows a refusal. They were not traced. Their responses were at most 2% of the bytes in the two bold rows.
+- All remaining retries are hedges, and none follows a refusal. They were not traced. Their responses were up to about 2% of the bytes in the two bold rows.
 - The bytes are unchanged, because [93% of them are hashes](reconcile-cost.md#measured-again-and-beside-checks).
 - A check waits for a bulk proof of its own connection and shard, for at most 40 ms. That proof is then repeated on a client thread. The benchmark's connections do not mix the two.
 
