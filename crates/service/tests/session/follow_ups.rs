@@ -114,7 +114,7 @@ fn versions_of_a_restore_that_read_the_disk_outlast_its_first_follow_up() {
     harness.advance_ms(600);
     harness.take_responses(0);
     let id = send_follow_up(&mut harness, 0, 1, &[0]);
-    let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())]);
+    let expected = Response::StateProofs(vec![(ShardId(0), Vec::new())], Default::default());
     assert_eq!(harness.take_responses(0), [(id, expected)]);
     harness.advance_ms(4_000);
     harness.assert_idle();
