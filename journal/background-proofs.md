@@ -47,10 +47,12 @@ documents after a complete preparation of 1 million writes. The limit of 180 s e
 | now, and sockets are polled every 4 tasks | 1,000 | | 24/125 | 0 | 22 | 793 of 35,010 |
 | **now** | 3,000 | 21/93 | 36/196 | 0 | 63 | 426 of 131,495 |
 | `368ab8d` | 1,000 | | 47/1,516 | 23,754 | 23 | 3,437 of 28,876 |
+| **now**, on a quieter machine | 1,000 | 6/33 | 9/43 | 0 | 19 | 547 of 36,943 |
+| **now**, on a quieter machine | 1,000 | 3/19 | 6/26 | 0 | 19 | 0 of 37,623 |
 
-- The machine's load average was about 100 after the first row, and the cell had a higher priority. The p99 rose 1.0 and 2.1 times, so **the limit of 2 is not confirmed**. A quiet machine may show a higher ratio.
+- The machine's load average was about 100 in the four middle rows, and the cell had a higher priority. The p99 rose 1.0, 1.3 and 1.3 times with 1,000 servers, and **2.1 times with 3,000, just above the limit**.
 - Without that priority the cell lacked CPU time: the fleet's calls timed out, and 6 of 1,000 servers could not connect.
-- All remaining retries are hedges, and none follows a refusal. They were not traced. Their responses were up to about 2% of the bytes in the two bold rows.
+- All remaining retries are hedges, and none follows a refusal. They were not traced. Their responses were up to about 2% of the bytes in the bold rows.
 - The bytes are unchanged, because [93% of them are hashes](reconcile-cost.md#measured-again-and-beside-checks).
 - A check waits for a bulk proof of its own connection and shard, for at most 40 ms. That proof is then repeated on a client thread. The benchmark's connections do not mix the two.
 

@@ -94,6 +94,8 @@ Now eight threads each wait for their four pages. Each row is one run on a busy 
 | a fifth | **bounded** | 23/155 | 0 | 0 | 0 | 0 |
 | a twentieth | unbounded | timeout | 1,168 | 66,623 | 59,455 | 126,505 |
 | a twentieth | **bounded** | 594/3,211 | 0 | 0 | 9,132 | 7,484 |
+| a twentieth | 4 threads, and 16 instead of 64 for proofs | 1,139/3,572 | 0 | 0 | 14,674 | 12,654 |
+| a real restart, whose warm-up here takes only seconds | bounded | 10/62 | 0 | 0 | 0 | 0 |
 
 So a cache of a fifth meets its target here, and **the first seconds after a restart still miss theirs**. No scheduling can answer more checks than the disk has reads.
 A restore still checked 14 signatures instead of 4, and 38% more requests were sent. Its round's second trip took 159 ms on average, so the apply threads probably still wait for the disk.
