@@ -118,8 +118,10 @@ pub struct Config {
 }
 
 impl Default for Config {
+    /// With `FLEET_SIMULATOR_CALIBRATED` in the environment, the tests run on the calibrated model.
     fn default() -> Self {
-        Self::parse_from([env!("CARGO_PKG_NAME")])
+        let flag = std::env::var_os("FLEET_SIMULATOR_CALIBRATED").map(|_| "--calibrated");
+        Self::parse_from([env!("CARGO_PKG_NAME")].into_iter().chain(flag))
     }
 }
 

@@ -16,6 +16,8 @@ const SECOND: Duration = Duration::from_secs(1);
 pub(crate) const LOAD_START: Duration = SECOND;
 /// The most checks that one cell of default machines sustains in a second.
 const CELL_CHECK_CAPACITY: u32 = 400_000;
+/// The calibrated machines complete 1.5 times as many in an overload.
+const CALIBRATED_CELL_CHECK_CAPACITY: u32 = 600_000;
 /// It holds two members of the first cell.
 const FAILED_ZONE: DisturbanceKind = DisturbanceKind::Fault(Fault::ZoneFailure(0));
 const FAULTY_NODE: NodeId = NodeId(2);
@@ -102,7 +104,12 @@ pub struct Plan {
 impl Plan {
     /// Returns the checks that the deployment can complete in a second, before scaling.
     pub fn compute_check_capacity(config: &Config) -> u32 {
-        CELL_CHECK_CAPACITY * config.cell_count
+        config.cell_count
+            * if config.is_calibrated {
+                CALIBRATED_CELL_CHECK_CAPACITY
+            } else {
+                CELL_CHECK_CAPACITY
+            }
     }
 
     /// Returns the end of the last disturbance that has one.

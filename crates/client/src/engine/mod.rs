@@ -38,6 +38,7 @@ use rand::{RngExt, SeedableRng};
 use self::call_queue::{CallQueue, start_jobs};
 use self::cell::CellClient;
 use self::connection::Health;
+use self::connection::Ping;
 pub use self::context::Action;
 use self::context::Context;
 use self::delivery::{Deliveries, deliver_proof};

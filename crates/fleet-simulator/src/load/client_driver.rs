@@ -6,7 +6,6 @@ use freshledger_client::engine::Action;
 use freshledger_client::{ClientOptions, ClientParts, SavedHeads};
 use freshledger_protocol::{NodeId, decode};
 use freshledger_simulator::virtual_client::VirtualClient;
-use rand::RngExt;
 
 use super::workload::CallOutcome;
 use crate::deployment::{Deployment, get_machine_index};
@@ -27,17 +26,17 @@ pub(super) struct ClientDriver {
 
 impl ClientDriver {
     pub(super) fn new<Timer>(
-        machine: &mut Machine<Timer>,
+        machine: &Machine<Timer>,
         deployment: &Deployment,
         index: u32,
+        seed: u64,
     ) -> Self {
         let heads = SavedHeads::new(deployment.manifest.clone(), []);
         let parts =
             ClientParts { credential: deployment.credential.clone(), heads, seeds: Vec::new() };
         let options = ClientOptions { timeout: machine.config.timeout, ..ClientOptions::default() };
-        let executor =
-            VirtualClient::new(parts, options, to_instant(machine.now), machine.rng.random())
-                .expect("the options name no coordinator");
+        let executor = VirtualClient::new(parts, options, to_instant(machine.now), seed)
+            .expect("the options name no coordinator");
         if !machine.config.discovers_learners {
             executor.client.add_learners(&deployment.learners.learners);
         }

@@ -47,6 +47,8 @@ pub(crate) struct LoadHost<'a> {
     workload: Workload<'a>,
     /// Separate, so that two designs get the same arrivals under one seed.
     arrival_rng: SmallRng,
+    /// Separate from the delays of packets, so that a client prefers the same nodes in two such runs.
+    client_rng: SmallRng,
     streams: Vec<CallStream>,
     /// The first `fleet_size` belong to the fleet, and the others to herds.
     clients: Vec<ClientDriver>,
@@ -64,6 +66,7 @@ impl<'a> LoadHost<'a> {
         let mut host = Self {
             workload: Workload::new(&deployment.dataset, SmallRng::from_rng(&mut machine.rng)),
             arrival_rng: SmallRng::from_rng(&mut machine.rng),
+            client_rng: SmallRng::from_rng(&mut machine.rng),
             machine,
             deployment,
             streams: Vec::new(),
@@ -97,7 +100,12 @@ impl<'a> LoadHost<'a> {
 
     fn add_client(&mut self) -> u32 {
         let index = self.clients.len() as u32;
-        self.clients.push(ClientDriver::new(&mut self.machine, self.deployment, index));
+        self.clients.push(ClientDriver::new(
+            &self.machine,
+            self.deployment,
+            index,
+            self.client_rng.random(),
+        ));
         index
     }
 
