@@ -44,6 +44,8 @@ struct State<Address> {
     queues: PerClass<FairQueue<Address>>,
     /// Whether a request has waited since the last tick.
     was_full: bool,
+    /// The requests that the window has admitted from each queue since [`Admission::take_queue_counts`].
+    dequeued_counts: PerClass<u32>,
 }
 
 pub(crate) struct Admission<Address> {
@@ -81,7 +83,11 @@ impl<Address> Admission<Address> {
             bulk_window_size: AtomicUsize::new(usize::MAX),
             disk_limits: Mutex::default(),
             disk_limit_sizes: PerClass(Class::ALL.map(|_| AtomicUsize::new(usize::MAX))),
-            state: Mutex::new(State { queues: PerClass::default(), was_full: false }),
+            state: Mutex::new(State {
+                queues: PerClass::default(),
+                was_full: false,
+                dequeued_counts: PerClass::default(),
+            }),
             waiting_count: AtomicUsize::new(0),
             quorum_delay_micros: AtomicU64::new(0),
             window_divisor: 1,
@@ -154,7 +160,7 @@ impl<Address> Admission<Address> {
         if self.waiting_count.load(Ordering::SeqCst) == 0 {
             return None;
         }
-        let queues = &mut self.state.lock().queues;
+        let State { queues, dequeued_counts, .. } = &mut *self.state.lock();
         let (address, decision) = match queues.0.iter_mut().find_map(|it| it.pop_expired(now)) {
             Some((request, address)) => {
                 (address, Decision { handle: request.handle, window: None })
@@ -167,12 +173,21 @@ impl<Address> Admission<Address> {
                     })?;
                 let (request, address) =
                     queues[class].pop_next(self.connections.get_usage(class))?;
+                dequeued_counts[class] = dequeued_counts[class].saturating_add(1);
                 let window = Some(self.reserve_window(class, request.cost));
                 (address, Decision { handle: request.handle, window })
             }
         };
         self.waiting_count.fetch_sub(1, Ordering::SeqCst);
         Some((address, decision))
+    }
+
+    /// Returns the reads and restores that wait, and those admitted after a wait since the last call.
+    pub(crate) fn take_queue_counts(&self) -> (u32, u32) {
+        let State { queues, dequeued_counts, .. } = &mut *self.state.lock();
+        let counts = std::mem::take(dequeued_counts);
+        let queued_count = queues[Class::Read].len() + queues[Class::Restore].len();
+        (queued_count as u32, counts[Class::Read].saturating_add(counts[Class::Restore]))
     }
 
     /// Returns the cost of `class` that one connection may have unanswered: an equal part of the queue.
@@ -232,8 +247,13 @@ impl<Address> Admission<Address> {
         }
         let mut window = self.window.lock();
         let has_loss = window.detect_loss(segments);
-        // On the delayed member itself, even the fastest round trip includes the delay.
-        let round_trip = round_trip.min(round_trip.abs_diff(self.get_quorum_delay()));
+        // On the delayed member itself, even the fastest round trip includes the delay, and a mean of
+        // half as much for TCP's congestion window, which grows slowly on such a path.
+        let delay = self.get_quorum_delay();
+        let round_trip = match delay.checked_sub(round_trip) {
+            Some(difference) => round_trip.min(difference),
+            None => round_trip.saturating_sub(delay + delay / 2),
+        };
         window.adapt_size(was_full, has_loss, round_trip);
         self.window_size.store(window.size(), Ordering::Relaxed);
     }

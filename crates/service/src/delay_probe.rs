@@ -28,9 +28,9 @@ impl DelayProbe {
 
     pub(crate) fn record_segments(&mut self, segments: SegmentCounts) {
         let recent = segments.subtract(self.segments.replace(segments).unwrap_or(segments));
-        // On an idle host, one retransmission is no high rate.
-        self.loss_rate =
-            recent.retransmitted_count as f64 / recent.sent_count.max(LOSS_SEGMENT_COUNT) as f64;
+        // On a host with little traffic, one retransmission is no high rate.
+        let loss_count = recent.retransmitted_count.saturating_sub(1);
+        self.loss_rate = loss_count as f64 / recent.sent_count.max(LOSS_SEGMENT_COUNT) as f64;
     }
 
     pub(crate) fn take_delays(&mut self, now: Instant) -> ServiceDelays {
@@ -40,6 +40,7 @@ impl DelayProbe {
                 / std::mem::take(&mut self.thread_wait_count).max(1),
             disk_read_age: self.disk_reads.values().next().map_or(Duration::ZERO, |at| now - *at),
             retransmission_delay: RETRANSMISSION_TIMEOUT.mul_f64(self.loss_rate.min(1.0)),
+            ..ServiceDelays::default()
         }
     }
 }

@@ -51,6 +51,10 @@ impl<Address> Default for FairQueue<Address> {
 }
 
 impl<Address> FairQueue<Address> {
+    pub(crate) fn len(&self) -> usize {
+        self.requests.len()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.requests.is_empty()
     }

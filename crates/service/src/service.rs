@@ -121,7 +121,8 @@ impl<Address: Clone> Service<Address> {
     /// and returns the delays for that node.
     pub fn exchange_delays(&self, now: Instant, shares: AvoidedShares) -> ServiceDelays {
         self.update_members(|members| members.handle_shares(shares));
-        self.delays.lock().take_delays(now)
+        let (queued_count, dequeued_count) = self.admission.take_queue_counts();
+        ServiceDelays { queued_count, dequeued_count, ..self.delays.lock().take_delays(now) }
     }
 
     /// Returns an input for the session at an address.

@@ -13,10 +13,14 @@ use freshledger_protocol::{NodeId, SlowCause};
 pub(super) const CONGESTED_MICROS: u32 = 25_000;
 /// 600 ms by default.
 const SAMPLE_COUNT: usize = 12;
+/// The stalls of a healthy host rarely reach this many consecutive samples.
+const RELAPSE_SAMPLE_COUNT: usize = 3;
 /// A pong is timed only if its ping is among this many newest ones.
 const TIMED_PING_COUNT: usize = 64;
 /// The estimate of a peer's distance rises by at most this with each pong, or 1.2 ms in a minute.
 const DISTANCE_STEP: Duration = Duration::from_micros(1);
+/// A longer wait for the window counts as this, so that no queue sends clients back to a hung disk.
+const QUEUE_WAIT_MAX: Duration = Duration::from_secs(2);
 /// The causes that a node measures itself: all that precede [`SlowCause::RoundTrip`].
 const LOCAL_CAUSE_COUNT: usize = SlowCause::RoundTrip as usize;
 
@@ -32,6 +36,10 @@ pub struct ServiceDelays {
     pub disk_read_age: Duration,
     /// The mean delay that retransmissions add to a TCP segment of a client.
     pub retransmission_delay: Duration,
+    /// The reads and restores that now wait for the window.
+    pub queued_count: u32,
+    /// Those that the window has admitted after a wait.
+    pub dequeued_count: u32,
 }
 
 /// One member's delays, in microseconds.
@@ -46,6 +54,8 @@ pub(super) struct DelayReport {
     pub(super) is_congested: bool,
     /// The sum of [`ServiceDelays::request_count`] over the samples.
     pub(super) request_count: u32,
+    /// The wait of a read or a restore for the window, which keeps an overload out of the other delays.
+    pub(super) queue_micros: u32,
 }
 
 #[derive(Debug, Default)]
@@ -67,6 +77,10 @@ impl Samples {
         sorted.iter_mut().zip(&self.0).for_each(|(slot, sample)| *slot = *sample);
         sorted.sort_unstable();
         sorted[SAMPLE_COUNT - count]
+    }
+
+    fn sum_values(&self) -> u32 {
+        self.0.iter().copied().fold(0, u32::saturating_add)
     }
 
     fn find_median(&self) -> u32 {
@@ -94,6 +108,8 @@ pub(super) struct DelayMeter {
     peers: BTreeMap<NodeId, PeerSamples>,
     fastest_round_trips: Samples,
     request_counts: Samples,
+    queued_counts: Samples,
+    dequeued_counts: Samples,
     /// The tick and the time of each recent ping, newest first.
     pings: VecDeque<(u64, Duration)>,
     /// Of the core's thread, since the previous heartbeat.
@@ -123,16 +139,14 @@ impl DelayMeter {
     pub(super) fn record_heartbeat(&mut self, tick: u64, now: Duration, sync_age: Duration) {
         self.pings.truncate(TIMED_PING_COUNT - 1);
         self.pings.push_front((tick, now));
-        let ServiceDelays { thread_wait, request_count, disk_read_age, retransmission_delay } =
+        let service @ ServiceDelays { thread_wait, disk_read_age, retransmission_delay, .. } =
             std::mem::take(&mut self.service_delays);
-        self.request_counts.push_value(request_count);
+        self.request_counts.push_value(service.request_count);
+        self.queued_counts.push_value(service.queued_count);
+        self.dequeued_counts.push_value(service.dequeued_count);
         let cpu_wait = thread_wait.max(std::mem::take(&mut self.longest_stall));
-        let delays = [cpu_wait, sync_age, disk_read_age, retransmission_delay];
+        let delays = [cpu_wait, sync_age, disk_read_age, self.limit_loss(retransmission_delay)];
         self.local.iter_mut().zip(delays).for_each(|(samples, delay)| samples.push(delay));
-        // A full link drops packets too. That is load, which the round trip already shows.
-        if self.fastest_round_trips.find_reached_by(2) > CONGESTED_MICROS {
-            self.local[SlowCause::PacketLoss as usize] = Samples::default();
-        }
         let round_trips = self.peers.iter().map(|(&peer, samples)| {
             let distance_micros = samples.distance.unwrap_or_default().as_micros() as u32;
             (peer, samples.round_trips.find_upper_quartile().saturating_sub(distance_micros))
@@ -140,7 +154,8 @@ impl DelayMeter {
         self.report = DelayReport {
             local_micros: self.local.each_ref().map(Samples::find_median),
             round_trip_micros: round_trips.collect(),
-            request_count: self.request_counts.0.iter().copied().fold(0, u32::saturating_add),
+            request_count: self.request_counts.sum_values(),
+            queue_micros: self.estimate_queue_wait(now).as_micros() as u32,
             is_congested: self
                 .fastest_round_trips
                 .0
@@ -148,6 +163,32 @@ impl DelayMeter {
                 .take(2)
                 .any(|it| *it > CONGESTED_MICROS),
         };
+    }
+
+    /// A full link drops packets too. That is load, which the round trip already shows. So during
+    /// congestion, `retransmission_delay` counts only up to its earlier median.
+    fn limit_loss(&self, retransmission_delay: Duration) -> Duration {
+        let find_median = |cause: SlowCause| self.local[cause as usize].find_median();
+        let round_trip = self.fastest_round_trips.find_reached_by(2);
+        if round_trip.saturating_sub(find_median(SlowCause::Cpu)) <= CONGESTED_MICROS {
+            return retransmission_delay;
+        }
+        retransmission_delay.min(Duration::from_micros(find_median(SlowCause::PacketLoss).into()))
+    }
+
+    /// Divides the length of the queue by the rate at which requests have left it.
+    fn estimate_queue_wait(&self, now: Duration) -> Duration {
+        let start = self.pings.get(SAMPLE_COUNT).map_or(now, |(_, sent_at)| *sent_at);
+        let total_wait = (now - start) * self.queued_counts.find_median();
+        QUEUE_WAIT_MAX.min(total_wait / self.dequeued_counts.sum_values().max(1))
+    }
+
+    /// Raises the reported CPU wait to the one that the last [`RELAPSE_SAMPLE_COUNT`] samples reach.
+    pub(super) fn report_recent_cpu_wait(&mut self) {
+        let index = SlowCause::Cpu as usize;
+        let recent = self.local[index].0.iter().take(RELAPSE_SAMPLE_COUNT).min();
+        let reported = &mut self.report.local_micros[index];
+        *reported = recent.copied().unwrap_or(0).max(*reported);
     }
 
     pub(super) fn record_pong(&mut self, peer: NodeId, ping_tick: u64, tick: u64, now: Duration) {
@@ -172,5 +213,34 @@ impl DelayMeter {
     /// Returns the upper quartile of the whole round trip to `peer`, in microseconds.
     pub(super) fn find_round_trip(&self, peer: NodeId) -> Option<u32> {
         Some(self.peers.get(&peer)?.round_trips.find_upper_quartile())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the reported loss in ms after 1 s of each of `periods`: a round trip, a CPU wait and a loss.
+    fn measure_loss(periods: &[[u64; 3]]) -> u32 {
+        let mut meter = DelayMeter::default();
+        for (period, tick) in periods.iter().flat_map(|period| [period; 20]).zip(0..) {
+            let [round_trip, thread_wait, retransmission_delay] = period.map(Duration::from_millis);
+            meter.record_fastest_round_trip(round_trip);
+            meter.record_service_delays(ServiceDelays {
+                thread_wait,
+                retransmission_delay,
+                ..ServiceDelays::default()
+            });
+            meter.record_heartbeat(tick, Duration::from_millis(50 * tick), Duration::ZERO);
+        }
+        meter.report.local_micros[SlowCause::PacketLoss as usize] / 1_000
+    }
+
+    #[test]
+    fn congestion_hides_only_the_loss_that_begins_with_it() {
+        assert_eq!(measure_loss(&[[1, 0, 0], [40, 0, 7]]), 0);
+        assert_eq!(measure_loss(&[[1, 0, 7], [40, 0, 20]]), 7);
+        assert_eq!(measure_loss(&[[1, 0, 7], [40, 0, 0]]), 0);
+        assert_eq!(measure_loss(&[[1, 0, 0], [40, 30, 7]]), 7);
     }
 }

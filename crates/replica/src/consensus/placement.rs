@@ -2,6 +2,7 @@
 //! lead, and the health of peers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,6 +16,9 @@ use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
 const PONG_TIMEOUT_TICKS: u64 = ELECTION_TICKS - 2;
 /// A peer counts as silent after this many ticks without a frame, in which two pings were due.
 const SILENCE_TICKS: u64 = 2 * HEARTBEAT_TICKS;
+/// The ticks since a peer's last timely pong in which its followers elect other leaders. If it still
+/// leads afterwards, a majority hears it in time, and this node must follow it again.
+const REPLACEMENT_TICKS: Range<u64> = ELECTION_TICKS + HEARTBEAT_TICKS..4 * ELECTION_TICKS;
 /// A peer receives leaderships only after it has been up this long, in case it is flapping.
 const STABLE_TICKS: u64 = 4 * ELECTION_TICKS;
 /// A peer counts as unfit for this many ticks after it last reported so, in case it is flapping.
@@ -54,6 +58,22 @@ impl Context {
         if self.slow_members.is_slow(self.node) { tick_count.min(self.tick) } else { 0 }
     }
 
+    /// Returns whether to treat `leader` as failed, because its pongs have become late while a majority
+    /// without it is far faster. Its own handover would need several of its slow round trips.
+    pub(super) fn should_replace_leader(&self, leader: NodeId) -> bool {
+        let late_ticks = self.tick - self.detector.get_health(leader).timely_tick;
+        let round_trip_max = self.tuning.election_timeout.as_micros() / 3;
+        let is_fast = |peer: &NodeId| {
+            self.detector.is_up(*peer, self.tick)
+                && self
+                    .delays
+                    .find_round_trip(*peer)
+                    .is_some_and(|it| u128::from(it) < round_trip_max)
+        };
+        let members = self.cell.members.iter().map(|member| member.id);
+        REPLACEMENT_TICKS.contains(&late_ticks) && members.filter(is_fast).count() + 1 >= QUORUM
+    }
+
     pub(super) fn assess_fitness(&self) -> Fitness {
         let members = self.cell.members.iter().map(|member| member.id);
         let reachable = members.filter(|&id| id == self.node || self.detector.is_up(id, self.tick));
@@ -81,6 +101,8 @@ struct PeerHealth {
     expiry_tick: u64,
     /// Like `expiry_tick`, but it runs from the arrival of the last pong.
     silence_tick: u64,
+    /// The arrival of the last pong that took less than [`PONG_TIMEOUT_TICKS`].
+    timely_tick: u64,
     eligible_shards: ShardMask,
     /// The shards that ceased to be eligible while the peer was up. A replica that is still
     /// starting is not among them.
@@ -99,6 +121,7 @@ impl Default for PeerHealth {
             up_since_tick: 0,
             expiry_tick: PONG_TIMEOUT_TICKS,
             silence_tick: PONG_TIMEOUT_TICKS,
+            timely_tick: 0,
             eligible_shards: ShardMask::EMPTY,
             lagging_shards: ShardMask::EMPTY,
             lag_tick: None,
@@ -129,13 +152,22 @@ impl FailureDetector {
     ) {
         let health = self.peers.entry(peer).or_default();
         if tick >= health.expiry_tick {
-            *health = PeerHealth { up_since_tick: tick, expiry_tick: 0, ..PeerHealth::default() };
+            let timely_tick = health.timely_tick;
+            *health = PeerHealth {
+                up_since_tick: tick,
+                expiry_tick: 0,
+                timely_tick,
+                ..PeerHealth::default()
+            };
         }
         health.lagging_shards = (health.lagging_shards | health.eligible_shards) - shards;
         if !health.lagging_shards.is_empty() {
             health.lag_tick = Some(tick);
         }
         health.expiry_tick = health.expiry_tick.max(ping_tick.min(tick) + PONG_TIMEOUT_TICKS);
+        if tick < health.expiry_tick {
+            health.timely_tick = tick;
+        }
         health.silence_tick = tick + PONG_TIMEOUT_TICKS;
         health.eligible_shards = shards;
     }

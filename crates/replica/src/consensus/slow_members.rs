@@ -11,7 +11,9 @@ use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{AvoidedShares, NodeId, SlowCause, SlowMember};
 
 use super::Consensus;
-use super::assessment::{Assessment, BALANCE_MARGIN_MICROS, Delays, sum_load_waits};
+use super::assessment::{
+    Assessment, BALANCE_MARGIN_MICROS, Balance, Delays, QueueWaits, sum_load_waits,
+};
 use super::delays::{DelayMeter, DelayReport, ServiceDelays};
 use super::quorum_delay::compute_quorum_delay;
 use super::tuning::ELECTION_TICKS;
@@ -77,10 +79,16 @@ impl SlowMembers {
                 .reports
                 .iter()
                 .any(|(other, (_, report))| *other != member && report.is_congested);
-            let is_overloaded = self.is_overloaded(member, &members);
+            let others = self.reports.iter().filter(|(other, _)| **other != member);
+            let [lower, upper] = find_medians(others.map(|(_, (_, report))| report.queue_micros));
+            let queue_waits = QueueWaits {
+                member: self.reports[&member].1.queue_micros,
+                others: lower.midpoint(upper),
+            };
+            let balance = self.assess_balance(member, &members);
             let assessment = self.assessments.entry(member).or_default();
-            assessment.record_balance(is_overloaded);
-            assessment.record_comparison(delays, &medians, is_network_busy);
+            assessment.record_balance(balance);
+            assessment.record_comparison(delays, &medians, queue_waits, is_network_busy);
         }
     }
 
@@ -92,9 +100,7 @@ impl SlowMembers {
         self.quorum_delay = compute_quorum_delay(self.quorum_delay, &reports, longest_micros);
     }
 
-    /// Returns whether `member` has a quarter more requests than the mean, and they wait a quarter
-    /// longer than at a member that has a quarter fewer and that no client avoids.
-    fn is_overloaded(&self, member: NodeId, members: &BTreeMap<NodeId, Delays>) -> bool {
+    fn assess_balance(&self, member: NodeId, members: &BTreeMap<NodeId, Delays>) -> Balance {
         let get_count = |node: NodeId| u64::from(self.reports[&node].1.request_count);
         let get_wait = |node: NodeId| sum_load_waits(&members[&node]);
         let mean = members.keys().map(|node| get_count(*node)).sum::<u64>() / members.len() as u64;
@@ -103,9 +109,19 @@ impl SlowMembers {
                 && get_wait(other) * 5 / 4 + BALANCE_MARGIN_MICROS < get_wait(member)
                 && self.assessments.get(&other).is_some_and(|it| it.get_percent() == 0)
         };
-        mean >= BALANCE_REQUEST_COUNT_MIN
-            && get_count(member) > mean + mean / 4
-            && members.keys().copied().any(is_better)
+        let get_cpu_wait = |node: NodeId| u64::from(members[&node][SlowCause::Cpu as usize]);
+        let has_more_cpu =
+            |other: NodeId| 3 * get_cpu_wait(other) + BALANCE_MARGIN_MICROS < get_cpu_wait(member);
+        let list_others = || members.keys().copied().filter(|other| *other != member);
+        if mean < BALANCE_REQUEST_COUNT_MIN {
+            Balance::Even
+        } else if get_count(member) > mean - mean / 4 && list_others().all(has_more_cpu) {
+            Balance::CpuShortage
+        } else if get_count(member) > mean + mean / 4 && list_others().any(is_better) {
+            Balance::ExcessRequests
+        } else {
+            Balance::Even
+        }
     }
 
     pub(super) fn is_slow(&self, member: NodeId) -> bool {
@@ -139,8 +155,8 @@ impl SlowMembers {
     /// a slow member from a share of a quarter.
     pub(super) fn list_new_client_shares(&self) -> AvoidedShares {
         let mut shares = self.list_shares();
-        for (_, percent) in shares.0.iter_mut().filter(|(node, _)| self.is_slow(*node)) {
-            *percent = AvoidedShares::PERCENT_MAX.min(percent.saturating_mul(4));
+        for (node, percent) in shares.0.iter_mut().filter(|(node, _)| self.is_slow(*node)) {
+            *percent = self.assessments[node].compute_percent(4.0);
         }
         shares
     }
@@ -168,6 +184,10 @@ impl Consensus {
         context.delays.record_fastest_round_trip(context.detector.get_round_trip(now));
         context.delays.record_heartbeat(tick, now, sync_age);
         let was_slow = context.slow_members.is_slow(node);
+        // A node that lacks CPU looks healthy without clients, so only their return shows that it is not.
+        if was_slow {
+            context.delays.report_recent_cpu_wait();
+        }
         context.slow_members.record_report(node, context.delays.report.clone(), tick);
         context.slow_members.compare_members(tick);
         context.slow_members.update_quorum_delay(&context.delays);

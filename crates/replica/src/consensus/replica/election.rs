@@ -139,8 +139,11 @@ impl Replica {
             self.timers.backoff_ticks = (self.timers.backoff_ticks + 2).min(BACKOFF_TICKS_MAX);
             return;
         }
-        if self.leader().is_some() {
+        if let Some(leader) = self.leader() {
             self.timers = Timers::default();
+            if context.should_replace_leader(leader) {
+                self.handle_peer_disconnected(leader);
+            }
         }
         self.raft.election_elapsed += 1;
         self.campaign_if_due(context);

@@ -16,7 +16,7 @@ impl Replica {
         from: NodeId,
         mut message: RaftMessage,
     ) {
-        if !self.accepts_message(context, &message.body) {
+        if !self.accepts_message(context, from, &message.body) {
             return;
         }
         let term = message.term;
@@ -63,7 +63,7 @@ impl Replica {
         self.raft.step(message).expect("raft-rs fails only proposals, which bypass step");
     }
 
-    fn accepts_message(&self, context: &Context, body: &RaftBody) -> bool {
+    fn accepts_message(&self, context: &Context, from: NodeId, body: &RaftBody) -> bool {
         match (&self.phase, body) {
             (RecoveryPhase::Waiting, RaftBody::Heartbeat { .. }) => {
                 BrokenVariant::AnswerHeartbeatsBeforeTerm.is_enabled()
@@ -75,6 +75,12 @@ impl Replica {
             (_, RaftBody::TimeoutNow) => self.can_campaign(context),
             // Only the leader answers; forwarding would lose the identity of the asker.
             (_, RaftBody::ReadIndex { .. }) => self.is_leader(),
+            // They would restart the election timeout, and let the voters' logs pass a candidate's.
+            (_, RaftBody::Append { .. } | RaftBody::Heartbeat { .. })
+                if context.should_replace_leader(from) =>
+            {
+                false
+            }
             (_, RaftBody::Append { .. }) => !self.is_backlogged(context),
             // A follower reports its commit index, which can exceed a deposed leader's log. The
             // leader learns of its successor from the next heartbeat response or by check-quorum.

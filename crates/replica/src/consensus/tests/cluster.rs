@@ -40,6 +40,10 @@ pub(super) struct Cluster {
     router: Router,
     in_flight: Vec<(u32, u32, Frame)>,
     delayed: Vec<(u32, u32, Frame)>,
+    /// If set, each frame in `delayed` is released after this time.
+    pub(super) delay_ms: Option<u64>,
+    /// The release times of the first frames in `delayed`.
+    release_times_ms: Vec<u64>,
     /// Nodes that act as a program of `old_version`.
     pub(super) old_nodes: Vec<u32>,
     pub(super) old_version: FormatVersion,
@@ -92,6 +96,8 @@ impl Cluster {
             router: Box::new(|_, _, _| Route::Deliver),
             in_flight: Vec::new(),
             delayed: Vec::new(),
+            delay_ms: None,
+            release_times_ms: Vec::new(),
             old_nodes: Vec::new(),
             old_version: FormatVersion::V1,
             trace: Vec::new(),
@@ -270,6 +276,11 @@ impl Cluster {
 
     pub(super) fn run_for_ms(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms.div_ceil(STEP_MS) {
+            if let Some(delay_ms) = self.delay_ms {
+                self.release_times_ms.resize(self.delayed.len(), self.now_ms + delay_ms);
+                let count = self.release_times_ms.extract_if(.., |ms| *ms <= self.now_ms).count();
+                self.in_flight.extend(self.delayed.drain(..count));
+            }
             self.now_ms += STEP_MS;
             let mut arrivals = std::mem::take(&mut self.in_flight);
             for node in NODES {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use freshledger_protocol::{NodeId, SlowCause};
 
-use super::cluster::{Cluster, NODES};
+use super::cluster::{Cluster, NODES, Route};
 use crate::consensus::ServiceDelays;
 
 fn start_settled() -> Cluster {
@@ -65,6 +65,46 @@ fn outlier_loses_its_clients_and_its_shard_within_1_s_and_gets_them_back() {
     }
 }
 
+/// Delays the frames of node 1 to `receivers` by 280 ms, so that no gap reaches the election timeout.
+fn delay_leader(cluster: &mut Cluster, receivers: &'static [u32]) {
+    cluster.delay_ms = Some(280);
+    cluster.set_router(|from, to, _| match from == 1 && receivers.contains(&to) {
+        true => Route::Delay,
+        false => Route::Deliver,
+    });
+}
+
+fn run_with_proposals(cluster: &mut Cluster, duration_ms: u64) {
+    for _ in 0..duration_ms / 5 {
+        cluster.propose_command(1, "grant");
+        cluster.run_for_ms(5);
+    }
+}
+
+#[test]
+fn followers_replace_a_delayed_leader_within_500_ms() {
+    let mut cluster = start_settled();
+    let term = cluster.get_term(1);
+    run_with_proposals(&mut cluster, 100);
+    delay_leader(&mut cluster, &[2, 3, 4, 5]);
+    for duration_ms in [500, 3_000] {
+        run_with_proposals(&mut cluster, duration_ms);
+        assert_eq!((cluster.is_leader(2), cluster.get_term(2)), (true, term + 1));
+    }
+}
+
+#[test]
+fn followers_keep_a_leader_whose_delay_reaches_only_a_minority() {
+    let mut cluster = start_settled();
+    let term = cluster.get_term(1);
+    delay_leader(&mut cluster, &[2, 3]);
+    run_with_proposals(&mut cluster, 1_000);
+    cluster.propose_command(1, "revocation");
+    cluster.run_for_ms(2_000);
+    assert!(NODES.into_iter().all(|node| cluster.has_applied(node, "revocation")));
+    assert_eq!((cluster.is_leader(1), cluster.get_term(1)), (true, term));
+}
+
 #[test]
 fn hung_sync_is_named_and_counts_as_a_failed_disk() {
     let mut cluster = start_settled();
@@ -123,6 +163,37 @@ fn clients_return_when_the_others_wait_longer_than_they_did() {
 }
 
 #[test]
+fn slow_member_keeps_its_clients_but_no_shard_while_the_others_queue_for_longer() {
+    // A queue of 20 requests, of which one leaves in each heartbeat, is a wait of 1 s.
+    let overloaded = ServiceDelays { queued_count: 20, dequeued_count: 1, ..Default::default() };
+    for (delay_ms, queued_count, expected_percent) in [(100, 0, 0), (100, 20, 100), (3_000, 0, 100)]
+    {
+        let (mut cluster, mut delays) = (start_settled(), [overloaded; 5]);
+        let disk_read_age = Duration::from_millis(delay_ms);
+        delays[0] = ServiceDelays { disk_read_age, queued_count, ..overloaded };
+        run_with_delays(&mut cluster, delays, 3_000);
+        assert_eq!((list_shares(&cluster)[0], cluster.is_leader(1)), (expected_percent, false));
+
+        delays[1..].fill(ServiceDelays::default());
+        run_with_delays(&mut cluster, delays, 1_500);
+        assert_eq!(list_shares(&cluster), [100, 0, 0, 0, 0]);
+    }
+}
+
+#[test]
+fn returning_clients_leave_again_within_350_ms_of_a_relapse() {
+    let mut cluster = start_settled();
+    let get_percent = |cluster: &Cluster| {
+        cluster.driver(5).context.slow_members.list_shares().get_percent(NodeId(1))
+    };
+    run_with_delays(&mut cluster, build_waits([60, 0, 0, 0, 0]), 1_000);
+    cluster.run_for_ms(3_500);
+    assert!((30..70).contains(&get_percent(&cluster)), "{}", get_percent(&cluster));
+    run_with_delays(&mut cluster, build_waits([60, 0, 0, 0, 0]), 350);
+    assert_eq!(get_percent(&cluster), 100);
+}
+
+#[test]
 fn member_stays_avoided_when_its_wait_falls_below_the_first_threshold() {
     let mut cluster = start_settled();
     run_with_delays(&mut cluster, build_waits([30, 2, 2, 2, 2]), 1_000);
@@ -142,4 +213,16 @@ fn uneven_load_is_evened_out_gradually_and_only_if_that_shortens_the_wait() {
         assert!(list_shares(&cluster).iter().all(|percent| *percent <= 30));
         assert_eq!((list_causes(&cluster), cluster.is_leader(1)), (vec![], true));
     }
+}
+
+#[test]
+fn member_that_is_short_of_cpu_loses_clients_until_it_has_a_quarter_fewer_requests() {
+    let (mut cluster, mut delays) = (start_settled(), build_waits([3, 0, 0, 0, 0]));
+    delays.iter_mut().for_each(|delays| delays.request_count = 30);
+    for (request_count, duration_ms) in [(30, 600), (15, 3_000)] {
+        delays[0].request_count = request_count;
+        run_with_delays(&mut cluster, delays, duration_ms);
+        assert!(matches!(list_shares(&cluster), [10..=50, 0, 0, 0, 0]), "{request_count}");
+    }
+    assert_eq!((list_causes(&cluster), cluster.is_leader(1)), (vec![], true));
 }
