@@ -22,7 +22,7 @@ pub(crate) enum MemberHealth {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct WatcherKey {
-    member: NodeId,
+    pub(crate) member: NodeId,
     /// The client avoids the member while its share is higher. So a change of the share moves only
     /// the clients in between, and only they get a frame.
     percentile: u8,

@@ -21,5 +21,5 @@ pub use files::{
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};
 pub use resolver::{find_pending_step, resolve_address};
-pub use socket::{Socket, connect_client_socket, delay_acknowledgements};
+pub use socket::{Socket, connect_client_socket, delay_acknowledgements, get_send_queue_size};
 pub use tls::{ClientTls, NodeTls, TlsError, TlsStream, get_remote_node, read_greeting};

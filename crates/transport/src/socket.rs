@@ -2,7 +2,7 @@
 
 use std::io::{self, IoSlice};
 use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -50,6 +50,18 @@ pub fn delay_acknowledgements(socket: &impl AsFd) {
     drop(SockRef::from(socket).set_tcp_quickack(false));
 }
 
+/// Returns the bytes that the peer of a TCP `socket` has not acknowledged, or the memory of the
+/// buffers that the peer of a Unix `socket` has not read in full.
+#[expect(unsafe_code, reason = "rustix has no wrapper for SIOCOUTQ")]
+pub fn get_send_queue_size(socket: &impl AsRawFd) -> io::Result<u64> {
+    let mut size: libc::c_int = 0;
+    // SAFETY: `SIOCOUTQ`, which equals `TIOCOUTQ`, writes one `int`.
+    match unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut size) } {
+        0 => Ok(size.unsigned_abs().into()),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
+
 /// The stream below TLS.
 ///
 /// rustls reads 4 KiB at a time, which would cost a restoring client about 100 system calls. After
@@ -92,6 +104,12 @@ impl Socket {
             has_received: false,
             is_reply_corked: false,
         })
+    }
+}
+
+impl AsRawFd for Socket {
+    fn as_raw_fd(&self) -> RawFd {
+        self.stream.as_raw_fd()
     }
 }
 

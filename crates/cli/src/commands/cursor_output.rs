@@ -4,7 +4,6 @@
 //! can exit without reading them, and a power failure can keep the synced cursor and lose the
 //! unsynced output.
 
-use std::ffi::c_int;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
@@ -14,9 +13,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use freshledger_client::{SavedHeads, save_cursor};
+use freshledger_transport::get_send_queue_size;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{ioctl_fionread, retry_on_intr};
-use rustix::ioctl::{Getter, Opcode, ioctl};
 use rustix::net::sockopt::{socket_domain, socket_error, socket_type};
 use rustix::net::{AddressFamily, SocketType};
 
@@ -63,14 +62,6 @@ fn confirm_socket_output(socket: &File) -> anyhow::Result<()> {
     wait_until_drained(socket, get_send_queue_size, READER_TIMEOUT)?;
     // A reader that closes with unread bytes also empties the queue, but first sets `ECONNRESET`.
     socket_error(socket)?.ok().context(CLOSED_MESSAGE)
-}
-
-/// Returns the memory of the buffers that the peer of a Unix `socket` has not read in full.
-#[expect(unsafe_code, reason = "rustix has no wrapper for SIOCOUTQ")]
-fn get_send_queue_size(socket: &File) -> io::Result<u64> {
-    // SAFETY: `SIOCOUTQ`, which equals `TIOCOUTQ`, writes one `int`.
-    let size = unsafe { ioctl(socket, Getter::<{ libc::TIOCOUTQ as Opcode }, c_int>::new()) }?;
-    Ok(size.unsigned_abs().into())
 }
 
 /// Fails if the reader closes `output` with unread bytes in it, or reads none for `timeout`.

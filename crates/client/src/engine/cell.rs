@@ -116,6 +116,7 @@ impl CellClient {
             let Some(node) = self.pool.find_silent_node(context) else { break };
             self.close_connection(context, node, Unavailable::SilentNode(node).into());
         }
+        self.advance_pings(context);
         self.pool.advance_connections(context);
         // Sets the timer for the requests that were just sent.
         self.find_unresponsive_node(context);
@@ -172,7 +173,10 @@ impl CellClient {
         if let Some(shard) = routes[0].1.iter().next().filter(|_| class == Class::Read) {
             self.probe_nodes(context, shard);
         }
-        self.pool.maintain_connections(context);
+        // In a herd, a restore outlasts the delay of its spares, whose handshakes would prolong it.
+        if class != Class::Restore {
+            self.pool.maintain_connections(context);
+        }
     }
 
     pub(super) fn send_batch(

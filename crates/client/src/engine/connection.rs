@@ -21,9 +21,21 @@ pub(super) enum DueFrame {
     First,
     /// The notice that a node sends at once on an idle connection.
     Acknowledgement,
+    /// The answer to a ping.
+    Pong,
     Response,
     /// Any frame after a notice or a part of a frame, which may take [`SILENCE_MAX`].
     Progress,
+}
+
+/// Whether a period of silence has caused pings, and whether its own node has answered.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Ping {
+    Unsent,
+    /// They leave at this time, unless an [`Action::CheckDelivery`] makes them unnecessary.
+    Due(Instant),
+    Sent,
+    Answered,
 }
 
 /// A period in which a frame is due.
@@ -33,11 +45,12 @@ pub(super) struct Silence {
     pub(super) due_frame: DueFrame,
     /// Whether requests avoid the connection for the rest of this period.
     pub(super) is_unresponsive: bool,
+    pub(super) ping: Ping,
 }
 
 impl Silence {
     fn new(since: Instant, due_frame: DueFrame) -> Self {
-        Self { since, due_frame, is_unresponsive: false }
+        Self { since, due_frame, is_unresponsive: false, ping: Ping::Unsent }
     }
 }
 
@@ -140,6 +153,16 @@ impl Connection {
         self.idle_at = now + IDLE_DELAY;
     }
 
+    /// Notes an answer to the watch. It needs no quorum, so the silence after a request continues.
+    pub(super) fn record_pong(&mut self, now: Instant, has_unanswered_request: bool) {
+        let Some(silence) = &mut self.silence else { return };
+        if silence.due_frame == DueFrame::Pong {
+            self.record_response(now, false, has_unanswered_request);
+        } else if silence.ping == Ping::Sent {
+            silence.ping = Ping::Answered;
+        }
+    }
+
     pub(super) fn record_partial_frame(&mut self, now: Instant) {
         self.record_response(now, true, self.silence.is_some());
     }
@@ -208,6 +231,20 @@ impl Connection {
             (self.watch, self.silence, self.idle_at) = (None, None, context.now);
             self.watch_member(context, member);
         }
+    }
+
+    pub(super) fn set_ping(&mut self, ping: Ping) {
+        self.silence.iter_mut().for_each(|silence| silence.ping = ping);
+    }
+
+    /// Repeats the watch, which a node that [`Self::reports_speed`] answers at once.
+    pub(super) fn send_ping(&mut self, context: &mut Context) {
+        let Some((_, member)) = self.watch.take() else { return };
+        match &mut self.silence {
+            Some(silence) => silence.ping = Ping::Sent,
+            None => self.silence = Some(Silence::new(context.now, DueFrame::Pong)),
+        }
+        self.watch_member(context, member);
     }
 
     pub(super) fn is_awaiting_frame(&self) -> bool {

@@ -22,6 +22,9 @@ pub enum Action {
     Handshake(NodeId),
     /// Send a frame with this payload.
     Send(NodeId, Vec<u8>),
+    /// Call [`Engine::handle_delivered`](super::Engine::handle_delivered) at once if TCP has
+    /// acknowledged all sent bytes. A runtime that cannot tell does nothing, which costs two pings.
+    CheckDelivery(NodeId),
     /// Close the connection in any state, and report nothing more about it.
     Close(NodeId),
     /// Ask other nodes and the seeds for a newer manifest.

@@ -66,7 +66,7 @@ impl CellClient {
         let acknowledged_by = silence.since + connection.acknowledgement_delay;
         let (time, reserve) = match silence.due_frame {
             // A NAT drops both connections at once, so this completes the hedge that left `other`.
-            DueFrame::Acknowledgement if other.is_unresponsive() => {
+            DueFrame::Acknowledgement | DueFrame::Pong if other.is_unresponsive() => {
                 return Some((acknowledged_by, 0));
             }
             DueFrame::Acknowledgement => (acknowledged_by, 0),

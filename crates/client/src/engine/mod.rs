@@ -12,6 +12,7 @@ mod delivery;
 mod hedge_policy;
 mod hedges;
 mod node_choice;
+mod pings;
 mod pool;
 mod probe_results;
 mod probes;
@@ -206,11 +207,22 @@ impl Engine {
         // Hints need no quorum and end no wait, so an earlier notice stays in force.
         let is_hint =
             matches!(frame.response, Response::GroupHints(_) | Response::AncestorHints(_));
+        let is_pong = matches!(frame.response, Response::MemberState { is_down: false });
         let unverified = handle_response(context, cell, node, frame);
         if let Some(connection) = cell.pool.find_connection(node).filter(|_| !is_hint) {
-            connection.record_response(context.now, is_notice, cell.requests.has_request(node));
+            let has_request = cell.requests.has_request(node);
+            match is_pong {
+                true => connection.record_pong(context.now, has_request),
+                false => connection.record_response(context.now, is_notice, has_request),
+            }
         }
         unverified
+    }
+
+    /// Completes an [`Action::CheckDelivery`].
+    pub fn handle_delivered(&mut self, node: NodeId) {
+        let connections = self.cells.iter_mut().filter_map(|cell| cell.pool.find_connection(node));
+        connections.for_each(|connection| connection.set_ping(Ping::Answered));
     }
 
     /// Notes that further bytes of an incomplete frame have arrived, so `node` is not silent.

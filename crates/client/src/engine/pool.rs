@@ -7,7 +7,7 @@ use freshledger_protocol::limits::{CELL_SIZE, QUORUM};
 use freshledger_protocol::{AvoidedShares, Endpoint, Manifest, Member, NodeId, ShardId, ShardMask};
 use rand::RngExt;
 
-use super::connection::{Connection, Health};
+use super::connection::{Connection, Health, Ping, Silence};
 use super::connector::Connector;
 use super::context::{Action, Context};
 use super::node_choice::{
@@ -194,6 +194,26 @@ impl Pool {
     pub(super) fn record_frame(&mut self, context: &mut Context) {
         if self.connections.iter().all(Connection::is_unresponsive) {
             self.stop_connector(context);
+            // No hedge has paid for moving the requests.
+            if self.list_silences().any(|silence| silence.ping == Ping::Sent) {
+                self.list_silences().for_each(|silence| silence.is_unresponsive = false);
+            }
+        }
+    }
+
+    fn list_silences(&mut self) -> impl Iterator<Item = &mut Silence> {
+        self.connections.iter_mut().filter_map(|connection| connection.silence.as_mut())
+    }
+
+    /// Replaces both connections, unless a frame arrives on either one first.
+    pub(super) fn mark_all_unresponsive(&mut self, context: &mut Context) {
+        self.list_silences().for_each(|silence| silence.is_unresponsive = true);
+        self.request_connection(context);
+    }
+
+    pub(super) fn send_pings(&mut self, context: &mut Context) {
+        for connection in &mut self.connections {
+            connection.send_ping(context);
         }
     }
 

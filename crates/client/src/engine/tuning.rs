@@ -61,6 +61,11 @@ pub(super) const HEDGE_DECAY_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds a burst of hedges.
 pub(super) const HEDGE_BUDGET_MAX: u32 = 2 * HEDGE_COST;
 
+/// A node's kernel acknowledges a request after at most this time.
+pub(super) const TCP_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
+/// Pings wait this long for the runtime's report of that acknowledgement.
+pub(super) const DELIVERY_CHECK_TIMEOUT: Duration = Duration::from_millis(1);
+
 /// The read requests between two pairs of probes, which therefore add 0.5%.
 pub(super) const PROBE_REQUEST_COUNT: u64 = 400;
 /// The shortest time between two pairs, and the timeout of a probe.

@@ -1,6 +1,7 @@
 //! One authenticated connection to a node.
 
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -9,6 +10,7 @@ use freshledger_protocol::limits::RESPONSE_BYTES_MAX;
 use freshledger_protocol::wire::Hello;
 use freshledger_transport::{
     FrameError, FrameReader, FrameWriter, TlsStream, connect_client_socket, get_remote_node,
+    get_send_queue_size,
 };
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
@@ -42,6 +44,8 @@ pub(super) async fn connect_persistently(address: String) -> io::Result<TcpStrea
 pub(crate) struct Connection {
     reader: FrameReader<ReadHalf<TlsStream>>,
     writer: FrameWriter<WriteHalf<TlsStream>>,
+    /// Of the socket that `reader` and `writer` keep open.
+    descriptor: RawFd,
     needs_flush: bool,
     /// Runs while the [`Hello`] is the only frame that was queued.
     hello_timer: Option<Pin<Box<Sleep>>>,
@@ -62,6 +66,7 @@ impl Connection {
         if replacements.any(|replacement| replacement.retired.id == node) {
             return Err(io::Error::other(format!("node {node} is retired")));
         }
+        let descriptor = stream.get_ref().0.as_raw_fd();
         let (read_half, write_half) = tokio::io::split(stream);
         let mut writer = FrameWriter::new(write_half);
         writer.queue_message(&Hello {
@@ -70,7 +75,7 @@ impl Connection {
         });
         let reader = FrameReader::new(read_half, RESPONSE_BYTES_MAX);
         let hello_timer = Some(Box::pin(sleep(HELLO_DELAY_MAX)));
-        Ok(Self { reader, writer, needs_flush: false, hello_timer })
+        Ok(Self { reader, writer, descriptor, needs_flush: false, hello_timer })
     }
 
     pub(crate) fn queue_frame(&mut self, payload: &[u8]) {
@@ -88,6 +93,11 @@ impl Connection {
             self.needs_flush = pin!(self.writer.flush()).poll(context)?.is_pending();
         }
         Ok(())
+    }
+
+    /// Returns whether TCP has acknowledged every written byte.
+    pub(crate) fn is_delivered(&self) -> bool {
+        get_send_queue_size(&self.descriptor).is_ok_and(|size| size == 0)
     }
 
     /// Returns the bytes that have arrived of the next frames.

@@ -207,6 +207,13 @@ impl Driver {
         Some(self.sockets.swap_remove(index).1)
     }
 
+    fn find_connection(&mut self, node: NodeId) -> Option<&mut Connection> {
+        self.sockets.iter_mut().find_map(|(other, socket)| match socket {
+            Socket::Open(connection) if *other == node => Some(connection),
+            _ => None,
+        })
+    }
+
     fn execute_action(&mut self, action: Action) {
         match action {
             Action::Connect(node, address) => {
@@ -227,10 +234,13 @@ impl Driver {
                 self.sockets.push((node, Socket::InHandshake(handshake.boxed())));
             }
             Action::Send(node, payload) => {
-                if let Some((_, Socket::Open(connection))) =
-                    self.sockets.iter_mut().find(|(other, _)| *other == node)
-                {
+                if let Some(connection) = self.find_connection(node) {
                     connection.queue_frame(&payload);
+                }
+            }
+            Action::CheckDelivery(node) => {
+                if self.find_connection(node).is_some_and(|connection| connection.is_delivered()) {
+                    self.engine.handle_delivered(node);
                 }
             }
             Action::Close(node) => drop(self.remove_socket(node)),

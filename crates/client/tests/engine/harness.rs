@@ -132,6 +132,7 @@ pub(crate) struct Harness {
     pub(crate) zone_round_trip: Duration,
     /// What each greeting says. `None` gives the nodes of the previous release.
     pub(crate) shares: Option<AvoidedShares>,
+    pub(crate) is_tcp_acknowledged: bool,
     pub(crate) connections: BTreeMap<NodeId, Connection>,
     pub(crate) requests: VecDeque<Received>,
     pub(crate) connect_count: usize,
@@ -172,6 +173,7 @@ impl Harness {
             states: [NodeState::Live; _],
             zone_round_trip: Duration::ZERO,
             shares: None,
+            is_tcp_acknowledged: false,
             connections: BTreeMap::new(),
             requests: VecDeque::new(),
             connect_count: 0,
@@ -414,6 +416,10 @@ impl Harness {
                 self.connections.remove(&node);
                 self.requests.retain(|request| request.node != node);
             }
+            Action::CheckDelivery(node) if self.is_tcp_acknowledged => {
+                self.engine.handle_delivered(node)
+            }
+            Action::CheckDelivery(_) => {}
             Action::DiscoverManifest => self.discovery_count += 1,
         }
     }

@@ -10,6 +10,7 @@ mod heads;
 #[path = "../mock/ledger.rs"]
 mod ledger;
 mod node_changes;
+mod pings;
 mod restores;
 mod revoke_all;
 mod runtime;

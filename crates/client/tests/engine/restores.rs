@@ -242,3 +242,18 @@ fn three_folders_and_their_group_are_requested_before_any_certificate_and_need_n
         assert_eq!(result.grant.unwrap().inherited_from.as_ref(), folders.last());
     }
 }
+
+#[test]
+fn restore_that_waits_in_a_queue_opens_no_spare() {
+    let mut harness = Harness::new(0);
+    let _result = start_restore(&mut harness);
+    let requests = std::mem::take(&mut harness.requests);
+    for _ in 0..12 {
+        requests.iter().for_each(|request| harness.send_response(request, Response::Pending, None));
+        harness.advance_ms(100);
+    }
+    harness.requests = requests;
+    send_hints(&mut harness, vec![build_membership_read(&find_user())]);
+    assert!(matches!(harness.take_request().request, Request::FollowUp(_)));
+    assert_eq!(harness.handshake_count, 2);
+}

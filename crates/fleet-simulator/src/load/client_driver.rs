@@ -125,6 +125,15 @@ impl ClientDriver {
                 machine.add_count(Counter::SlowNodeRequests, (node == SLOW_NODE).into());
                 self.queue_message(machine, node, Message::from_payload(payload));
             }
+            Action::CheckDelivery(node) => {
+                if self
+                    .connections
+                    .iter()
+                    .any(|&(other, id)| other == node && machine.is_delivered(id))
+                {
+                    self.executor.engine.handle_delivered(node);
+                }
+            }
             Action::Close(node) => {
                 let closed = self.connections.extract_if(.., |(other, _)| *other == node);
                 closed.for_each(|(_, connection)| machine.close_connection(connection));

@@ -63,6 +63,10 @@ impl<Timer> Machine<Timer> {
         }
     }
 
+    pub(crate) fn is_delivered(&self, connection: ConnectionId) -> bool {
+        self.sockets.get(&connection).is_some_and(|it| it.endpoint.unacknowledged_since.is_none())
+    }
+
     pub(crate) fn close_all_connections(&mut self) {
         let mut connections: Vec<_> = self.sockets.keys().copied().collect();
         connections.sort_unstable();

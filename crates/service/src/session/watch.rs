@@ -12,7 +12,7 @@ pub(super) struct Watch {
     key: WatcherKey,
     /// How the client is told of a slow member. One that knows no better is told that it is down.
     slow_health: MemberHealth,
-    reported_health: MemberHealth,
+    reported_health: Option<MemberHealth>,
 }
 
 /// Whether a connection counts toward `spare_count_max`, which its first request decides.
@@ -24,6 +24,12 @@ pub(super) enum Role {
 
 impl<Address: Clone> Session<Address> {
     pub(super) fn start_watch(&mut self, id: u64, member: NodeId, slow_health: MemberHealth) {
+        // A repeated watch is a ping, so it is answered even if nothing has changed.
+        if let Some(watch) = self.watch.as_mut().filter(|watch| watch.key.member == member) {
+            (watch.id, watch.slow_health, watch.reported_health) = (id, slow_health, None);
+            self.has_new_watch = true;
+            return self.report_member();
+        }
         let mut members = self.service.members.lock();
         if self.role.is_none() {
             if members.spare_count >= self.service.config.spare_count_max {
@@ -38,7 +44,7 @@ impl<Address: Clone> Session<Address> {
         }
         let key = members.add_watcher(member, self.connection_id, self.address.clone());
         drop(members);
-        self.watch = Some(Watch { id, key, slow_health, reported_health: MemberHealth::Up });
+        self.watch = Some(Watch { id, key, slow_health, reported_health: Some(MemberHealth::Up) });
         self.has_new_watch = true;
         self.report_member();
     }
@@ -49,7 +55,7 @@ impl<Address: Clone> Session<Address> {
             MemberHealth::Slow => watch.slow_health,
             health => health,
         };
-        if health != std::mem::replace(&mut watch.reported_health, health) {
+        if watch.reported_health.replace(health) != Some(health) {
             let response = match health {
                 MemberHealth::Slow => Response::MemberSlow,
                 _ => Response::MemberState { is_down: health == MemberHealth::Down },

@@ -41,6 +41,15 @@ fn new_watch_replaces_the_previous_one_and_learns_of_an_earlier_failure() {
     assert_eq!(harness.take_responses(0), [(2, DOWN)]);
 }
 
+#[test]
+fn repeated_watch_is_answered_at_once_even_without_a_quorum() {
+    let mut harness = Harness::new(1);
+    harness.set_silent_peers(&[3, 4, 5]);
+    watch_member(&mut harness, 0, 2);
+    watch_member(&mut harness, 0, 2);
+    assert_eq!(harness.take_responses(0), [(2, Response::MemberState { is_down: false })]);
+}
+
 fn set_share(harness: &mut Harness, percent: u8) {
     harness.service.exchange_delays(harness.now, AvoidedShares(vec![(NodeId(2), percent)]));
     harness.advance_ms(1);

@@ -285,6 +285,7 @@ impl ClientProcess {
                 self.sockets.send_request(environment, node, frame);
             }
             Action::Close(node) => self.sockets.close_connection(environment, node),
+            Action::CheckDelivery(_) => {}
             Action::DiscoverManifest => self.sockets.request_manifests(environment),
         }
         Ok(())
