@@ -199,8 +199,11 @@ impl Assessment {
             self.level -= 1.0 / self.return_heartbeats - headroom.max(-1.0) / RETURN_HEARTBEATS_MIN;
             self.delay_slowness();
         } else if excess > 0.0 {
-            if self.is_slow || self.streak_count > REPORT_DELAY_HEARTBEATS || is_network(self.cause)
-            {
+            let is_lasting = self.streak_count > REPORT_DELAY_HEARTBEATS;
+            if is_lasting && self.cause == SlowCause::PacketLoss {
+                // At any rate above the threshold, the p99 of its clients is a retransmission timeout.
+                self.level += LEVEL_STEP * headroom;
+            } else if self.is_slow || is_lasting || is_network(self.cause) {
                 self.level += LEVEL_STEP * excess.min(headroom);
             }
             self.return_heartbeats =
