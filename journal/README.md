@@ -73,7 +73,8 @@ An entry whose decision was replaced says so below its title.
 - [load-control](load-control.md): one queue, one window and credits, against the alternatives.
 - [failover](failover.md): spare connections and reports by nodes, in place of hedges and probes.
 - [slow-nodes](slow-nodes.md): moving clients and leaderships off a slow node, against a second request.
-- [slow-nodes-in-overload](slow-nodes-in-overload.md): four traced failures, and a patch that is not merged yet.
+- [slow-nodes-in-overload](slow-nodes-in-overload.md): four traced failures, and the comparison of admission queues.
+- [remaining-load-faults](remaining-load-faults.md): a delayed leader, a lossy node, a herd's spares, the agent's second nonce, and pings.
 - [fleet-calibration](fleet-calibration.md): what the fleet simulator lacked to show the latencies of real machines.
 - [fleet-simulation](fleet-simulation.md): the collapse of hedging, credits against a deadline queue, and each mechanism by itself.
 - [budgeted-hedges](budgeted-hedges.md): leaving dropped connections and slow paths that no node can see.

@@ -26,7 +26,7 @@ In a network namespace with five local nodes, a routing rule dropped all packets
 | an idle client | at most 20 ms | 28 to 44 ms, five trials |
 | a client with 50 calls a second | at most 20 ms | 33 to 97 ms, five trials |
 
-A client that is not idle and gets at most 10 answers a second from the cell, or has spent its budget, still waits up to 1.6 s. A write on a busy connection waits 0.2 s, as in `3582383`.
+A client that is not idle and gets at most 10 answers a second from the cell, or has spent its budget, still waited up to 1.6 s, until [pings](remaining-load-faults.md#a-light-client-after-a-nat-drop). A write on a busy connection waits 0.2 s, as in `3582383`.
 
 In `slow-node` and `slow-cell` with stops, also with a zone down and with a warm-up of 20 s, the simulated fleet's retries rose from 0 to at most 0.09%. With a zone down and 300 ms of delay they are at most 0.3%.
 

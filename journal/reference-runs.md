@@ -42,7 +42,7 @@ No call failed unless stated. Two further runs missed their start time, and gave
 The fleet raises the herd's median 2.7 times, and the floor's 2.8 times. [The fleet's packets](fleet-packets.md) are already at their roofline.
 
 The instant herd's last client was ready after 4.2, 5.4 and 5.8 s, alternating with 8.4, 4.6 and 5.0 s for dddd2cd. In each pair the run with more steal on a node lost.
-Hedges, probes and retries were 7.7 to 9.1% of the new version's requests there, which was not traced.
+Hedges, probes and retries were 7.7 to 9.1% of the new version's requests there, which was [traced later](remaining-load-faults.md#the-instant-herd).
 
 ## A slow node
 

@@ -3,7 +3,7 @@
 The [fault test](fault-test-slow-nodes.md#an-open-failure-in-an-overload) and the [calibrated fleet model](fleet-calibration.md#tests) left four failures of the rules for
 [slow nodes](slow-nodes.md). We printed every member's reported delays and share ten times a second. Unless noted, the figures are from the fleet simulator, with one rule switched at a time.
 
-**None of the changes below is merged.** They are in [a patch](../experiments/admission-queue-reports.patch), with which three fleet tests fail that pass on its base, `196aed6`.
+The changes below were [merged later](remaining-load-faults.md#the-fleet-tests-on-the-calibrated-model). By themselves, three fleet tests fail with them that pass on their base, `196aed6`.
 With a zone down, the slow node's clients have 2.03 times the others' p99 on one core, and 2.26 times with a delay, against a limit of 2. In the herd with small packets, one of 210 revocations
 fails, but only with the change to the loss rate. Without that change, all three passed on `d6a5f9d`. Any change in timing may move them, but their causes were not traced.
 
