@@ -26,7 +26,8 @@ We printed each member's delays and share at every heartbeat, in namespaces and 
 | A loss of 5% measured as 3.3%, and below 3.5% a handover waited for 2 s | That limit is 2.3% |
 | The peers retransmit too, so the rate was little above its threshold, and the share reached 100% after 1.1 s | After four heartbeats it rises at full speed |
 
-LOSS_RUNS
+Before these changes, three runs in namespaces had a check p99 of 111, 25 and 223. With only the first change, two had 154 and 48, and the former was slow only in its first 0.5 s.
+The two others ran only in simulation. There, four seeds have a write p99 of 32, 53, 34 and 43, against 53, 38, 32 and 36 before all changes: the model lacks the CPU waits of the first finding.
 
 ## New clients of a slow node
 
@@ -102,7 +103,7 @@ The [comparison of admission queues](slow-nodes-in-overload.md) is merged. These
 | An overload failed too few calls | It was a multiple of the default model's capacity. The two complete 489,000 and 724,000 checks/s | The calibrated capacity is 600,000 |
 | A pinned node's clients had over twice the others' p99 | Its CPU wait was 2 to 5 ms against their 0.1, below the margin of an outlier | Such a member loses clients until it has a quarter fewer requests |
 | Clients moved although all disks were slow | One member's slow reads showed first | That threshold includes the others' syncs |
-| A delayed node queued 170 requests, and its clients' p99 was 3,671 | Its round trip of 400 ms, probably from TCP's congestion window, counted as a queue | It allows for 1.5 times the delay: 1,503. Eleven other runs did not change |
+| A delayed node queued 170 requests, and its clients' p99 was 3,671 | Its round trip of 400 ms, probably from TCP's congestion window, counted as a queue | **None, so this test still fails there.** Subtracting 1.5 times the delay gave 1,503 and changed none of eleven other runs. But it would hide a real queue of 100 ms, which a test of the window forbids |
 | One restore met a stall that it had missed in the baseline | Clients drew their seeds from the generator of the packets' delays | They have their own |
 
 For the pinned node, the mean p99 over eight seeds of its clients and the others' was 124 and 86 without a rule, 134 and 105 with a share that rises by 6% a second, **103 and 103 with 60% (kept)**,

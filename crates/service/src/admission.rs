@@ -247,13 +247,8 @@ impl<Address> Admission<Address> {
         }
         let mut window = self.window.lock();
         let has_loss = window.detect_loss(segments);
-        // On the delayed member itself, even the fastest round trip includes the delay, and a mean of
-        // half as much for TCP's congestion window, which grows slowly on such a path.
-        let delay = self.get_quorum_delay();
-        let round_trip = match delay.checked_sub(round_trip) {
-            Some(difference) => round_trip.min(difference),
-            None => round_trip.saturating_sub(delay + delay / 2),
-        };
+        // On the delayed member itself, even the fastest round trip includes the delay.
+        let round_trip = round_trip.min(round_trip.abs_diff(self.get_quorum_delay()));
         window.adapt_size(was_full, has_loss, round_trip);
         self.window_size.store(window.size(), Ordering::Relaxed);
     }
