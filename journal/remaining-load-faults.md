@@ -111,3 +111,5 @@ and 143 and 143 with an outlier's margin of 1.5 ms.
 
 **The ratios still depend on the seed.** With a zone down and a delay, the medians alone differ 1.75 times, and one of six seeds exceeds 2 on the default model, against two before.
 Neither sending a call's later steps at once nor a shorter accumulation after slow answers changed that.
+
+Seven fault scenarios reached their timeouts of 120 s in one run at a load average of up to 1,000. They passed once the host was less busy. No run without these changes met that load.
