@@ -27,7 +27,8 @@ We printed each member's delays and share at every heartbeat, in namespaces and 
 | The peers retransmit too, so the rate was little above its threshold, and the share reached 100% after 1.1 s | After four heartbeats it rises at full speed |
 
 Before these changes, three runs in namespaces had a check p99 of 111, 25 and 223. With only the first change, two had 154 and 48, and the former was slow only in its first 0.5 s.
-The two others ran only in simulation. There, four seeds have a write p99 of 32, 53, 34 and 43, against 53, 38, 32 and 36 before all changes: the model lacks the CPU waits of the first finding.
+With all three, checks had 70, 39 and 38 and writes 122, 48 and 44, against 37 and 41 without a fault. The first of those runs, beside a build, misses the factor of 2 in its first second.
+These sets did not alternate. In simulation, four seeds have a write p99 of 32, 53, 34 and 43, against 53, 38, 32 and 36 before all changes: the model lacks the CPU waits of the first finding.
 
 ## New clients of a slow node
 
