@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use freshledger_protocol::NodeRole;
 use freshledger_storage::log::SEGMENT_LEAF_COUNT;
 use freshledger_storage::state::PageCache;
 use tokio_util::sync::CancellationToken;
@@ -23,6 +24,8 @@ use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
 
 /// Divides the rate of the scrubs while clients wait.
 const SCRUB_SLOWDOWN_FACTOR: u64 = 4;
+/// Well below the receiver's timeout for one chunk of a transfer.
+const CHUNK_DELAY_MAX: Duration = Duration::from_secs(4);
 
 /// Totals since the process started.
 #[derive(Debug, Default)]
@@ -68,6 +71,8 @@ pub(super) struct StorageContext {
     pub(super) scrub_limit: RateLimit,
     /// Limits the warm-up while `are_clients_waiting`.
     pub(super) contended_limit: RateLimit,
+    /// Limits the transfers to all learners and new cells while `are_clients_waiting`.
+    pub(super) contended_transfer_limit: RateLimit,
     pub(super) are_clients_waiting: AtomicBool,
     pub(super) counters: StorageCounters,
 }
@@ -115,6 +120,15 @@ impl StorageContext {
     pub(super) fn throttle_warmup(&self, byte_count: u64) -> Result<(), Cancelled> {
         let is_limited = self.are_clients_waiting.load(Relaxed);
         self.throttle_bytes(&self.contended_limit, if is_limited { byte_count } else { 0 })
+    }
+
+    /// Counts a chunk for a peer with `role`, and returns how long to hold it back. A member's
+    /// rebuild restores the cell's fault tolerance, so only other transfers yield to clients.
+    pub(super) fn record_outgoing_chunk(&self, role: NodeRole, byte_count: u64) -> Duration {
+        if role == NodeRole::Voter || !self.are_clients_waiting.load(Relaxed) {
+            return Duration::ZERO;
+        }
+        self.contended_transfer_limit.record_bytes(byte_count, Instant::now()).min(CHUNK_DELAY_MAX)
     }
 
     /// Counts `byte_count` against `limit`, and waits as long as the limit requires.

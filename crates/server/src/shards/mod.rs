@@ -79,6 +79,8 @@ const SERVED_CONNECTION_COUNT_MAX: usize = 80;
 const CONTENDED_BYTES_PER_SECOND: u64 = 128 << 20;
 /// Those of learners, which therefore never take a recovering voter's.
 const LEARNER_CONNECTION_COUNT_MAX: usize = 16;
+/// Several times the growth of a busy cell's logs, so a copy also finishes during an overload.
+const CONTENDED_TRANSFER_BYTES_PER_SECOND: u64 = 8 << 20;
 const RUNTIME_THREAD_COUNT: usize = 2;
 /// How long a start waits for the archive, which may hang.
 const FIRST_ARCHIVE_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -201,6 +203,7 @@ impl Shards {
             transfer_limit: RateLimit::new(convert_mib_to_bytes(settings.transfer_mib_per_second)),
             scrub_limit: RateLimit::new(convert_mib_to_bytes(settings.scrub_mib_per_second)),
             contended_limit: RateLimit::new(CONTENDED_BYTES_PER_SECOND),
+            contended_transfer_limit: RateLimit::new(CONTENDED_TRANSFER_BYTES_PER_SECOND),
             counters: StorageCounters::default(),
         };
         let versions = context.shards.iter().map(|shard| shard.get_version()).collect();
@@ -275,7 +278,7 @@ impl Shards {
         Ok(())
     }
 
-    /// Slows the warm-up and the scrubs while requests wait for the window or the disk.
+    /// Slows the warm-up, the scrubs and learners' transfers while requests wait for the window or the disk.
     pub(crate) fn set_clients_waiting(&self, are_clients_waiting: bool) {
         self.context.are_clients_waiting.store(are_clients_waiting, Relaxed);
     }

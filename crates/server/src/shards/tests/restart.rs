@@ -225,6 +225,19 @@ fn hashes_are_packed_only_once_the_node_cannot_be_rolled_back() {
 }
 
 #[test]
+fn only_transfers_to_learners_yield_to_waiting_clients() {
+    use freshledger_protocol::NodeRole::{Learner, Voter};
+    let disk = Disk::new();
+    let node = disk.start_node(0);
+    for (are_clients_waiting, expected_seconds) in [(true, [0, 4]), (false, [0, 0])] {
+        node.shards.set_clients_waiting(are_clients_waiting);
+        let delays =
+            [Voter, Learner].map(|role| node.shards.context.record_outgoing_chunk(role, 1 << 40));
+        assert_eq!(delays.map(|delay| delay.as_secs()), expected_seconds);
+    }
+}
+
+#[test]
 fn warmup_and_scrubs_slow_down_only_while_clients_wait() {
     for (are_clients_waiting, expected_hours) in [(false, [0, 18]), (true, [2, 72])] {
         let disk = Disk::new();

@@ -65,12 +65,16 @@ pub(in crate::shards) async fn serve_connection(
     let (mut reader, mut writer) =
         (FrameReader::new(reader, REQUEST_BYTES_MAX), FrameWriter::new(writer));
     while let Some(request) = timeout(IDLE_TIMEOUT, reader.read_message()).await?? {
-        let context = context.clone();
-        let result =
-            tokio::task::spawn_blocking(move || answer_request(&context, request, role)).await?;
-        writer.queue_frame(
-            &result.unwrap_or_else(|error| encode(&TransferResponse::<()>::Err(error.to_string()))),
-        );
+        let task_context = context.clone();
+        let frame =
+            tokio::task::spawn_blocking(move || answer_request(&task_context, request, role))
+                .await?
+                .unwrap_or_else(|error| encode(&TransferResponse::<()>::Err(error.to_string())));
+        let delay = context.record_outgoing_chunk(role, frame.len() as u64);
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        writer.queue_frame(&frame);
         timeout(IDLE_TIMEOUT, writer.flush()).await??;
     }
     Ok(())
