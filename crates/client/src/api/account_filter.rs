@@ -10,7 +10,7 @@ use freshledger_protocol::account_filter::{
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{CredentialRole, FormatVersion, ObjectKey, Read, ShardId};
+use freshledger_protocol::{CredentialRole, FormatVersion, ObjectKey, Read, ShardId, ShardMask};
 use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
 use futures_util::future::{BoxFuture, try_join, try_join_all};
 use serde::Serialize;
@@ -51,11 +51,12 @@ impl<'a> WritePipeline<'a> {
         accounts: &[ObjectKey],
         announcements: &[FilterChange],
     ) -> Result<(), Error> {
-        let (has_permits, receipts) =
-            try_join(self.permit_deletions(accounts), self.change_all_filters(announcements))
-                .await?;
-        // A shard below format version 3 ignores a notice. A permit proves that there is none.
-        if !has_permits {
+        // A shard below format version 3 ignores a notice. The stage proves that there is none, but
+        // only for the notices that are sent after it was read.
+        if self.requires_permits(accounts).await? {
+            try_join(self.obtain_permits(accounts), self.change_all_filters(announcements)).await?;
+        } else {
+            let receipts = self.change_all_filters(announcements).await?;
             try_join_all(receipts.into_iter().map(|receipt| self.require_version_3(receipt)))
                 .await?;
         }
@@ -83,33 +84,37 @@ impl<'a> WritePipeline<'a> {
         let request = (!accounts.is_empty()).then(build_request)?;
         Some(Box::pin(async move {
             let retry = async {
-                match self.permit_deletions(&accounts).await? {
-                    true => self.context.certify_request(request).await.map(Some),
-                    false => Ok(None),
+                if !self.requires_permits(&accounts).await? {
+                    return Ok(None);
                 }
+                self.obtain_permits(&accounts).await?;
+                self.context.certify_request(request).await.map(Some)
             };
             retry.await.map_err(|error| Error::OutcomeUnknown(Box::new(extract_cause(error))))
         }))
     }
 
-    /// Obtains the permits to delete or suspend `accounts`. Returns `false` if their shards require none.
-    async fn permit_deletions(self, accounts: &[ObjectKey]) -> Result<bool, Error> {
+    /// Returns whether a shard of `accounts` requires permits, which proves that all shards store marks.
+    async fn requires_permits(self, accounts: &[ObjectKey]) -> Result<bool, Error> {
+        let shard_count = self.context.state.shard_count;
+        let shards = ShardMask::from_iter(accounts.iter().map(|it| it.compute_shard(shard_count)));
+        let stages = self.read_stages(shards.iter()).await?;
+        Ok(stages.iter().any(|stage| *stage >= FilterStage::Required))
+    }
+
+    /// Obtains the permits to delete or suspend `accounts`, after [`Self::requires_permits`].
+    async fn obtain_permits(self, accounts: &[ObjectKey]) -> Result<(), Error> {
         let (state, mut permits) = (self.context.state, BTreeMap::<_, Vec<_>>::new());
         for account in accounts {
             let shard = account.compute_shard(state.shard_count);
             permits.entry(shard).or_default().push(FilterChange::Permit(account.digest));
-        }
-        // One such shard proves that all of them store marks.
-        let stages = self.read_stages(permits.keys().copied()).await?;
-        if stages.iter().all(|stage| *stage < FilterStage::Required) {
-            return Ok(false);
         }
         if !BrokenVariant::PermitWithoutMarks.is_enabled() {
             self.mark_accounts(accounts).await?;
         }
         try_join_all(permits.iter().map(|(shard, changes)| self.change_filter(*shard, changes)))
             .await?;
-        Ok(true)
+        Ok(())
     }
 
     fn list_shards(self) -> impl Iterator<Item = ShardId> {

@@ -16,7 +16,7 @@ fn list_documents(shard: u8) -> impl Iterator<Item = Identifier> {
 }
 
 /// Returns an account in the first cell.
-fn find_user() -> Principal {
+pub(crate) fn find_user() -> Principal {
     let mut users = (0..).map(build_id).map(Principal::User);
     users.find(|user| ObjectKey::for_account(user).compute_shard(3) == ShardId(0)).unwrap()
 }

@@ -15,5 +15,6 @@ mod restores;
 mod revoke_all;
 mod runtime;
 mod slow_nodes;
+mod suspensions;
 mod write_conditions;
 mod writes;

@@ -37,13 +37,13 @@ pub(crate) fn build_grant(document_index: usize, user_index: usize) -> WriteBody
 /// Must be the client's clock, because the client derives its writes' expiries from the timestamps.
 pub(crate) type Clock = Arc<dyn Fn() -> Instant + Send + Sync>;
 
-struct Shard {
-    machine: StateMachine,
+pub(crate) struct Shard {
+    pub(crate) machine: StateMachine,
     log: MemoryLog,
     clock: Clock,
     /// The origin of the leaves' timestamps.
     created_at: Instant,
-    format_version: FormatVersion,
+    pub(crate) format_version: FormatVersion,
 }
 
 impl Shard {
@@ -63,7 +63,7 @@ impl Shard {
 
 pub(crate) struct Ledger {
     pub(crate) manifest: TrustedManifest,
-    shards: Vec<Shard>,
+    pub(crate) shards: Vec<Shard>,
 }
 
 impl Ledger {
