@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshledger_cluster::InitOptions;
 use freshledger_merkle::log::verify_prefix;
 use freshledger_protocol::schedule::{Class, Schedule};
-use freshledger_protocol::wire::{Refusal, Request, Response, ShardRequest};
+use freshledger_protocol::wire::{CertifiedRequest, Refusal, Request, Response, ShardRequest};
 use freshledger_protocol::{
     EntryPosition, LeafRead, NodeId, Nonce, ObjectKey, Read, ShardId, ShardMask, encode,
 };
@@ -39,16 +39,22 @@ async fn write_large_acl(connection: &mut RawConnection, shard: ShardId) -> Shar
     ShardRequest { reads, ..ShardRequest::new(shard, 0) }
 }
 
+/// Like [`write_large_acl`], and then restarts [`NODE`] from a checkpoint that holds the ACL.
+async fn restart_with_large_acl(cluster: &TestCluster) -> ShardRequest {
+    let mut connection = RawConnection::open(cluster, NODE, "writer").await;
+    let request = write_large_acl(&mut connection, SHARD).await;
+    let head = connection.fetch_answer(ShardRequest::new(SHARD, 0)).await.head;
+    wait_until_checkpointed(cluster, NODE, &head);
+    cluster.stop_node(NODE).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    request
+}
+
 #[tokio::test]
 async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
     let cluster = start_cluster("[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1");
-    let mut connection = RawConnection::open(&cluster, NODE, "writer").await;
-    let mut cold_read = write_large_acl(&mut connection, SHARD).await;
+    let mut cold_read = restart_with_large_acl(&cluster).await;
     cold_read.leaf_read = Some(LeafRead::Range { start: 0, count: 5 });
-    let head = connection.fetch_answer(ShardRequest::new(SHARD, 0)).await.head;
-    wait_until_checkpointed(&cluster, NODE, &head);
-    cluster.stop_node(NODE).unwrap();
-    cluster.start_stopped_nodes().unwrap();
 
     let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
     let mut writer = RawConnection::open(&cluster, NodeId(2), "writer").await;
@@ -83,6 +89,19 @@ async fn heads_stay_ordered_and_linked_when_some_answers_need_the_disk() {
         assert!(matches!(acceptance, Acceptance::Delivered(_)));
     }
     assert!(previous_size >= 5);
+    wait_until(|| fetch_metric(&cluster, "cache_misses_total") > Some(100));
+}
+
+#[tokio::test]
+async fn large_bulk_read_of_cold_pages_is_answered() {
+    let cluster = start_cluster("[storage]\ncheckpoint_interval_seconds = 1\ncache_mib = 1");
+    let cold_read = restart_with_large_acl(&cluster).await;
+    let mut connection = RawConnection::open(&cluster, NODE, "reader").await;
+    evict_file(&cluster.path().join("nodes/1/data/shards/00/state/pages"));
+    let Request::Certified(request) = build_request(vec![cold_read]) else { unreachable!() };
+    let request = Request::Certified(CertifiedRequest { is_bulk: true, ..request });
+    let response = connection.run_request(request).await;
+    assert!(matches!(response, Response::Certified(_)), "{response:?}");
     wait_until(|| fetch_metric(&cluster, "cache_misses_total") > Some(100));
 }
 

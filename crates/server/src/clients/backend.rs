@@ -157,14 +157,11 @@ impl NodeBackend {
     ) {
         Arc::clone(&self.context).bulk_provers.submit_proof(move || {
             let is_awaited = !self.is_cancelled(deadline);
-            match is_awaited.then(|| self.prove_cached(&job)).flatten() {
-                Some(answer) => drop(self.completions.send(Completion::Proven(
-                    batch,
-                    job.request.shard,
-                    answer,
-                ))),
-                None => self.submit_disk_proof(batch, job, deadline, Class::Bulk),
-            }
+            let Some(answer) = is_awaited.then(|| self.prove_cached(&job)).flatten() else {
+                return Some(move || self.submit_disk_proof(batch, job, deadline, Class::Bulk));
+            };
+            drop(self.completions.send(Completion::Proven(batch, job.request.shard, answer)));
+            None
         });
     }
 

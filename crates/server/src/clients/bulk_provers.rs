@@ -34,12 +34,18 @@ impl BulkProvers {
         Ok(Self(sender))
     }
 
-    /// Runs `prove` in the context of the current runtime, from which the disk readers get threads.
-    pub(super) fn submit_proof(&self, prove: impl FnOnce() + Send + 'static) {
+    /// Runs `prove`, and then any continuation that it returns on the current runtime.
+    ///
+    /// `prove` must start no thread: it would inherit [`NICENESS`], which only a privileged process can lower.
+    pub(super) fn submit_proof<Continuation: FnOnce() + Send + 'static>(
+        &self,
+        prove: impl FnOnce() -> Option<Continuation> + Send + 'static,
+    ) {
         let runtime = tokio::runtime::Handle::current();
         let task = move || {
-            let _guard = runtime.enter();
-            prove();
+            if let Some(continuation) = prove() {
+                runtime.spawn(async { continuation() });
+            }
         };
         self.0.send(Box::new(task)).expect("the threads outlive the sender");
     }
@@ -53,21 +59,23 @@ mod tests {
     use super::*;
     use crate::clients::reader_pool::ReaderPool;
 
-    #[tokio::test]
-    async fn proof_can_continue_on_a_disk_reader() {
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn proof_continues_on_a_disk_reader_with_the_priority_of_the_runtime() {
         let ((sender, receiver), readers) = (mpsc::channel(), ReaderPool::new(1));
         let provers = BulkProvers::start().unwrap();
-        provers.submit_proof(move || {
-            readers.submit_task(Class::Bulk, move || sender.send(()).unwrap())
-        });
-        assert_eq!(receiver.recv(), Ok(()));
+        let send_niceness = move || sender.send(getpriority_process(None)).unwrap();
+        provers.submit_proof(|| Some(move || readers.submit_task(Class::Bulk, send_niceness)));
+        assert_eq!(receiver.recv(), Ok(getpriority_process(None)));
     }
 
     #[tokio::test]
     async fn proof_runs_at_the_lowest_priority() {
         let (sender, receiver) = mpsc::channel();
         let provers = BulkProvers::start().unwrap();
-        provers.submit_proof(move || sender.send(getpriority_process(None)).unwrap());
+        provers.submit_proof(move || {
+            sender.send(getpriority_process(None)).unwrap();
+            None::<fn()>
+        });
         assert_eq!(receiver.recv(), Ok(Ok(19)));
     }
 }
