@@ -182,6 +182,8 @@ fn watermark_is_uploaded_again_only_if_no_other_segment_is_missing() {
     let local_paths = names.map(|name| disk.get_path("log").join(name));
     let archived_paths =
         names.map(|name| volume.get_identity_path().with_file_name("00").join(name));
+    // A start waits for the first identity only until `FIRST_ARCHIVE_CHECK_TIMEOUT`.
+    wait_until(|| volume.get_identity_path().exists());
     assert_eq!(apply_retention(&node).unwrap(), 4);
     let hidden_path = volume.0.path().join("hidden");
     fs::rename(&archived_paths[0], &hidden_path).unwrap();
