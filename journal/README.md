@@ -147,6 +147,7 @@ The earlier designs:
 - [independent-verifier](independent-verifier.md): a second verifier as a test of the format pages.
 - [format-3-review](format-3-review.md): a model's verdicts on the new records, deferred revocations, the page heap, relocation and signature tables.
 - [learners-fencing-backup-review](learners-fencing-backup-review.md): a model's verdicts on those three features, their combinations and the generalised checkers.
+- [hints-caches-elections-review](hints-caches-elections-review.md): a model's verdicts on suspension notices, hints for groups, the filter cache, bulk provers and elections.
 - [safety-review](safety-review.md): the defects that a reading of the code found, and their fixes.
 - [weakened-tests](weakened-tests.md): tests that were weakened or deleted, what they hid, and what stands now.
 - [intermittent-failures](intermittent-failures.md): five tests that failed by chance, and which causes were confirmed.

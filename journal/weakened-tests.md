@@ -181,3 +181,33 @@ It first matched three assertions that `f261fc8` had removed from the client's e
 | `[::]` for a DNS name; the versions of saved files; the media types of the agent's replies | As strict. Each follows a documented change. |
 
 That model changed two tests itself, in `5926b71` and `53a6fd1`. [The entry](intermittent-failures.md) gives the reasons.
+
+## A review of `368ab8d` to `5e385e0`
+
+A model that wrote none of these changes read their changed tests. For the moves of shards, it read only a filtered and incomplete list of the hunks that removed a line.
+It compared six commits of renamed or moved code by their counts of tokens. It restored nothing.
+
+| Change | Verdict |
+| --- | --- |
+| `53a6fd1` repeats a consistency proof after `Lagging` | As strict about credentials. The revoked one must still be refused at its first request, and the valid one answered. The node refuses every such proof without a lease, so the old test was wrong. |
+| `5926b71` revokes the granted key | As strict. Both sequences of requests are unchanged, and each needs a rejection. |
+| `9ae8339` draws the simulated clients' seeds from their own generator | **A change of seeds after a failure**, but the old comparison was wrong. The limits are unchanged. See below. |
+| The tests of ancestor hints | As strict. They follow the new messages, keep the counts of 2 and 4 follow-ups, and add a case with 1. |
+| `experiments/older_clients.py` drops the check of a resumed account | **Weaker.** The client of format 1 is now refused by design, which a test of the CLI requires. The script no longer shows that the client of format 2 gets its answer. |
+| `ServeBeforeActivation` must violate `AtomicAllow`, not `Fencing` | As strict. The variant is new, and must still fail with one exact property. |
+| The parallel seeds and interleavings; the mock's clock; the Python ports | As strict: 200 seeds and 256 cases. `PROPTEST_CASES` no longer raises the latter. |
+| The agent's count of nonces; the scripted allow without a version; the dropped SYN | Stricter. |
+| `election_waits_for_a_slow_sync_that_every_majority_needs` | New. Its author first required a commit one sync earlier, which [2 of 20 shards missed](independent-check.md). |
+
+With the old generator, `slow_node_at_most_doubles_the_p99_while_all_zones_are_up` fails, and the file's five other tests pass. Its p99 of restores is the maximum of 50.
+This is that figure with a hung disk, divided by the baseline's:
+
+| Clients' generator | Seed 1 | 2 | 3 | 4 | 5 | 6 | 1, without the hosts' stalls |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| shared with the packets' delays | **2.07** | 1.84 | 0.97 | 1.16 | 0.90 | 1.24 | 1.18 |
+| their own | 0.98 | 1.00 | 1.18 | 1.16 | 1.29 | 1.10 | 1.18 |
+
+So the failure needs a stall, and the new result does not depend on a chosen seed.
+
+That model changed two tests itself. `128a82b` raises two exact counts of leaves by a suspension's notice; that test had failed since `8d35e4f`.
+`d0c460a` waits for an archive's first identity, after one failure at a load average of 850 that was not reproduced.
