@@ -51,7 +51,7 @@ An expiry is sound because one clock measures the time between two leaves. After
 different cells. Ignoring expiries for 8.2 s after the seal would have been exact, but would fail grants on contended
 documents for that long. Instead a new leader applies the existing rule to the source's clocks too, which is exact until
 the third manifest. After that, a difference of the medians that is not provably above 125 ms adds to the error, as an
-unnoticed step in one cell already does. Delaying the third manifest until 8.2 s after the seal would remove that.
+unnoticed step in one cell already does. The command now [delays the third manifest](shard-moves-review.md) to remove that.
 
 ## Checks
 

@@ -5,13 +5,13 @@
 //!
 //! 1. The new nodes get their files, and copy their shards once they are started.
 //! 2. When all five hold every log segment, the old cells hand the shards over.
-//! 3. When the new cell is active, the old cells delete their copies.
+//! 3. When the new cell has been active for a write's lifetime, the old cells delete their copies.
 
 use std::fs;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
-use freshledger_protocol::limits::QUORUM;
+use freshledger_protocol::limits::{CLOCK_ERROR_MAX, QUORUM, WRITE_LIFETIME_MS_MAX};
 use freshledger_protocol::{
     Cell, FormatVersion, InputError, Manifest, MovePhase, NodeId, SignedManifest,
 };
@@ -23,6 +23,12 @@ use crate::lifecycle::require_loopback;
 use crate::new_cell::describes_newest_cell;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
+
+/// How long after the seal a write may be unexpired whose expiry derives from a source cell's time.
+/// The new cell compares its clocks with the sources' only until the third manifest, so R7 requires
+/// that manifest to be signed later.
+const SOURCE_EXPIRY_DELAY: Duration =
+    Duration::from_millis(WRITE_LIFETIME_MS_MAX).saturating_add(CLOCK_ERROR_MAX.saturating_mul(2));
 
 impl ClusterDirectory {
     /// Performs step 1, and returns the new cell with its index. Without a `topology`, its nodes are
@@ -107,7 +113,12 @@ impl ClusterDirectory {
             };
             Ok(reports.iter().find(is_incomplete).map(NodeReport::describe_state))
         };
-        let wait_until_complete = || wait_until_resolved(timeout, describe_incomplete);
+        let wait_until_complete = || {
+            wait_until_resolved(timeout, describe_incomplete)?;
+            std::thread::sleep(SOURCE_EXPIRY_DELAY);
+            // A member may have lost its disk during the delay.
+            wait_until_resolved(timeout, describe_incomplete)
+        };
         let next = self.sign_next_manifest(current.finish_move()?, wait_until_complete)?;
         self.commit_next_manifest(&next, timeout)
     }

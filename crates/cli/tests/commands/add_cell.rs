@@ -1,10 +1,11 @@
 //! `cluster add-cell`, and everything that must outlive a move of shards.
 
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use freshledger_client::{Client, ClientOptions};
 use freshledger_cluster::{ClusterError, InitOptions, PortReservation};
+use freshledger_protocol::limits::WRITE_LIFETIME_MS_MAX;
 use freshledger_protocol::wire::{Refusal, Response, ShardRequest};
 use freshledger_protocol::{
     Identifier, LeafRead, MovePhase, NodeId, ObjectKey, ShardId, SignedManifest,
@@ -120,9 +121,13 @@ fn move_resumes_after_each_step() {
     assert!(!cluster.path().join("manifest.next").exists());
     assert_eq!(list_stored_shards(&cluster, 1), [0, 1, 2, 3]);
     cluster.start_local_members(&cell, cluster.launcher()).unwrap();
+    let started_at = Instant::now();
     interrupt_before_rename(&cluster, || cluster.finish_move(TIMEOUT));
+    // A lower bound, which holds at any speed: no expiry from the source cell outlives the move.
+    assert!(started_at.elapsed() > Duration::from_millis(WRITE_LIFETIME_MS_MAX));
 
     assert_eq!(cluster.run_successfully(ADD_CELL)["cell"], 1);
+    assert_eq!(cluster.run_successfully(&format!("{ADD_CELL} --cells 2"))["cell"], 1);
     let status = cluster.read_status();
     assert_eq!([&status["manifest_version"], &status["shard_move"]], [&json!(4), &Value::Null]);
     assert_eq!(cluster.check_access(&format!("{document} user:ann")), "denied");
@@ -147,6 +152,16 @@ fn move_resumes_after_kills_of_the_command_and_a_power_loss() {
     cluster.simulate_power_loss();
     cluster.run_script(&format!("cluster up --dir .; {ADD_CELL}; audit"));
     assert_eq!(cluster.list_node_ids().unwrap(), Vec::from_iter((1..=10).map(NodeId)));
+}
+
+#[test]
+fn warning_about_older_clients_and_check_of_cell_count_precede_the_first_step() {
+    let cluster = TestCluster::start();
+    let output = build_command(cluster.path(), &format!("{ADD_CELL} --cells 3")).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(2), "{stderr}");
+    assert!(stderr.contains("0.1.0 are refused") && stderr.contains("2 cells, not 3"), "{stderr}");
+    assert!(!cluster.load_manifest().unwrap().has_moves());
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use freshledger_cluster::{Address, ClusterDirectory, Topology};
-use freshledger_protocol::{Cell, Member, MovePhase};
+use freshledger_protocol::{Cell, InputError, Member, MovePhase};
 use serde_json::json;
 
 use crate::cluster_arguments::{DirectoryArgument, build_launcher};
@@ -20,8 +20,11 @@ pub(crate) struct AddCellArguments {
     /// A TOML file with the five new nodes, which may also list members [default: on loopback]
     #[arg(long, value_name = "FILE")]
     topology: Option<PathBuf>,
+    /// The number of cells afterward; with it, a repeated command never adds a second cell
+    #[arg(long, value_name = "COUNT", conflicts_with = "topology")]
+    cells: Option<usize>,
     /// Discard the cell that is being added; possible only before the handover
-    #[arg(long, conflicts_with = "topology")]
+    #[arg(long, conflicts_with_all = ["topology", "cells"])]
     cancel: bool,
     /// How long to wait for each step, such as the copy of the shards
     #[arg(long, default_value = "1h", value_parser = parse_duration)]
@@ -29,13 +32,23 @@ pub(crate) struct AddCellArguments {
 }
 
 pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
-    let AddCellArguments { directory, topology, cancel, timeout } = arguments;
+    let AddCellArguments { directory, topology, cells, cancel, timeout } = arguments;
     let cluster = directory.open_cluster()?;
     if cancel {
         return cancel_move(&cluster, timeout);
     }
     let topology = topology.as_deref().map(Topology::load).transpose()?;
-    let (index, cell) = cluster.begin_move(topology.as_ref(), timeout)?;
+    if cluster.load_manifest()?.moves.is_empty() {
+        print_diagnostic(
+            "Warning: clients of release 0.1.0 are refused once the copy begins, and permanently \
+             after the handover. Until the handover, `cluster add-cell --cancel` ends the move.",
+        );
+    }
+    let added_cell = cells.map(|cell_count| find_added_cell(&cluster, cell_count)).transpose()?;
+    let (index, cell) = match added_cell.flatten() {
+        Some(added_cell) => added_cell,
+        None => cluster.begin_move(topology.as_ref(), timeout)?,
+    };
     if matches!(cluster.load_manifest()?.move_phase, MovePhase::Copying(_)) {
         print_remote_steps(&cluster, &cell)?;
     }
@@ -56,6 +69,25 @@ pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
         text,
         json!({ "cell": index, "nodes": Vec::from_iter(nodes), "shards": shards }),
     ))
+}
+
+/// Returns the newest cell with its index if the cluster has `cell_count` cells and no move.
+/// Otherwise it fails unless the next or the unfinished move leads to `cell_count`.
+fn find_added_cell(
+    cluster: &ClusterDirectory,
+    cell_count: usize,
+) -> anyhow::Result<Option<(usize, Cell)>> {
+    let manifest = cluster.load_manifest()?;
+    let is_complete = manifest.move_phase == MovePhase::Complete;
+    if is_complete && manifest.cells.len() == cell_count {
+        return Ok(manifest.cells.iter().cloned().enumerate().next_back());
+    }
+    let expected_count = manifest.list_cells().count() + usize::from(is_complete);
+    if cell_count != expected_count {
+        let reason = format!("the move leads to {expected_count} cells, not {cell_count}");
+        return Err(InputError::new("--cells", reason).into());
+    }
+    Ok(None)
 }
 
 fn print_remote_steps(cluster: &ClusterDirectory, cell: &Cell) -> anyhow::Result<()> {
