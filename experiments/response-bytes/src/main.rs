@@ -216,7 +216,9 @@ impl<'a> Client<'a> {
                 hints.extend(reads);
                 proofs.push((ShardId(shard), answer.state_proof));
             }
-            for response in [Response::GroupHints(hints), Response::StateProofs(proofs, Default::default())] {
+            for response in
+                [Response::GroupHints(hints), Response::StateProofs(proofs, Default::default())]
+            {
                 let bytes = encode(&ResponseFrame { id: 1, response, credit: Some(1) }).len();
                 for row in ["total: borsh", "total: compact", "part: hints and follow-ups"] {
                     totals.add_value(row, bytes);
