@@ -47,6 +47,34 @@ steps for real hosts. The new node that was inspected fetched no archived segmen
 clients printed the advice to upgrade. Of 24 variants of the topology file, 18 gave the same cell, and 6 that are not
 valid TOML or lack a value were refused with the cause.
 
+## On separate machines
+
+Five nodes of four cores grew to 10 and then to 15, by the steps for real hosts. Two of the five were partitioned throughout, and the new cells used three live zones.
+Five machines ran `herd --clients 3000 --arrival-window 60s --records 5000000 --fleet-clients 3000 --write-rate 4000 --check-rate 33000 --warmup 5s`.
+Every restoring client began with the manifest of five nodes. No call failed, and none had a wrong answer.
+
+The first three runs, of `4af043f`, showed that **the copy costs more than the handover.** Five new nodes pulled from three members, each of which had lost over a core to steal.
+Checks then waited up to 9.1, 1.9 and 4.2 s. The only limit was each receiver's 128 MiB/s.
+
+| Option | Decision |
+| --- | --- |
+| A fixed, lower rate at the source | Not built. It prolongs every copy, and with it the pinned versions and their memory. |
+| The new cell copies once and relays | Not built. It would remove four fifths of the sources' work. |
+| **A source sends learners and new cells 8 MiB/s in all while requests wait in its queue** | Kept. The warm-up and the scrubs use the same signal. A member's rebuild is exempt. |
+
+These runs alternated, on other VMs. Each includes both moves. They precede the delay of 8.7 s before a move's last step.
+
+| Milliseconds | Without the limit | With it |
+| --- | --- | --- |
+| The longest call | 299, 461, 5,112 | 471, 459, 631 |
+| Check p99 | 102, 94, 1,892 | 82, 81, 164 |
+| The longest time without a completed check on a shard | 79, 98, 123 | 78, 147, 101 |
+| The same for writes, of which a shard gets about 60 a second | 236, 366, 288 | 236, 322, 243 |
+| Seconds for the two moves | 18.8, 17.2, 22.6 | 21.2, 20.3, 23.8 |
+| The highest steal of an old node, in cores | 0.8, 1.5, 1.6 | 0.6, 0.7, 0.9 |
+
+The runs with the limit had less steal, so they do not prove its gain. The pause is below the required 1 s in all of them. The goal of 200 ms holds for checks, and is not shown for writes.
+
 ## Failures
 
 - Two source nodes panicked at the third manifest in the first run on real processes. Two paths could name a dropped

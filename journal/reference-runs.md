@@ -1,8 +1,42 @@
 # Every run on the reference deployment
 
-Commit `550c24a` on one set of 31 VMs, within one hour. [Benchmarks](../docs/reference/benchmarks.md#reference-deployment) has the setup and the medians.
+Except for [the release's runs](#release-020), these are of commit `550c24a`, on one set of 31 VMs within one hour. [Benchmarks](../docs/reference/benchmarks.md#reference-deployment) has the setup and the medians.
 Times are p50/p99 in ms. *Floor* is four bare round trips with a restore's bytes. *Steal* is the highest of any node, then of any load machine, in cores of 8.
 No call failed unless stated. Two further runs missed their start time, and gave no result. The herd's backups held [frontiers](declared-data.md), which save 16 KB of a restore.
+
+## Release 0.2.0
+
+Commit `5e385e0`, on other VMs whose zone a was destroyed. Four ledgers of 50 million records shared the nodes, each with `cache_mib = 6000`, and were idle outside their runs.
+`3582383` and `a28d9e2` have no fleet in their benchmark tools, so each got the patch of `3478cf1`, which changes only that tool. Each ran with its own client and nodes. No answer was wrong.
+
+| In the order of the runs | Herd | Checks | Writes | Floor | Steal |
+| --- | --- | --- | --- | --- | --- |
+| new | 56/178 | 34/162 | 43/171 | 43/167 | 2.8, 2.9 |
+| 3582383 | 358/infinite, 348 failed | 88/4,456, 36 failed | 60/5,538, 203 failed | 83/3,200 | 3.3, 3.4 |
+| a28d9e2 | 210/918 | 83/498 | 110/610 | 40/117 | 1.5, 2.5 |
+| new | 77/254 | 44/385 | 27/242 | 40/178 | 4.1, 2.3 |
+| 3582383 | 87/4,080 | 32/1,475 | 48/1,401 | 32/818 | 2.1, 2.3 |
+| a28d9e2 | 557/3,736 | 216/2,982 | 216/3,277 | 57/552 | 2.9, 2.1 |
+| new | 65/332 | 40/228 | 48/199 | 66/186 | 3.0, 3.6 |
+| 3582383 | 80/276 | 31/130 | 53/160 | 63/185 | 1.9, 2.7 |
+| a28d9e2 | 518/2,327 | 177/2,081 | 141/1,860 | 63/218 | 2.7, 2.3 |
+
+The new version's p99 is 1.1, 1.4 and 1.8 times the floor's. In its one good run, `3582383` is as fast as the new version: the gain is that no run collapses.
+
+| Variant, alternating | Herd | Check p99 | Floor | Steal of a node |
+| --- | --- | --- | --- | --- |
+| With the fleet | 69/206, 37/175, 71/166 | 179, 79, 188 | 38/172, 46/154, 41/149 | 2.2, 2.0, 3.6 |
+| `--folder-share 0.5` | 76/401, 118/1,122, 127/350 | 281, 1,483, 7,438 | 81/177, 54/285, 68/177 | 1.7, 4.4, 4.6 |
+| Alone | 18/77, 17/43, 29/78 | | 37/81, 7/16, 27/70 | 0.7, 0.7, 3.6 |
+| Through the agent | 82/186, 111/232, 279/631 | 126, 170, 2,638 | 18/82, 38/98, 78/327 | 3.0, 3.7, 4.5 |
+| The instant herd's last client | 3,824, infinite, 5,204 | 479, 9,699, 1,810 | | 2.3, 4.4, 3.5 |
+
+An earlier run with folders had 71/334. A restore with folders takes 434 KB against 193, and the same requests. The nodes send twice the bytes.
+
+**A node that loses over half of its CPU is still a fault when the cell is near its capacity.** In the second instant herd, node 4 used 1.9 cores and sent 21 MB/s, against 92 to 125 for the others.
+It served 1,440 restores, and 1,826 timed out there, as did 1,916 check calls in all. Its two peers served 8,734 with medians of 2.6 and 3.2 s, and no restore moved to them once it had sent its request.
+In the third run with folders, that node's clients and those of one peer waited about 3 s at the median, and those of the other peer 92 ms. Neither case is fixed.
+Hedges, probes and retries were at most 1.7% of the requests in all runs of the new version.
 
 ## The headline, in the order of the runs
 
