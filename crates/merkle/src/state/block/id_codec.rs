@@ -1,8 +1,7 @@
 //! Packs an id into as few bits for each character as its alphabet allows, without the start and
 //! the end that it shares with the previous id.
 
-use std::ops::Range;
-
+use super::uuid_codec::{pack_uuid, unpack_uuid};
 use super::varint::{read_varint, write_varint};
 
 /// Marks a byte that an alphabet lacks.
@@ -104,17 +103,10 @@ static ALPHABETS: [Alphabet; 5] = [
     Alphabet::new(b"0123456789abcdefghijklmnopqrstuvwxyz !\"#$%&'()*+,-./:;<=>?@[]_|~"),
 ];
 const FORMS_BY_SIZE: [usize; 5] = [0, 2, 3, 4, 1];
-static UUID_ALPHABETS: [Alphabet; 2] =
-    [Alphabet::new(LOWER_DIGITS), Alphabet::new(b"0123456789ABCDEF")];
 
 /// Forms below this one are indexes of `ALPHABETS`. It and the next are UUIDs.
 const UUID_FORM: u8 = 5;
 const BYTES_FORM: u8 = 7;
-
-const UUID_LENGTH: usize = 36;
-const UUID_GROUPS: [Range<usize>; 5] = [0..8, 9..13, 14..18, 19..23, 24..36];
-/// The offset in a UUID's text of each pair of digits.
-const UUID_PAIR_OFFSETS: [usize; 16] = [0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34];
 
 /// Added to the form of an id that is stored without the start and the end of the previous one.
 const HAS_AFFIXES: u8 = 0x80;
@@ -188,9 +180,9 @@ fn is_uuid(form: u8) -> bool {
 
 /// Appends `id` to `output`, and returns its form, which is below 8.
 fn pack_id(id: &[u8], output: &mut Vec<u8>) -> u8 {
-    if let Some((form, packed)) = (0..2).find_map(|form| Some((form, pack_uuid(id, form)?))) {
+    if let Some((form, packed)) = (0..2).find_map(|form| Some((form, pack_uuid(id, form == 1)?))) {
         output.extend_from_slice(&packed);
-        return UUID_FORM + form as u8;
+        return UUID_FORM + form;
     }
     write_varint(id.len() as u64, output);
     let Some(form) = FORMS_BY_SIZE.into_iter().find(|&form| ALPHABETS[form].contains_all(id))
@@ -202,30 +194,11 @@ fn pack_id(id: &[u8], output: &mut Vec<u8>) -> u8 {
     form as u8
 }
 
-fn pack_uuid(id: &[u8], alphabet_index: usize) -> Option<[u8; 16]> {
-    let id: &[u8; UUID_LENGTH] = id.try_into().ok()?;
-    let (codes, mut packed, mut all_codes) = (&UUID_ALPHABETS[alphabet_index].codes, [0; 16], 0);
-    for (byte, offset) in packed.iter_mut().zip(UUID_PAIR_OFFSETS) {
-        let (high, low) = (codes[usize::from(id[offset])], codes[usize::from(id[offset + 1])]);
-        (*byte, all_codes) = (high << 4 | low, all_codes | high | low);
-    }
-    let has_hyphens = UUID_GROUPS[1..].iter().all(|group| id[group.start - 1] == b'-');
-    (has_hyphens && all_codes != NO_CODE).then_some(packed)
-}
-
 /// The inverse of [`pack_id`].
 #[inline]
 fn unpack_id(form: u8, input: &mut &[u8], output: &mut Vec<u8>) -> Option<()> {
     if is_uuid(form) {
-        let digits: &[u8; 16] =
-            UUID_ALPHABETS[usize::from(form - UUID_FORM)].symbols.first_chunk()?;
-        let packed: &[u8; 16] = input.split_off(..16)?.first_chunk()?;
-        let mut text = [b'-'; UUID_LENGTH];
-        for (byte, offset) in packed.iter().zip(UUID_PAIR_OFFSETS) {
-            text[offset] = digits[usize::from(byte >> 4)];
-            text[offset + 1] = digits[usize::from(byte & 0xf)];
-        }
-        output.extend_from_slice(&text);
+        unpack_uuid(input.split_off(..16)?.first_chunk()?, form > UUID_FORM, output);
         return Some(());
     }
     let length = usize::try_from(read_varint(input)?).ok()?;

@@ -6,6 +6,7 @@
 mod hot_cache;
 mod id_codec;
 mod record_codec;
+mod uuid_codec;
 mod varint;
 
 use std::ops::Range;

@@ -151,8 +151,8 @@ impl RecordCodec {
             key[DIGEST_OFFSET..].fill(0);
             self.key[DIGEST_OFFSET..].fill(0);
         }
-        if key != self.key {
-            let shared_length = usize::from(count_common_bits(&key, &self.key) / 8);
+        let shared_length = usize::from(count_common_bits(&key, &self.key) / 8);
+        if shared_length < KEY_BYTES {
             let suffix = trim_trailing_zeros(&key[shared_length..]);
             output.extend_from_slice(&[shared_length as u8, suffix.len() as u8]);
             output.extend_from_slice(suffix);
