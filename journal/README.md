@@ -49,6 +49,7 @@ An entry whose decision was replaced says so below its title.
 - [full-size](full-size.md): 333 million records on each machine; the load, the archive and the herd.
 - [apply-cost](apply-cost.md): the cost of applying writes, and of checkpoints.
 - [batch-throughput](batch-throughput.md): a client's cache of the account filter, one traversal for a changed page, and the roofline of batched writes.
+- [hash-lanes](hash-lanes.md): hashing an entry in SIMD lanes, which is slower, and a faster UUID codec.
 - [burst](burst.md): designs for batched writes on saturated cores, and what each costs.
 - [throughput](throughput.md): checks and writes on saturated cores, beside earlier releases.
 - [wal](wal.md): one frame for each fsync.
