@@ -2,8 +2,10 @@
 
 use freshledger_protocol::limits::FIRST_EPOCH;
 use freshledger_protocol::{
-    Cell, ClusterId, Epoch, Manifest, Member, NodeId, PublicKey, ShardId, ShardMask, decode, encode,
+    Cell, ClusterId, Epoch, LearnerList, Manifest, Member, NodeId, NodeLocation, PublicKey,
+    ShardId, ShardMask, decode, encode,
 };
+use sha2::{Digest, Sha256};
 
 fn build_member(id: u32) -> Member {
     let mut key = [0; 32];
@@ -89,4 +91,17 @@ fn inconsistent_moves_are_invalid() {
         assert!(manifest.validate().unwrap_err().to_string().contains("moves"));
     }
     assert!(build_manifest().begin_move((5..10).map(build_member).collect()).is_err());
+}
+
+/// The fixture of format 3 has one cell and no learner, so it holds none of these.
+#[test]
+fn encodings_of_moves_and_learners_are_those_of_format_3() {
+    let manifest = build_manifest();
+    let learner = NodeLocation::from_member(&build_member(6), 0);
+    let learners = LearnerList::new(manifest.cluster_id).add_learner(learner, &manifest).unwrap();
+    let digest = Sha256::digest(encode(&(add_cell(&manifest), learners)));
+    assert_eq!(
+        hex::encode(digest),
+        "3eb72ca5f7a077d7315a41e2f533fb01375c57c1c31cebdb9ddcfdbf143cc862"
+    );
 }

@@ -23,6 +23,7 @@ use crate::support::{TestCluster, wait_until};
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 /// Inside a fixture: commands, with the results that the version which wrote it got.
 const EXPECTATIONS_FILE: &str = "expectations.json";
+const BACKUP_COMMAND: &str = "cluster backup --dir . --to backup --verify-all";
 const SHARD_COUNT: u8 = 2;
 const STORAGE_SETTINGS: &str =
     "[storage]\ncheckpoint_interval_seconds = 1\nlocal_leaves_mib = 0\nbackup_horizon_days = 0";
@@ -117,6 +118,10 @@ fn check_fixture(path: &Path) {
     assert_eq!(cluster.check_access("plan user:erin"), "owner");
     check_upgrade(&cluster);
     check_index_migration(&cluster);
+    // Fixtures hold a backup from format 3 on. This verifies and continues it.
+    if cluster.path().join("backup").exists() {
+        cluster.run_script(BACKUP_COMMAND);
+    }
 }
 
 /// Once each shard has had writes, the fixture's cursor needs only the leaves that name its results.
@@ -183,6 +188,7 @@ fn write_fixture(path: &Path) {
     cluster.run_command("cluster renew-certificates --dir . --validity 100y").expect_code(0);
     cluster.start_stopped_nodes().unwrap();
     write_records(&cluster);
+    cluster.run_script(BACKUP_COMMAND);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     runtime.block_on(assert_expired_grant_is_rejected(&cluster));
     runtime.block_on(fill_first_segment(&cluster));
