@@ -1,6 +1,5 @@
 //! Compares two trusted heads of one shard, and keeps them as evidence if they conflict.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -48,15 +47,15 @@ impl ForkEvidence {
         &self.kind
     }
 
-    /// Returns whether the shard has no member in both heads' manifests, as after a restore of the
-    /// cluster from a backup.
+    /// Returns whether the newer of the heads' manifests has retired every member that the shard has
+    /// in the older one, as after a restore from a backup. A move of the shard retires none.
     pub fn has_disjoint_members(&self) -> bool {
-        let [smaller, larger] = [&self.heads.smaller, &self.heads.larger].map(|head| {
-            let cells = head.manifest().cells.iter();
-            let cells = cells.filter(|cell| cell.shards.contains(head.shard));
-            BTreeSet::from_iter(cells.flat_map(|cell| &cell.members).map(|member| member.id))
-        });
-        smaller.is_disjoint(&larger)
+        let HeadPair { smaller, larger } = &self.heads;
+        let mut manifests = [smaller.manifest(), larger.manifest()];
+        manifests.sort_by_key(|manifest| manifest.version);
+        let [older, newer] = manifests;
+        let cells = older.cells.iter().filter(|cell| cell.shards.contains(smaller.shard));
+        cells.flat_map(|cell| &cell.members).all(|member| newer.find_node_cell(member.id).is_none())
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::fmt::Debug;
 
-use freshledger_protocol::Epoch;
 use freshledger_protocol::wire::ShardRequest;
+use freshledger_protocol::{Epoch, Manifest, ShardId};
 use freshledger_verifier::*;
 
 use crate::ledger::*;
@@ -157,6 +157,35 @@ fn larger_head_of_an_older_epoch_is_a_fork() {
     let answer = verify_single(&pending, ledger.certify_answers(pending.request().nonce, answers));
     expect_delivery(tracker.accept_answer(answer.unwrap()).unwrap());
     assert_eq!(expect_fork(tracker.accept_answer(old_epoch_answer)), ForkKind::ConflictingHeads);
+}
+
+#[test]
+fn fork_suggests_a_restore_only_if_the_earlier_members_are_retired() {
+    let initial = build_manifest(2, 1, 1);
+    let new_members = build_manifest(4, 1, 1).cells.remove(1).members;
+    let moved = initial.begin_move(new_members).unwrap().hand_over_shards().unwrap();
+    // Empty logs of two epochs have different heads of one size.
+    let certify_head = |manifest: &Manifest| {
+        let (shard, cell) = (ShardId(1), manifest.cells.last().unwrap());
+        let mut tracker = HeadTracker::new(sign_manifest(manifest.clone()));
+        let (nonce, mut ledger) = (generate_nonce(), TestLedger::new(2, ""));
+        let pending = tracker.begin_request(nonce, false, vec![ShardRequest::new(shard, 0)]);
+        let mut answers = ledger.answer_request(pending.request()).answers;
+        answers[0].head.epoch = cell.epoch;
+        let mut response = ledger.certify_answers(nonce, answers);
+        let signers = cell.members[..3].iter().map(|member| member.id.0);
+        response.certificate.signatures =
+            signers.map(|node| sign_round(&response.certificate, node, shard.into())).collect();
+        let answer = verify_single(&pending, response).unwrap();
+        expect_delivery(tracker.accept_answer(answer).unwrap()).head().clone()
+    };
+    for (later, expected) in [(build_manifest(2, 6, 6), true), (moved, false)] {
+        for (first, second) in [(&initial, &later), (&later, &initial)] {
+            let result = HeadPair::new(certify_head(first), certify_head(second));
+            let Err(VerifyError::Fork(evidence)) = result else { panic!("{result:?}") };
+            assert_eq!(evidence.to_string().contains("cluster restore"), expected, "{evidence}");
+        }
+    }
 }
 
 #[test]
