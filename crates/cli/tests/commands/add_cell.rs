@@ -215,6 +215,26 @@ fn backups_from_before_and_after_a_move_are_restored_to_both_cells() {
     cluster.run_successfully("audit");
 }
 
+#[test]
+fn unconfirmed_restore_leaves_a_copying_cell_unchanged() {
+    let cluster = TestCluster::start();
+    let (_, cell) = cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_local_members(&cell, cluster.launcher()).unwrap();
+    cluster.run_successfully(BACKUP);
+    let read_state = || {
+        let has_identity = cluster.path().join("nodes/6/tls.pem").exists();
+        let list_version = cluster.load_learners().unwrap().version;
+        (cluster.find_pid(NodeId(6)).unwrap(), has_identity, list_version)
+    };
+    let expected = read_state();
+    cluster.run_command("cluster restore --dir . --from backup").expect_error(2, "--yes");
+    assert_eq!(read_state(), expected);
+
+    lose_all_disks(&cluster);
+    assert_eq!(restore_and_start(&cluster)["nodes"], json!([11, 12, 13, 14, 15]));
+    assert_eq!(read_state(), (None, false, expected.2 + 1));
+}
+
 /// A deleted file keeps its disk space while it is open.
 fn has_open_file(cluster: &TestCluster, node: NodeId, path_part: &str) -> bool {
     let pid = cluster.find_pid(node).unwrap().unwrap();

@@ -65,6 +65,9 @@ impl ClusterDirectory {
         while !exceeds_epochs(&manifest, backup) {
             (manifest, successors) = self.replace_all_members(&manifest)?;
         }
+        if let MovePhase::Copying(cell) = &previous.move_phase {
+            self.discard_cell(cell)?;
+        }
         let signed = SignedManifest::new(manifest.clone(), &root.to_signing_key());
         let trusted =
             TrustedManifest::open(&self.root_key, signed.clone()).with_path(&self.path)?;
@@ -116,18 +119,19 @@ impl ClusterDirectory {
             .try_for_each(|config| require_empty_directory(&config.data_directory))
     }
 
+    /// Changes no file, because [`Self::validate_restore`] also calls it.
     fn replace_all_members(
         &self,
         previous: &Manifest,
     ) -> Result<(Manifest, Vec<Successor>), ClusterError> {
         let (mut manifest, mut successors) = (previous.clone(), Vec::new());
         // Every cell is built from the backup, so an unfinished move needs no further step.
-        if let MovePhase::Copying(cell) = std::mem::take(&mut manifest.move_phase) {
-            self.discard_cell(&cell)?;
-        }
+        manifest.move_phase = MovePhase::Complete;
         let learners = self.load_learners()?;
         for member in previous.members() {
-            let id = learners.compute_unused_node_id(&manifest);
+            // Only `previous` has the ids of a copying cell.
+            let id =
+                learners.compute_unused_node_id(previous).max(manifest.compute_unused_node_id());
             if self.has_hosted_node(id) {
                 return Err(ClusterError::AlreadyExists { path: self.node_directory(id) });
             }
