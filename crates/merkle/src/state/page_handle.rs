@@ -257,6 +257,7 @@ impl PageHandle {
         let mut resident = self.resident.write();
         if resident.is_none() {
             *resident = Some(page);
+            self.is_read_queued.store(false, Relaxed);
             drop(resident);
             stored.source.admit_page(self, resident_bytes);
         }

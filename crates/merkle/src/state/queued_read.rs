@@ -16,8 +16,10 @@ impl QueuedRead {
         self.0.read_ahead();
     }
 
-    /// Starts all `reads`, and waits until their pages are resident.
-    pub fn load_pages(reads: Vec<Self>) {
+    /// Starts all `reads`, and waits until their pages are resident. It skips a page that another
+    /// thread has read meanwhile: the proof has probably used it, and it may be evicted already.
+    pub fn load_pages(mut reads: Vec<Self>) {
+        reads.retain(|read| read.0.is_read_queued.load(Relaxed));
         let pages = Vec::from_iter(reads.iter().map(|read| Arc::clone(&read.0)));
         reads.into_iter().for_each(Self::start_read);
         // A failed load queues the page for repair, and the proof reports it.

@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use freshledger_merkle::state::{
-    KEY_MIN, PAGE_BYTES, PageAccess, PageError, PageHandle, PageLocation, PageSource, StateTree,
+    KEY_MIN, PAGE_BYTES, PageAccess, PageError, PageHandle, PageLocation, PageSource, QueuedRead,
+    StateTree,
 };
 
 use crate::reference::*;
@@ -161,6 +162,18 @@ fn missing_page_is_queued_once_and_read_only_when_the_read_is_started() {
     tree.get(&key).unwrap();
     tree.queue_reads([key], &mut reads);
     assert!(reads.is_empty());
+}
+
+#[test]
+fn queued_read_is_skipped_once_a_proof_has_read_its_page() {
+    let (tree, source) = build_evicted_tree(&make_documents(500, 4));
+    let (queries, mut reads) = (make_check_queries(7, 1), Vec::new());
+    tree.queue_reads([queries[0].first], &mut reads);
+    tree.prove(&queries, PageAccess::Load).unwrap();
+    source.store_and_evict_pages(&tree);
+    assert_eq!((reads.len(), source.take_read_count()), (1, 1));
+    QueuedRead::load_pages(reads);
+    assert_eq!(source.take_read_count(), 0);
 }
 
 #[test]
