@@ -93,11 +93,15 @@ impl CellClient {
     }
 
     /// Finds a request on an unresponsive connection, or a late one whose node is reported as slow.
+    /// A bulk request is never late, because it may wait for seconds on any node.
     fn find_avoided_request(&self, context: &mut Context) -> Option<(NodeId, u64)> {
         let connection =
             self.list_with_alternative().find(|it| it.is_unresponsive() || it.is_slow())?;
-        let (id, request) = (self.requests.list_requests(connection.node))
-            .find(|(_, request)| connection.is_unresponsive() || request.is_first_attempt())?;
+        let (id, request) =
+            (self.requests.list_requests(connection.node)).find(|(_, request)| {
+                connection.is_unresponsive()
+                    || (request.is_first_attempt() && request.class != Class::Bulk)
+            })?;
         let is_late = connection.is_unresponsive()
             || context.has_reached(Timer::Hedge, request.sent_at + connection.suspicion_delay);
         is_late.then_some((connection.node, id))

@@ -181,6 +181,20 @@ fn late_request_leaves_a_slow_node_only_if_the_spare_is_not_slow() {
 }
 
 #[test]
+fn bulk_request_stays_on_a_slow_node() {
+    let (mut harness, _, spare) = Harness::with_spare(0);
+    let result = harness.start_call(async |client| {
+        client.with_bulk_priority().fetch_head(ShardId(0)).await.is_ok()
+    });
+    let request = harness.take_request();
+    harness.send_watch_response(spare, Response::MemberSlow);
+    harness.advance_ms(900);
+    assert!(harness.requests.is_empty());
+    harness.send_answer(&request);
+    assert_eq!(result.take(), Some(true));
+}
+
+#[test]
 fn new_client_avoids_a_slow_node_with_one_further_trip_also_while_a_zone_drops_packets() {
     for (first_zone_state, slow_state) in [NodeState::Live, NodeState::DropsPackets]
         .into_iter()
