@@ -203,8 +203,14 @@ impl<Address> Admission<Address> {
     }
 
     /// Records how long a certified request of `class` waited for a response, with any disk reads.
-    pub(crate) fn record_proof_latency(&self, class: Class, latency: Duration) {
-        self.disk_limits.lock()[class].record_latency(latency);
+    /// `service_time` also includes its round.
+    pub(crate) fn record_proof_latency(
+        &self,
+        class: Class,
+        latency: Duration,
+        service_time: Duration,
+    ) {
+        self.disk_limits.lock()[class].record_latency(latency, service_time);
     }
 
     /// Like [`Self::record_latency`], for a request of `class` that then needs a disk reader.

@@ -7,7 +7,8 @@ use std::time::Duration;
 use freshledger_protocol::schedule::Class;
 
 use crate::tuning::{
-    DEFERRABLE_QUEUE_DELAY_MAX, DISK_QUEUE_DELAY_MAX, RESPONSES_PER_MISS_MAX, WINDOW_STEP_DIVISOR,
+    DEFERRABLE_QUEUE_DELAY_MAX, DISK_QUEUE_DELAY_MAX, RESPONSES_PER_MISS_MAX, STALL_TIMEOUT,
+    WINDOW_STEP_DIVISOR,
 };
 use crate::window::take_median;
 
@@ -17,6 +18,8 @@ pub(crate) struct DiskLimit {
     size: Option<usize>,
     /// The waits of the class for proofs since the last tick.
     latencies: Vec<Duration>,
+    /// The same waits, each with the duration of its round.
+    service_times: Vec<Duration>,
     /// The waits for a client thread, since the last tick, of its requests that needed a disk reader.
     thread_waits: Vec<Duration>,
     /// How long its oldest task has waited in a [`DiskQueue`](crate::DiskQueue).
@@ -24,8 +27,9 @@ pub(crate) struct DiskLimit {
 }
 
 impl DiskLimit {
-    pub(crate) fn record_latency(&mut self, latency: Duration) {
+    pub(crate) fn record_latency(&mut self, latency: Duration, service_time: Duration) {
         self.latencies.push(latency);
+        self.service_times.push(service_time);
     }
 
     pub(crate) fn record_miss(&mut self, thread_wait: Duration) {
@@ -56,13 +60,19 @@ impl DiskLimit {
     fn detect_overload(&mut self, class: Class) -> bool {
         let has_misses = self.thread_waits.len() * RESPONSES_PER_MISS_MAX >= self.latencies.len();
         let thread_wait = take_median(&mut self.thread_waits).filter(|_| has_misses);
-        let has_queue = match class {
+        let latency = take_median(&mut self.latencies);
+        // A round waits for the apply threads, whose reads share the device. It can absorb the whole
+        // wait for the pages that are read ahead, and leave none for the proof.
+        let service_time =
+            take_median(&mut self.service_times).filter(|_| self.queue_delay < STALL_TIMEOUT);
+        match class {
             Class::Read | Class::Bulk => {
-                self.queue_delay + thread_wait.unwrap_or_default() > DEFERRABLE_QUEUE_DELAY_MAX
+                latency.max(service_time) > Some(DISK_QUEUE_DELAY_MAX)
+                    && self.queue_delay + thread_wait.unwrap_or_default()
+                        > DEFERRABLE_QUEUE_DELAY_MAX
             }
-            _ => self.queue_delay > DISK_QUEUE_DELAY_MAX,
-        };
-        take_median(&mut self.latencies) > Some(DISK_QUEUE_DELAY_MAX) && has_queue
+            _ => latency > Some(DISK_QUEUE_DELAY_MAX) && self.queue_delay > DISK_QUEUE_DELAY_MAX,
+        }
     }
 }
 
@@ -76,8 +86,25 @@ mod tests {
             [(Class::Read, 50, Some(6_000)), (Class::Read, 1, None), (Class::Restore, 50, None)]
         {
             let mut limit = DiskLimit::default();
-            (0..100).for_each(|_| limit.record_latency(Duration::from_millis(40)));
+            let latency = Duration::from_millis(40);
+            (0..100).for_each(|_| limit.record_latency(latency, latency));
             (0..miss_count).for_each(|_| limit.record_miss(Duration::from_millis(10)));
+            assert_eq!(limit.adapt_size(class, 8_000, 1_000, 10_000), expected);
+        }
+    }
+
+    #[test]
+    fn slow_rounds_limit_reads_only_while_a_responsive_disk_has_a_queue() {
+        for (class, service_time_ms, queue_delay_ms, expected) in [
+            (Class::Read, 150, 50, Some(6_000)),
+            (Class::Read, 150, 0, None),
+            (Class::Read, 150, 5_000, None),
+            (Class::Read, 10, 50, None),
+            (Class::Restore, 150, 50, None),
+        ] {
+            let queue_delay = Duration::from_millis(queue_delay_ms);
+            let mut limit = DiskLimit { queue_delay, ..DiskLimit::default() };
+            limit.record_latency(Duration::from_millis(1), Duration::from_millis(service_time_ms));
             assert_eq!(limit.adapt_size(class, 8_000, 1_000, 10_000), expected);
         }
     }

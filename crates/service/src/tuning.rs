@@ -33,7 +33,7 @@ pub(crate) const BULK_LATENCY_MARGIN: Duration = Duration::from_millis(2);
 pub(crate) const BULK_SAMPLE_COUNT_MIN: usize = 10;
 /// The reads' latency without bulk work is averaged over about this many ticks.
 pub(crate) const BULK_BASELINE_TICK_COUNT: u32 = 32;
-/// While their proofs take [`DISK_QUEUE_DELAY_MAX`], this wait for a thread limits reads and bulk work.
+/// While their rounds and proofs take [`DISK_QUEUE_DELAY_MAX`], this wait for a thread limits reads and bulk work.
 /// Their misses also cost CPU time, of which classes have no shares.
 pub(crate) const DEFERRABLE_QUEUE_DELAY_MAX: Duration = Duration::from_millis(5);
 /// The misses of a class count if at least one in this many of its responses has one.

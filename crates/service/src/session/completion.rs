@@ -200,7 +200,11 @@ impl<Address: Clone> Session<Address> {
             ..
         } = self.requests[&handle];
         if matches!(response, Response::Certified(_)) {
-            self.service.admission.record_proof_latency(class, now - certified_at);
+            self.service.admission.record_proof_latency(
+                class,
+                now - certified_at,
+                now - admitted_at,
+            );
             if self.disk_busy_at.is_none_or(|busy_at| busy_at < certified_at) {
                 self.service.admission.record_latency(now - certified_at);
             }
