@@ -174,6 +174,9 @@ SCENARIOS: dict[str, Callable[[Cell], None]] = {
     "reconcile": measure_reconcile,
     "reconcile-large": lambda cell: measure_reconcile(cell, 3000),
     "restart": lambda cell: measure_cold(cell, "restart", 2 * STATE_MIB),
+    "immediate": lambda cell: measure_cold(
+        cell, "immediate", 2 * STATE_MIB, "--zipf 0.7 --warmup 0s"
+    ),
     "fifth": lambda cell: measure_cold(cell, "fifth", STATE_MIB // 5),
     # The warm-up of this small state takes only seconds, so this prolongs its beginning.
     "uncached": lambda cell: measure_cold(cell, "uncached", STATE_MIB // 20, "--zipf 0.7"),

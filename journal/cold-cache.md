@@ -104,6 +104,55 @@ The next step would be to limit the fleet's reads by that wait.
 A document that is not cached gives no hint, so most cold restores send a second follow-up. The node dropped their versions 250 ms after the first, which would cause a second certificate.
 It now retains them if the connection has needed the disk. All rows have that change, so its gain was not measured.
 
+## The round hid the overload
+
+With a twentieth of the cache, a node needs at least 171,000 reads for 10 s of load, and its disk allows 112,500 in that time. So checks must wait for seconds, but restores need not.
+Of the blocks read, clients cause 67 to 82%, the apply threads 11 to 20% and the checkpoints' relocation 6 to 12%. A node uses about one of its three CPUs.
+
+The limit for reads required a median wait of 30 ms for proofs, but that median was 10 ms. The apply threads waited for the saturated disk, a restore's second trip waited 140 to 170 ms
+for them, and the pages that were read ahead arrived meanwhile. The limit for reads and bulk work now counts the round too. It does not once the oldest disk task has waited 400 ms,
+because a hung disk beside slow rounds would then stop cached reads. A queued read is also skipped if a proof has read its page first.
+
+The builds alternated on a busy machine. Each cell lists its runs in order, in ms.
+
+| `scaled_cell.py` | `5e385e0` | **Now** |
+| --- | --- | --- |
+| `uncached`: herd p99 | 1,004; 4,227; 864; 2,785; 2,523 | **5,734**; 293; 313; 573; 346 |
+| write p99 | 1,376; 1,999; 831; 1,155; 1,769 | **timeout**; 239; 233; 375; 253 |
+| failed check calls | 4,392; 15,833; 1,910; 5,880; 2,293 | **25,956**; 0; 0; 0; 0 |
+| elections | 5; 43; 20; 20; 16 | 6; 0; 4; 0; 0 |
+| signatures of a restore | 11; 15; 10; 12; 13 | 16; 7; 7; 8; 7 |
+| `immediate`, a real restart with evicted page files: herd p99 | 86; 14; 14 | 153; 31; 15 |
+| `fifth`: herd p99 | 15; 16 | 16; 13 |
+| `warm`, with evicted page files: herd p99 | 31 | 13 |
+
+**The first run collapsed**, and 12,856 writes failed. Writes stopped for 5 s after its first second, while a build ran on the same disk. The mean fsync took 5 ms instead of 0.9
+on all nodes, so the disk probably stalled. The cell did not recover within the run. **The target of 3x stays missed**, and the checks' p99 is 8 s of a timeout of 10,
+so a longer overload would still fail some. A real restart shows no gain: no call failed in either build, and its p99 was higher in each pair, in which the new build ran first.
+
+The extra signatures probably come from no further round: a batch that waits 10 ms for the disk leaves in several responses, and each repeats the certificate.
+
+These [variants](../experiments/disk-overload-variants.patch) ran with a herd of 5 s, most of them once. Equal runs differ by a factor of two or more.
+
+| Variant | Herd p99 | Write p99 |
+| --- | --- | --- |
+| `5e385e0` | 1,384 | 1,384 |
+| 21 apply threads | 1,360 | 360 |
+| A: skip pages that were read meanwhile | 963 | 819 |
+| B: a disk limit only for reads | 561 | 586 |
+| A, B | 664 | 754 |
+| A, B, no read-ahead for checks | 1,212 | 1,008 |
+| A, B, an eighth of the smallest limit | 1,696 | 1,999 |
+| A, B, 21 apply threads, batches held for 100 ms and overtaken after 320 | 623 | 367 |
+| A, B, 2 read-ahead threads for checks | 1,098 | 1,417 |
+| A, B, 4 of 16 read-ahead and 8 proof threads for checks | 942 | 672 |
+| A, B, 1 of 16 read-ahead and 2 proof threads for checks | 467; 213 | 281; 158 |
+| **A, and C: the limit counts the round** | 291 | 249 |
+| A, B, C | 705 | 449 |
+| A, B, C, the longest wait of a tick as the queue's delay | 237 | 254 |
+
+The gain of A alone is within the noise. Three threads for checks would leave a disk with a longer latency idle, and the longest wait would limit reads after each large batch.
+
 ## Limits
 
 - The warm-up's 128 MiB/s and the scrubs' quarter rate while clients wait are estimates. A warm-up of 5 million pages can then take 150 s instead of 33.
