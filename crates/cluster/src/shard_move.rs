@@ -89,7 +89,10 @@ impl ClusterDirectory {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let current = self.load_manifest()?;
         let MovePhase::Copying(cell) = &current.move_phase else { return Ok(()) };
-        let wait_until_copied = || self.wait_until_nodes_active(&list_member_ids(cell), timeout);
+        let wait_until_copied = || {
+            self.wait_until_nodes_active(&list_member_ids(cell), timeout)?;
+            require_unfenced(&self.query_members(&current)?)
+        };
         let next = self.sign_next_manifest(current.hand_over_shards()?, wait_until_copied)?;
         self.commit_next_manifest(&next, timeout)
     }
@@ -113,8 +116,9 @@ impl ClusterDirectory {
             };
             Ok(reports.iter().find(is_incomplete).map(NodeReport::describe_state))
         };
+        // This also precedes a resumed installation, because the nodes' own check omits log segments.
+        wait_until_resolved(timeout, describe_incomplete)?;
         let wait_until_complete = || {
-            wait_until_resolved(timeout, describe_incomplete)?;
             std::thread::sleep(SOURCE_EXPIRY_DELAY);
             // A member may have lost its disk during the delay.
             wait_until_resolved(timeout, describe_incomplete)
@@ -152,13 +156,14 @@ impl ClusterDirectory {
         nodes.into_iter().try_for_each(|node| self.decommission_node(node))
     }
 
+    fn query_members(&self, manifest: &TrustedManifest) -> Result<Vec<NodeReport>, ClusterError> {
+        self.query_nodes(manifest, &Vec::from_iter(manifest.members().map(|member| member.id)))
+    }
+
     fn check_movable(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
-        let nodes = Vec::from_iter(manifest.members().map(|member| member.id));
-        let reports = self.query_nodes(manifest, &nodes)?;
+        let reports = self.query_members(manifest)?;
         self.require_newest_manifest(manifest, &reports)?;
-        if let Some(shard) = reports.iter().find_map(|node| node.details.fenced_shards.first()) {
-            return Err(ClusterError::Unavailable { reason: format!("shard {shard} is fenced") });
-        }
+        require_unfenced(&reports)?;
         for cell_index in 0..manifest.cells.len() {
             let is_ready = |node: &&NodeReport| {
                 (node.cell, node.state) == (cell_index, NodeState::Active)
@@ -205,6 +210,16 @@ impl ClusterDirectory {
         self.copy_manifest_to_clients(next.signed())?;
         let path = self.path.join(NEXT_MANIFEST_FILE);
         fs::rename(&path, self.path.join(MANIFEST_FILE)).with_path(&path)
+    }
+}
+
+/// A fenced shard is never activated in the new cell, so its move could not end after the handover.
+fn require_unfenced(reports: &[NodeReport]) -> Result<(), ClusterError> {
+    match reports.iter().find_map(|node| node.details.fenced_shards.first()) {
+        Some(shard) => {
+            Err(ClusterError::Unavailable { reason: format!("shard {shard} is fenced") })
+        }
+        None => Ok(()),
     }
 }
 

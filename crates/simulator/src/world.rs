@@ -43,6 +43,11 @@ impl World {
         self.hosts[node].get_status()
     }
 
+    /// Returns the number of records in the WAL of `node`.
+    pub fn count_wal_records(&self, node: u32) -> usize {
+        self.hosts[node].count_wal_records()
+    }
+
     /// Returns the counters of the process of `node`.
     pub fn get_metrics(&self, node: u32) -> freshledger_replica::NodeMetrics {
         self.hosts[node].get_metrics()

@@ -125,6 +125,9 @@ fn move_resumes_after_each_step() {
     interrupt_before_rename(&cluster, || cluster.finish_move(TIMEOUT));
     // A lower bound, which holds at any speed: no expiry from the source cell outlives the move.
     assert!(started_at.elapsed() > Duration::from_millis(WRITE_LIFETIME_MS_MAX));
+    // A resumed step repeats the check, although its manifest is signed.
+    cluster.kill_nodes(&[6, 7, 8].map(NodeId)).unwrap();
+    assert!(matches!(cluster.finish_move(Duration::ZERO), Err(ClusterError::Timeout { .. })));
 
     assert_eq!(cluster.run_successfully(ADD_CELL)["cell"], 1);
     assert_eq!(cluster.run_successfully(&format!("{ADD_CELL} --cells 2"))["cell"], 1);

@@ -9,7 +9,7 @@ use tokio::task::block_in_place;
 
 use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
 use crate::raw_connection::{fetch_endpoint, find_document};
-use crate::support::{TestCluster, copy_directory, list_field, wait_until};
+use crate::support::{TIMEOUT, TestCluster, copy_directory, list_field, wait_until};
 
 const READER_CHECK: &str = "check plan user:alice --config reader.toml";
 const FENCED_ERROR: &str = "because a client proved a rollback or fork";
@@ -22,7 +22,7 @@ fn reboot_cell(cluster: &TestCluster, copy: impl Fn(&Path, &Path)) {
         copy(&data_directory, &data_directory.with_extension("backup"));
     }
     cluster.start_stopped_nodes().unwrap();
-    cluster.wait_until_active(crate::support::TIMEOUT).unwrap();
+    cluster.wait_until_active(TIMEOUT).unwrap();
 }
 
 /// Makes the cell lose a revocation that the writer has seen, and returns its shard.
@@ -160,4 +160,16 @@ fn backup_keeps_the_previous_head_of_a_fenced_shard_and_updates_the_others() {
     cluster.run_successfully(BACKUP);
     let preview = cluster.run_command("cluster restore --dir . --from backup --json");
     assert_eq!(preview.expect_json(2)["fenced_shards"], json!([]));
+}
+
+#[test]
+fn a_fence_during_the_copy_prevents_the_handover() {
+    let cluster = TestCluster::start();
+    let shard = lose_revocation(&cluster);
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    cluster.run_json("check plan user:alice").expect_error(4, "and fenced shard");
+    let error = cluster.hand_over_shards(TIMEOUT).unwrap_err().to_string();
+    assert!(error.contains(&format!("shard {shard} is fenced")), "{error}");
+    cluster.run_successfully("cluster add-cell --dir . --cancel");
 }

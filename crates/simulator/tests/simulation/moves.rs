@@ -22,9 +22,13 @@ const MOVED_SHARD: ShardId = ShardId(SHARD_COUNT - 1);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn find_moved_document() -> u32 {
+    find_document(MOVED_SHARD)
+}
+
+fn find_document(shard: ShardId) -> u32 {
     let build_body =
         |document| build_document_write(document, DocumentChange::Revoke(Principal::Anyone));
-    (0..u32::MAX).find(|it| build_body(*it).compute_shard(SHARD_COUNT) == MOVED_SHARD).unwrap()
+    (0..u32::MAX).find(|it| build_body(*it).compute_shard(SHARD_COUNT) == shard).unwrap()
 }
 
 fn build_bodies(change: DocumentChange) -> Vec<WriteBody> {
@@ -56,7 +60,11 @@ fn check_result(world: &mut World, expected: CallResult, property: Property) -> 
 
 /// Returns one cell that holds the grant. Its disks' backups are from that moment.
 fn start_one_cell() -> ScriptResult<World> {
-    let mut world = World::new(Config { shard_count: SHARD_COUNT, ..Config::default() }, 0)?;
+    start_configured_cell(Config::default())
+}
+
+fn start_configured_cell(config: Config) -> ScriptResult<World> {
+    let mut world = World::new(Config { shard_count: SHARD_COUNT, ..config }, 0)?;
     world.run_for(3 * SECOND)?;
     let grant = build_bodies(DocumentChange::Grant(build_user(0), Role::Editor));
     complete_change(&mut world, &NODES, Call::Write(grant))?;
@@ -188,6 +196,70 @@ fn copied_entries_survive_a_reboot_and_two_lost_disks_after_the_source_deleted_t
     restart_damaged(&mut world, 7, DiskFault::RollBack)?;
     world.wait_until_activated(&NEW_NODES)?;
     check_result(&mut world, DENIED, Property::Durability)
+}
+
+/// Without a backup, a rollback restores the formatted disk, like a second copy of a node directory.
+#[test]
+fn a_move_that_three_members_completed_survives_the_loss_of_two_of_their_disks() -> ScriptResult {
+    for fault in [DiskFault::Wipe, DiskFault::RollBack] {
+        for damaged_nodes in [[6, 7], [6, 8], [7, 8]] {
+            let mut world = start_with_copy()?;
+            world.partition_network(&[&[1, 2, 3, 4, 5, 6, 7, 8]])?;
+            revoke_access(&mut world, &NODES)?;
+            hand_over_through(&mut world, 6)?;
+            assert!(world.offer_completion(6)?);
+            world.run_for(SECOND)?;
+            assert!(NODES.iter().all(|it| world.get_status(*it).unwrap().manifest_version == 4));
+            world.partition_network(&[&[damaged_nodes, [9, 10]].concat()])?;
+            restart_nodes(&mut world, &NEW_NODES, CrashKind::PowerLoss)?;
+            damaged_nodes.iter().try_for_each(|it| restart_damaged(&mut world, *it, fault))?;
+            assert_eq!(run_old_client_check(&mut world, &[1, 9, 10])?, CallResult::Unknown);
+            world.heal_faults()?;
+            world.wait_until_activated(&NEW_NODES)?;
+            check_result(&mut world, DENIED, Property::Durability)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn entries_after_the_seal_do_not_block_wal_truncation() -> ScriptResult {
+    const WRITE_COUNT: usize = 100;
+    let mut world =
+        start_configured_cell(Config { checkpoint_probability: 1.0, ..Config::default() })?;
+    copy_shards(&mut world)?;
+    hand_over_through(&mut world, 6)?;
+    let body =
+        build_document_write(find_document(ShardId(0)), DocumentChange::Revoke(build_user(1)));
+    // Each election appends an entry after the seal. The second restart replays a truncated WAL.
+    for _ in 0..2 {
+        restart_nodes(&mut world, &NODES, CrashKind::PowerLoss)?;
+        world.wait_until_active(&NODES)?;
+        for _ in 0..WRITE_COUNT {
+            world.complete_call(WRITER, &NODES, Call::Write(vec![body.clone()]))?;
+            world.run_for(SECOND / 50)?;
+        }
+        world.run_for(SECOND)?;
+        let record_counts = NODES.map(|node| world.count_wal_records(node));
+        assert!(record_counts.iter().all(|count| *count < WRITE_COUNT / 5), "{record_counts:?}");
+    }
+    world.complete_move()?;
+    check_result(&mut world, ALLOWED, Property::Durability)
+}
+
+#[test]
+fn a_learner_with_the_old_manifest_does_not_serve_a_moved_shard() -> ScriptResult {
+    let mut world = start_with_copy()?;
+    let learner = world.add_learner()?;
+    world.wait_until_active(&[learner])?;
+    world.partition_network(&[&[1, 2, 3, 6, 7, 8], &[4, 5, learner]])?;
+    hand_over_through(&mut world, 6)?;
+    revoke_access(&mut world, &[1, 6])?;
+    assert_eq!(run_old_client_check(&mut world, &[learner])?, CallResult::Unknown);
+    assert_eq!(world.get_status(learner).unwrap().manifest_version, 2);
+    world.heal_faults()?;
+    assert_eq!(run_old_client_check(&mut world, &[learner])?, DENIED);
+    Ok(())
 }
 
 #[test]
