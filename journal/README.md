@@ -13,7 +13,7 @@ An entry whose decision was replaced says so below its title.
 - [uncertified-responses](uncertified-responses.md): a lease for hints and consistency proofs.
 - [learners](learners.md): serving reads without a vote, with one certificate for many nodes.
 - [shard-moves](shard-moves.md): a seal and a new Raft group on the same log; what shortens the pause, and what the simulator found.
-- [shard-moves-review](shard-moves-review.md): a partial review; the delay that R7 needs, and what remains unreviewed.
+- [shard-moves-review](shard-moves-review.md): a model's verdicts on the nodes' part in a move, the delay that R7 needs, and why three copies suffice.
 - [shard-moves-client-review](shard-moves-client-review.md): a model's review of clients and backups during a move; an unconfirmed restore deleted the new cell's keys.
 - [add-cell](add-cell.md): the command, the client and the storage in a move of shards, and the pause on loopback.
 - [group-checks](group-checks.md): an allow that rests on two shards.

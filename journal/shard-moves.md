@@ -78,4 +78,4 @@ finishes a move, because a move does not end while the cells disagree about the 
 - Only the new cell's members check that a phase is due. A source accepts any manifest that the root key has signed.
 - The observer exempts an expiry from R7 if any five hosts' median could have lost time, so with several cells only the
   script tests the comparison with the source's clocks.
-- The simulator has learners only in the first cell. No test shows the WAL's truncation during an unfinished move.
+- The simulator has learners only in the first cell.

@@ -198,19 +198,31 @@ fn copied_entries_survive_a_reboot_and_two_lost_disks_after_the_source_deleted_t
     check_result(&mut world, DENIED, Property::Durability)
 }
 
+/// Completes a move while nodes 9 and 10 lack the revocation, and also the seal unless `have_seal`.
+fn complete_move_with_three_members(have_seal: bool) -> ScriptResult<World> {
+    let mut world = start_with_copy()?;
+    if have_seal {
+        hand_over_through(&mut world, 6)?;
+    }
+    world.partition_network(&[&[1, 2, 3, 4, 5, 6, 7, 8]])?;
+    revoke_access(&mut world, &[1, 6])?;
+    if !have_seal {
+        hand_over_through(&mut world, 6)?;
+    }
+    assert!(world.offer_completion(6)?);
+    world.run_for(SECOND)?;
+    assert!(NODES.iter().all(|it| world.get_status(*it).unwrap().manifest_version == 4));
+    Ok(world)
+}
+
 /// Without a backup, a rollback restores the formatted disk, like a second copy of a node directory.
 #[test]
 fn a_move_that_three_members_completed_survives_the_loss_of_two_of_their_disks() -> ScriptResult {
-    for fault in [DiskFault::Wipe, DiskFault::RollBack] {
+    let faults = [DiskFault::Wipe, DiskFault::RollBack];
+    for (fault, have_seal) in faults.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         for damaged_nodes in [[6, 7], [6, 8], [7, 8]] {
-            let mut world = start_with_copy()?;
-            world.partition_network(&[&[1, 2, 3, 4, 5, 6, 7, 8]])?;
-            revoke_access(&mut world, &NODES)?;
-            hand_over_through(&mut world, 6)?;
-            assert!(world.offer_completion(6)?);
-            world.run_for(SECOND)?;
-            assert!(NODES.iter().all(|it| world.get_status(*it).unwrap().manifest_version == 4));
-            world.partition_network(&[&[damaged_nodes, [9, 10]].concat()])?;
+            let mut world = complete_move_with_three_members(have_seal)?;
+            world.partition_network(&[&[&NODES[..], &damaged_nodes, &[9, 10]].concat()])?;
             restart_nodes(&mut world, &NEW_NODES, CrashKind::PowerLoss)?;
             damaged_nodes.iter().try_for_each(|it| restart_damaged(&mut world, *it, fault))?;
             assert_eq!(run_old_client_check(&mut world, &[1, 9, 10])?, CallResult::Unknown);
