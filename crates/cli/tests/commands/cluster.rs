@@ -110,7 +110,7 @@ fn version_and_status_name_the_release_and_the_format_versions() {
     assert_eq!(get_versions(0), json!([null, null, null]));
     assert_eq!(get_versions(1), json!([release, newest, newest]));
     let text = cluster.run_command("cluster status --dir .").stdout;
-    assert_eq!(text.matches(&format!("{release}  {newest} of {newest}")).count(), 4, "{text}");
+    assert_eq!(text.matches(&format!("{release:7}  {newest} of {newest}")).count(), 4, "{text}");
 }
 
 #[test]
