@@ -36,3 +36,9 @@ at 15 ms, 77% of the clients took their own zone. [The third connect has returne
 
 When a zone returns during a herd, new clients reach its nodes before they have caught up, and the herd's p99 is about 1 s. Trying another zone after the first refusal did not help: 922 ms before and 1,147 ms after, on different VMs.
 A greeting could tell the client that the node lags.
+
+## An idle shard that never returned
+
+The test of a hung disk timed out in 2 of 96 runs, before its disk hung. If a follower's connection closes, its leader probes it until it acknowledges an append.
+A follower that already has the whole log gets none while the shard is idle, so it never counted as current, and the shard did not return to it.
+A follower that matches the leader's last index now counts as current. The guess that the new rule for slow successors caused it was wrong.

@@ -251,8 +251,10 @@ impl Replica {
         }
         let is_current = |node: NodeId| {
             self.raft.prs().get(node.0.into()).is_some_and(|progress| {
-                progress.state == ProgressState::Replicate
-                    && progress.matched >= self.timers.previous_commit_index
+                // After a closed connection, only a further append would end the probing.
+                progress.matched == self.raft.raft_log.last_index()
+                    || (progress.state == ProgressState::Replicate
+                        && progress.matched >= self.timers.previous_commit_index)
             })
         };
         let lag_ticks = if must_transfer { RECENT_LAG_TICKS } else { RETURN_DELAY_TICKS };

@@ -51,6 +51,19 @@ fn closed_connections_shorten_the_failover_but_one_alone_deposes_nobody() {
 }
 
 #[test]
+fn idle_shard_returns_to_its_first_node_after_a_closed_connection() {
+    let mut cluster = Cluster::start();
+    cluster.partition_network(&[1]);
+    cluster.wait_until(|cluster| cluster.is_leader(2));
+    cluster.heal_network();
+    cluster.commit_command(2, "grant");
+    cluster.run_for_ms(300);
+    assert!(cluster.is_leader(2) && cluster.has_applied(1, "grant"));
+    cluster.driver_mut(2).handle_peer_disconnected(NodeId(1));
+    cluster.wait_until(|cluster| cluster.is_leader(1));
+}
+
+#[test]
 fn nodes_that_were_stalled_themselves_start_no_election() {
     let mut cluster = Cluster::start();
     let term = cluster.get_term(1);
