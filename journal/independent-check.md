@@ -60,7 +60,41 @@ fault test had missed it, because its scenario requires a write to only one docu
 An election in progress now also waits for twice the sync delay that the fastest majority reports. That alone was not enough: a deterministic test showed
 that leaders kept returning shards to the slow node, which counts as fit while every majority needs it, and loses the election after the transfer
 times out. Now only an urgent transfer goes to a slow member. The guess that every shard then needs one term was wrong; 2 of 20 need a sync longer.
-`election_waits_for_a_slow_sync_that_every_majority_needs` requires a commit on every shard in each sync from the fifth on. The fix has not run on machines.
+`election_waits_for_a_slow_sync_that_every_majority_needs` requires a commit on every shard in each sync from the fifth on. The next section has its results on machines.
+
+## The repetition on d12c18c
+
+Another model, which wrote none of the code, ran the same faults, rates and limits twice on d12c18c. Each pass had 25 fault intervals.
+There was no violation, wrong answer, unexpected fence or panic. The checker rejected all eight corrupted histories, and every command-line check held.
+After `add-cell`, the client of 3582383 is told to upgrade. Each pair of numbers is the first and the second pass.
+
+| History | Calls | Begun without a majority | Violations |
+| --- | --- | --- | --- |
+| 3582383's client | 130,846; 130,720 | 0; 0 | 0; 0 |
+| processes | 397,015; 376,163 | 23,532; 23,160 | 0; 0 |
+| machines | 763,344; 759,169 | 16,686; 16,228 | 0; 0 |
+
+| Longest gap, in seconds | Reads | Writes |
+| --- | --- | --- |
+| upgrade, promotion, `add-cell`, wrong clocks, or any failed minority | at most 0.18 | at most 0.52 |
+| a zone down, and one core, stops of 30 ms or 5% loss | at most 0.59 | at most 0.74 |
+| and 300 ms of delay | 2.5, 1.5 | 3.7, 3.0 |
+| and 100 ms on each disk operation, which must stay under 5 s | **1.4, 1.6** | **2.2, 2.9** |
+| and a hung disk, which may stop the cell | 7.4, 7.6 | 8.0, 8.1 |
+| no majority: pauses, lost disks beside lagging peers, a three-way partition, or power loss on all nodes | at most 5.7 | at most 6.0 |
+
+In the first pass, the peak fleet exceeded its timeout of 10 s in 17% of its restores, 81% of its checks and 76% of its writes. No check
+completed in time for 63 s. The fleet that followed on the same VM failed in 9% of its calls, all in its first 40 s, and the one beside the process faults in two calls.
+The generator had used 318 CPU seconds on four cores for 98 s of load, while four sampled nodes used at most about half a core each.
+
+The second pass therefore generated the same rates on two VMs of 8 cores. That took 492 CPU seconds, which is more than four cores have in 98 s.
+The peak fleet's medians were 53 to 73 ms. Of its 516,151 calls, 385 failed: 384 around the hung disk, and one as the 300 ms delay began.
+The other fleets had no failure. So the generator was the limit, although the second pass's VMs were also faster: the median write during the upgrade took 22 ms instead of 33 ms.
+
+Two weaknesses remain with a zone down. Beside the slow disk, the delay or 5% loss, the median restore took 2.4 to 3.1 s.
+The sampled node with loss still did not report itself slow.
+
+These passes did not run `cluster restore --rehearse`, or the old client's check of an account whose suspension had ended. The following list applies to them too.
 
 ## Not checked
 
