@@ -37,7 +37,10 @@ against 90, 127 and 101, and 84, 78 and 78 without a fault. The instant herd too
 
 ## The instant herd
 
-Its 8% of hedges, probes and retries were watches. A restore that had queued for over 1 s opened a spare with its follow-up, which costs a handshake and two watches. A restore now opens none.
+Its 8% of hedges, probes and retries were watches. A restore that had queued for over 1 s opened a spare with its follow-up, which costs a handshake and two watches. The runs below are of restores that open none.
+
+**That was reverted.** Only a spare's node tells a restore that its own is slow. In the fault test's `one-core` scenario, with all zones up, 1,000 restores took 52 to 83 s without spares, 17 s with them in two runs, and 15 s at `368ab8d`.
+It probably also caused the timeouts of [one instant herd](reference-runs.md#release-020), which was not repeated.
 
 In namespaces, 3,000 clients arrived beside a fleet of 1,000, with a zone down. A link carried 100 MB/s, less 40 µs for each packet. Three alternating runs:
 

@@ -173,10 +173,8 @@ impl CellClient {
         if let Some(shard) = routes[0].1.iter().next().filter(|_| class == Class::Read) {
             self.probe_nodes(context, shard);
         }
-        // In a herd, a restore outlasts the delay of its spares, whose handshakes would prolong it.
-        if class != Class::Restore {
-            self.pool.maintain_connections(context);
-        }
+        // A restore needs a spare too: only that node reports that the one in use is slow.
+        self.pool.maintain_connections(context);
     }
 
     pub(super) fn send_batch(

@@ -244,7 +244,7 @@ fn three_folders_and_their_group_are_requested_before_any_certificate_and_need_n
 }
 
 #[test]
-fn restore_that_waits_in_a_queue_opens_no_spare() {
+fn restore_that_waits_in_a_queue_opens_a_spare() {
     let mut harness = Harness::new(0);
     let _result = start_restore(&mut harness);
     let requests = std::mem::take(&mut harness.requests);
@@ -255,5 +255,5 @@ fn restore_that_waits_in_a_queue_opens_no_spare() {
     harness.requests = requests;
     send_hints(&mut harness, vec![build_membership_read(&find_user())]);
     assert!(matches!(harness.take_request().request, Request::FollowUp(_)));
-    assert_eq!(harness.handshake_count, 2);
+    assert_eq!(harness.handshake_count, 3);
 }
