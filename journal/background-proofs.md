@@ -57,3 +57,8 @@ documents after a complete preparation of 1 million writes. The limit of 180 s e
 - A check waits for a bulk proof of its own connection and shard, for at most 40 ms. That proof is then repeated on a client thread. The benchmark's connections do not mix the two.
 
 The first version aborted the node when a bulk proof missed the cache, because its thread had no runtime from which to get a disk reader. No test had covered that, and the runs above had no miss.
+
+## An open regression beside a saturated core
+
+In the fault test's `one-core` scenario with a zone down, 1,000 restores took 30, 11 and 4 s, against 1.1 s in one run of `368ab8d`. The first of those runs had a gap of 13.7 s, against 1.1 s.
+A starved prover that holds a lock was the guess. With a niceness of 5 they took 2.0 s once, but with 10 they took 2.0 and 16 s, so that change was not kept. The cause is unknown, and may be in another commit.
