@@ -180,8 +180,9 @@ impl<'a> CheckCall<'a> {
         })
     }
 
-    /// Turns waiting steps, and then new checks, into jobs. A new check counts with the mean number
-    /// of reads of the earlier ones, because its first step returns a grant for each group read.
+    /// Turns waiting steps, and then new checks, into jobs. A new check counts with its first step
+    /// and the mean number of later reads of the earlier ones, because that step returns a grant for
+    /// each group read. Whatever that estimate is, a round starts at least one unsent step.
     pub(super) fn start_round(&mut self) {
         let mut free_count = ROUND_READS_MAX;
         while free_count > 0
@@ -189,17 +190,36 @@ impl<'a> CheckCall<'a> {
         {
             free_count = free_count.saturating_sub(self.start_step(check_index));
         }
-        let new_count = match self.dependent_read_count.checked_div(self.first_step_count) {
-            Some(mean_count) => free_count / (FIRST_STEP_READS_MAX + mean_count),
-            None => INITIAL_CHECKS_MAX,
-        };
-        let end_index = self.checks.len().min(self.next_index + new_count);
-        for check_index in std::mem::replace(&mut self.next_index, end_index)..end_index {
-            if !check_index.is_multiple_of(self.sample_stride) {
-                self.start_step(check_index);
-            }
+        let (mean_count, new_count_max) =
+            match self.dependent_read_count.checked_div(self.first_step_count) {
+                Some(mean_count) => (mean_count, self.checks.len()),
+                None => (0, INITIAL_CHECKS_MAX),
+            };
+        let required_count = ROUND_READS_MAX.min(FIRST_STEP_READS_MAX + mean_count);
+        let end_index = self.checks.len().min(self.next_index + new_count_max);
+        while self.next_index < end_index && free_count >= required_count {
+            let read_count = match self.next_index.is_multiple_of(self.sample_stride) {
+                true => 0,
+                false => self.start_step(self.next_index),
+            };
+            free_count =
+                free_count.saturating_sub(read_count.max(FIRST_STEP_READS_MAX) + mean_count);
+            self.next_index += 1;
         }
         self.reads.submit_reads();
+    }
+
+    /// Fails the checks whose next step has not started.
+    fn expire_unsent_steps(&mut self) {
+        let (context, sample_stride) = (self.reads.call.context, self.sample_stride);
+        let start_index = std::mem::replace(&mut self.next_index, self.checks.len());
+        let new_indexes = (start_index..self.checks.len())
+            .filter(|check_index| !check_index.is_multiple_of(sample_stride));
+        for check_index in std::mem::take(&mut self.waiting_indexes).into_iter().chain(new_indexes)
+        {
+            let shard = context.compute_shard(&self.get_check(check_index).reads()[0]);
+            self.fail_check(check_index, context.state.describe_timeout(shard, false));
+        }
     }
 
     /// Returns the number of the step's reads.
@@ -218,7 +238,9 @@ impl<'a> CheckCall<'a> {
             let tag = ReadTag { check_index, step_index: running.step_index, read_index };
             self.reads.add_read(context.compute_shard(read), *read, tag);
         }
-        self.dependent_read_count += hinted_reads.len();
+        if running.step_index > 0 {
+            self.dependent_read_count += hinted_reads.len();
+        }
         running.missing_count + hinted_reads.len()
     }
 
@@ -297,7 +319,11 @@ impl<'a> CheckCall<'a> {
     pub(super) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
         while self.decided_count < self.checks.len() {
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
-                self.start_round();
+                let CallContext { runtime, deadline, .. } = self.reads.call.context;
+                match runtime.get_time() < deadline {
+                    true => self.start_round(),
+                    false => self.expire_unsent_steps(),
+                }
             }
             let Some((tags, reads)) = self.reads.receive_reads().await else { break };
             self.record_reads(tags, reads, |call, index, reads| call.finish_step(index, &reads));

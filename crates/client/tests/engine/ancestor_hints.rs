@@ -10,7 +10,7 @@ use crate::runtime::CallResult;
 
 const ALLOWED: Decision = Decision::Allowed(Role::Viewer);
 
-fn list_documents(shard: u8) -> impl Iterator<Item = Identifier> {
+pub(crate) fn list_documents(shard: u8) -> impl Iterator<Item = Identifier> {
     let ids = (0..).map(build_id);
     ids.filter(move |id| ObjectKey::for_document(id).compute_shard(3) == ShardId(shard))
 }

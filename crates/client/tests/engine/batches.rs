@@ -4,6 +4,7 @@ use freshledger_client::{CheckResult, Decision, Error};
 use freshledger_protocol::wire::Response;
 use freshledger_protocol::*;
 
+use crate::ancestor_hints::list_documents;
 use crate::harness::{Harness, Received, TIMEOUT_MS};
 use crate::ledger::{build_id, build_user};
 use crate::runtime::CallResult;
@@ -118,4 +119,49 @@ fn checks_of_a_stalled_shard_do_not_block_later_checks() {
     let results = result.take().unwrap();
     assert!(results[..5_000].iter().all(|result| matches!(result, Err(Error::Unavailable(_)))));
     assert!(results[5_000..].iter().all(Result::is_ok));
+}
+
+/// Returns a document with 8 ancestors, which the client has seen. Only the root is on shard 2.
+fn build_chain_with_remote_root(harness: &mut Harness) -> Identifier {
+    let chain = Vec::from_iter(list_documents(0).skip(1).take(8).chain(list_documents(2).take(1)));
+    for pair in chain.windows(2) {
+        let changes = vec![DocumentChange::for_parent(Some(pair[1].clone()))];
+        harness.ledger.write(WriteBody::Document { document: pair[0].clone(), changes });
+    }
+    let document = chain[0].clone();
+    let result =
+        harness.start_call(async move |client| client.check(&document, &Principal::Anyone).await);
+    harness.answer_requests();
+    result.take().unwrap().unwrap();
+    chain[0].clone()
+}
+
+/// Advances the clock by `duration_ms`, and answers every request except those for shard 2.
+fn stall_second_cell(harness: &mut Harness, duration_ms: u64) {
+    for _ in 0..duration_ms / 50 {
+        while let Some(request) = harness.requests.pop_front() {
+            if request.list_shard_requests().first().is_none_or(|it| it.shard != ShardId(2)) {
+                let response = harness.build_response(&request);
+                harness.send_response(&request, response, Some(u32::MAX));
+            }
+        }
+        harness.advance_ms(50);
+    }
+}
+
+#[test]
+fn batch_whose_hinted_ancestor_is_stalled_starts_every_check_and_ends_at_its_timeout() {
+    let mut harness = build_harness(1);
+    let nested = (build_chain_with_remote_root(&mut harness), Principal::Anyone);
+    let mut checks = vec![nested; 20_000];
+    // Of the checks that start early, only this one finishes its first step.
+    checks[0].0 = list_documents(1).next().unwrap();
+    let last_document = list_documents(1).nth(1).unwrap();
+    checks.push((last_document, Principal::Anyone));
+    let result = harness.start_call(async move |client| client.check_many(&checks).await);
+    stall_second_cell(&mut harness, TIMEOUT_MS);
+    let results = result.take().unwrap();
+    let [first, nested @ .., last] = &results[..] else { panic!("{} results", results.len()) };
+    assert!(first.is_ok() && last.is_ok(), "{first:?} {last:?}");
+    assert!(nested.iter().all(|result| matches!(result, Err(Error::Unavailable(_)))));
 }
