@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use freshledger_protocol::{Identifier, InputError, NodeId, UnixTime};
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
-    match humantime::parse_duration(text) {
+    match freshledger_protocol::parse_duration(text) {
         Ok(Duration::ZERO) => Err("expected a duration above zero".to_owned()),
         result => result.map_err(|error| error.to_string()),
     }

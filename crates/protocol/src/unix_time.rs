@@ -8,7 +8,7 @@ use serde::{Serialize, Serializer};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
-use crate::InputError;
+use crate::{InputError, parse_duration};
 
 const NANOSECONDS_PER_MILLISECOND: i128 = 1_000_000;
 
@@ -45,7 +45,7 @@ impl UnixTime {
 
     /// Parses an RFC 3339 time, or a duration from `now` such as `3s` or `30d`.
     pub fn parse_expiry(field: &'static str, text: &str, now: Self) -> Result<Self, InputError> {
-        let Ok(duration) = humantime::parse_duration(text) else {
+        let Ok(duration) = parse_duration(text) else {
             return Self::parse_rfc3339(field, text).map_err(|error| {
                 InputError::new(
                     field,
