@@ -1,5 +1,7 @@
 # Import and reconcile of parents, expiries and statuses
 
+[A later fix](import-moves-and-deletions.md) writes `active` and a blank parent, and writes moves level by level.
+
 ## Problem
 
 `import` loaded only permanent grants, and `reconcile` refused a document with a parent. An application could neither

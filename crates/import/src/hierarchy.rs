@@ -1,17 +1,18 @@
 //! The documents that a file names as parents, with their own parents and groups. Other documents take no memory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use freshledger_client::Client;
 use freshledger_protocol::limits::{ANCESTORS_MAX, HINTED_GROUPS_MAX};
 use freshledger_protocol::{EntryPosition, Identifier, NewParent, ObjectKey, Principal, Read};
 
 use crate::ImportError;
+use crate::reads::read_all;
 use crate::record::{Attribute, Object, Record};
 use crate::spill_queue::Run;
 
 /// The number of documents whose ancestors are read within one timeout.
-const READ_BATCH_DOCUMENT_COUNT: usize = 4_096;
+pub(crate) const READ_BATCH_DOCUMENT_COUNT: usize = 4_096;
 
 /// The first line that names each parent.
 pub(crate) type ParentLines = HashMap<Identifier, u64>;
@@ -35,14 +36,19 @@ fn insert_group(groups: &mut Groups, document: &Identifier, group: ObjectKey) {
 pub(crate) struct Hierarchy {
     parents: HashMap<Identifier, Option<Identifier>>,
     groups: Groups,
+    /// The parents that the file deletes.
+    deleted: HashSet<Identifier>,
 }
 
 impl Hierarchy {
-    /// Fails if the parents in `shard_rows` form a cycle or too long a chain.
-    pub(crate) fn from_rows(shard_rows: &[Run], lines: &ParentLines) -> Result<Self, ImportError> {
+    /// Fails if the parents in `runs` form a cycle or too long a chain.
+    pub(crate) fn from_rows<'a>(
+        runs: impl Iterator<Item = &'a Run>,
+        lines: &ParentLines,
+    ) -> Result<Self, ImportError> {
         let parents = lines.keys().map(|id| (id.clone(), None)).collect();
-        let mut hierarchy = Self { parents, groups: HashMap::new() };
-        for mut rows in shard_rows.iter().filter(|_| !lines.is_empty()).cloned() {
+        let mut hierarchy = Self { parents, ..Self::default() };
+        for mut rows in runs.filter(|_| !lines.is_empty()).cloned() {
             while let Some(row) = rows.read_record()? {
                 hierarchy.record_row(&row);
             }
@@ -57,6 +63,8 @@ impl Hierarchy {
             insert_group(&mut self.groups, &document, ObjectKey::for_group(&group));
         } else if let Some(new_parent) = row.find_parent() {
             *parent = Some(new_parent.clone());
+        } else if row.is_deletion() {
+            self.deleted.insert(document);
         }
     }
 
@@ -74,33 +82,34 @@ impl Hierarchy {
         Err(ImportError::at_line(line_number, reason))
     }
 
-    /// Continues each chain with the parents and groups in the ledger, so that its hints are complete.
-    pub(crate) async fn extend_from_ledger(&mut self, client: &Client) -> Result<(), ImportError> {
-        let roots = self.parents.iter().filter(|(_, parent)| parent.is_none());
-        let roots = Vec::from_iter(roots.map(|(id, _)| id.clone()));
-        for batch in roots.chunks(READ_BATCH_DOCUMENT_COUNT) {
-            for (document, header) in client.read_ancestor_headers(batch).await {
-                let entry = self.parents.entry(document).or_default();
-                if let Some(parent) = header?.parent() {
-                    entry.get_or_insert_with(|| parent.document.clone());
-                }
-            }
-        }
-        self.read_groups(client).await
+    pub(crate) fn list_parents(&self) -> impl Iterator<Item = &Identifier> {
+        self.parents.keys()
     }
 
-    async fn read_groups(&mut self, client: &Client) -> Result<(), ImportError> {
-        for batch in Vec::from_iter(self.parents.keys()).chunks(READ_BATCH_DOCUMENT_COUNT) {
+    /// Returns whether the file keeps a document that it gives `parent` and does not delete itself:
+    /// whether it deletes none of the ancestors that it names.
+    pub(crate) fn is_kept(&self, parent: Option<&Identifier>) -> bool {
+        self.deleted.is_empty()
+            || parent.is_none_or(|it| !self.list_chain(it).any(|id| self.deleted.contains(id)))
+    }
+
+    /// Returns the hierarchy of `parents`, with the groups of the file and of the ledger, so that its
+    /// hints are complete.
+    pub(crate) async fn read_final_hierarchy(
+        &self,
+        client: &Client,
+        parents: HashMap<Identifier, Option<Identifier>>,
+    ) -> Result<Self, ImportError> {
+        let mut groups = self.groups.clone();
+        for batch in Vec::from_iter(parents.keys()).chunks(READ_BATCH_DOCUMENT_COUNT) {
             let objects = batch.iter().map(|id| ObjectKey::for_document(id));
             let position = EntryPosition::HEADER;
             let reads = Vec::from_iter(objects.map(|object| Read::Access { object, position }));
-            for (document, read) in batch.iter().zip(client.read_many(&reads).await) {
-                read?
-                    .list_groups()
-                    .for_each(|group| insert_group(&mut self.groups, document, group));
+            for (document, read) in batch.iter().zip(read_all(client, &reads).await?) {
+                read.list_groups().for_each(|group| insert_group(&mut groups, document, group));
             }
         }
-        Ok(())
+        Ok(Self { parents, groups, deleted: HashSet::new() })
     }
 
     /// Lists `first` and up to [`ANCESTORS_MAX`] of its ancestors.

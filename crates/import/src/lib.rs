@@ -7,10 +7,14 @@
 //! Memory holds only the parents: rows and log changes spill to temporary files under `TMPDIR`.
 
 mod error;
+mod folders;
 mod hierarchy;
 mod history;
 mod input;
+mod move_plan;
+mod passes;
 mod progress;
+mod reads;
 mod record;
 mod shard;
 mod spill_queue;
@@ -22,20 +26,19 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use freshledger_client::{Client, SavedHeads};
-use freshledger_protocol::{Principal, ShardId};
-use tokio::task::{JoinSet, spawn_blocking};
+use freshledger_protocol::Principal;
+use tokio::task::spawn_blocking;
 
 pub use crate::error::ImportError;
-use crate::hierarchy::Hierarchy;
 pub use crate::input::{
     ColumnMapping, IdDamage, InputRules, LineReader, TableFormat, decode_copy_text, open_text,
 };
+use crate::passes::Passes;
 pub use crate::progress::{Progress, Summary};
+use crate::shard::ImportContext;
 pub use crate::shard::ShardClient;
-use crate::shard::{ImportContext, ShardImport};
-use crate::spill_queue::Run;
 pub use crate::validate::ConflictPolicy;
-use crate::validate::validate_file;
+use crate::validate::{ValidatedFile, validate_file};
 
 /// What to import.
 #[derive(Debug, Clone)]
@@ -53,8 +56,9 @@ pub struct ImportOptions {
 /// A validated file. Nothing has been written to the ledger.
 #[derive(Debug)]
 pub struct PreparedImport {
-    /// Each shard's rows, with the indexes of the existing leaves whose changes are preserved.
-    shards: Vec<(Run, Range<u64>)>,
+    file: ValidatedFile,
+    /// The indexes of each shard's existing leaves whose changes are preserved.
+    leaf_ranges: Vec<Range<u64>>,
     context: ImportContext,
 }
 
@@ -67,18 +71,17 @@ pub async fn prepare_import(
     let manifest = client.manifest();
     let since = options.since.clone().unwrap_or_else(|| SavedHeads::new(manifest.clone(), []));
     let fetch_heads = async { Ok(client.fetch_heads_since(&since).await?) };
-    let (heads, (shard_rows, mut hierarchy)) =
-        tokio::try_join!(fetch_heads, spawn_validation(client, options, progress))?;
-    hierarchy.extend_from_ledger(&client.with_bulk_priority()).await?;
+    let (heads, file) = tokio::try_join!(fetch_heads, spawn_validation(client, options, progress))?;
     let get_size = |heads: &SavedHeads, shard| heads.get_head(shard).map_or(0, |head| head.size);
     let leaf_ranges =
         manifest.shards().iter().map(|shard| get_size(&since, shard)..get_size(&heads, shard));
     Ok(PreparedImport {
-        shards: shard_rows.into_iter().zip(leaf_ranges).collect(),
+        file,
+        leaf_ranges: leaf_ranges.collect(),
         context: ImportContext {
             window: manifest.window,
             progress: Arc::clone(progress),
-            hierarchy,
+            hierarchy: Arc::default(),
             actor: None,
             is_dry_run: false,
         },
@@ -89,7 +92,7 @@ async fn spawn_validation(
     client: &Client,
     options: &ImportOptions,
     progress: &Arc<Progress>,
-) -> Result<(Vec<Run>, Hierarchy), ImportError> {
+) -> Result<ValidatedFile, ImportError> {
     let options = options.clone();
     let (shard_count, progress) = (client.manifest().shard_count, Arc::clone(progress));
     let task = spawn_blocking(move || validate_file(&options, shard_count, &progress));
@@ -104,24 +107,15 @@ impl PreparedImport {
         self
     }
 
-    /// Writes nothing, and returns the summary of [`Self::write_rows`] if no write were rejected.
+    /// Writes nothing, and returns the summary of [`Self::write_rows`] if the ledger rejected no write.
     pub async fn preview_rows(mut self, client: &Client) -> Result<Summary, ImportError> {
         self.context.is_dry_run = true;
         self.write_rows(client).await
     }
 
-    /// Writes all shards concurrently. A shard that fails does not stop the others.
+    /// Writes statuses and parents, and then grants and memberships. It deletes a folder only after
+    /// the moves out of it. A shard that fails stops the others at the end of their current pass.
     pub async fn write_rows(self, client: &impl ShardClient) -> Result<Summary, ImportError> {
-        let (mut tasks, context) = (JoinSet::new(), Arc::new(self.context));
-        for (shard, (rows, leaf_range)) in (0..).map(ShardId).zip(self.shards) {
-            let import = ShardImport::new(client.clone(), shard, leaf_range, Arc::clone(&context));
-            tasks.spawn(import.write_rows(rows));
-        }
-        let mut results = tasks.join_all().await;
-        // An outage on one shard must not hide a failed verification on another.
-        results.sort_by_key(|result| {
-            !result.as_ref().is_err_and(ImportError::is_verification_failure)
-        });
-        results.into_iter().try_fold(Summary::default(), |total, shard| Ok(total.merge(shard?)))
+        Passes::new(client, self.leaf_ranges, self.context).write_file(self.file).await
     }
 }

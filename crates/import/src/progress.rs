@@ -25,13 +25,16 @@ pub struct Summary {
     pub imported_count: u64,
     /// Rows that an earlier import wrote.
     pub already_imported_count: u64,
+    /// Rows with no parent or the status `active`, which the ledger already has.
+    pub unchanged_count: u64,
     /// Rows skipped because their value was removed or set by another writer, or may widen an imported one.
     pub superseded_count: u64,
     /// New entries and parents skipped because `revoke-all` or `remove-all` has emptied their object.
     pub emptied_object_count: u64,
     /// Rows skipped because their document is deleted.
     pub deleted_document_count: u64,
-    /// Rows whose write would give a document too many group grants or ancestors, or form a cycle.
+    /// Rows whose write would give a document too many group grants or ancestors, form a cycle, or
+    /// delete a document that the file keeps.
     pub rejected_count: u64,
     /// The line numbers of the first superseded rows.
     pub superseded_lines: Vec<u64>,
@@ -46,6 +49,7 @@ pub struct Summary {
 pub(crate) enum RowOutcome {
     Imported,
     AlreadyImported,
+    Unchanged,
     Superseded,
     ObjectEmptied,
     DocumentDeleted,
@@ -57,6 +61,7 @@ impl Summary {
         match outcome {
             RowOutcome::Imported => self.imported_count += 1,
             RowOutcome::AlreadyImported => self.already_imported_count += 1,
+            RowOutcome::Unchanged => self.unchanged_count += 1,
             RowOutcome::DocumentDeleted => self.deleted_document_count += 1,
             RowOutcome::Superseded => {
                 self.superseded_count += 1;
@@ -76,6 +81,7 @@ impl Summary {
     pub(crate) fn merge(mut self, other: Self) -> Self {
         self.imported_count += other.imported_count;
         self.already_imported_count += other.already_imported_count;
+        self.unchanged_count += other.unchanged_count;
         self.superseded_count += other.superseded_count;
         self.deleted_document_count += other.deleted_document_count;
         self.rejected_count += other.rejected_count;
@@ -90,5 +96,6 @@ impl Summary {
 fn keep_first_lines(lines: &mut Vec<u64>, more_lines: impl IntoIterator<Item = u64>) {
     lines.extend(more_lines);
     lines.sort_unstable();
+    lines.dedup();
     lines.truncate(LISTED_LINES_MAX);
 }

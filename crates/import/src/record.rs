@@ -44,7 +44,7 @@ impl Object {
     }
 }
 
-/// A part of an object. The status and the parent sort before the entries, so none is written before them.
+/// A part of an object. The status sorts before the parent and the entries.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Attribute {
     /// Only in the log: the object was emptied by `revoke-all` or `remove-all`.
@@ -67,7 +67,7 @@ pub(crate) enum Value {
 }
 
 impl Value {
-    /// Returns whether every object has this value until it is written. An import never writes it.
+    /// Returns whether every object has this value until it is written.
     pub(crate) fn is_default(&self) -> bool {
         matches!(*self, Self::Active | Self::Parent(None))
     }
@@ -129,6 +129,11 @@ impl RecordKey {
 
     pub(crate) fn decode_fields(&self) -> (Object, Attribute) {
         decode(&self.encoding).expect("this process encoded the key")
+    }
+
+    pub(crate) fn find_document(&self) -> Option<Identifier> {
+        let (Object::Document(document), _) = self.decode_fields() else { return None };
+        Some(document)
     }
 
     pub(crate) fn has_same_object(&self, other: &Self) -> bool {

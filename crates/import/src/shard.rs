@@ -4,7 +4,8 @@
 //! below that size. So a revocation below `checked_size` is in `changes`, and its row is skipped.
 //! For a revocation at or above it, the state machine rejects the write, however late that arrives;
 //! the import then reads the log further and finds the revocation. The same holds for a member's
-//! removal, a shortened expiry and a move. No import writes an untrash or a resumption.
+//! removal, a shortened expiry, a move, a trash and a suspension. A deletion is never rejected as
+//! late, so it carries the version of its object.
 //!
 //! `revoke-all` cannot revoke a row that is not written yet. So its fence below `checked_size` skips
 //! every new entry and parent of its object.
@@ -13,26 +14,28 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use freshledger_client::{Client, Error as ClientError, ProvenLeaf, Receipt, WriteRequest};
+use freshledger_client::{
+    Client, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, WriteRequest,
+};
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::{
     LeafContent, LeafRead, ObjectKind, ObjectStatus, Outcome, Principal, Read, Rejection,
-    RequestId, ShardId, Write, encode,
+    RequestId, ShardId, Version, Write, encode,
 };
 use sha2::{Digest, Sha256};
 
+use crate::folders::find_ledger_parent;
 use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
 use crate::progress::RowOutcome;
+use crate::reads::ATTEMPT_COUNT_MAX;
 use crate::record::{Object, Record, RecordKey, Value, split_assignment};
-use crate::spill_queue::{Run, SpillQueue};
+use crate::spill_queue::{Run, RunWriter, SpillQueue};
 use crate::write_body::build_body;
 use crate::{ImportError, Progress, Summary};
 
 /// The client sends a batch of this size as one request.
 const BATCH_BYTES_MAX: usize = 160 << 10;
-/// A shard fails when this many consecutive attempts have timed out.
-const ATTEMPT_COUNT_MAX: usize = 3;
 /// Marks the request ids of all imports. Their other 8 bytes are random.
 const REQUEST_ID_PREFIX: &[u8] = b"import\0\x01";
 /// A log with more leaves than this for each row is not scanned; the documents' histories are read.
@@ -73,16 +76,34 @@ struct PendingRow {
     is_history_read: bool,
     is_superseded: bool,
     is_object_emptied: bool,
+    /// Whether the file deletes the row's document.
+    is_object_deleted: bool,
+    /// Whether the row has a default value that the leaves before the preserved ones have left as it is.
+    is_unchanged: bool,
+    /// Whether the row may have caused `too_many_groups`, and so gets a write of its own.
+    is_isolated: bool,
     is_sent: bool,
     outcome: Option<RowOutcome>,
 }
 
+/// Which rows a [`ShardImport`] is given.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    /// Statuses and parents. Those whose order matters are deferred instead of written.
+    Headers,
+    /// Some of the deferred rows.
+    Deferred,
+    /// Grants and memberships. A deletion only marks the rows of its document.
+    Entries,
+}
+
 /// What the imports of all shards share.
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub(crate) struct ImportContext {
     pub(crate) window: u64,
     pub(crate) progress: Arc<Progress>,
-    pub(crate) hierarchy: Hierarchy,
+    /// The source of the moves' hints.
+    pub(crate) hierarchy: Arc<Hierarchy>,
     pub(crate) actor: Option<Box<Principal>>,
     pub(crate) is_dry_run: bool,
 }
@@ -90,6 +111,9 @@ pub(crate) struct ImportContext {
 pub(crate) struct ShardImport<C> {
     client: C,
     shard: ShardId,
+    pass: Pass,
+    /// Whether leaves precede the preserved ones, so that the log alone does not show a current value.
+    has_earlier_leaves: bool,
     /// The leaves that are read for each document. The log is scanned from the end of this range.
     unscanned_range: Range<u64>,
     batch_writes_max: usize,
@@ -100,12 +124,14 @@ pub(crate) struct ShardImport<C> {
     changes: SpillQueue,
     /// In ascending order of key.
     batch: Vec<PendingRow>,
-    /// The latest row that deletes its object, whose other rows follow it and are not written.
+    /// The latest row that deletes its object, whose other rows follow it.
     deletion_key: Option<RecordKey>,
     /// The highest key of a fence so far. Later batches may have further rows of its object.
     fence_key: Option<RecordKey>,
+    /// Only in [`Pass::Headers`].
+    deferred_rows: Option<RunWriter>,
     summary: Summary,
-    context: Arc<ImportContext>,
+    context: ImportContext,
 }
 
 impl<C: ShardClient> ShardImport<C> {
@@ -113,13 +139,16 @@ impl<C: ShardClient> ShardImport<C> {
         client: C,
         shard: ShardId,
         leaf_range: Range<u64>,
-        context: Arc<ImportContext>,
+        pass: Pass,
+        context: ImportContext,
     ) -> Self {
         // The rest of the window is left for other writers.
         let window_share = (context.window / 4).clamp(1, SHARD_WRITES_MAX as u64);
         Self {
             client,
             shard,
+            pass,
+            has_earlier_leaves: leaf_range.start > 0,
             batch_writes_max: window_share as usize,
             checked_size: leaf_range.end,
             unscanned_range: leaf_range,
@@ -129,11 +158,18 @@ impl<C: ShardClient> ShardImport<C> {
             summary: Summary::default(),
             deletion_key: None,
             fence_key: None,
+            deferred_rows: None,
             context,
         }
     }
 
-    pub(crate) async fn write_rows(mut self, mut rows: Run) -> Result<Summary, ImportError> {
+    /// Returns the summary of the finished rows, and in [`Pass::Headers`] the deferred ones.
+    pub(crate) async fn write_rows(
+        mut self,
+        mut rows: Run,
+    ) -> Result<(Summary, Option<Run>), ImportError> {
+        self.deferred_rows =
+            (self.pass == Pass::Headers).then(|| RunWriter::new(None)).transpose()?;
         let Range { start, end } = self.unscanned_range;
         if end - start <= rows.remaining_count() * SCANNED_LEAVES_PER_ROW_MAX {
             (self.checked_size, self.unscanned_range) = (start, start..start);
@@ -143,7 +179,10 @@ impl<C: ShardClient> ShardImport<C> {
         loop {
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
-                return Ok(self.summary);
+                return Ok((
+                    self.summary,
+                    self.deferred_rows.map(RunWriter::into_run).transpose()?,
+                ));
             }
             attempt_count = match self.attempt_batch().await {
                 Err(error) if error.is_unavailable() && attempt_count < ATTEMPT_COUNT_MAX => {
@@ -169,24 +208,31 @@ impl<C: ShardClient> ShardImport<C> {
             batch_bytes += count_bytes(row);
             object_count <= self.batch_writes_max && batch_bytes <= BATCH_BYTES_MAX
         }) {
-            let is_deleted =
+            *next_row = rows.read_record()?;
+            let is_object_deleted =
                 self.deletion_key.as_ref().is_some_and(|it| it.has_same_object(&row.key));
             if row.is_deletion() {
                 self.deletion_key = Some(row.key.clone());
+                if self.pass == Pass::Entries {
+                    continue;
+                }
             }
             self.batch.push(PendingRow {
                 is_object_emptied: self
                     .fence_key
                     .as_ref()
                     .is_some_and(|it| it.has_same_object(&row.key)),
+                is_unchanged: row.value.as_ref().is_some_and(Value::is_default)
+                    && self.pass == Pass::Headers,
                 row,
                 imported_value: None,
-                is_history_read: self.unscanned_range.is_empty(),
+                is_history_read: false,
+                is_object_deleted,
+                is_isolated: false,
                 is_superseded: false,
                 is_sent: false,
-                outcome: is_deleted.then_some(RowOutcome::DocumentDeleted),
+                outcome: None,
             });
-            *next_row = rows.read_record()?;
         }
         Ok(())
     }
@@ -194,6 +240,7 @@ impl<C: ShardClient> ShardImport<C> {
     /// Removes from the batch every row whose outcome becomes known.
     async fn attempt_batch(&mut self) -> Result<(), ImportError> {
         let reader = self.client.get_reader();
+        self.compare_default_values(&reader).await?;
         self.read_histories(&reader).await?;
         while !self.is_log_checked {
             let read = LeafRead::Range { start: self.checked_size, count: LEAF_READ_COUNT_MAX };
@@ -204,16 +251,40 @@ impl<C: ShardClient> ShardImport<C> {
         }
         self.apply_changes()?;
         self.remove_finished_rows();
+        self.defer_rows()?;
+        if self.batch.is_empty() {
+            return Ok(());
+        }
         let result = match self.context.is_dry_run {
             true => self.preview_batch(&reader).await,
-            false => self.submit_batch().await,
+            false => self.submit_batch(&reader).await,
         };
         self.remove_finished_rows();
         result
     }
 
+    /// Clears `is_unchanged` of each new row whose object has another value in the ledger.
+    async fn compare_default_values(&mut self, reader: &Client) -> Result<(), ImportError> {
+        let rows = self.batch.iter_mut().filter(|it| it.is_unchanged && !it.is_history_read);
+        let mut rows = Vec::from_iter(rows.filter(|_| self.has_earlier_leaves));
+        let mut reads = Vec::from_iter(rows.iter().map(|pending| build_header_read(pending)));
+        reads.dedup();
+        let mut headers = reader.read_many(&reads).await.into_iter();
+        for rows in rows.chunk_by_mut(|left, right| left.row.key.has_same_object(&right.row.key)) {
+            let header = headers.next().expect("each object has a read")?;
+            for pending in rows {
+                pending.is_unchanged = match pending.row.value {
+                    Some(Value::Active) => header.status() == ObjectStatus::Active,
+                    _ => find_ledger_parent(&header).is_none(),
+                };
+            }
+        }
+        Ok(())
+    }
+
     async fn read_histories(&mut self, reader: &Client) -> Result<(), ImportError> {
-        let unread = self.batch.iter().filter(|pending| !pending.is_history_read);
+        let has_histories = !self.unscanned_range.is_empty();
+        let unread = self.batch.iter().filter(|pending| has_histories && !pending.is_history_read);
         let mut reads: Vec<_> = unread.map(build_header_read).collect();
         reads.dedup();
         // The reads may outlast the window of a busy shard, so the base is refreshed after them.
@@ -238,9 +309,8 @@ impl<C: ShardClient> ShardImport<C> {
         let Some(object) = Object::from_body(&write.body) else { return Ok(()) };
         let object_key = object.compute_key();
         for (attribute, value) in write.body.list_assignments().map(split_assignment) {
-            // Another writer's trash or suspension is no reason to skip a deletion.
-            let value =
-                value.filter(|it| is_import || matches!(it, Value::Disabled | Value::Deleted));
+            // A deletion is final whoever wrote it, so no row can overwrite it.
+            let value = value.filter(|it| is_import || *it == Value::Deleted);
             let key = RecordKey::new(&object_key, &object, &attribute);
             self.changes.push(Record { key, position: leaf.index, value })?;
         }
@@ -265,10 +335,21 @@ impl<C: ShardClient> ShardImport<C> {
             let value = pending.row.value.as_ref();
             // Nothing tells which of two files is the newer, so an import only narrows a value.
             let is_widening = value.zip(imported).is_some_and(|(new, old)| new.may_widen(old));
-            if pending.is_superseded || is_widening {
+            let is_skipped = pending.is_superseded || is_widening;
+            // The deletion may have been skipped or rejected, so a narrowing is still written.
+            let is_narrowing = !is_skipped && imported.is_some() && imported != value;
+            if pending.is_object_deleted
+                && !pending.is_sent
+                && (!is_narrowing || self.context.is_dry_run)
+            {
+                pending.outcome = Some(RowOutcome::DocumentDeleted);
+            } else if is_skipped {
                 pending.outcome = Some(RowOutcome::Superseded);
+            } else if pending.is_unchanged && imported.is_none() {
+                pending.outcome = Some(RowOutcome::Unchanged);
             } else if pending.is_object_emptied
-                && matches!((imported, value), (None, Some(Value::Entry(..) | Value::Parent(_))))
+                && imported.is_none()
+                && !matches!(value, Some(Value::Disabled | Value::Deleted))
             {
                 pending.outcome = Some(RowOutcome::ObjectEmptied);
             } else if imported == value {
@@ -289,6 +370,17 @@ impl<C: ShardClient> ShardImport<C> {
         self.fence_key = self.fence_key.take().max(Some(key));
     }
 
+    /// Moves the rows whose order matters from the batch to `deferred_rows`.
+    fn defer_rows(&mut self) -> Result<(), ImportError> {
+        let Some(writer) = &mut self.deferred_rows else { return Ok(()) };
+        let is_deferred = |pending: &mut PendingRow| match pending.row.value {
+            Some(Value::Disabled) => false,
+            Some(Value::Deleted) => pending.row.key.find_document().is_some(),
+            _ => true,
+        };
+        self.batch.extract_if(.., is_deferred).try_for_each(|it| writer.write_record(&it.row))
+    }
+
     /// Gives each row the outcome that its write would have, unless that exceeds a limit.
     async fn preview_batch(&mut self, reader: &Client) -> Result<(), ImportError> {
         let reads =
@@ -306,9 +398,22 @@ impl<C: ShardClient> ShardImport<C> {
         Ok(())
     }
 
-    async fn submit_batch(&mut self) -> Result<(), ImportError> {
-        let writes = split_writes(&mut self.batch)
-            .map(|rows| build_write(rows, self.checked_size, &self.context));
+    /// Returns the condition of each deletion in the batch: a version that the import has checked.
+    async fn read_deletion_versions(&self, reader: &Client) -> Result<Vec<Version>, ImportError> {
+        let deletions = self.batch.iter().filter(|pending| pending.row.is_deletion());
+        let headers = reader.read_many(&Vec::from_iter(deletions.map(build_header_read))).await;
+        // A newer version becomes `None`, which the ledger rejects.
+        let get_version =
+            |header: ProvenRead| header.version().filter(|it| *it < self.checked_size);
+        headers.into_iter().map(|header| Ok(get_version(header?))).collect()
+    }
+
+    async fn submit_batch(&mut self, reader: &Client) -> Result<(), ImportError> {
+        let mut versions = self.read_deletion_versions(reader).await?.into_iter();
+        let writes = split_writes(&mut self.batch).map(|rows| Write {
+            if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
+            ..build_write(rows, self.checked_size, &self.context)
+        });
         let results = self.client.submit_writes(writes.collect()).await;
 
         // If the log grew by exactly these writes, their receipts have shown every new leaf.
@@ -325,6 +430,13 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(ClientError::Rejected(Rejection::DocumentDeleted)) => {
                     Some(RowOutcome::DocumentDeleted)
                 }
+                Err(ClientError::Rejected(Rejection::TooManyGroups)) if rows.len() > 1 => {
+                    for pending in rows.iter_mut() {
+                        pending.is_isolated =
+                            matches!(pending.row.decode_principal(), Principal::Group(_));
+                    }
+                    None
+                }
                 Err(ClientError::Rejected(Rejection::TooManyGroups)) => Some(RowOutcome::Rejected),
                 Err(ClientError::InvalidInput(error)) if error.field == "parent" => {
                     Some(RowOutcome::Rejected)
@@ -332,7 +444,9 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(ClientError::Rejected(Rejection::AccountDeleted)) => {
                     Some(RowOutcome::Superseded)
                 }
-                Err(ClientError::Rejected(Rejection::StaleBase)) => None,
+                Err(ClientError::Rejected(Rejection::StaleBase | Rejection::VersionMismatch)) => {
+                    None
+                }
                 Err(error) => {
                     batch_result = batch_result.and(Err(error.into()));
                     None
@@ -357,7 +471,9 @@ impl<C: ShardClient> ShardImport<C> {
 
 fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingRow]> {
     batch
-        .chunk_by_mut(|left, right| left.row.key.has_same_object(&right.row.key))
+        .chunk_by_mut(|left, right| {
+            left.row.key.has_same_object(&right.row.key) && !left.is_isolated && !right.is_isolated
+        })
         .flat_map(|rows| rows.chunks_mut(WRITE_CHANGES_MAX))
 }
 

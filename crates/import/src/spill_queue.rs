@@ -44,6 +44,20 @@ impl Run {
         self.remaining_count -= 1;
         Record::deserialize_reader(&mut self.reader).map(Some).map_err(ImportError::TemporaryFile)
     }
+
+    /// Copies the remaining records for which `predicate` holds to a new file.
+    pub(crate) fn filter_records(
+        mut self,
+        mut predicate: impl FnMut(&Record) -> bool,
+    ) -> Result<Self, ImportError> {
+        let mut writer = RunWriter::new(None)?;
+        while let Some(record) = self.read_record()? {
+            if predicate(&record) {
+                writer.write_record(&record)?;
+            }
+        }
+        writer.into_run()
+    }
 }
 
 /// A read position of its own in a file that many runs share.

@@ -1,4 +1,4 @@
-//! Reads the whole input into one sorted run of distinct rows for each shard.
+//! Reads the whole input into sorted runs of distinct rows for each shard.
 
 use std::io::BufRead;
 use std::sync::atomic::Ordering;
@@ -34,11 +34,21 @@ pub enum ConflictPolicy {
     Highest,
 }
 
+/// The distinct rows of a file, in one run of each kind for each shard.
+#[derive(Debug)]
+pub(crate) struct ValidatedFile {
+    /// Statuses and parents.
+    pub(crate) header_rows: Vec<Run>,
+    /// Grants and memberships. A copy of a document's deletion precedes that document's grants.
+    pub(crate) entry_rows: Vec<Run>,
+    pub(crate) hierarchy: Hierarchy,
+}
+
 pub(crate) fn validate_file(
     ImportOptions { path, rules, conflict_policy, .. }: &ImportOptions,
     shard_count: u8,
     progress: &Progress,
-) -> Result<(Vec<Run>, Hierarchy), ImportError> {
+) -> Result<ValidatedFile, ImportError> {
     let input = open_text(path).map_err(|error| FileError::new(path, error))?;
     let reader = Mutex::new(Some(RowReader::new(input, rules)?));
     let queues: Vec<Mutex<SpillQueue>> = (0..shard_count).map(|_| Mutex::default()).collect();
@@ -54,9 +64,12 @@ pub(crate) fn validate_file(
     let shard_rows = map_in_parallel(queues, |queue| {
         sort_rows(queue.into_inner(), *conflict_policy, &parent_lines)
     })?;
-    let hierarchy = Hierarchy::from_rows(&shard_rows, &parent_lines.into_inner())?;
-    progress.total_row_count.get_or_init(|| shard_rows.iter().map(Run::remaining_count).sum());
-    Ok((shard_rows, hierarchy))
+    progress.total_row_count.get_or_init(|| shard_rows.iter().map(|(_, count)| count).sum());
+    let (header_rows, entry_rows): (Vec<_>, Vec<_>) =
+        shard_rows.into_iter().map(|(runs, _)| runs).unzip();
+    let runs = header_rows.iter().chain(&entry_rows);
+    let hierarchy = Hierarchy::from_rows(runs, &parent_lines.into_inner())?;
+    Ok(ValidatedFile { header_rows, entry_rows, hierarchy })
 }
 
 /// Runs `task` on a thread for each item. Of several errors it returns that of the first line.
@@ -120,28 +133,35 @@ fn require_exact_numbers(thread_detectors: &[Detectors]) -> Result<(), ImportErr
     Ok(())
 }
 
-/// Returns one shard's distinct rows in order, without those that have a default value.
+/// Returns one shard's two runs of a [`ValidatedFile`], and the number of its distinct rows.
 fn sort_rows(
     mut queue: SpillQueue,
     policy: ConflictPolicy,
     parent_lines: &Mutex<ParentLines>,
-) -> Result<Run, ImportError> {
-    let mut output = RunWriter::new(None)?;
+) -> Result<((Run, Run), u64), ImportError> {
+    let (mut header_rows, mut entry_rows) = (RunWriter::new(None)?, RunWriter::new(None)?);
+    let (mut row_count, mut deletion) = (0, None::<Record>);
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
             row = resolve_conflict(row, later, policy)?;
         }
-        if row.value.as_ref().is_some_and(Value::is_default) {
-            continue;
-        }
+        row_count += 1;
         if let Some(parent) = row.find_parent().cloned() {
             record_parent_line(&mut parent_lines.lock(), parent, row.position);
         }
-        output.write_record(&row)?;
-        group_counter.count_row(row)?;
+        if let Some(Value::Entry(..)) = row.value {
+            if let Some(deletion) = deletion.take().filter(|it| it.key.has_same_object(&row.key)) {
+                entry_rows.write_record(&deletion)?;
+            }
+            entry_rows.write_record(&row)?;
+            group_counter.count_row(row)?;
+        } else {
+            header_rows.write_record(&row)?;
+            deletion = row.is_deletion().then_some(row).or(deletion);
+        }
     }
-    output.into_run()
+    Ok(((header_rows.into_run()?, entry_rows.into_run()?), row_count))
 }
 
 fn resolve_conflict(

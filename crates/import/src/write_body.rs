@@ -6,7 +6,7 @@ use crate::hierarchy::Hierarchy;
 use crate::record::{Attribute, Object, Record, Value};
 
 impl Record {
-    fn decode_principal(&self) -> Principal {
+    pub(crate) fn decode_principal(&self) -> Principal {
         match self.key.decode_fields().1 {
             Attribute::Entry(Principal::Link(link)) => Principal::Link(link.assume_validated()),
             Attribute::Entry(principal) => principal,
@@ -23,6 +23,8 @@ impl Record {
                 let (document, ancestor_hints) = (*parent.clone(), hierarchy.list_hints(parent));
                 DocumentChange::SetParent(Box::new(NewParent { document, ancestor_hints }))
             }
+            Some(Value::Parent(None)) => DocumentChange::ClearParent,
+            Some(Value::Active) => DocumentChange::Untrash,
             Some(Value::Disabled) => DocumentChange::Trash,
             Some(Value::Deleted) => DocumentChange::Delete,
             _ => unreachable!("a document's row has the value {:?}", self.value),
@@ -37,14 +39,16 @@ impl Record {
     }
 
     fn to_account_body(&self, account: Principal) -> WriteBody {
-        match self.is_deletion() {
-            true => WriteBody::DeleteAccount(account),
-            false => WriteBody::SuspendAccount(account),
+        match self.value {
+            Some(Value::Active) => WriteBody::ResumeAccount(account),
+            Some(Value::Disabled) => WriteBody::SuspendAccount(account),
+            Some(Value::Deleted) => WriteBody::DeleteAccount(account),
+            _ => unreachable!("an account's row has the value {:?}", self.value),
         }
     }
 }
 
-/// Returns the write of `rows`, which have one object and no default value.
+/// Returns the write of `rows`, which have one object.
 pub(crate) fn build_body<'a>(
     rows: impl Iterator<Item = &'a Record> + Clone,
     hierarchy: &Hierarchy,

@@ -128,6 +128,7 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
     let mut text = format!("{imported_label}: {}", summary.imported_count);
     for (label, row_count, lines) in [
         ("already imported", summary.already_imported_count, &[][..]),
+        ("unchanged, no parent or active", summary.unchanged_count, &[]),
         ("skipped, document deleted", summary.deleted_document_count, &[]),
         (
             "skipped, revoked or set differently in the ledger",
@@ -140,7 +141,8 @@ fn build_report(imported_label: &str, summary: &Summary) -> Report {
             &summary.emptied_object_lines,
         ),
         (
-            "rejected, too many group grants or ancestors, or a cycle",
+            "rejected, too many group grants or ancestors, a cycle, or the deletion of a document \
+             that the file keeps",
             summary.rejected_count,
             &summary.rejected_lines,
         ),

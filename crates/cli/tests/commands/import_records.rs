@@ -84,7 +84,7 @@ fn repeated_import_undoes_no_move_expiry_removal_or_status() {
         import_documents(&cluster, other_document_count);
         let leaf_count = count_leaves(&cluster);
         let summary = import_after_dry_run(&cluster, "records");
-        assert_eq!(summary["superseded_lines"], json!([2, 3, 4, 5, 6, 8, 12]));
+        assert_eq!(summary["superseded_lines"], json!([2, 3, 4, 5, 6, 8, 11, 12]));
         assert_eq!(count_leaves(&cluster), leaf_count);
     }
 }

@@ -17,6 +17,7 @@ mod disk_space;
 mod fencing;
 mod import;
 mod import_formats;
+mod import_hierarchy;
 mod import_records;
 mod init;
 mod late_writes;

@@ -1,0 +1,44 @@
+# An import deleted live documents, dropped rows and wrote cycles
+
+Found by an independent model, on real processes, with no fault but a killed import.
+
+## How it showed, and why
+
+| Symptom | Cause |
+| --- | --- |
+| With `--since`, a document that the file moved to the top level stayed in its deleted folder. No count showed the row. | Validation discarded every empty parent and `active` before it consulted the ledger. |
+| `reconcile` listed 30,000 active documents as `deleted` after exit 0, and about 7,000 after a kill. | A folder's deletion counted as a narrowing, and the moves out of it as widenings. Rows were written in the order of their digests. |
+| Two valid files formed cycles and chains of 20 ancestors. | Chains were validated within the file only, and each shard's batch was then validated by itself. |
+| One group grant too many dropped a lower role of the same document. A rejected parent dropped a trash. | All rows of a write shared its outcome. |
+| Another writer's trash or suspension became a final deletion. | An exception in the code, which the guide did not make. |
+
+## The fix
+
+The import now writes in passes (`crates/import/src/passes.rs`). The first compares statuses and parents with the log, and defers the
+moves, untrashes and deletions that survive. `MovePlan` applies the moves to the ledger's folders in memory, rejects the invalid ones, and
+puts each into a round after the moves in its new chain. Before the deletions, the folders are read again, because a planned move can
+lose a race. A deletion is rejected while the folder holds a document that the file keeps.
+
+An empty parent and `active` are rows like any other, with the new count `unchanged_count`. After `too_many_groups`, each group grant gets a write
+of its own. A deletion carries `if_version`, since no rule against late writes rejects it; without that, one in flight replaced a concurrent trash.
+
+Options that were compared by reasoning:
+
+- Refusing the whole file for one blocked deletion would also withhold its narrowings.
+- Writing by depth in the file alone misses cycles that pass through the ledger's links: both of their new links have depth 1.
+- A move below a folder that another writer has deleted could be written, as the newer change. But the application would purge a document
+  that the file keeps, so the row is rejected. That document keeps its own grants, and exit code 1 says so.
+
+The first version sent empty batches when a pass had deferred every row, which two of the new tests showed.
+
+## Tests
+
+All 12 tests of `crates/cli/tests/commands/import_hierarchy.rs` failed before the fix. `repeated_import_undoes_no_move_expiry_removal_or_status` now
+expects one more superseded line, an `active` row over a suspension, which used to be counted nowhere.
+
+## Cost
+
+No format or protocol changes. An import that writes a parent or a deletion reads the header of each document in the file, and twice if it
+has both. Moves take up to 17 rounds, each of which reads the log's growth since the import began. A document's status, parent and grants are separate
+writes. If one shard fails, the others finish only their current pass. The ledger has no index of children, so the depth of descendants
+that the file does not list is still unchecked, as for `set-parent`.
