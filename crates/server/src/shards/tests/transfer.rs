@@ -127,8 +127,17 @@ fn corrupt_leaf_in_the_window_discards_the_state_but_keeps_the_log() {
     let source = disks[0].start_node(660);
     drop(disks[1].start_node(660));
     disks[1].corrupt_file(FIRST_LEAVES_FILE);
+    // Those of the sealed and the active segment, in any directory of the shard.
+    let read_leaves_files = || {
+        ["000000000000.leaves", "000000000001.leaves"].map(|name| {
+            let entries = disks[1].get_path("").read_dir().unwrap();
+            let files = entries.flat_map(|entry| std::fs::read(entry.unwrap().path().join(name)));
+            files.max_by_key(Vec::len).unwrap()
+        })
+    };
+    let expected = read_leaves_files();
     let mut node = disks[1].start_node(0);
-    assert_eq!((node.version.head.size, node.shards.find_log(SHARD).unwrap().size()), (0, 66_000));
+    assert!(node.version.head.size == 0 && read_leaves_files() == expected);
     node.add_peer(&source, Link::Intact);
     assert!(node.fetch_snapshot(RaftIndex(660)) && node.is_log_complete());
 }
