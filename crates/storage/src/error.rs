@@ -33,6 +33,16 @@ pub enum StorageError {
         /// The version that this program reads.
         supported: u32,
     },
+    /// The runtime mark contradicts the disk, and this process can neither trust nor update it.
+    #[error(
+        "the runtime mark {path:?} shows that data_directory is old, but its directory is not \
+         private to this user; start the node as the directory's owner, and remove write access for \
+         others"
+    )]
+    UntrustedMark {
+        /// The mark.
+        path: PathBuf,
+    },
     /// The archive's location holds no identity, so it is not known to be the node's archive.
     #[error("the archive has no identity at {path:?}; mount its volume, or correct its location")]
     MissingArchiveIdentity {
@@ -84,6 +94,16 @@ pub enum StorageError {
 impl StorageError {
     pub(crate) fn corrupt(path: &Path, reason: impl Into<String>) -> Self {
         Self::Corrupt { path: path.to_owned(), reason: reason.into() }
+    }
+}
+
+/// Turns [`StorageError::Corrupt`] into `None`. Any other error says nothing about the data.
+pub(crate) fn ignore_corruption<T>(
+    result: Result<T, StorageError>,
+) -> Result<Option<T>, StorageError> {
+    match result {
+        Err(StorageError::Corrupt { .. }) => Ok(None),
+        result => result.map(Some),
     }
 }
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tempfile::{NamedTempFile, TempPath};
 
 use crate::StorageError;
-use crate::error::WithPath;
+use crate::error::{WithPath, ignore_corruption};
 
 pub(crate) const HEADER_BYTES: usize = 16;
 pub(crate) const CHECKSUM_BYTES: usize = 4;
@@ -153,15 +153,21 @@ pub(crate) fn open_for_writing(path: &Path) -> Result<File, StorageError> {
     File::options().read(true).write(true).create(true).truncate(false).open(path).with_path(path)
 }
 
+/// Returns whether `path` names the open `file`.
+pub(crate) fn is_linked_at(file: &File, path: &Path) -> Result<bool, StorageError> {
+    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+    let expected_inode = file.metadata().map(get_inode).with_path(path)?;
+    let inode = ignore_corruption(fs::metadata(path).map(get_inode).with_required_path(path))?;
+    Ok(inode == Some(expected_inode))
+}
+
 /// If `path` was removed or replaced while `file` was open, durably copies `file` there and returns
 /// the copy. Nothing may write to `file` during the call.
 pub(crate) fn restore_unlinked_file(
     mut file: &File,
     path: &Path,
 ) -> Result<Option<File>, StorageError> {
-    let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-    let expected_inode = file.metadata().map(get_inode).with_path(path)?;
-    if fs::metadata(path).map(get_inode).is_ok_and(|inode| inode == expected_inode) {
+    if is_linked_at(file, path)? {
         return Ok(None);
     }
     file.rewind().with_path(path)?;

@@ -17,8 +17,8 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StorageError;
-use crate::error::WithPath;
-use crate::file::{FileFormat, open_for_writing, remove_file_if_present};
+use crate::error::{WithPath, ignore_corruption};
+use crate::file::{FileFormat, is_linked_at, open_for_writing, remove_file_if_present};
 use crate::wal::WalPosition;
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGMARK", version: 2 };
@@ -91,7 +91,28 @@ impl MarkFile {
         wal_contains: impl Fn(&WalPosition) -> bool,
     ) -> Result<(Self, DiskEvidence), StorageError> {
         let path = runtime_directory.join(FILE_NAME);
-        if !prepare_directory(runtime_directory)? {
+        let is_trusted = prepare_directory(runtime_directory)?;
+        let load_identity = || {
+            let boot_id = fs::read_to_string(BOOT_ID_PATH).with_path(Path::new(BOOT_ID_PATH))?;
+            Ok::<_, StorageError>(Identity { cluster_id: cluster_id.to_vec(), node_id, boot_id })
+        };
+        let stored = match read_record(&path)? {
+            Some(record) if record.identity == load_identity()? => Some(record),
+            _ => None,
+        };
+        let last_recovered_position =
+            stored.as_ref().and_then(|record| record.last_recovered_position);
+        let evidence = match (&stored, last_recovered_position) {
+            (Some(Record { mark, .. }), _) if wal_contains(&mark.wal_position) => {
+                DiskEvidence::Current(*mark)
+            }
+            (_, Some(position)) if !wal_contains(&position) => DiskEvidence::RolledBack,
+            _ => DiskEvidence::Unknown,
+        };
+        if !is_trusted {
+            if evidence == DiskEvidence::RolledBack {
+                return Err(StorageError::UntrustedMark { path });
+            }
             tracing::warn!(
                 ?runtime_directory,
                 "runtime_directory is not memory-backed, or another user can write to it; \
@@ -104,22 +125,10 @@ impl MarkFile {
                 DiskEvidence::Unknown,
             ));
         }
-        let boot_id = fs::read_to_string(BOOT_ID_PATH).with_path(Path::new(BOOT_ID_PATH))?;
-        let identity = Identity { cluster_id: cluster_id.to_vec(), node_id, boot_id };
-        let stored = read_record(&path).filter(|record| record.identity == identity);
         if stored.is_none() {
             remove_file_if_present(&path)?;
         }
-        let last_recovered_position =
-            stored.as_ref().and_then(|record| record.last_recovered_position);
-        let evidence = match (stored, last_recovered_position) {
-            (Some(Record { mark, .. }), _) if wal_contains(&mark.wal_position) => {
-                DiskEvidence::Current(mark)
-            }
-            (_, Some(position)) if !wal_contains(&position) => DiskEvidence::RolledBack,
-            _ => DiskEvidence::Unknown,
-        };
-        let output = Some((open_for_writing(&path)?, identity));
+        let output = Some((open_for_writing(&path)?, load_identity()?));
         Ok((Self { path, output, last_record: Vec::new(), last_recovered_position }, evidence))
     }
 
@@ -144,12 +153,10 @@ impl MarkFile {
         let Self { path, output: Some((file, _)), last_record, .. } = self else {
             return Ok(false);
         };
-        let get_inode = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
-        let open_inode = get_inode(file.metadata().with_path(path)?);
         if !prepare_directory(path.parent().expect("the mark is in a directory"))? {
             return Ok(false);
         }
-        if fs::metadata(&path).ok().map(get_inode) != Some(open_inode) {
+        if !is_linked_at(file, path)? {
             remove_file_if_present(path)?;
             let new_file = open_for_writing(path)?;
             new_file.write_all_at(last_record, 0).with_path(path)?;
@@ -168,14 +175,19 @@ impl MarkFile {
 /// Creates `directory` if it is missing, and returns whether it can hold a valid mark.
 fn prepare_directory(directory: &Path) -> Result<bool, StorageError> {
     DirBuilder::new().recursive(true).mode(0o700).create(directory).with_path(directory)?;
-    Ok(is_memory_backed(directory) && is_private(directory)?)
+    Ok(is_memory_backed(directory)? && is_private(directory)?)
 }
 
-fn read_record(path: &Path) -> Option<Record<Identity>> {
-    FORMAT.read_record(path).unwrap_or_else(|_| {
-        let (identity, mark): (_, Mark) = FORMAT_V1.read_record(path).ok()??;
-        Some(Record { identity, mark, last_recovered_position: mark.get_recovered_position() })
-    })
+/// Returns `None` if the mark is missing or corrupt.
+fn read_record(path: &Path) -> Result<Option<Record<Identity>>, StorageError> {
+    let result = match FORMAT.read_record(path) {
+        Err(StorageError::UnsupportedVersion { .. }) => FORMAT_V1.read_record(path).map(|record| {
+            let (identity, mark): (_, Mark) = record?;
+            Some(Record { identity, mark, last_recovered_position: mark.get_recovered_position() })
+        }),
+        result => result,
+    };
+    Ok(ignore_corruption(result)?.flatten())
 }
 
 /// `/dev/shm` is world-writable, so another user could have created the directory and a mark.
@@ -185,16 +197,17 @@ fn is_private(directory: &Path) -> Result<bool, StorageError> {
 }
 
 #[cfg(target_os = "linux")]
-fn is_memory_backed(directory: &Path) -> bool {
+fn is_memory_backed(directory: &Path) -> Result<bool, StorageError> {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
     const RAMFS_MAGIC: u32 = 0x8584_58f6;
-    rustix::fs::statfs(directory)
-        .is_ok_and(|status| matches!(status.f_type as u32, TMPFS_MAGIC | RAMFS_MAGIC))
+    let status =
+        rustix::fs::statfs(directory).map_err(std::io::Error::from).with_path(directory)?;
+    Ok(matches!(status.f_type as u32, TMPFS_MAGIC | RAMFS_MAGIC))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn is_memory_backed(_directory: &Path) -> bool {
-    false
+fn is_memory_backed(_directory: &Path) -> Result<bool, StorageError> {
+    Ok(false)
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -242,7 +255,7 @@ mod tests {
         fs::remove_file(&path).unwrap();
         fs::write(&path, old_copy).unwrap();
         assert!(file.repair_file().unwrap());
-        assert_eq!(read_record(&path).unwrap().mark, WAITING_MARK);
+        assert_eq!(read_record(&path).unwrap().unwrap().mark, WAITING_MARK);
         fs::remove_dir_all(directory).unwrap();
         assert!(file.repair_file().unwrap());
         assert_eq!(open_with_another_wal(directory).1, RolledBack);
@@ -292,7 +305,9 @@ mod tests {
     fn mark_of_version_1_proves_a_disk_current_or_old() {
         let directory = create_mark();
         let path = directory.path().join(FILE_NAME);
-        FORMAT_V1.write_record(&path, &(read_record(&path).unwrap().identity, MARK)).unwrap();
+        FORMAT_V1
+            .write_record(&path, &(read_record(&path).unwrap().unwrap().identity, MARK))
+            .unwrap();
         assert_eq!(open_with_another_wal(directory.path()).1, RolledBack);
         assert_eq!(read_mark(directory.path()), Current(MARK));
     }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::StorageError;
-use crate::error::WithPath;
+use crate::error::{WithPath, ignore_corruption};
 use crate::file::{BLOCK_BYTES, FileFormat, disable_access_time, open_for_writing};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGTAIL", version: 2 };
@@ -27,10 +27,10 @@ struct Tail {
 pub(crate) fn save_tail(path: &Path, length: u64) -> Result<(), StorageError> {
     let byte_count = length as usize % BLOCK_BYTES;
     let offset = length - byte_count as u64;
-    // An unreadable block has nothing left to protect, and the scrub repairs it.
-    let Some(bytes) = read_bytes(path, offset, byte_count) else { return Ok(()) };
+    // A missing block has nothing left to protect, and the scrub repairs it.
+    let Some(bytes) = read_bytes(path, offset, byte_count)? else { return Ok(()) };
     let tail = Tail { file_name: get_file_name(path), offset, bytes };
-    if tail.bytes.is_empty() || read_tail(path).is_some_and(|saved| saved == tail) {
+    if tail.bytes.is_empty() || read_tail(path)?.is_some_and(|saved| saved == tail) {
         return Ok(());
     }
     FORMAT.write_record(&get_tail_path(path), &tail)
@@ -46,8 +46,8 @@ pub(crate) fn load_with_tail_repair<T>(
     if !matches!(result, Err(StorageError::Corrupt { .. })) {
         return result;
     }
-    let Some(Tail { offset, bytes, .. }) = read_tail(path) else { return result };
-    if read_bytes(path, offset, bytes.len()).is_none_or(|stored| stored == bytes) {
+    let Some(Tail { offset, bytes, .. }) = read_tail(path)? else { return result };
+    if read_bytes(path, offset, bytes.len())?.is_none_or(|stored| stored == bytes) {
         return result;
     }
     tracing::warn!(?path, offset, "restoring a torn block");
@@ -56,15 +56,24 @@ pub(crate) fn load_with_tail_repair<T>(
     load()
 }
 
-fn read_tail(path: &Path) -> Option<Tail> {
-    let tail: Tail = FORMAT.read_record(&get_tail_path(path)).ok()??;
-    (tail.file_name == get_file_name(path)).then_some(tail)
+/// Returns `None` if the copy is missing, is corrupt, or belongs to another file.
+fn read_tail(path: &Path) -> Result<Option<Tail>, StorageError> {
+    let tail = ignore_corruption(FORMAT.read_record::<Tail>(&get_tail_path(path)))?.flatten();
+    Ok(tail.filter(|tail| tail.file_name == get_file_name(path)))
 }
 
-fn read_bytes(path: &Path, offset: u64, byte_count: usize) -> Option<Vec<u8>> {
-    let (file, mut bytes) = (File::open(path).ok()?, vec![0; byte_count]);
-    disable_access_time(&file);
-    file.read_exact_at(&mut bytes, offset).ok().map(|()| bytes)
+/// Returns `None` if the file is missing or too short.
+fn read_bytes(
+    path: &Path,
+    offset: u64,
+    byte_count: usize,
+) -> Result<Option<Vec<u8>>, StorageError> {
+    let result = File::open(path).and_then(|file| {
+        let mut bytes = vec![0; byte_count];
+        disable_access_time(&file);
+        file.read_exact_at(&mut bytes, offset).map(|()| bytes)
+    });
+    ignore_corruption(result.with_required_path(path))
 }
 
 /// Numbered files with one extension share a copy, because only the newest of them grows.

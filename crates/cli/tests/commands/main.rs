@@ -29,6 +29,7 @@ mod name_lookup;
 mod node_process;
 mod proxy;
 mod raw_connection;
+mod read_errors;
 mod reconcile;
 mod reconcile_principals;
 mod reconcile_records;

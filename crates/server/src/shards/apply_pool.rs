@@ -180,7 +180,7 @@ fn apply_batch(context: &StorageContext, batch: &mut ApplyBatch) {
     for (shard, error) in errors {
         match error {
             ApplyError::StateLost => context.send_event(ShardEvent::SnapshotRequired(shard)),
-            ApplyError::Storage(error) => context.report_failure(error.into()),
+            ApplyError::Storage(error) => context.report_failure(error),
         }
     }
     let shards = shards.iter().map(|(shard, _)| &**shard);

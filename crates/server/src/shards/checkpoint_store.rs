@@ -12,7 +12,7 @@ use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::file::sync_parent_directory;
-use freshledger_storage::log::Log;
+use freshledger_storage::log::{Log, SEGMENT_LEAF_COUNT, move_to_previous_segments};
 use freshledger_storage::state::{PageCache, StateStore};
 
 use super::ShardError;
@@ -27,7 +27,7 @@ enum Metadata {
         cluster_id: ClusterId,
         position: RaftPosition,
         head: Head,
-        /// At least `head.size`. It is separate so that discarding the state keeps the log.
+        /// `head.size`, except that an earlier release may have stored a longer log.
         log_size: u64,
         log_root: Hash,
     },
@@ -76,17 +76,16 @@ impl CheckpointStore {
             StateStore::open(&location.directory.join(STATE_DIRECTORY), location.cache)?;
         let make_error =
             || ShardError::ForeignCheckpoint { directory: location.directory.to_owned() };
-        let Metadata::V1 { cluster_id, position, head, log_size, log_root } =
+        let Metadata::V1 { cluster_id, position, head, log_size, .. } =
             decode(&metadata).map_err(|_| make_error())?;
         if cluster_id != location.cluster_id || head.shard != empty.head.shard {
             return Err(make_error());
         }
-        let log = Log::open(
-            &location.directory.join(LOG_DIRECTORY),
-            log_size,
-            &log_root,
-            location.archive.clone(),
-        )?;
+        let log_directory = location.directory.join(LOG_DIRECTORY);
+        if log_size > head.size.next_multiple_of(SEGMENT_LEAF_COUNT) {
+            move_to_previous_segments(&log_directory, head.size.div_ceil(SEGMENT_LEAF_COUNT))?;
+        }
+        let log = Log::open(&log_directory, head.size, &head.log_root, location.archive.clone())?;
         let store = Self {
             state,
             log,
@@ -107,7 +106,9 @@ impl CheckpointStore {
         Ok((store, version))
     }
 
-    fn create(
+    /// Replaces any store at `location`, which must be closed, by one that holds `empty`. The leaves
+    /// of the previous log stay on the disk.
+    pub(super) fn create(
         location: &ShardLocation,
         empty: &ShardVersion,
     ) -> Result<(Self, ShardVersion), ShardError> {
@@ -115,12 +116,9 @@ impl CheckpointStore {
         let metadata =
             Metadata::V1 { cluster_id, position, head, log_size: 0, log_root: EMPTY_ROOT };
         // The log comes first, because creating the state store syncs their common directory.
-        let log = Log::open(
-            &location.directory.join(LOG_DIRECTORY),
-            0,
-            &EMPTY_ROOT,
-            location.archive.clone(),
-        )?;
+        let log_directory = location.directory.join(LOG_DIRECTORY);
+        move_to_previous_segments(&log_directory, 0)?;
+        let log = Log::open(&log_directory, 0, &EMPTY_ROOT, location.archive.clone())?;
         let (state, tree) = StateStore::create(
             &location.directory.join(STATE_DIRECTORY),
             location.cache,
@@ -144,10 +142,11 @@ impl CheckpointStore {
         if std::mem::replace(&mut self.has_failed, true) {
             return Err(ShardError::EarlierCheckpointFailed);
         }
-        let (log_size, log_root) = self.log.get_size_and_root();
-        assert!(log_size >= version.head.size, "log size {log_size} is below {:?}", version.head);
-        self.log.sync()?;
         let (cluster_id, position, head) = (self.cluster_id, version.position, version.head);
+        assert!(self.log.size() >= head.size, "log size {} is below {head:?}", self.log.size());
+        self.log.sync()?;
+        // Not the log's own size: a snapshot extends the log, across a gap, before it replaces the state.
+        let (log_size, log_root) = (head.size, head.log_root);
         let metadata = Metadata::V1 { cluster_id, position, head, log_size, log_root };
         self.state.save_checkpoint(&version.state, &encode(&metadata))?;
         (self.saved_position, self.saved_size, self.has_failed) = (position, head.size, false);

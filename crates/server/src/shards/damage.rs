@@ -14,10 +14,9 @@
 //!   conflict.
 //! - A state page: From memory, or from a peer's records of the same key range if they have the
 //!   page's hash. If a write needs it first, a snapshot replaces the shard's state.
-//! - At a start, sealed leaves under the duplicate window: The shard's state is rebuilt; its log is
-//!   kept.
-//! - At a start, the checkpoint, `roots` or the active segment: The shard is rebuilt; its archive
-//!   is kept.
+//! - At a start, the checkpoint, `roots`, the active segment, or leaves under the duplicate window
+//!   that the archive lacks: The shard is rebuilt. It keeps its archive, and reuses each leaves file
+//!   that matches the new log.
 //! - At a start, the WAL: The node recovers from its peers before it votes.
 
 use std::collections::BTreeSet;

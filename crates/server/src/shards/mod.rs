@@ -113,7 +113,7 @@ pub(crate) enum ShardEvent {
     SnapshotRequired(ShardId),
     /// This version is the shard's state and its durable checkpoint.
     SnapshotInstalled(Arc<ShardVersion>),
-    /// No peer provided a snapshot. The shard's state is unchanged.
+    /// No peer provided a snapshot. The shard's version is unchanged.
     SnapshotFailed(ShardId),
     /// The node must stop.
     Failed(ShardError),
@@ -136,6 +136,22 @@ pub enum ShardError {
         "no voter confirms the learner's data of shard {0}; if three are up, empty data_directory to copy theirs"
     )]
     UnverifiedCheckpoint(ShardId),
+    /// A read of a shard's log failed, although the log may be intact.
+    #[error("cannot read the log of shard {shard}: {reason}")]
+    UnreadableLog {
+        /// The shard.
+        shard: ShardId,
+        /// The failed read.
+        reason: String,
+    },
+    /// A stored leaf beyond the state is not the committed one. The next start removes it.
+    #[error("leaf {index} in the log of shard {shard} differs from the committed one")]
+    ConflictingLeaf {
+        /// The shard.
+        shard: ShardId,
+        /// The leaf's index.
+        index: u64,
+    },
     /// A checkpoint was attempted after a failed one.
     #[error("an earlier checkpoint failed")]
     EarlierCheckpointFailed,

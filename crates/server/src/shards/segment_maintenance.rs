@@ -134,6 +134,7 @@ impl<'a> Maintenance<'a> {
             && Instant::now() >= self.retry_at
             && let Some(segment) = self.select_next_segment()
             && (self.shard.log.has_local_leaves(segment)
+                || self.shard.log.has_previous_segment(segment)
                 || self.context.disk_space.has_spare_space())
         {
             match self.repair_segment(segment) {
@@ -211,6 +212,10 @@ impl<'a> Maintenance<'a> {
                 tracing::warn!(shard = self.shard.id.0, %error, "cannot archive log segments");
                 archive.objects.record_error();
             }
+        }
+        let saved_size = self.shard.store.lock().saved_size;
+        if let Err(error) = self.shard.log.remove_previous_segments(saved_size) {
+            tracing::warn!(shard = self.shard.id.0, %error, "cannot remove previous log segments");
         }
         self.first_required_segment = first_required_index / SEGMENT_LEAF_COUNT;
         self.retention_at = Instant::now() + RETENTION_INTERVAL;

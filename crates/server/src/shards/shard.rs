@@ -8,13 +8,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshledger_merkle::Hash;
+use freshledger_merkle::log::{HashReader, Subtree};
 use freshledger_merkle::state::{Key, drop_trees};
 use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::state_machine::{
     KEY_COST_BYTES, RestoreError, StateMachine, StateMachineConfig,
 };
 use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
-use freshledger_storage::StorageError;
 use freshledger_storage::archive::Archive;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::{Log, SEGMENT_LEAF_COUNT};
@@ -35,7 +35,7 @@ const OPEN_THREAD_NICENESS: i32 = 10;
 pub(super) enum ApplyError {
     /// The state is unreadable, and only a snapshot can replace it.
     StateLost,
-    Storage(StorageError),
+    Storage(ShardError),
 }
 
 /// `machine` and `store` are never locked together, so a checkpoint does not delay an entry.
@@ -109,6 +109,41 @@ pub(super) fn free_retired_versions(shards: impl IntoIterator<Item: Deref<Target
     drop_trees(trees);
 }
 
+/// Builds the state machine of a checkpoint. The inner error means that the duplicate window has
+/// damage which this node cannot repair; the outer one says nothing about the stored data.
+fn restore_checkpoint(
+    config: &StateMachineConfig,
+    version: ShardVersion,
+    window_file: &WindowFile,
+    log: &Log,
+) -> Result<Result<StateMachine, RestoreError>, ShardError> {
+    let (version, snapshot) = (Arc::new(version), window_file.load_snapshot());
+    let restore = || {
+        let (reader, snapshot) = (log.blocking_reader(), snapshot.as_ref());
+        match StateMachine::restore_from_snapshot(
+            config.clone(),
+            version.clone(),
+            snapshot,
+            &reader,
+        ) {
+            Err(error) if reader.has_io_error() => {
+                Err(ShardError::UnreadableLog { shard: config.shard, reason: error.to_string() })
+            }
+            result => Ok(result),
+        }
+    };
+    if let Ok(machine) = restore()? {
+        return Ok(Ok(machine));
+    }
+    let first_segment = log.size().saturating_sub(config.window) / SEGMENT_LEAF_COUNT;
+    for segment in first_segment..log.size() / SEGMENT_LEAF_COUNT {
+        if let Err(error) = log.scrub_segment(segment, 0) {
+            tracing::warn!(shard = config.shard.0, segment, %error, "cannot repair a log segment");
+        }
+    }
+    restore()
+}
+
 impl Shard {
     fn open(
         id: ShardId,
@@ -131,24 +166,20 @@ impl Shard {
         };
         let empty = StateMachine::new(config.clone());
         let (mut store, version) = CheckpointStore::open_or_create(&location, empty.version())?;
-        let log = store.log.clone();
         let window_file = WindowFile::new(location.directory);
         if node.is_unverified {
             window_file.remove_file()?;
         }
-        let mut machine = match StateMachine::restore_from_snapshot(
-            config.clone(),
-            Arc::new(version),
-            window_file.load_snapshot().as_ref(),
-            &log.blocking_reader(),
-        ) {
+        let mut machine = match restore_checkpoint(&config, version, &window_file, &store.log)? {
             Ok(machine) => machine,
             Err(error) => {
                 tracing::warn!(shard = id.0, %error, "discarding the state of a corrupt shard");
-                store.save_version(empty.version())?;
+                drop(store);
+                (store, _) = CheckpointStore::create(&location, empty.version())?;
                 empty
             }
         };
+        let log = store.log.clone();
         machine.take_window_snapshot().inspect(|snapshot| window_file.save_snapshot(snapshot));
         Ok(Self {
             window_file,
@@ -242,16 +273,23 @@ impl Shard {
         })
     }
 
-    /// Appends the leaf at `index` unless the log has it, as it may after the state was discarded.
+    /// Appends the leaf at `index` unless the log has it, as it may after a failed snapshot.
     pub(super) fn append_leaf(
         &self,
         index: u64,
         leaf: Bytes,
         hash: Hash,
-    ) -> Result<(), StorageError> {
-        let size = self.log.size();
+    ) -> Result<(), ShardError> {
+        let (shard, size) = (self.id, self.log.size());
         assert!(index <= size, "leaf {index} does not follow a log of size {size}");
-        if index == size { self.log.append(leaf, hash) } else { Ok(()) }
+        if index == size {
+            return Ok(self.log.append(leaf, hash)?);
+        }
+        match self.log.blocking_reader().read_hashes(&[Subtree { level: 0, index }]) {
+            Ok(hashes) if hashes == [hash] => Ok(()),
+            Ok(_) => Err(ShardError::ConflictingLeaf { shard, index }),
+            Err(error) => Err(ShardError::UnreadableLog { shard, reason: error.to_string() }),
+        }
     }
 
     /// Saves the newest version and returns true, unless it is already saved. `report` runs before
@@ -315,6 +353,8 @@ impl Shard {
         &self,
         mut machine: StateMachine,
     ) -> Result<Arc<ShardVersion>, ShardError> {
+        // Otherwise the packer could publish the previous machine's version after this one.
+        drop(self.take_machine());
         let version = machine.version().clone();
         let mut store = self.store.lock();
         store.save_version(&version)?;

@@ -1,7 +1,7 @@
 //! Concurrent reads of a stored log. Every tile is checked against its checksum and every leaf
 //! against its hash, so a damaged disk causes a refusal and never an invalid proof.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::ops::Range;
 
@@ -23,6 +23,7 @@ pub struct LogReader<'a> {
     is_cancelled: CancellationCheck<'a>,
     /// The archived segment that was read last.
     archive_reader: RefCell<Option<Box<ArchiveReader<'a>>>>,
+    has_io_error: Cell<bool>,
 }
 
 impl HashReader for LogReader<'_> {
@@ -123,7 +124,13 @@ impl LeafBatch {
 
 impl<'a> LogReader<'a> {
     pub(super) fn new(log: &'a Log, mode: ReadMode) -> Self {
-        Self { log, mode, is_cancelled: &|| false, archive_reader: RefCell::default() }
+        let (archive_reader, has_io_error) = Default::default();
+        Self { log, mode, is_cancelled: &|| false, archive_reader, has_io_error }
+    }
+
+    /// Returns whether a read has failed without showing that the data is corrupt or absent.
+    pub fn has_io_error(&self) -> bool {
+        self.has_io_error.get()
     }
 
     /// Makes the reader stop its archive reads once `is_cancelled` returns true.
@@ -225,6 +232,14 @@ impl<'a> LogReader<'a> {
                     archive_error,
                     Some(ArchiveReadError::NotSealed | ArchiveReadError::Storage(StorageError::Corrupt { .. }))
                 );
+            let is_io_error = match is_local_copy_absent {
+                true => !is_damaged,
+                // A short read and a failed check have no error number.
+                false => local_error.raw_os_error().is_some(),
+            };
+            if is_io_error && result.is_err() {
+                self.has_io_error.set(true);
+            }
             if is_damaged && self.log.report_damaged_segment(segment) {
                 tracing::warn!(directory = ?shared.directory, segment, %local_error, "a log segment is damaged");
             }

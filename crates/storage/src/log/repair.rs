@@ -19,10 +19,10 @@ const SCAN_BUFFER_BYTES: usize = 256 << 10;
 impl Log {
     /// Verifies the leaves of `segment` against the tree, and returns their length in bytes.
     ///
-    /// It reads the local leaves, or else the archived ones. It repairs local leaves from the
-    /// archive and hashes from the leaves; a segment that is only archived gets a hashes file if it
-    /// was sealed at or after `horizon_unix_seconds`. [`StorageError::Corrupt`] means that the
-    /// segment must be fetched from a peer.
+    /// It reads the leaves from before a reset, or else the local ones, or else the archived ones. It
+    /// repairs local leaves from the archive and hashes from the leaves; a segment that is only
+    /// archived gets a hashes file if it was sealed at or after `horizon_unix_seconds`.
+    /// [`StorageError::Corrupt`] means that the segment must be fetched from a peer.
     pub fn scrub_segment(
         &self,
         segment: u64,
@@ -30,6 +30,9 @@ impl Log {
     ) -> Result<u64, StorageError> {
         // Otherwise a repair would create files to which the appender does not write.
         self.restore_unlinked_files()?;
+        if let Ok(Some(encoder)) = self.reuse_previous_segment(segment) {
+            return self.store_hashes(&encoder).map(|()| encoder.leaves_bytes);
+        }
         if !self.has_local_leaves(segment) {
             let encoder = self.verify_archived_leaves(segment)?;
             self.repair_archived_index(&encoder);

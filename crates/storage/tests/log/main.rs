@@ -7,3 +7,4 @@ mod fixture;
 mod s3;
 mod segments;
 mod torn_blocks;
+mod unreadable_files;

@@ -175,6 +175,18 @@ impl TestNode {
         assert_eq!(self.version.head.size, index * WRITES_PER_ENTRY);
     }
 
+    /// Applies the next entry with another timestamp, which forks the node's history.
+    pub(super) fn apply_forked_entry(&mut self) {
+        let entry = make_entry(self.version.position.index.0 + 1);
+        let mut data: EntryData = decode(&entry.data).unwrap();
+        data.timestamp_ms += 1;
+        self.shards.apply(SHARD, vec![CommittedEntry { data: encode(&data).into(), ..entry }]);
+        let ShardEvent::Applied(mut entries) = self.receive_event() else {
+            panic!("expected Applied")
+        };
+        self.version = entries.pop().unwrap().version;
+    }
+
     /// Returns whether a snapshot was installed.
     pub(super) fn fetch_snapshot(&mut self, index_min: RaftIndex) -> bool {
         self.shards.fetch_snapshot(SHARD, NodeId(0), index_min);

@@ -1,9 +1,11 @@
 //! Shards on real files, with in-memory connections between them.
 
+mod discarded_state;
 mod file_scrub;
 mod harness;
 mod node_archive;
 mod page_scrub;
 mod replication_check;
 mod restart;
+mod snapshot_races;
 mod transfer;

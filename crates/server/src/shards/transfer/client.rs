@@ -11,7 +11,7 @@ use bytes::Bytes;
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::{hash_leaf, verify_consistency, verify_leaves};
 use freshledger_merkle::state::{Query, Record, verify_proof};
-use freshledger_protocol::{Head, NodeId, decode};
+use freshledger_protocol::{NodeId, decode};
 use freshledger_replica::RaftIndex;
 use freshledger_storage::log::{SEGMENT_LEAF_COUNT, SealedSegment};
 use freshledger_transport::{FrameReader, FrameWriter};
@@ -88,25 +88,20 @@ impl<'a> PeerClient<'a> {
         self.send_request(Operation::ReportFullDisk { must_stop_growth })
     }
 
-    /// Pins the peer's newest version, and verifies that its log extends that of `known`.
+    /// Pins the peer's newest version, and verifies that its log extends every leaf of the local
+    /// one, which a failed snapshot can leave longer than the state.
     pub(super) fn pin_version(
         &mut self,
         index_min: RaftIndex,
-        known: &Head,
     ) -> Result<PinnedHead, TransferError> {
+        let (known_size, known_root) = self.shard.log.get_size_and_root();
         let pinned: PinnedHead =
-            self.send_request(Operation::PinVersion { index_min, known_size: known.size })?;
-        let head = &pinned.head;
-        if pinned.position.index < index_min || head.shard != known.shard {
+            self.send_request(Operation::PinVersion { index_min, known_size })?;
+        let PinnedHead { position, head, consistency_proof, .. } = &pinned;
+        if position.index < index_min || head.shard != self.shard.id {
             return Err(TransferError::UnexpectedResponse);
         }
-        verify_consistency(
-            known.size,
-            &known.log_root,
-            head.size,
-            &head.log_root,
-            &pinned.consistency_proof,
-        )?;
+        verify_consistency(known_size, &known_root, head.size, &head.log_root, consistency_proof)?;
         Ok(pinned)
     }
 

@@ -58,8 +58,7 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
     let result = try_each_peer(context, shard, Some(request.preferred_peer), |client| {
         space.check_transfer_space()?;
         let current = shard.get_version();
-        let pinned =
-            client.pin_version(request.index_min.max(current.position.index), &current.head)?;
+        let pinned = client.pin_version(request.index_min.max(current.position.index))?;
         Snapshot { context, shard, client, pinned }.build_machine(&current, false)
     });
     let result = result.map(|machine| shard.install_machine(machine));
@@ -114,16 +113,12 @@ pub(in crate::shards) fn verify_checkpoint(
             return Ok(current);
         }
         let result = try_each_peer(context, shard, None, |client| {
-            let pinned = client.pin_version(RaftIndex(0), &current.head)?;
+            let pinned = client.pin_version(RaftIndex(0))?;
             let prefers_replay = current.head.size > pinned.head.size / 2;
             Snapshot { context, shard, client, pinned }.build_machine(&current, prefers_replay)
         });
         if let Ok(machine) = result {
-            let version = shard.install_machine(machine)?;
-            // The log may have held leaves beyond the checkpoint.
-            if shard.log.get_size_and_root() == (version.head.size, version.head.log_root) {
-                return Ok(version);
-            }
+            return shard.install_machine(machine);
         }
         let _ = context.sleep(VERIFICATION_DELAY);
     }
@@ -175,6 +170,8 @@ impl Snapshot<'_, '_> {
         }
         let state = self.copy_state()?;
         self.copy_log_suffix()?;
+        // The log may now have a gap after the current state, which therefore cannot continue.
+        drop(self.shard.take_machine());
         let version = ShardVersion::load(position, head, state).map_err(make_rebuild_error)?;
         self.shard.restore_machine(version.into()).map_err(make_rebuild_error)
     }
@@ -258,7 +255,7 @@ impl Snapshot<'_, '_> {
             .map_err(|error| self.report_failure(error))
     }
 
-    fn report_failure(&self, error: StorageError) -> Cancelled {
+    fn report_failure(&self, error: impl Into<ShardError>) -> Cancelled {
         self.context.report_failure(error.into());
         Cancelled
     }

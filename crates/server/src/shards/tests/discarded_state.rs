@@ -1,0 +1,67 @@
+//! What a start keeps of a shard whose files are unreadable or corrupt.
+
+use std::fs;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshledger_replica::RaftIndex;
+
+use super::harness::*;
+use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
+
+/// At this index the duplicate window reaches back into the sealed segment.
+const WINDOW_INDEX: u64 = 660;
+
+#[test]
+fn corrupt_hashes_under_the_window_are_recomputed_and_the_state_is_kept() {
+    let disk = Disk::new();
+    let head = disk.start_node(WINDOW_INDEX).version.head;
+    disk.corrupt_file("log/000000000000.hashes");
+    let node = disk.start_node(0);
+    assert!(node.version.head == head && node.is_log_complete());
+}
+
+#[test]
+fn intact_segments_outlast_a_corrupt_state_and_are_reused() {
+    let source_disk = Disk::new();
+    let source = source_disk.start_node(LARGE_INDEX);
+    // The source cannot provide the sealed segment.
+    fs::remove_file(source_disk.get_path(FIRST_LEAVES_FILE)).unwrap();
+    let disk = Disk::new();
+    drop(disk.start_node(LARGE_INDEX));
+    fs::write(disk.get_path("state/checkpoint"), "").unwrap();
+    assert_eq!(disk.start_node(0).version.head.size, 0);
+
+    let mut node = disk.start_node(0);
+    node.add_peer(&source, Link::Intact);
+    assert!(node.fetch_snapshot(RaftIndex(LARGE_INDEX)));
+    wait_until(|| node.shards.count_missing_segments() == 0);
+    assert!(node.is_log_complete());
+    assert_eq!(node.shards.get_counters().fetched_segment_count.load(Relaxed), 0);
+}
+
+#[test]
+fn leaves_of_a_lost_history_do_not_outlast_a_discarded_state() {
+    let source_disk = Disk::new();
+    let mut source = source_disk.start_node(WINDOW_INDEX - 10);
+    source.apply_forked_entry();
+    for uses_snapshot in [true, false] {
+        let disk = Disk::new();
+        drop(disk.start_node(WINDOW_INDEX));
+        disk.corrupt_file(FIRST_LEAVES_FILE);
+        let mut node = disk.start_node(0);
+        assert_eq!(node.version.head.size, 0);
+        node.add_peer(&source, Link::Intact);
+        if uses_snapshot {
+            assert!(node.fetch_snapshot(source.version.position.index));
+        } else {
+            node.apply_until(WINDOW_INDEX - 10);
+            node.apply_forked_entry();
+        }
+        node.apply_until(LARGE_INDEX);
+        let (head, log) = (node.version.head, node.shards.find_log(SHARD).unwrap());
+        assert_eq!(log.get_size_and_root(), (head.size, head.log_root));
+        assert!(node.is_log_complete());
+        node.shards.request_checkpoints();
+        wait_until(|| !disk.get_path("log.previous/000000000000.leaves").exists());
+    }
+}
