@@ -1,5 +1,7 @@
 # An archive has an identity, and an index decides who may write a segment's name
 
+When a node creates the directory, and what a watermark covers, are replaced: see [segments-by-hash](segments-by-hash.md).
+
 ## Problem
 
 "Read the copy back before the removal" proves that some store holds the segment, not that the archive does. With the

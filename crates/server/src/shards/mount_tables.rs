@@ -3,7 +3,10 @@
 //! An unmounted mount point is an ordinary directory, so only these tables can identify it.
 
 use std::fs;
+use std::io::ErrorKind::{NotFound, PermissionDenied};
 use std::path::{Path, PathBuf};
+
+use freshledger_storage::StorageError;
 
 pub(super) struct MountTables {
     configured_mount_points: Vec<PathBuf>,
@@ -12,10 +15,10 @@ pub(super) struct MountTables {
 
 impl MountTables {
     /// Reads the host's tables. A host that lacks either one has no missing volume.
-    pub(super) fn load() -> Self {
-        let tables = fs::read("/etc/fstab").ok().zip(fs::read("/proc/self/mountinfo").ok());
+    pub(super) fn load() -> Result<Self, StorageError> {
+        let tables = read_table("/etc/fstab")?.zip(read_table("/proc/self/mountinfo")?);
         let (configured, current) = tables.unwrap_or_default();
-        Self::parse(&String::from_utf8_lossy(&configured), &String::from_utf8_lossy(&current))
+        Ok(Self::parse(&String::from_utf8_lossy(&configured), &String::from_utf8_lossy(&current)))
     }
 
     fn parse(configured_table: &str, current_table: &str) -> Self {
@@ -35,6 +38,14 @@ impl MountTables {
             .filter(|path| self.configured_mount_points.iter().any(|listed| listed == path))
             .map(resolve_links)
             .find(|path| !self.current_mount_points.contains(path))
+    }
+}
+
+/// Returns `None` if the table does not exist, or a sandbox hides it.
+fn read_table(path: &str) -> Result<Option<Vec<u8>>, StorageError> {
+    match fs::read(path) {
+        Err(error) if matches!(error.kind(), NotFound | PermissionDenied) => Ok(None),
+        result => result.map(Some).map_err(|error| StorageError::Io { path: path.into(), error }),
     }
 }
 

@@ -11,8 +11,8 @@
 //! it finds. If there is none, it creates one, except in three cases:
 //!
 //! - `/etc/fstab` lists a volume at or above the directory, and it is not mounted. Mount it.
-//! - The directory does not exist, and its nearest existing ancestor is empty and has nothing
-//!   mounted on it. Mount the volume, or create the directory.
+//! - The directory does not exist, and no volume is mounted on its nearest existing ancestor, which
+//!   may therefore be an unmounted mount point. Mount the volume, or create the directory.
 //! - The node lacks old segments, and the configured location holds none of those shards. This
 //!   protects an archive from before identities existed. Mount it; if it is gone, empty the node's
 //!   data directory.
@@ -40,6 +40,8 @@ use super::shard::Shard;
 use super::{ArchiveSettings, ShardsConfig};
 
 const DEFAULT_DIRECTORY: &str = "archive";
+/// `cluster restore` appends a component with this prefix to the configured directory.
+const GENERATION_PREFIX: &str = "generation-";
 const IDENTITY_FILE: &str = "archive-identity";
 const WATERMARKS_FILE: &str = "archive-watermarks";
 
@@ -74,6 +76,7 @@ pub(super) struct NodeArchive {
     unchecked_objects: Archive,
     /// `None` for S3.
     directory: Option<PathBuf>,
+    data_directory: PathBuf,
     /// The shards that may have archived segments before archives had identities.
     archived_shards: Vec<ShardId>,
     state: Mutex<ArchiveState>,
@@ -102,6 +105,7 @@ impl NodeArchive {
             objects,
             unchecked_objects,
             directory,
+            data_directory: config.data_directory.to_owned(),
             archived_shards: Vec::new(),
             state: Mutex::new(ArchiveState::Current),
         })
@@ -171,10 +175,10 @@ impl NodeArchive {
             return Err(refusal.into());
         }
         if let Some(directory) = &self.directory {
-            if let Some(mount_point) = MountTables::load().find_missing_volume(directory) {
+            if let Some(mount_point) = MountTables::load()?.find_missing_volume(directory) {
                 return Err(CheckError::MissingVolume { mount_point });
             }
-            create_directory(directory)?;
+            create_directory(directory, &self.data_directory)?;
         }
         Ok(self.identity.initialize_archive()?)
     }
@@ -190,12 +194,13 @@ impl NodeArchive {
 }
 
 /// Durably creates `directory` if it is missing, unless that may be because of a missing volume.
-fn create_directory(directory: &Path) -> Result<(), CheckError> {
+fn create_directory(directory: &Path, data_directory: &Path) -> Result<(), CheckError> {
     let convert_error = |error| StorageError::Io { path: directory.to_owned(), error };
     let directory = std::path::absolute(directory).map_err(convert_error)?;
     let missing_paths = Vec::from_iter(directory.ancestors().take_while(|path| !path.exists()));
-    if let Some(ancestor) = missing_paths.last().and_then(|path| path.parent())
-        && is_empty_and_unmounted(ancestor).map_err(convert_error)?
+    if let Some(first_missing) = missing_paths.last()
+        && let Some(ancestor) = first_missing.parent()
+        && !is_on_intended_volume(ancestor, first_missing, data_directory).map_err(convert_error)?
     {
         return Err(CheckError::Unmounted { ancestor: ancestor.to_owned(), directory });
     }
@@ -203,7 +208,14 @@ fn create_directory(directory: &Path) -> Result<(), CheckError> {
     Ok(missing_paths.into_iter().try_for_each(sync_parent_directory)?)
 }
 
-fn is_empty_and_unmounted(directory: &Path) -> io::Result<bool> {
-    let is_mounted = directory.metadata()?.dev() != directory.join("..").metadata()?.dev();
-    Ok(!is_mounted && directory.read_dir()?.next().is_none())
+/// Returns whether the existing `parent` of the missing `path` is known to await no mount. Its
+/// contents prove nothing, because a mount hides them.
+fn is_on_intended_volume(parent: &Path, path: &Path, data_directory: &Path) -> io::Result<bool> {
+    let is_mounted = parent.metadata()?.dev() != parent.join("..").metadata()?.dev();
+    // Its parent is the configured directory, which exists.
+    let is_generation =
+        path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(GENERATION_PREFIX));
+    Ok(is_mounted
+        || parent.canonicalize()? == data_directory.canonicalize()?
+        || (is_generation && parent.read_dir()?.next().is_some()))
 }

@@ -103,14 +103,10 @@ impl ArchiveIdentity {
         Err(StorageError::UnconditionalArchive { path: location.clone() })
     }
 
-    /// Fails unless the archive holds the segment that the node archived last, and the newest one
-    /// that it archived of `shard`.
+    /// Fails unless the archive holds the segment that the node archived last, and the last and the
+    /// newest one that it archived of `shard`.
     pub fn check_watermarks(&self, shard: Option<u8>) -> Result<(), StorageError> {
-        let latest = self.watermarks.get_latest();
-        let own = shard.and_then(|shard| self.watermarks.find_watermark(shard));
-        for Watermark { shard, segment, .. } in
-            own.filter(|_| own != latest).into_iter().chain(latest)
-        {
+        for Watermark { shard, segment, .. } in self.watermarks.list_required(shard) {
             let (archive, name) =
                 (self.archive.join_shard(shard), format_file_name(segment, LEAVES_EXTENSION));
             if archive.find_object(&name)?.is_none() {

@@ -2,12 +2,16 @@
 //!
 //! An outdated copy of an archive has the same identity, and an unmount can expose one. It lacks the
 //! segments that were archived after the copy was made, which tells it from the current archive.
+//!
+//! A backfill archives older segments after newer ones. So a shard can have a second entry after its
+//! watermark, for the older segment that it archived last.
 
 use std::path::PathBuf;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 
+use super::Archive;
 use crate::StorageError;
 use crate::file::FileFormat;
 
@@ -17,7 +21,7 @@ const FORMAT: FileFormat = FileFormat { magic: *b"FLDGAWMK", version: 3 };
 pub(crate) struct Watermark {
     pub(super) shard: u8,
     pub(crate) segment: u64,
-    /// The archive held every segment below this one, which spares a start the listing.
+    /// The archive held every segment below this one.
     pub(crate) contiguous_count: u64,
 }
 
@@ -29,7 +33,7 @@ pub(super) struct Watermarks {
 }
 
 impl Watermarks {
-    /// A missing or corrupt file gives no watermark. A listing of the archive restores them.
+    /// A missing or corrupt file gives no watermark. Verifying the archived segments restores them.
     pub(super) fn open(path: PathBuf) -> Result<Self, StorageError> {
         let entries = match FORMAT.read_record(&path) {
             Err(error @ StorageError::Corrupt { .. }) => {
@@ -49,9 +53,21 @@ impl Watermarks {
         self.entries.lock().iter().find(|entry| entry.shard == shard).copied()
     }
 
-    /// Returns the most recently raised watermark.
-    pub(super) fn get_latest(&self) -> Option<Watermark> {
-        self.entries.lock().last().copied()
+    /// Returns the entries of `shard`, and the most recent one.
+    pub(super) fn list_required(&self, shard: Option<u8>) -> Vec<Watermark> {
+        let entries = self.entries.lock();
+        let Some((latest, earlier)) = entries.split_last() else { return Vec::new() };
+        earlier.iter().filter(|entry| Some(entry.shard) == shard).chain([latest]).copied().collect()
+    }
+
+    /// Durably makes `segment` the second entry of `shard`, if it is below that shard's watermark.
+    fn record_backfill(&self, shard: u8, segment: u64) -> Result<(), StorageError> {
+        let mut entries = self.entries.lock();
+        let watermark = entries.iter().find(|entry| entry.shard == shard).copied();
+        let Some(watermark) = watermark.filter(|it| segment < it.segment) else { return Ok(()) };
+        entries.retain(|entry| entry.shard != shard || *entry == watermark);
+        entries.push(Watermark { segment, ..watermark });
+        FORMAT.write_record(&self.path, &*entries)
     }
 
     pub(super) fn remove_watermark(&self, shard: u8) -> Result<(), StorageError> {
@@ -62,8 +78,8 @@ impl Watermarks {
         FORMAT.write_record(&self.path, &*entries)
     }
 
-    /// Durably raises the watermark of `shard` to at least `segment`. `contiguous_count` is from a
-    /// listing; without one, the count grows if `segment` is the next one.
+    /// Durably raises the watermark of `shard` to at least `segment`. Without a
+    /// `contiguous_count`, the count grows if `segment` is the next one.
     pub(super) fn raise_segment(
         &self,
         shard: u8,
@@ -83,5 +99,25 @@ impl Watermarks {
             }
         }
         FORMAT.write_record(&self.path, &*entries)
+    }
+}
+
+impl Archive {
+    /// Returns whether this is a shard's part of a node's archive, on which the node does not rely.
+    pub(crate) fn lacks_watermark(&self) -> bool {
+        self.identity.is_some() && self.get_watermark().is_none()
+    }
+
+    /// Returns the segments of this shard whose absence marks the archive as outdated.
+    pub(crate) fn list_watermark_segments(&self) -> Vec<u64> {
+        let entries = self.identity.iter().flat_map(|it| it.watermarks.list_required(self.shard));
+        entries.filter(|entry| Some(entry.shard) == self.shard).map(|entry| entry.segment).collect()
+    }
+
+    /// Records that the node has archived `segment` of this shard after any newer ones.
+    pub(crate) fn record_backfill(&self, segment: u64) -> Result<(), StorageError> {
+        let target = self.identity.as_ref().zip(self.shard);
+        target
+            .map_or(Ok(()), |(identity, shard)| identity.watermarks.record_backfill(shard, segment))
     }
 }

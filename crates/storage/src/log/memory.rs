@@ -41,6 +41,11 @@ impl SealedSegments {
         segments.map_while(|segment| self.get(segment)).collect()
     }
 
+    /// Returns the root of the first `count` segments, unless there are fewer.
+    pub(super) fn compute_prefix_root(&self, count: u64) -> Option<Hash> {
+        read_frontier(&self.tree, count).ok().map(|frontier| frontier.root())
+    }
+
     /// Returns the root of the log whose active segment has the frontier `active`.
     pub(super) fn compute_log_root(&self, active: &Frontier) -> Hash {
         let sealed =

@@ -34,8 +34,8 @@ impl LocalSegments {
 }
 
 impl Log {
-    /// Returns the sealed segments that need a backfill: those that are neither local nor archived,
-    /// and those sealed at or after `horizon_unix_seconds` that have no local hashes.
+    /// Returns the sealed segments that need a backfill: those that are neither local nor archived
+    /// and verified, and those sealed at or after `horizon_unix_seconds` that have no local hashes.
     pub fn find_missing_segments(
         &self,
         horizon_unix_seconds: u64,
@@ -53,26 +53,21 @@ impl Log {
                 return Ok(MissingSegments { is_complete: false, ..missing });
             }
         };
-        let is_archived = |segment| archived.contains(&segment);
-        // A node also relies on segments that another replica or an earlier release archived.
-        let newest = local.list_absent().rfind(|segment| is_archived(*segment));
-        if let Some(segment) = newest.or(archive.get_watermark().map(|watermark| watermark.segment))
-        {
-            archive.raise_watermark(segment, (0..).find(|segment| !is_archived(*segment)))?;
-        }
+        let unlisted = Vec::from_iter(local.list_absent().filter(|it| !archived.contains(it)));
+        self.forget_verified_copies(&unlisted)?;
+        let is_archived = |segment| self.is_archived_copy_verified(segment);
         Ok(self.select_missing_segments(&local, horizon_unix_seconds, is_archived))
     }
 
-    /// Like [`Self::find_missing_segments`], but lists the archive only if the node has not yet seen
-    /// all its segments there. So it does not notice an object that was removed since.
+    /// Like [`Self::find_missing_segments`], but lists the archive only if the node has not yet
+    /// verified all its segments there. So it does not notice an object that was removed since.
     pub fn find_segments_never_stored(
         &self,
         horizon_unix_seconds: u64,
     ) -> Result<MissingSegments, StorageError> {
         let (local, archive) = (self.load_local_segments()?, &self.shared.archive);
-        let known_count = archive.get_watermark().map_or(0, |watermark| watermark.contiguous_count);
-        let is_known = local.list_absent().next_back().is_some_and(|newest| newest < known_count);
-        if is_known && archive.check_current().is_ok() {
+        let is_known = local.list_absent().all(|segment| self.is_archived_copy_verified(segment));
+        if is_known && (local.list_absent().next().is_none() || archive.check_current().is_ok()) {
             return Ok(self.select_missing_segments(&local, horizon_unix_seconds, |_| true));
         }
         self.find_missing_segments(horizon_unix_seconds)

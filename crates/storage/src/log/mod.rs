@@ -20,6 +20,7 @@ mod retention;
 mod roots;
 mod tile_group;
 mod upload;
+mod verified_segments;
 mod writer;
 
 use std::ops::Range;
@@ -43,6 +44,7 @@ pub use self::previous_segments::move_to_previous_segments;
 pub use self::reader::LogReader;
 pub use self::retention::Retention;
 pub use self::roots::SealedSegment;
+use self::verified_segments::VerifiedSegments;
 use self::writer::OutputFile;
 pub use self::writer::SegmentWriter;
 use crate::StorageError;
@@ -64,7 +66,8 @@ pub struct Log {
     shared: Arc<Shared>,
 }
 
-/// Lock order: `synced_segment_count` or `restore_lock`, then `appender`, then `memory`.
+/// Lock order: `synced_segment_count` or `restore_lock`, then `appender` or `verified_segments`,
+/// then `memory`.
 struct Shared {
     directory: PathBuf,
     archive: Archive,
@@ -78,6 +81,7 @@ struct Shared {
     files: FileCache,
     seal_time_min: AtomicU64,
     damaged_segments: Mutex<std::collections::BTreeSet<u64>>,
+    verified_segments: Mutex<VerifiedSegments>,
 }
 
 struct Appender {
@@ -110,6 +114,7 @@ impl Log {
         // A sync after the checkpoint may have saved a later block.
         save_tail(&leaves_path, encoder.leaves_bytes)?;
         let writer = SegmentWriter::resume(directory, encoder)?;
+        let verified_segments = VerifiedSegments::load(directory, &sealed, &archive)?;
         let shared = Shared {
             directory: directory.to_owned(),
             archive,
@@ -124,6 +129,7 @@ impl Log {
             files: FileCache::default(),
             seal_time_min: AtomicU64::new(0),
             damaged_segments: Mutex::default(),
+            verified_segments: Mutex::new(verified_segments),
         };
         Ok(Self { shared: Arc::new(shared) })
     }

@@ -52,7 +52,7 @@ impl Log {
             if segment < checkpoint_size / SEGMENT_LEAF_COUNT
                 && match self.has_local_leaves(segment) {
                     true => self.verify_local_leaves(segment).is_ok(),
-                    false => self.verify_archived_leaves(segment).is_ok(),
+                    false => self.is_archived_copy_verified(segment),
                 }
             {
                 remove_file_if_present(&self.get_previous_path(segment))?;

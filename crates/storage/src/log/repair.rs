@@ -34,7 +34,7 @@ impl Log {
             return self.store_hashes(&encoder).map(|()| encoder.leaves_bytes);
         }
         if !self.has_local_leaves(segment) {
-            let encoder = self.verify_archived_leaves(segment)?;
+            let encoder = self.scrub_archived_leaves(segment)?;
             self.repair_archived_index(&encoder);
             if self.is_within_horizon(segment, horizon_unix_seconds) {
                 self.store_hashes(&encoder)?;
@@ -56,6 +56,25 @@ impl Log {
                 self.restore_segment(segment).map_err(|_| build_error(error))
             }
         }
+    }
+
+    /// Verifies the archived leaves of `segment`, and records whether they count as held.
+    fn scrub_archived_leaves(&self, segment: u64) -> Result<TileEncoder, StorageError> {
+        let result = self.verify_archived_leaves(segment);
+        match &result {
+            Ok(_)
+                if !self.is_archived_copy_verified(segment)
+                    && segment < self.size() / SEGMENT_LEAF_COUNT =>
+            {
+                self.shared.archive.check_identity()?;
+                self.record_verified_copy(segment)?;
+            }
+            Err(StorageError::Corrupt { .. }) if self.is_archived_copy_verified(segment) => {
+                self.forget_verified_copies(&[segment])?;
+            }
+            _ => {}
+        }
+        result
     }
 
     /// Like [`Self::scrub_segment`], but reads the archive only to repair a local file.

@@ -77,7 +77,10 @@ impl Log {
         }
         self.shared.archive.check_current()?;
         // The file is removed even if this write fails, because that may be for lack of space.
-        let result = self.shared.archive.raise_watermark(segment, None);
+        let mut result = self.record_verified_copy(segment);
+        if kind == FileKind::Leaves {
+            result = self.shared.archive.record_backfill(segment).and(result);
+        }
         drop(removal_guard);
         let _guard = self.shared.restore_lock.lock();
         remove_file_if_present(&self.get_path(kind, segment))?;

@@ -18,19 +18,20 @@ impl Log {
         self.upload_segment(segment)
     }
 
-    /// Uploads the segment of the watermark again if the archive has lost it, but only once every
+    /// Uploads the segment of a watermark again if the archive has lost it, but only once every
     /// other segment is local or in that archive too. Otherwise it would validate an outdated copy.
     pub(super) fn repair_watermark_segment(&self) -> Result<(), StorageError> {
         let archive = &self.shared.archive;
-        if let Some(segment) = archive.get_watermark().map(|watermark| watermark.segment)
-            && segment < self.size() / SEGMENT_LEAF_COUNT
-            && self.has_local_leaves(segment)
-            && archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none()
-            && let missing = self.find_missing_segments(u64::MAX)?
-            && missing.is_complete
-            && missing.segments.is_empty()
-        {
-            self.upload_segment(segment)?;
+        for segment in archive.list_watermark_segments() {
+            if segment < self.size() / SEGMENT_LEAF_COUNT
+                && self.has_local_leaves(segment)
+                && archive.find_object(&FileKind::Leaves.get_name(segment))?.is_none()
+                && let missing = self.find_missing_segments(u64::MAX)?
+                && missing.is_complete
+                && missing.segments.iter().all(|&other| self.scrub_segment(other, u64::MAX).is_ok())
+            {
+                self.upload_segment(segment)?;
+            }
         }
         Ok(())
     }

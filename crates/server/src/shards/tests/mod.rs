@@ -1,5 +1,6 @@
 //! Shards on real files, with in-memory connections between them.
 
+mod archived_history;
 mod discarded_state;
 mod file_scrub;
 mod harness;

@@ -76,6 +76,8 @@ fn apply_retention(node: &TestNode) -> Result<u64, StorageError> {
 #[test]
 fn first_start_waits_for_an_unmounted_volume() {
     let volume = Volume::create_mounted();
+    // A renamed directory is no mount point, so the node would not create this one.
+    fs::create_dir(volume.get_mount_point().join("archive")).unwrap();
     volume.unmount_volume();
     let disk = volume.create_disk("archive");
     let node = disk.start_node(LARGE_INDEX);
