@@ -8,19 +8,25 @@
 //! late, so it carries the version of its object.
 //!
 //! `revoke-all` cannot revoke a row that is not written yet. So its fence below `checked_size` skips
-//! every new entry and parent of its object.
+//! every new entry and parent of its object, and a later fence rejects the write like any narrowing.
+//! To succeed on an object that others keep narrowing, a rejected write is repeated with an expiry,
+//! which exempts it from that rule. The expiry counts from the last checked leaf, which precedes any
+//! unseen fence. So the write applies before the second pass of that `revoke-all`, or never.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use freshledger_client::{
-    Client, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, WriteRequest,
+    Client, Error as ClientError, ProvenLeaf, ProvenRead, Receipt, Unavailable, WriteRequest,
 };
-use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX};
+use freshledger_protocol::limits::{
+    CANCELED_WRITE_VALIDITY_MAX, LEAF_READ_COUNT_MAX, SHARD_WRITES_MAX, WRITE_CHANGES_MAX,
+};
 use freshledger_protocol::{
     LeafContent, LeafRead, ObjectKind, ObjectStatus, Outcome, Principal, Read, Rejection,
-    RequestId, ShardId, Version, Write, encode,
+    RequestId, ShardId, Version, Write, compute_expiry, encode,
 };
 use sha2::{Digest, Sha256};
 
@@ -59,10 +65,7 @@ impl ShardClient for Client {
     }
 
     async fn submit_writes(&self, writes: Vec<Write>) -> Vec<Result<Receipt, ClientError>> {
-        let requests = writes.into_iter().map(|write| {
-            let reissue_id = compute_reissue_id(&write);
-            WriteRequest::from(write).with_reissue_id(reissue_id)
-        });
+        let requests = writes.into_iter().map(WriteRequest::from);
         // The parser has refused damaged ids, unless the caller allowed them.
         self.with_bulk_priority().with_exact_ids().write_many(requests.collect()).await
     }
@@ -82,6 +85,8 @@ struct PendingRow {
     is_unchanged: bool,
     /// Whether the row may have caused `too_many_groups`, and so gets a write of its own.
     is_isolated: bool,
+    /// Whether a write of the row was rejected as `stale_base`.
+    is_contended: bool,
     is_sent: bool,
     outcome: Option<RowOutcome>,
 }
@@ -118,6 +123,8 @@ pub(crate) struct ShardImport<C> {
     unscanned_range: Range<u64>,
     batch_writes_max: usize,
     checked_size: u64,
+    /// The timestamp of the newest leaf that the scan has read, which is below `checked_size`.
+    checked_timestamp_ms: Option<u64>,
     /// Whether the newest known head has `checked_size`.
     is_log_checked: bool,
     /// Logged changes whose keys no batch has reached yet.
@@ -151,6 +158,7 @@ impl<C: ShardClient> ShardImport<C> {
             has_earlier_leaves: leaf_range.start > 0,
             batch_writes_max: window_share as usize,
             checked_size: leaf_range.end,
+            checked_timestamp_ms: None,
             unscanned_range: leaf_range,
             is_log_checked: false,
             changes: SpillQueue::default(),
@@ -175,7 +183,8 @@ impl<C: ShardClient> ShardImport<C> {
             (self.checked_size, self.unscanned_range) = (start, start..start);
         }
         let mut next_row = rows.read_record()?;
-        let mut attempt_count = 1;
+        let (mut attempt_count, mut stalled_at) = (1, None::<Instant>);
+        let timeout = self.client.get_reader().timeout();
         loop {
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
@@ -184,12 +193,21 @@ impl<C: ShardClient> ShardImport<C> {
                     self.deferred_rows.map(RunWriter::into_run).transpose()?,
                 ));
             }
+            let is_last_attempt = stalled_at.is_some_and(|it| it.elapsed() >= timeout);
+            let row_count = self.batch.len();
             attempt_count = match self.attempt_batch().await {
                 Err(error) if error.is_unavailable() && attempt_count < ATTEMPT_COUNT_MAX => {
                     attempt_count + 1
                 }
                 result => result.map(|()| 1)?,
             };
+            if self.batch.len() < row_count {
+                stalled_at = None;
+            } else if is_last_attempt && attempt_count == 1 {
+                return Err(ClientError::from(Unavailable::DeadlinePassed).into());
+            } else {
+                stalled_at.get_or_insert_with(Instant::now);
+            }
         }
     }
 
@@ -229,6 +247,7 @@ impl<C: ShardClient> ShardImport<C> {
                 is_history_read: false,
                 is_object_deleted,
                 is_isolated: false,
+                is_contended: false,
                 is_superseded: false,
                 is_sent: false,
                 outcome: None,
@@ -247,6 +266,10 @@ impl<C: ShardClient> ShardImport<C> {
             let page = reader.read_leaves(self.shard, read).await?;
             page.leaves.iter().try_for_each(|leaf| self.record_changes(leaf))?;
             self.checked_size += page.leaves.len() as u64;
+            if let Some(leaf) = page.leaves.last() {
+                let leaf = leaf.decode().map_err(ClientError::InvalidProof)?;
+                self.checked_timestamp_ms = Some(leaf.timestamp_ms);
+            }
             self.is_log_checked = self.checked_size >= page.head.size;
         }
         self.apply_changes()?;
@@ -410,9 +433,11 @@ impl<C: ShardClient> ShardImport<C> {
 
     async fn submit_batch(&mut self, reader: &Client) -> Result<(), ImportError> {
         let mut versions = self.read_deletion_versions(reader).await?.into_iter();
+        let validity = reader.timeout().min(CANCELED_WRITE_VALIDITY_MAX);
+        let expiry_ms = self.checked_timestamp_ms.and_then(|it| compute_expiry(it, validity));
         let writes = split_writes(&mut self.batch).map(|rows| Write {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
-            ..build_write(rows, self.checked_size, &self.context)
+            ..build_write(rows, self.checked_size, expiry_ms, &self.context)
         });
         let results = self.client.submit_writes(writes.collect()).await;
 
@@ -444,9 +469,11 @@ impl<C: ShardClient> ShardImport<C> {
                 Err(ClientError::Rejected(Rejection::AccountDeleted)) => {
                     Some(RowOutcome::Superseded)
                 }
-                Err(ClientError::Rejected(Rejection::StaleBase | Rejection::VersionMismatch)) => {
+                Err(ClientError::Rejected(Rejection::StaleBase)) => {
+                    rows.iter_mut().for_each(|pending| pending.is_contended = true);
                     None
                 }
+                Err(ClientError::Rejected(Rejection::VersionMismatch)) => None,
                 Err(error) => {
                     batch_result = batch_result.and(Err(error.into()));
                     None
@@ -492,11 +519,22 @@ fn estimate_bytes(row: &Record, hierarchy: &Hierarchy) -> usize {
     row.key.as_bytes().len() + value_bytes
 }
 
-fn build_write(rows: &[PendingRow], base_size: u64, context: &ImportContext) -> Write {
+/// The write has `expiry_ms` only if one of `rows` is contended.
+fn build_write(
+    rows: &[PendingRow],
+    base_size: u64,
+    expiry_ms: Option<u64>,
+    context: &ImportContext,
+) -> Write {
     let body = build_body(rows.iter().map(|pending| &pending.row), &context.hierarchy);
     let mut request_id = RequestId(rand::random());
     request_id.0[..REQUEST_ID_PREFIX.len()].copy_from_slice(REQUEST_ID_PREFIX);
-    Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() }
+    let mut write =
+        Write { request_id, base_size, if_version: None, body, actor: context.actor.clone() };
+    if let Some(expiry_ms) = expiry_ms.filter(|_| rows.iter().any(|pending| pending.is_contended)) {
+        write.request_id = compute_reissue_id(&write).with_expiry(expiry_ms);
+    }
+    write
 }
 
 /// Returns the id of the reissue of `write`. An expiry replaces its last 8 bytes, so the first 8

@@ -16,6 +16,7 @@ mod deploy;
 mod disk_space;
 mod fencing;
 mod import;
+mod import_fences;
 mod import_formats;
 mod import_hierarchy;
 mod import_records;
