@@ -3,9 +3,10 @@
 use std::io::BufRead;
 use std::sync::atomic::Ordering;
 use std::thread;
+use std::time::SystemTime;
 
-use freshledger_protocol::Principal;
 use freshledger_protocol::limits::DOCUMENT_GROUPS_MAX;
+use freshledger_protocol::{Principal, UnixTime};
 use freshledger_transport::FileError;
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -30,7 +31,7 @@ pub enum ConflictPolicy {
     Reject,
     /// Use the last of the rows.
     Last,
-    /// Use the row with the highest role, and then the latest expiry. Fail for a parent or a status.
+    /// Use an unexpired row, with the highest role and then the latest expiry. Fail for a parent or a status.
     Highest,
 }
 
@@ -60,9 +61,9 @@ pub(crate) fn validate_file(
     if !rules.has_verbatim_ids {
         require_exact_numbers(&detectors)?;
     }
-    let parent_lines = Mutex::default();
+    let (parent_lines, now) = (Mutex::default(), SystemTime::now().into());
     let shard_rows = map_in_parallel(queues, |queue| {
-        sort_rows(queue.into_inner(), *conflict_policy, &parent_lines)
+        sort_rows(queue.into_inner(), *conflict_policy, now, &parent_lines)
     })?;
     progress.total_row_count.get_or_init(|| shard_rows.iter().map(|(_, count)| count).sum());
     let (header_rows, entry_rows): (Vec<_>, Vec<_>) =
@@ -137,6 +138,7 @@ fn require_exact_numbers(thread_detectors: &[Detectors]) -> Result<(), ImportErr
 fn sort_rows(
     mut queue: SpillQueue,
     policy: ConflictPolicy,
+    now: UnixTime,
     parent_lines: &Mutex<ParentLines>,
 ) -> Result<((Run, Run), u64), ImportError> {
     let (mut header_rows, mut entry_rows) = (RunWriter::new(None)?, RunWriter::new(None)?);
@@ -144,7 +146,7 @@ fn sort_rows(
     let mut group_counter = GroupCounter::default();
     while let Some(mut row) = queue.pop_if(|_| true)? {
         while let Some(later) = queue.pop_if(|next| next.key == row.key)? {
-            row = resolve_conflict(row, later, policy)?;
+            row = resolve_conflict(row, later, policy, now)?;
         }
         row_count += 1;
         if let Some(parent) = row.find_parent().cloned() {
@@ -168,16 +170,19 @@ fn resolve_conflict(
     earlier: Record,
     later: Record,
     policy: ConflictPolicy,
+    now: UnixTime,
 ) -> Result<Record, ImportError> {
     let difference = match (policy, &earlier.value, &later.value) {
         _ if policy == ConflictPolicy::Last || earlier.value == later.value => return Ok(later),
         (
             ConflictPolicy::Highest,
-            Some(Value::Entry(role, _)),
-            Some(value @ Value::Entry(later_role, _)),
+            &Some(Value::Entry(role, expiry)),
+            &Some(Value::Entry(later_role, later_expiry)),
         ) => {
-            let is_higher =
-                later_role >= role && earlier.value.iter().any(|it| value.may_widen(it));
+            let rank_entry = |role, expires_at: Option<UnixTime>| {
+                (expires_at.is_none_or(|it| it > now), role, expires_at.is_none(), expires_at)
+            };
+            let is_higher = rank_entry(later_role, later_expiry) > rank_entry(role, expiry);
             return Ok(if is_higher { later } else { earlier });
         }
         (_, Some(Value::Entry(..)), _) => {

@@ -19,6 +19,7 @@ mod import;
 mod import_fences;
 mod import_formats;
 mod import_hierarchy;
+mod import_ids;
 mod import_records;
 mod init;
 mod late_writes;

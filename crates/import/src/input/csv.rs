@@ -116,6 +116,12 @@ pub(super) enum Quoting {
     Malformed,
 }
 
+#[derive(Clone, Copy, Default)]
+pub(super) struct Padding {
+    pub(super) is_at_start: bool,
+    pub(super) is_at_end: bool,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Field<'a> {
     /// The field without its quotes and escapes.
@@ -126,5 +132,14 @@ pub(super) struct Field<'a> {
 impl<'a> Field<'a> {
     pub(super) fn new_unquoted(text: &'a str) -> Self {
         Self { text, quoting: Quoting::Unquoted }
+    }
+
+    /// Returns whether the field is unquoted and has a space at its start, and at its end.
+    pub(super) fn find_padding(self) -> Padding {
+        let is_space = |it: char| self.quoting == Quoting::Unquoted && it.is_ascii_whitespace();
+        Padding {
+            is_at_start: self.text.starts_with(is_space),
+            is_at_end: self.text.ends_with(is_space),
+        }
     }
 }

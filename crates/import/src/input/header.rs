@@ -6,12 +6,12 @@ use std::io::BufRead;
 use freshledger_protocol::{Principal, Role};
 
 use super::columns::{COLUMN_NAMES, Columns, ROLE, retain_one_kind};
-use super::csv::{CsvRecord, Field};
+use super::csv::{CsvRecord, Field, Padding};
 use super::lines::LineReader;
 use super::rules::{InputRules, is_column_name, trim_column_name};
 use crate::ImportError;
 
-const SEPARATORS: [u8; 4] = *b"\t,;|";
+pub(super) const SEPARATORS: [u8; 4] = *b"\t,;|";
 /// The header must be within this many lines of the start.
 const HEADER_LINE_MAX: u64 = 100;
 
@@ -20,6 +20,8 @@ pub(super) struct Header {
     pub(super) separator: u8,
     /// The name of every column.
     pub(super) names: Vec<String>,
+    /// The spaces around each name. A table without a header has none.
+    pub(super) paddings: Vec<Padding>,
     /// The index of each of [`COLUMN_NAMES`].
     pub(super) column_indexes: Columns<usize>,
 }
@@ -49,7 +51,8 @@ impl Header {
                     *skipped_lines.entry((separator, names.len())).or_insert(lines.line_number);
                 match Self::new(separator, &names, rules) {
                     Ok(header) if header.has_grants() || first_line == lines.line_number => {
-                        return Ok(header);
+                        let paddings = fields.iter().map(|field| field.find_padding()).collect();
+                        return Ok(Self { paddings, ..header });
                     }
                     // Only its number of fields tells any other kind of row from a title.
                     Ok(_) => {
@@ -73,13 +76,8 @@ impl Header {
         }
     }
 
-    /// Uses the names in `rules.columns`, and takes the separator from the table's `first_line`.
-    pub(super) fn from_columns(rules: &InputRules, first_line: &str) -> Result<Self, ImportError> {
-        let rank_separator = |separator: &u8| {
-            let offset = first_line.find(char::from(*separator)).unwrap_or(usize::MAX);
-            (count_grant_parts(first_line, *separator), std::cmp::Reverse(offset))
-        };
-        let separator = SEPARATORS.into_iter().max_by_key(rank_separator).expect("it is not empty");
+    /// Uses the names in `rules.columns`.
+    pub(super) fn from_columns(rules: &InputRules, separator: u8) -> Result<Self, ImportError> {
         let names = Vec::from_iter(rules.columns.iter().map(String::as_str));
         Self::new(separator, &names, rules).map_err(ImportError::InvalidColumns)
     }
@@ -104,7 +102,7 @@ impl Header {
             return Err(format!("more than one column named {}", COLUMN_NAMES[column]));
         }
         let names = names.iter().map(|name| trim_column_name(name).to_owned()).collect();
-        Ok(Self { separator, names, column_indexes })
+        Ok(Self { separator, names, paddings: Vec::new(), column_indexes })
     }
 
     pub(super) fn has_grants(&self) -> bool {

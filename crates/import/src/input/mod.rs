@@ -11,6 +11,7 @@ mod lines;
 mod record_tests;
 mod row;
 mod rules;
+mod separator;
 mod table;
 #[cfg(test)]
 mod tests;

@@ -112,7 +112,7 @@ fn parse_expiry(text: &str) -> Result<UnixTime, InputError> {
 }
 
 fn parse_parent(text: &str) -> Result<(Attribute, Value), InputError> {
-    let parent = holds_value(text).then(|| Identifier::parse("parent", text)).transpose()?;
+    let parent = (!text.is_empty()).then(|| Identifier::parse("parent", text)).transpose()?;
     Ok((Attribute::Parent, Value::Parent(parent.map(Box::new))))
 }
 

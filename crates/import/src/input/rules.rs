@@ -99,7 +99,7 @@ fn validate_ids(
     format: Option<TableFormat>,
 ) -> Result<(), ImportError> {
     for column in [DOCUMENT, PRINCIPAL, GROUP, ACCOUNT, PARENT] {
-        let Some(text) = fields[column].filter(|it| column != PARENT || holds_value(it)) else {
+        let Some(text) = fields[column].filter(|it| column != PARENT || !it.is_empty()) else {
             continue;
         };
         let (field, is_document) = (COLUMN_NAMES[column], matches!(column, DOCUMENT | PARENT));

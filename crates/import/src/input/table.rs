@@ -9,15 +9,16 @@ use std::io::BufRead;
 use freshledger_protocol::Role;
 
 use super::columns::{
-    ACCOUNT, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL, ROLE,
+    ACCOUNT, COLUMN_NAMES, Columns, DOCUMENT, EXPIRES_AT, GROUP, PARENT, PRINCIPAL, ROLE, STATUS,
     is_nullable,
 };
-use super::copy_text::{NULL_FIELD, decode_copy_text, is_bytea};
-use super::csv::{CsvRecord, Field, Quoting, TEXT_FORMAT_HINT};
+use super::copy_text::{NULL_FIELD, decode_nullable_fields, is_bytea};
+use super::csv::{CsvRecord, Field, Padding, Quoting, TEXT_FORMAT_HINT};
 use super::header::{Header, count_grant_parts, count_used_fields};
 use super::lines::LineReader;
 use super::row::has_short_offset;
 use super::rules::{holds_value, is_column_name};
+use super::separator::select_separator;
 use super::{InputRules, Row, TableFormat};
 use crate::ImportError;
 
@@ -50,9 +51,13 @@ impl<'a> Table<'a> {
             Header::read_from(lines, rules)?
         } else {
             lines.unread_line();
-            Header::from_columns(rules, &lines.line)?
+            Header::from_columns(rules, select_separator(rules, &lines.line, lines.line_number)?)?
         };
-        Ok(Self { rules, record: CsvRecord::new(header.separator), header })
+        Ok(Self::new(rules, header))
+    }
+
+    pub(super) fn new(rules: &'a InputRules, header: Header) -> Self {
+        Self { rules, record: CsvRecord::new(header.separator), header }
     }
 
     /// Returns the text of the record that starts on the current line of `lines`.
@@ -81,7 +86,7 @@ impl<'a> Table<'a> {
             let line = lines.line.trim_start_matches('\u{feff}').trim_end_matches('\n');
             let separator = char::from(self.header.separator);
             let text =
-                (is_text || may_be_text).then(|| decode_copy_text(line, separator)).flatten();
+                (is_text || may_be_text).then(|| decode_nullable_fields(line, separator)).flatten();
             let text_reading = self.read_text_fields(text.as_deref(), lines.has_line_ending);
             let reading = if is_text {
                 text_reading.map_err(Cow::into_owned)
@@ -157,14 +162,18 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// Reads the result of [`decode_copy_text`].
+    /// Reads the result of [`decode_nullable_fields`].
     fn read_text_fields<'b>(
         &self,
-        texts: Option<&'b [String]>,
+        texts: Option<&'b [Option<String>]>,
         has_line_ending: bool,
     ) -> Result<Option<Reading<'b>>, Cow<'static, str>> {
         let texts = texts.ok_or("a backslash starts no escape of COPY's text format; double it")?;
-        let fields = Vec::from_iter(texts.iter().map(|text| Field::new_unquoted(text)));
+        let fields = Vec::from_iter(texts.iter().map(|text| match text.as_deref() {
+            // Its escape tells this text from null, as quotes do in CSV.
+            Some(NULL_FIELD) => Field { text: NULL_FIELD, quoting: Quoting::Quoted },
+            text => Field::new_unquoted(text.unwrap_or(NULL_FIELD)),
+        }));
         if fields.len() != self.header.names.len() {
             return Err(self.describe_field_count(fields.len()).into());
         }
@@ -211,10 +220,9 @@ impl<'a> Table<'a> {
             self.require_whole_row(fields)?;
         }
         let mut values = Columns::default();
-        for (value, index) in values.iter_mut().zip(column_indexes) {
-            let get_value =
-                |index: usize| fields.get(index).map_or(Ok(""), |it| self.get_value(*it));
-            *value = index.map(get_value).transpose()?;
+        for (column, index) in column_indexes.iter().enumerate() {
+            values[column] =
+                index.map(|index| self.get_value(fields, index, column)).transpose()?;
         }
         let valued_indexes = (0..field_count).filter(|index| holds_value(fields[*index].text));
         let unknown_columns = self.list_unknown_columns(valued_indexes);
@@ -233,8 +241,9 @@ impl<'a> Table<'a> {
     fn require_whole_row(&self, fields: &[Field]) -> Result<(), String> {
         let (index, last) = (fields.len() - 1, fields[fields.len() - 1]);
         let column = self.header.find_column(index).filter(|_| last.quoting != Quoting::Quoted);
-        let missing_column =
-            self.list_unignored_names(fields.len()..self.header.names.len()).next();
+        let is_blank = last.quoting == Quoting::Unquoted && last.text.trim().is_empty();
+        let missing_indexes = fields.len() - usize::from(is_blank)..self.header.names.len();
+        let missing_column = self.list_unignored_names(missing_indexes).next();
         // No role or status is a prefix of another, and `anyone` is a prefix of no other principal.
         let is_id = match column {
             Some(DOCUMENT | PARENT) => !matches!(last.text.trim(), "" | NULL_FIELD),
@@ -255,20 +264,66 @@ impl<'a> Table<'a> {
         ))
     }
 
-    /// Without a stated format, spaces around an unquoted field are padding.
-    fn get_value<'b>(&self, Field { text, quoting }: Field<'b>) -> Result<&'b str, &'static str> {
-        match quoting {
-            Quoting::Malformed => Err(
+    /// Returns the value of the field at `index`, which holds `column` of [`COLUMN_NAMES`].
+    fn get_value<'b>(
+        &self,
+        fields: &[Field<'b>],
+        index: usize,
+        column: usize,
+    ) -> Result<&'b str, &'static str> {
+        let Some(&Field { text, quoting }) = fields.get(index) else { return Ok("") };
+        match (quoting, self.rules.format) {
+            (Quoting::Malformed, _) => Err(
                 "text follows a closing quote; quote the whole field, and double each quote in it",
             ),
-            Quoting::Unquoted if self.rules.format.is_none() => {
-                if text.starts_with([' ', '\t']) && text.trim_ascii().starts_with('"') {
-                    return Err("a space precedes an opening quote; remove the space");
-                }
-                Ok(text.trim_ascii())
+            (Quoting::Unquoted, Some(TableFormat::Text))
+                if column == PARENT && text == NULL_FIELD =>
+            {
+                Ok("")
             }
+            (Quoting::Unquoted, None) => match text.trim_ascii() {
+                "" | NULL_FIELD if column == PARENT => Ok(""),
+                "NULL" if column == PARENT => {
+                    Err("the parent NULL may be an id or no parent; leave the field empty for no \
+                     parent, or pass --format and --verbatim-ids")
+                }
+                trimmed if trimmed.starts_with('"') && !text.starts_with('"') => {
+                    Err("a space precedes an opening quote; remove the space")
+                }
+                trimmed if trimmed.len() == text.len() || trimmed.is_empty() => Ok(trimmed),
+                trimmed if matches!(column, ROLE | STATUS | EXPIRES_AT) => Ok(trimmed),
+                // No id is before the prefix of a principal.
+                _ if matches!(column, PRINCIPAL | GROUP | ACCOUNT) && text.contains(':') => self
+                    .remove_padding(text.trim_ascii_start(), self.find_id_padding(fields, index)),
+                trimmed if column == PRINCIPAL => Ok(trimmed),
+                _ => self.remove_padding(text, self.find_id_padding(fields, index)),
+            },
             _ => Ok(text),
         }
+    }
+
+    /// Returns where spaces around the id at `index` are padding: where its column's name has them too,
+    /// and after a separator if one precedes a value of the row that cannot start with a space.
+    fn find_id_padding(&self, fields: &[Field], index: usize) -> Padding {
+        let indexes = [PRINCIPAL, ROLE, GROUP, ACCOUNT, EXPIRES_AT, STATUS].into_iter();
+        let mut others =
+            indexes.filter_map(|column| fields.get(self.header.column_indexes[column]?));
+        let is_typed = index > 0 && others.any(|field| field.find_padding().is_at_start);
+        let padding = self.header.paddings.get(index).copied().unwrap_or_default();
+        Padding { is_at_start: padding.is_at_start || is_typed, ..padding }
+    }
+
+    /// Any other outer space stays, and is refused as damage unless the ids are verbatim.
+    fn remove_padding<'b>(&self, text: &'b str, padding: Padding) -> Result<&'b str, &'static str> {
+        let id = if padding.is_at_start { text.trim_ascii_start() } else { text };
+        let id = if padding.is_at_end { id.trim_ascii_end() } else { id };
+        if self.rules.has_verbatim_ids && id.len() < text.len() {
+            return Err(
+                "the spaces around an id may be padding, or part of it by --verbatim-ids; \
+                        remove them, or pass --format to keep them",
+            );
+        }
+        Ok(id)
     }
 
     /// Names those of the columns at `indexes` that are neither imported nor ignored.
