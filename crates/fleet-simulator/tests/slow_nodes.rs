@@ -61,7 +61,7 @@ fn clients_of_a_slow_node_wait_at_most_twice_as_long_as_others_while_a_zone_is_d
         assert_within_2x(slowdown, summary.settled.checks_by_first_node);
         if slowdown == Slowdown::OneCore {
             let baseline = run_scenario(Scenario::SlowNodeZoneDown, None);
-            // The checks miss this ratio: `journal/slow-nodes.md` has the figures.
+            assert_within_2x(slowdown, [summary.settled.checks, baseline.settled.checks]);
             assert_within_2x(slowdown, [summary.restores, baseline.restores]);
         }
     }
