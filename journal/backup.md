@@ -1,5 +1,7 @@
 # Backup and restore of the ledger
 
+[backup-cut](backup-cut.md) extends the decision on heads from different instants, and [backup-replacement](backup-replacement.md) adds a conditional write.
+
 ## Problem
 
 After the loss of three disks of a cell, the only resort was to restore all five disks. The cell then certified revoked access under its old keys, and

@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 
 use crate::mock_s3::MockS3;
 use crate::raw_connection::{SHARD_COUNT, find_document};
-use crate::support::{TIMEOUT, TestCluster, build_command, collect_output};
+use crate::support::{TIMEOUT, TestCluster};
 
 pub(crate) const BACKUP: &str = "cluster backup --dir . --to backup";
 const RESTORE: &str = "cluster restore --dir . --from backup --yes";
@@ -252,13 +252,8 @@ async fn backup_under_load_restores_after_a_later_replacement() {
 #[test]
 fn backup_in_s3_restores_with_a_new_archive_prefix() {
     let (cluster, (_store, settings)) = (TestCluster::start_one_shard(), MockS3::start());
-    let endpoint = settings.split('\'').find(|value| value.starts_with("http://")).unwrap();
-    let run_with_s3 = |arguments: &str| {
-        let mut command = build_command(cluster.path(), arguments);
-        command.env_clear().env("AWS_ENDPOINT", endpoint).env("AWS_ALLOW_HTTP", "true");
-        command.env("AWS_ACCESS_KEY_ID", "a").env("AWS_SECRET_ACCESS_KEY", "b");
-        collect_output(&mut command).expect_code(0);
-    };
+    let run_with_s3 =
+        |arguments| MockS3::run_command(&cluster, &settings, arguments).expect_code(0);
     for role in ["viewer", "editor"] {
         cluster.run_successfully(&format!("grant plan user:alice {role}"));
         run_with_s3("cluster backup --dir . --to s3://ledger/backup --timeout 2m");

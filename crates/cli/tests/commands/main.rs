@@ -5,6 +5,8 @@ mod add_cell;
 mod archive;
 mod audit;
 mod backup;
+mod backup_cut;
+mod backup_location;
 mod changes;
 mod checker_role;
 mod client;

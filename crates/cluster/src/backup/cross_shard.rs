@@ -58,6 +58,18 @@ impl CrossShardState {
         ids.find(|id| !self.revocations.contains_key(id)).expect("some id is not revoked")
     }
 
+    /// Returns the write that must precede `body` on `shard`, once that has this state.
+    pub(super) fn build_permit(
+        &self,
+        body: &WriteBody,
+        shard: ShardId,
+        shard_count: u8,
+    ) -> Option<WriteBody> {
+        let account = body.find_disabled_account().filter(|_| self.stage > FilterStage::Absent)?;
+        let permit = FilterChange::Permit(ObjectKey::for_account(account).digest);
+        Some(FilterChange::build_write(shard, shard_count, &[permit]))
+    }
+
     /// Lists the writes that give this state to `shard`.
     pub(super) fn list_writes(&self, shard: ShardId, shard_count: u8) -> Vec<WriteBody> {
         let missing = self.revocations.iter().filter(|(_, shards)| !shards.contains(shard));

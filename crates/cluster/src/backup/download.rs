@@ -6,6 +6,7 @@ use freshledger_audit::RangeReader;
 use freshledger_client::{Client, SavedHeads};
 use freshledger_protocol::{Head, ShardMask};
 
+use super::cut::Cut;
 use super::store::{CHUNK_BYTES_TARGET, Chunk, LogPrefix};
 use super::{BackupStore, map_in_parallel};
 use crate::{ClusterDirectory, ClusterError};
@@ -29,21 +30,24 @@ impl ClusterDirectory {
         store: &BackupStore,
         timeout: Duration,
     ) -> Result<BackupSummary, ClusterError> {
-        // Otherwise a slower backup could replace the heads with older ones.
         let _lock = self.lock_subdirectory(".")?;
         let previous = store.load_heads(&self.root_key)?;
+        store.require_conditional_writes()?;
         let client = self.create_admin_client(&self.load_manifest()?, timeout)?;
-        let (heads, fenced_shards) = match &previous {
-            Some(previous) => {
-                store.runtime.block_on(client.fetch_unfenced_heads_since(previous))?
-            }
-            None => (store.runtime.block_on(client.fetch_heads())?, ShardMask::EMPTY),
-        };
-        let leaf_counts = map_in_parallel(heads.heads(), |head| {
-            let stored = previous.as_ref().and_then(|previous| previous.get_head(head.shard));
+        let cut = store.runtime.block_on(async {
+            let earlier = match &previous {
+                Some(previous) => client.fetch_unfenced_heads_since(&previous.heads).await?.0,
+                None => client.fetch_heads().await?,
+            };
+            Cut::fetch_cut(&client, &earlier).await
+        })?;
+        let leaf_counts = map_in_parallel(cut.heads.heads(), |head| {
+            let stored = previous.as_ref().and_then(|it| it.heads.get_head(head.shard));
             download_shard(&client, store, stored.map(|it| it.head()), head)
         })?;
-        store.save_heads(&heads, fenced_shards)?;
+        store.save_cut(&cut)?;
+        store.save_heads(previous.as_ref(), &cut.heads)?;
+        let Cut { heads, fenced_shards, .. } = cut;
         Ok(BackupSummary { heads, added_leaf_count: leaf_counts.iter().sum(), fenced_shards })
     }
 }

@@ -14,9 +14,12 @@ use std::io;
 use std::path::Path;
 
 use freshledger_client::TrustedManifest;
-use freshledger_protocol::{Cell, Command, EpochStatement, Head, RequestId, SigningKey, Write};
+use freshledger_protocol::{
+    Cell, Command, EpochStatement, Head, Principal, RequestId, SigningKey, Write,
+};
 use freshledger_server::{NodeConfig, ShardBuildError, ShardBuilder, format_node};
 
+use super::narrowings::{ParentCycle, build_narrowing, find_change};
 use super::store::LogPrefix;
 use super::{VerifiedBackup, map_in_parallel};
 use crate::ClusterError;
@@ -72,9 +75,10 @@ impl Generation<'_> {
         builder.save_checkpoint().with_path(directory)
     }
 
-    /// Brings the shard to the epoch of its cell, and completes the operations that span shards.
+    /// Brings the shard to the epoch of its cell, completes the operations that span shards, and
+    /// appends the narrowings of the backup's cut.
     fn append_leaves(&self, builder: &mut ShardBuilder) -> Result<(), ShardBuildError> {
-        let VerifiedBackup { heads, shards, cross_shard, .. } = self.backup;
+        let VerifiedBackup { shards, cross_shard, .. } = self.backup;
         let Head { shard, mut epoch, .. } = builder.get_head();
         // No cell has checked the clock of this machine, so it must not enter the log.
         let timestamp_ms = shards[shard.index()].last_timestamp_ms.unwrap_or_default();
@@ -87,11 +91,30 @@ impl Generation<'_> {
                 .append_command(&Command::Epoch(self.manifest.signed().clone()), timestamp_ms)?;
             builder.append_command(&Command::Activation(epoch, signatures), timestamp_ms)?;
         }
-        let credential = cross_shard.choose_credential();
-        for body in cross_shard.list_writes(shard, heads.manifest().shard_count) {
+        let (credential, shard_count) =
+            (cross_shard.choose_credential(), self.manifest.shard_count);
+        let append_write = |builder: &mut ShardBuilder, body| {
             let (request_id, base_size) = (RequestId(rand::random()), builder.get_head().size);
             let write = Write { request_id, base_size, if_version: None, actor: None, body };
-            builder.append_command(&Command::Write(credential, write), timestamp_ms)?;
+            builder.append_command(&Command::Write(credential, write), timestamp_ms)
+        };
+        let cycle = ParentCycle::new(self.manifest.version);
+        let mut writes = cross_shard.list_writes(shard, shard_count);
+        if !self.backup.list_concurrent_moves().is_empty() {
+            let cycle_writes = cycle.list_writes().into_iter();
+            writes.extend(cycle_writes.filter(|body| body.compute_shard(shard_count) == shard));
+        }
+        writes.into_iter().try_for_each(|body| append_write(builder, body))?;
+        for body in shards[shard.index()].cut_leaves.iter().filter_map(find_change) {
+            let object = body.compute_object_key();
+            let read_access = |principal: &Principal| builder.read_access(&object, principal);
+            if let Some(narrowing) = build_narrowing(body, &cycle, read_access)? {
+                let permit = cross_shard.build_permit(&narrowing, shard, shard_count);
+                permit
+                    .into_iter()
+                    .chain([narrowing])
+                    .try_for_each(|it| append_write(builder, it))?;
+            }
         }
         Ok(())
     }

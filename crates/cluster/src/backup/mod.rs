@@ -1,8 +1,10 @@
 //! Backups of a cluster's logs, and the restore of a whole cluster. See `docs/guide/backup.md`.
 
 mod cross_shard;
+mod cut;
 mod download;
 mod generation;
+mod narrowings;
 mod rehearsal;
 mod restore;
 mod store;

@@ -4,13 +4,12 @@
 //! names and authenticates the last chunk, and each chunk the previous one. No interrupted backup and
 //! no other history can give a name another meaning.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 
 use freshledger_client::SavedHeads;
 use freshledger_proof::Hash;
 use freshledger_proof::log::{Frontier, hash_leaf};
-use freshledger_protocol::{Head, InputError, PublicKey, ShardId, ShardMask, decode, encode};
+use freshledger_protocol::{Head, InputError, PublicKey, ShardId, decode, encode};
 use freshledger_storage::archive::Archive;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,13 +17,11 @@ use crate::ClusterError;
 use crate::error::WithPath;
 
 const HEADS_OBJECT: &str = "heads.json";
-/// The mask of the shards whose heads the last backup kept from an earlier one. It only adds a warning.
-const FENCED_SHARDS_OBJECT: &str = "fenced-shards";
 /// The last byte is the version of the format.
 const CHUNK_MAGIC: [u8; 8] = *b"FLDGBAK1";
 /// A chunk ends with the leaf that reaches this length.
 pub(super) const CHUNK_BYTES_TARGET: usize = 4 << 20;
-const OBJECT_BYTES_MAX: u64 = 64 << 20;
+pub(super) const OBJECT_BYTES_MAX: u64 = 64 << 20;
 
 /// The magic, the size and hashes of the frontier, and the leaves.
 type StoredChunk = ([u8; 8], u64, Vec<Hash>, Vec<Vec<u8>>);
@@ -75,27 +72,29 @@ impl Chunk {
     }
 }
 
+/// The heads of a complete backup.
+pub(super) struct StoredHeads {
+    pub(super) heads: SavedHeads,
+    bytes: Vec<u8>,
+}
+
 /// The location of a backup. It must be used and dropped outside any async task.
 #[derive(Debug)]
 pub struct BackupStore {
-    archive: Archive,
+    pub(super) archive: Archive,
     pub(super) runtime: Runtime,
 }
 
 impl BackupStore {
-    /// Opens a directory or `s3://BUCKET/PREFIX` without accessing it.
+    /// Opens `s3://BUCKET/PREFIX`, or a directory whose parent exists, without accessing it.
     pub fn open(location: &str) -> Result<Self, ClusterError> {
         let path = Path::new(location);
         let mut builder = Builder::new_multi_thread();
         let runtime = builder.worker_threads(2).enable_all().build().with_path(path)?;
         let handle = runtime.handle().clone();
-        let archive = match location.split_once("://") {
-            Some(("s3", _)) => Archive::open_s3(location, &BTreeMap::new(), handle),
-            None => Archive::open_directory(path, handle),
-            Some(_) => {
-                let reason = format!("{location:?} is not a directory or s3://BUCKET/PREFIX");
-                return Err(InputError::new("location", reason).into());
-            }
+        let archive = match location.starts_with("s3://") {
+            true => Archive::open_s3_backup(location, handle),
+            false => Archive::open_directory(validate_directory(location)?, handle),
         };
         Ok(Self { archive: archive.with_path(path)?, runtime })
     }
@@ -108,13 +107,13 @@ impl BackupStore {
     pub(super) fn load_heads(
         &self,
         root_key: &PublicKey,
-    ) -> Result<Option<SavedHeads>, ClusterError> {
+    ) -> Result<Option<StoredHeads>, ClusterError> {
         let Some(bytes) = self.archive.read_object(HEADS_OBJECT, OBJECT_BYTES_MAX)? else {
             return Ok(None);
         };
         let reason = match SavedHeads::from_json(&String::from_utf8_lossy(&bytes), root_key) {
             Ok(saved) if saved.heads().len() == usize::from(saved.manifest().shard_count) => {
-                return Ok(Some(saved));
+                return Ok(Some(StoredHeads { heads: saved, bytes }));
             }
             Ok(_) => "it lacks the head of a shard".to_owned(),
             Err(error) => error.to_string(),
@@ -122,23 +121,27 @@ impl BackupStore {
         Err(ClusterError::InvalidBackup { path: self.location().join(HEADS_OBJECT), reason })
     }
 
-    /// Completes a backup. The store must hold every chunk of `heads`. After an interruption, the
-    /// stored mask covers the `fenced_shards` of whichever heads are stored.
-    pub(super) fn save_heads(
-        &self,
-        heads: &SavedHeads,
-        fenced_shards: ShardMask,
-    ) -> Result<(), ClusterError> {
-        let save_mask = |mask| self.archive.replace_object(FENCED_SHARDS_OBJECT, &encode(&mask));
-        save_mask(self.load_fenced_shards()? | fenced_shards)?;
-        self.archive.replace_object(HEADS_OBJECT, heads.to_json().as_bytes())?;
-        Ok(save_mask(fenced_shards)?)
+    /// Fails if the store would let a delayed or concurrent run replace a later backup.
+    pub(super) fn require_conditional_writes(&self) -> Result<(), ClusterError> {
+        let reason = "the store does not enforce If-Match and If-None-Match, so a delayed request \
+                      could replace a later backup; use a store that does, or a directory";
+        self.archive.probe_swaps()?.then_some(()).ok_or(reason).with_path(self.location())
     }
 
-    /// A damaged mask stands for every shard.
-    pub(super) fn load_fenced_shards(&self) -> Result<ShardMask, ClusterError> {
-        let bytes = self.archive.read_object(FENCED_SHARDS_OBJECT, OBJECT_BYTES_MAX)?;
-        Ok(bytes.map_or(ShardMask::EMPTY, |bytes| decode(&bytes).unwrap_or(ShardMask(u64::MAX))))
+    /// Completes a backup, unless the stored heads are no longer `previous`. The store must hold
+    /// every chunk of `heads`, which extend `previous`.
+    pub(super) fn save_heads(
+        &self,
+        previous: Option<&StoredHeads>,
+        heads: &SavedHeads,
+    ) -> Result<(), ClusterError> {
+        let expected = previous.map(|previous| &previous.bytes[..]);
+        if self.archive.swap_object(HEADS_OBJECT, expected, heads.to_json().as_bytes())? {
+            return Ok(());
+        }
+        let path = self.location().join(HEADS_OBJECT);
+        let reason = format!("another run has changed {path:?} meanwhile; repeat the command");
+        Err(ClusterError::Unavailable { reason })
     }
 
     /// Returns the verified last chunk of `end`.
@@ -167,4 +170,22 @@ impl BackupStore {
         let path = self.archive.join_shard(end.shard.0).location().join(end.to_object_name());
         ClusterError::InvalidBackup { path, reason: reason.to_string() }
     }
+}
+
+/// Refuses a `location` that is more likely a mistyped URL, or on a missing volume, than intended.
+fn validate_directory(location: &str) -> Result<&Path, ClusterError> {
+    let path = Path::new(location);
+    let has_scheme = location.split('/').next().is_some_and(|first| first.contains(':'));
+    let parent = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+    let reason = match parent {
+        _ if has_scheme || location.contains("://") => format!(
+            "{location:?} is not a directory or s3://BUCKET/PREFIX; start a relative path that \
+             has a colon with ./"
+        ),
+        Some(parent) if !parent.try_exists().with_path(parent)? => {
+            format!("{location:?} is not s3://BUCKET/PREFIX, and its parent does not exist")
+        }
+        _ => return Ok(path),
+    };
+    Err(InputError::new("location", reason).into())
 }

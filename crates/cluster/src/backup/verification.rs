@@ -1,11 +1,15 @@
 //! Reads a whole backup, and checks it against its certified heads.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use freshledger_client::SavedHeads;
+use freshledger_proof::log::Frontier;
 use freshledger_protocol::{Head, Leaf, PublicKey, ShardId, ShardMask, decode};
 
 use super::cross_shard::CrossShardState;
+use super::cut::Cut;
+use super::narrowings::{ConcurrentMove, find_move};
 use super::store::LogPrefix;
 use super::{BackupStore, map_in_parallel};
 use crate::ClusterError;
@@ -20,6 +24,7 @@ pub struct VerifiedBackup<'a> {
     pub(super) shards: Vec<VerifiedShard>,
     pub(super) cross_shard: CrossShardState,
     fenced_shards: ShardMask,
+    start_ms: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -27,6 +32,8 @@ pub(super) struct VerifiedShard {
     /// The end of each chunk, in ascending order.
     pub(super) chunk_ends: Vec<LogPrefix>,
     pub(super) last_timestamp_ms: Option<u64>,
+    /// The leaves that follow the head in the backup's cut.
+    pub(super) cut_leaves: Vec<Leaf>,
 }
 
 impl VerifiedBackup<'_> {
@@ -35,9 +42,26 @@ impl VerifiedBackup<'_> {
         &self.heads
     }
 
-    /// Returns the latest Unix time of a shard's last leaf, or `None` if every log is empty.
+    /// Returns a Unix time before which no acknowledged write is lost, or `None` if none is known.
+    ///
+    /// A head was fetched after its shard's last leaf, which is all that is known of a fenced shard
+    /// or a backup without a cut. The latest leaf bounds a start time from a fast clock.
     pub fn find_last_timestamp_ms(&self) -> Option<u64> {
-        self.shards.iter().filter_map(|shard| shard.last_timestamp_ms).max()
+        let timestamps = self.shards.iter().map(|shard| shard.last_timestamp_ms);
+        let Some(start_ms) = self.start_ms else { return timestamps.min()? };
+        let fenced_timestamps = self.list_fenced_shards().map(|(_, timestamp_ms)| timestamp_ms);
+        fenced_timestamps.chain([Some(start_ms), timestamps.max()?]).min()?
+    }
+
+    /// Returns whether the backup has a cut, without which its shards may not agree with each other.
+    pub fn has_cut(&self) -> bool {
+        self.start_ms.is_some()
+    }
+
+    /// Lists the last move of each document that moved while the backup fetched its heads.
+    pub fn list_concurrent_moves(&self) -> Vec<ConcurrentMove> {
+        let moves = self.shards.iter().flat_map(|shard| &shard.cut_leaves).filter_map(find_move);
+        BTreeMap::from_iter(moves.map(|it| (it.document.clone(), it))).into_values().collect()
     }
 
     /// Lists the shards that were fenced during the last backup, and so are older than the others.
@@ -52,22 +76,27 @@ impl BackupStore {
     /// Verifies the heads under `root_key`, and every leaf against them. It needs no node.
     pub fn verify_backup(&self, root_key: &PublicKey) -> Result<VerifiedBackup<'_>, ClusterError> {
         let heads = self.load_heads(root_key)?;
-        let heads = heads.ok_or("it holds no complete backup").with_path(self.location())?;
-        let cross_shard = Mutex::default();
-        let shards = map_in_parallel(heads.heads(), |head| self.verify_shard(head, &cross_shard))?;
-        let cross_shard = cross_shard.into_inner().expect("no thread panicked");
-        let fenced_shards = self.load_fenced_shards()?;
-        Ok(VerifiedBackup { store: self, heads, shards, cross_shard, fenced_shards })
+        let stored = heads.ok_or("it holds no complete backup").with_path(self.location())?;
+        let (cut, cross_shard) = (self.load_cut(stored.heads, root_key)?, Mutex::default());
+        let shards =
+            map_in_parallel(cut.heads.heads(), |head| self.verify_shard(head, &cut, &cross_shard))?;
+        let mut cross_shard = cross_shard.into_inner().expect("no thread panicked");
+        shards.iter().flat_map(|it| &it.cut_leaves).for_each(|leaf| cross_shard.record_leaf(leaf));
+        let Cut { heads, fenced_shards, start_ms, .. } = cut;
+        Ok(VerifiedBackup { store: self, heads, shards, cross_shard, fenced_shards, start_ms })
     }
 
     fn verify_shard(
         &self,
         head: &Head,
+        cut: &Cut,
         cross_shard: &Mutex<CrossShardState>,
     ) -> Result<VerifiedShard, ClusterError> {
         let (mut shard, mut end) = (VerifiedShard::default(), LogPrefix::from_head(head));
+        let mut frontier: Option<Frontier> = None;
         while end.size > 0 {
             let chunk = self.load_chunk(end)?;
+            frontier.get_or_insert_with(|| chunk.compute_end());
             let leaves: Result<Vec<Leaf>, _> = chunk.leaves.iter().map(|it| decode(it)).collect();
             let leaves = leaves.map_err(|error| self.build_chunk_error(end, error))?;
             let mut cross_shard = cross_shard.lock().expect("no thread panicked");
@@ -78,6 +107,7 @@ impl BackupStore {
             end = LogPrefix::from_frontier(head.shard, &chunk.start);
         }
         shard.chunk_ends.reverse();
+        shard.cut_leaves = self.verify_cut_leaves(cut, head.shard, frontier.unwrap_or_default())?;
         Ok(shard)
     }
 }

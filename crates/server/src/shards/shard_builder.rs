@@ -5,7 +5,8 @@ use std::path::Path;
 use bytes::Bytes;
 use freshledger_merkle::log::hash_leaf;
 use freshledger_protocol::{
-    Command, FormatVersion, Head, Manifest, NodeId, PublicKey, ShardId, encode,
+    Access, Command, Entry, EntryPosition, FormatVersion, Head, Manifest, NodeId, ObjectKey,
+    Principal, PublicKey, ShardId, decode, encode,
 };
 use freshledger_replica::state_machine::{ReplayError, StateMachine};
 use freshledger_replica::{CommittedEntry, EntryData, RaftIndex, RaftPosition};
@@ -74,6 +75,19 @@ impl ShardBuilder {
     /// Returns the head after the last leaf.
     pub fn get_head(&self) -> Head {
         self.machine.version().head
+    }
+
+    /// Returns the grant or the membership that `principal` has in `object`.
+    pub fn read_access(
+        &self,
+        object: &ObjectKey,
+        principal: &Principal,
+    ) -> Result<Option<Access>, ShardBuildError> {
+        let key = object.to_entry_key(&EntryPosition::for_principal(principal));
+        let value = self.machine.version().state.get(&key).map_err(ReplayError::from)?;
+        let decode_entry =
+            |bytes: Bytes| decode(&bytes).expect("the state machine wrote the entry");
+        Ok(value.map(decode_entry).as_ref().map(Entry::to_access))
     }
 
     /// Executes and stores the next `leaves` of the log.

@@ -1,19 +1,35 @@
 //! An archive in a directory, which may be absent when the node starts.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
-use std::os::unix::fs::PermissionsExt;
-use std::path::PathBuf;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use object_store::path::Path as ObjectPath;
 
 use super::store::{Store, WriteMode};
 
+/// The log is confidential, so only the owner and, if the umask allows it, the group have access.
+const DIRECTORY_MODE: u32 = 0o770;
+const FILE_MODE: u32 = 0o660;
+
 #[derive(Debug)]
 pub(super) struct DirectoryStore {
     pub(super) root: PathBuf,
+}
+
+impl DirectoryStore {
+    /// Creates `directory`, which is at or below the root. A new root is also made durable.
+    fn create_directory(&self, directory: &Path) -> io::Result<()> {
+        let has_root = self.root.try_exists()?;
+        DirBuilder::new().recursive(true).mode(DIRECTORY_MODE).create(directory)?;
+        match self.root.parent() {
+            Some(parent) if !has_root => File::open(parent)?.sync_all(),
+            _ => Ok(()),
+        }
+    }
 }
 
 impl Store for DirectoryStore {
@@ -36,9 +52,9 @@ impl Store for DirectoryStore {
     ) -> io::Result<()> {
         let path = self.root.join(path.as_ref());
         let directory = path.parent().expect("an object is below the root");
-        fs::create_dir_all(directory)?;
+        self.create_directory(directory)?;
         let mut file = tempfile::Builder::new()
-            .permissions(Permissions::from_mode(0o666))
+            .permissions(Permissions::from_mode(FILE_MODE))
             .tempfile_in(directory)?;
         io::copy(source, &mut file)?;
         file.as_file().sync_all()?;
@@ -51,6 +67,30 @@ impl Store for DirectoryStore {
     }
 
     fn probe_conditional_writes(&self, _: &ObjectPath) -> io::Result<bool> {
+        Ok(true)
+    }
+
+    fn swap_object(
+        &self,
+        path: &ObjectPath,
+        expected: Option<&[u8]>,
+        mut contents: &[u8],
+    ) -> io::Result<bool> {
+        let file_path = self.root.join(path.as_ref());
+        self.create_directory(file_path.parent().expect("an object is below the root"))?;
+        let lock_file = File::create(file_path.with_added_extension("lock"))?;
+        lock_file.try_lock()?;
+        let stored = match fs::read(&file_path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            result => Some(result?),
+        };
+        if stored.as_deref() != expected {
+            return Ok(false);
+        }
+        self.write_object(path, &mut contents, WriteMode::Overwrite).map(|()| true)
+    }
+
+    fn probe_swaps(&self, _: &ObjectPath) -> io::Result<bool> {
         Ok(true)
     }
 

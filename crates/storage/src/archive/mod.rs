@@ -1,5 +1,6 @@
 //! A blocking interface to the directory or object store that holds old log segments.
 
+mod backup;
 mod cache;
 mod directory;
 mod identity;

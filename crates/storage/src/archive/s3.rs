@@ -1,6 +1,7 @@
 //! An archive in an S3-compatible store.
 
 use std::collections::BTreeMap;
+use std::error::Error;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -10,7 +11,10 @@ use bytes::{Buf, Bytes};
 use object_store::aws::AmazonS3Builder;
 use object_store::buffered::BufWriter;
 use object_store::path::Path as ObjectPath;
-use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+    UpdateVersion,
+};
 use tokio::runtime::Handle;
 use tokio_util::io::SyncIoBridge;
 
@@ -24,6 +28,10 @@ const DOWNLOAD_PART_BYTES: u64 = 4 << 20;
 /// A client may be waiting for a read, and the background tasks retry by themselves.
 const RETRY_COUNT_MAX: usize = 2;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// A concurrent write was in progress, so nothing is known about the object.
+const STATUS_CONFLICT: u16 = 409;
+const STATUS_RANGE_NOT_SATISFIABLE: u16 = 416;
+const STATUS_NOT_IMPLEMENTED: u16 = 501;
 
 #[derive(Clone, Debug)]
 pub(super) struct S3Store {
@@ -40,16 +48,25 @@ impl S3Store {
         options: &BTreeMap<String, String>,
         runtime: Handle,
     ) -> io::Result<(Self, ObjectPath)> {
-        let path = url.strip_prefix("s3://").unwrap_or_default();
-        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        if bucket.is_empty() {
-            return Err(io::Error::other("the archive URL must have the form s3://BUCKET/PREFIX"));
-        }
         let retry = RetryConfig {
             max_retries: RETRY_COUNT_MAX,
             retry_timeout: RETRY_TIMEOUT,
             ..RetryConfig::default()
         };
+        Self::open_with_retry(url, options, retry, runtime)
+    }
+
+    pub(super) fn open_with_retry(
+        url: &str,
+        options: &BTreeMap<String, String>,
+        retry: RetryConfig,
+        runtime: Handle,
+    ) -> io::Result<(Self, ObjectPath)> {
+        let path = url.strip_prefix("s3://").unwrap_or_default();
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        if bucket.is_empty() {
+            return Err(io::Error::other("the archive URL must have the form s3://BUCKET/PREFIX"));
+        }
         let mut builder = AmazonS3Builder::new().with_retry(retry);
         for (key, value) in merge_options(options, std::env::vars_os())? {
             builder = builder.with_config(key, value);
@@ -70,6 +87,37 @@ impl S3Store {
         }
         writer.shutdown()
     }
+
+    /// Returns `false` if the store answered that the condition of `mode` does not hold. A store
+    /// that does not implement the condition gives [`ErrorKind::Unsupported`].
+    fn put_object(&self, path: &ObjectPath, contents: Vec<u8>, mode: PutMode) -> io::Result<bool> {
+        use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
+        let result =
+            self.runtime.block_on(self.client.put_opts(path, contents.into(), mode.into()));
+        let Err(error) = result else { return Ok(true) };
+        match (&error, find_status(&error)) {
+            (_, Some(STATUS_CONFLICT)) => Err(io::Error::new(ErrorKind::ResourceBusy, error)),
+            (AlreadyExists { .. } | Precondition { .. }, _) => Ok(false),
+            (NotImplemented { .. }, _) | (_, Some(STATUS_NOT_IMPLEMENTED)) => {
+                Err(io::Error::new(ErrorKind::Unsupported, error))
+            }
+            _ => Err(error.into()),
+        }
+    }
+
+    /// Returns whether the store refuses a write because the condition of `mode` does not hold.
+    fn probe_refusal(&self, path: &ObjectPath, mode: PutMode) -> io::Result<bool> {
+        match self.put_object(path, b"probe".into(), mode) {
+            Err(error) if error.kind() == ErrorKind::Unsupported => Ok(false),
+            result => result.map(|is_written| !is_written),
+        }
+    }
+}
+
+/// Returns the HTTP status of the response that caused `error`.
+fn find_status(error: &object_store::Error) -> Option<u16> {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    Some(causes.find_map(|cause| cause.downcast_ref::<RetryError>())?.status()?.as_u16())
 }
 
 impl Store for S3Store {
@@ -79,7 +127,12 @@ impl Store for S3Store {
     }
 
     fn read_range(&self, path: &ObjectPath, range: Range<u64>) -> io::Result<Bytes> {
-        Ok(self.runtime.block_on(self.client.get_range(path, range))?)
+        match self.runtime.block_on(self.client.get_range(path, range)) {
+            Err(error) if find_status(&error) == Some(STATUS_RANGE_NOT_SATISFIABLE) => {
+                Ok(Bytes::new())
+            }
+            result => Ok(result?),
+        }
     }
 
     /// `object_store` has no conditional multipart upload. For a large object, `WriteMode::Create`
@@ -102,28 +155,54 @@ impl Store for S3Store {
         if source.take(UPLOAD_PART_BYTES as u64).read_to_end(&mut part)? == UPLOAD_PART_BYTES {
             return self.upload_parts(path, Read::chain(&part[..], source));
         }
-        match self.runtime.block_on(self.client.put_opts(path, part.into(), put_mode.into())) {
-            Err(object_store::Error::AlreadyExists { .. }) => Err(ErrorKind::AlreadyExists.into()),
-            result => Ok(result.map(drop)?),
-        }
+        self.put_object(path, part, put_mode)?.then_some(()).ok_or(ErrorKind::AlreadyExists.into())
     }
 
     fn probe_conditional_writes(&self, path: &ObjectPath) -> io::Result<bool> {
-        // The first write creates the object, unless an earlier probe did.
-        for _ in 0..2 {
-            if self.conditional_write_refusal.get().is_some() {
-                break;
-            }
-            let write = self.client.put_opts(path, "probe".into(), PutMode::Create.into());
-            match self.runtime.block_on(write) {
-                Err(object_store::Error::AlreadyExists { .. }) => {
-                    self.conditional_write_refusal.get_or_init(|| ());
-                }
-                Err(object_store::Error::NotImplemented { .. }) => break,
-                result => drop(result?),
-            }
+        if self.conditional_write_refusal.get().is_some() {
+            return Ok(true);
         }
-        Ok(self.conditional_write_refusal.get().is_some())
+        // The first write creates the object, unless an earlier probe did.
+        let probe_twice = |path: &ObjectPath| -> io::Result<bool> {
+            Ok(self.probe_refusal(path, PutMode::Create)?
+                || self.probe_refusal(path, PutMode::Create)?)
+        };
+        let is_enforced = match probe_twice(path) {
+            // Another node is probing the same object.
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                let own_path = format!("{path}-{}", rand::random::<u16>());
+                probe_twice(&ObjectPath::parse(own_path).map_err(io::Error::other)?)
+            }
+            result => result,
+        }?;
+        if is_enforced {
+            self.conditional_write_refusal.get_or_init(|| ());
+        }
+        Ok(is_enforced)
+    }
+
+    fn swap_object(
+        &self,
+        path: &ObjectPath,
+        expected: Option<&[u8]>,
+        contents: &[u8],
+    ) -> io::Result<bool> {
+        let Some(expected) = expected else {
+            return self.put_object(path, contents.into(), PutMode::Create);
+        };
+        let response = match self.runtime.block_on(self.client.get(path)) {
+            Err(object_store::Error::NotFound { .. }) => return Ok(false),
+            result => result?,
+        };
+        let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
+        Ok(self.runtime.block_on(response.bytes())? == expected
+            && self.put_object(path, contents.into(), PutMode::Update(version))?)
+    }
+
+    fn probe_swaps(&self, path: &ObjectPath) -> io::Result<bool> {
+        let version = UpdateVersion { e_tag: Some(format!("\"{:032}\"", 0)), version: None };
+        Ok(self.probe_conditional_writes(path)?
+            && self.probe_refusal(path, PutMode::Update(version))?)
     }
 
     fn list_object_names(&self, prefix: &ObjectPath) -> io::Result<Vec<String>> {
@@ -155,5 +234,35 @@ impl Read for ObjectReader {
             *offset += part.len() as u64;
         }
         part.reader().read(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn range_past_the_end_is_empty() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            let (mut stream, _) = listener.accept().unwrap();
+            BufReader::new(&stream).lines().map(Result::unwrap).find(String::is_empty);
+            stream.write_all(b"HTTP/1.1 416 Invalid Range\r\ncontent-length: 0\r\n\r\n").unwrap();
+        });
+        let options = [
+            ("endpoint", &*endpoint),
+            ("allow_http", "true"),
+            ("access_key_id", "a"),
+            ("secret_access_key", "b"),
+        ];
+        let options = options.map(|(key, value)| (key.to_owned(), value.to_owned())).into();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let (store, path) =
+            S3Store::open("s3://bucket/object", &options, runtime.handle().clone()).unwrap();
+        assert_eq!(store.read_range(&path, 8..16).unwrap(), Bytes::new());
     }
 }

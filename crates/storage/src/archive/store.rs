@@ -33,5 +33,18 @@ pub(super) trait Store: std::fmt::Debug + Send + Sync {
     /// Returns whether the store enforces [`WriteMode::Create`]. It may write an object at `path`.
     fn probe_conditional_writes(&self, path: &ObjectPath) -> io::Result<bool>;
 
+    /// Writes `contents` if the object holds `expected`, or is missing if that is `None`, and returns
+    /// whether it did. The condition also binds a write that the store applies after an error.
+    fn swap_object(
+        &self,
+        path: &ObjectPath,
+        expected: Option<&[u8]>,
+        contents: &[u8],
+    ) -> io::Result<bool>;
+
+    /// Returns whether the store enforces the condition of [`Self::swap_object`]. It may write an
+    /// object at `path`.
+    fn probe_swaps(&self, path: &ObjectPath) -> io::Result<bool>;
+
     fn list_object_names(&self, prefix: &ObjectPath) -> io::Result<Vec<String>>;
 }

@@ -30,7 +30,8 @@ struct Server {
 
 impl Server {
     fn start(program: &OsStr, directory: &Path) -> Self {
-        let mut ports = (rand::random_range(10_000..30_000u16)..)
+        // Concurrent tests reserve the ports from 12,128 on, and bind them at any time.
+        let mut ports = (rand::random_range(10_000..12_000u16)..)
             .filter(|&port| TcpListener::bind(("127.0.0.1", port)).is_ok());
         let http_ports @ [_, _, filer_port, s3_port] = [(); 4].map(|()| ports.next().unwrap());
         std::fs::write(directory.join("s3.json"), S3_CONFIG).unwrap();
@@ -140,6 +141,17 @@ fn segments_survive_a_round_trip_through_s3() {
     assert_round_trip(&fixture);
     let archive = fixture.archive.join("conflicts");
     assert_one_of_concurrent_histories_is_archived(&Fixture { archive, ..Fixture::new() });
+    let backup = fixture.archive.join("backup");
+    assert!(backup.probe_swaps().unwrap());
+    for (expected, contents, is_stored) in [
+        (None, b"a", true),
+        (None, b"b", false),
+        (Some(b"a"), b"b", true),
+        (Some(b"a"), b"c", false),
+    ] {
+        let expected = expected.map(|bytes| &bytes[..]);
+        assert_eq!(backup.swap_object("heads", expected, contents).unwrap(), is_stored);
+    }
 
     // A new client has an empty cache.
     let fixture = Fixture { archive: create_s3_fixture(server.s3_port).archive, ..fixture };

@@ -11,9 +11,13 @@ use serde_json::{Value, json};
 use crate::cluster_arguments::DirectoryArgument;
 use crate::exit::ExitStatus;
 use crate::output::{Report, format_table, print_diagnostic};
+use crate::quoting::quote_id;
 use crate::values::parse_duration;
 
-const LOSS_WARNING: &str = "A restore loses every write after this position, including revocations of access and of credentials.";
+const LOSS_WARNING: &str = "A restore loses later writes. Before you admit users, repeat every narrowing since then: revocations of access and of \
+    credentials, lower roles, earlier expiries, trash, suspensions, deletions and moves.";
+const MISSING_CUT_WARNING: &str = "This backup has no cut, so its shards are from different instants. Until those narrowings are \
+    repeated, it may allow what the ledger never allowed.";
 const CONFIRMATION_REQUEST: &str = "Nothing was changed. To test the backup, use --rehearse, never --yes: every client of this \
     cluster accepts the result of --yes. For a real restore, stop every node, empty its data directory, and destroy every copy of its \
     signing.key and tls.pem outside this directory. Then confirm that and the loss with --yes.";
@@ -121,11 +125,25 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
     let mut lines = vec![
         format_table("SHARD\tSIZE\tLOG ROOT", rows),
         format!(
-            "The backup is verified up to this position. Its last write: {}.",
-            last_write_time.as_deref().unwrap_or("none")
+            "The backup is verified up to this position. It holds every write that was acknowledged before {}.",
+            last_write_time.as_deref().unwrap_or("an unknown time; assume the ledger's creation")
         ),
         LOSS_WARNING.to_owned(),
     ];
+    lines.extend((!backup.has_cut()).then(|| MISSING_CUT_WARNING.to_owned()));
+    let mut concurrent_moves = Vec::new();
+    for concurrent_move in backup.list_concurrent_moves() {
+        let (document, parent) = (concurrent_move.document, concurrent_move.parent);
+        let quoted_document = quote_id(&document);
+        let command = match &parent {
+            Some(parent) => format!("set-parent -- {quoted_document} {}", quote_id(parent)),
+            None => format!("clear-parent -- {quoted_document}"),
+        };
+        lines.push(format!(
+            "{quoted_document} moved during the backup, and is denied until you repeat that: {command}"
+        ));
+        concurrent_moves.push(json!({ "document": document, "parent": parent }));
+    }
     let mut fenced_shards = Vec::new();
     for (shard, timestamp_ms) in backup.list_fenced_shards() {
         let time = timestamp_ms.map(format_time);
@@ -138,6 +156,8 @@ fn describe_backup(backup: &VerifiedBackup) -> (Vec<String>, Value) {
     let mut json = describe_position(backup.heads());
     json["last_write_time"] = json!(last_write_time);
     json["fenced_shards"] = json!(fenced_shards);
+    json["has_cut"] = json!(backup.has_cut());
+    json["concurrent_moves"] = json!(concurrent_moves);
     json["warning"] = json!(LOSS_WARNING);
     (lines, json)
 }

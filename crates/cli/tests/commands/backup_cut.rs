@@ -1,0 +1,174 @@
+//! Backups whose shards are from different instants.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::process::Stdio;
+use std::time::{Duration, SystemTime};
+
+use freshledger_audit::RangeReader;
+use freshledger_client::{SavedHeads, load_cursor};
+use freshledger_cluster::InitOptions;
+use freshledger_merkle::log::hash_leaf;
+use freshledger_protocol::{NodeId, ShardId, ShardMask, encode};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::raw_connection::{SHARD_COUNT, find_document};
+use crate::support::{TestCluster, build_command};
+
+const PREVIEW: &str = "cluster restore --dir . --from backup --json";
+
+fn start_two_cells() -> TestCluster {
+    let options = InitOptions { node_count: 10, shard_count: SHARD_COUNT, ..Default::default() };
+    TestCluster::start_with_options(options)
+}
+
+fn find_cut_path(cluster: &TestCluster) -> PathBuf {
+    let entries = fs::read_dir(cluster.path().join("backup")).unwrap();
+    let mut paths = entries.map(|entry| entry.unwrap().path());
+    paths.find(|path| path.extension().is_some_and(|extension| extension == "cut")).unwrap()
+}
+
+fn parse_reported_time(report: &Value) -> SystemTime {
+    humantime::parse_rfc3339(report["last_write_time"].as_str().unwrap()).unwrap()
+}
+
+/// Stores the cut that the only backup would have, had all later writes preceded its second fetch.
+async fn extend_cut(cluster: &TestCluster, edit_leaves: impl FnOnce(&mut Vec<Vec<u8>>)) {
+    let heads_path = cluster.path().join("backup/heads.json");
+    let heads = load_cursor(&heads_path, &cluster.root_key()).unwrap();
+    let client = cluster.open_client().await;
+    let later_heads: SavedHeads = client.fetch_heads().await.unwrap();
+    let (mut reader, mut leaves) = (RangeReader::new(&client), BTreeMap::<_, Vec<_>>::new());
+    for (head, later) in heads.heads().iter().zip(later_heads.heads()) {
+        reader.add_range(head.shard, head.size..later.size);
+    }
+    while let Some((shard, page)) = reader.read_page().await.unwrap() {
+        leaves.entry(shard).or_default().extend(page.into_iter().map(|leaf| leaf.bytes));
+    }
+    edit_leaves(leaves.values_mut().next().unwrap());
+    let mut bytes = encode(&(*b"FLDGCUT1", 1u64, ShardMask::EMPTY, later_heads.to_json(), leaves));
+    bytes.extend(hash_leaf(&bytes));
+    fs::write(find_cut_path(cluster), bytes).unwrap();
+}
+
+#[test]
+fn backup_that_reaches_one_cell_late_allows_nothing_that_the_ledger_never_allowed() {
+    let cluster = start_two_cells();
+    let manifest = cluster.load_manifest().unwrap();
+    let [document, parent] =
+        [0, 1].map(|cell| find_document(manifest.cells[cell].shards.iter().next().unwrap()));
+    cluster
+        .run_script(&format!("set-parent {document} {parent}; grant {document} user:eve viewer"));
+    let late_nodes = Vec::from_iter((6..=10).map(NodeId));
+    late_nodes.iter().for_each(|node| cluster.pause_node(*node).unwrap());
+    let mut command = build_command(cluster.path(), &format!("{BACKUP} --timeout 2m"));
+    let mut backup = command.stdout(Stdio::null()).spawn().unwrap();
+    // Cell 0 has probably answered by then. The result must be right in any case.
+    std::thread::sleep(Duration::from_secs(2));
+    kill_process(Pid::from_child(&backup), Signal::STOP).unwrap();
+    late_nodes.iter().for_each(|node| cluster.resume_node(*node).unwrap());
+    for script in [
+        format!("clear-parent {document}; revoke {document} user:eve"),
+        format!("grant {parent} user:bob editor"),
+    ] {
+        cluster.run_script(&script);
+    }
+    kill_process(Pid::from_child(&backup), Signal::CONT).unwrap();
+    assert!(backup.wait().unwrap().success());
+
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    for user in ["bob", "eve"] {
+        let arguments = format!("{document} user:{user} --config reader.toml");
+        assert_eq!(cluster.check_access(&arguments), "denied", "{user}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn restore_gives_each_key_its_lowest_value_in_the_cut() {
+    let cluster = start_two_cells();
+    cluster.run_command("credential issue app --role writer --dir .").expect_code(0);
+    cluster.run_script("cluster activate-filter --dir .; grant plan group:team editor");
+    let users = ["revoked", "lowered", "raised", "expired", "returned", "deleted", "suspended"];
+    for user in users {
+        cluster.run_successfully(&format!("grant plan user:{user} editor"));
+    }
+    for member in ["removed", "ended", "kept"] {
+        cluster.run_successfully(&format!("group add group:team user:{member}"));
+    }
+    for document in ["trashed", "untrashed", "purged", "moved", "detached"] {
+        cluster.run_successfully(&format!("set-parent {document} plan"));
+    }
+    cluster.run_script(&format!("set-parent below moved; grant other user:kept viewer; {BACKUP}"));
+    cluster.run_script(
+        "revoke plan user:revoked; grant plan user:lowered viewer; grant plan user:raised owner; \
+         grant plan user:added owner; grant plan user:expired owner --expires 1s; \
+         revoke plan user:returned; grant plan user:returned editor; delete-account user:deleted; \
+         suspend-account user:suspended; resume-account user:suspended; \
+         group remove group:team user:removed; group add group:team user:ended --expires 1s; \
+         trash trashed; trash untrashed; untrash untrashed; delete purged; \
+         set-parent moved other; clear-parent detached; credential revoke app --dir .",
+    );
+    extend_cut(&cluster, |leaves| drop(leaves.pop())).await;
+    cluster.run_command(PREVIEW).expect_error(4, "do not give the certified root");
+    extend_cut(&cluster, |_| {}).await;
+
+    lose_all_disks(&cluster);
+    let expected_moves = json!([
+        { "document": "detached", "parent": null },
+        { "document": "moved", "parent": "other" },
+    ]);
+    assert_eq!(restore_and_start(&cluster)["concurrent_moves"], expected_moves);
+    for client in ["writer", "admin"] {
+        fs::remove_file(cluster.path().join(format!("clients/{client}/heads"))).unwrap();
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let denied_users =
+        ["revoked", "added", "expired", "returned", "deleted", "suspended", "removed", "ended"];
+    for user in denied_users {
+        assert_eq!(cluster.check_access(&format!("plan user:{user}")), "denied", "{user}");
+    }
+    for (arguments, expected) in [
+        ("plan user:lowered", "viewer"),
+        ("plan user:raised", "editor"),
+        ("plan user:kept", "editor"),
+        ("trashed user:kept", "trashed"),
+        ("untrashed user:kept", "trashed"),
+        ("purged user:kept", "deleted"),
+        ("moved user:kept", "denied"),
+        ("below user:kept", "denied"),
+        ("detached user:kept", "denied"),
+    ] {
+        assert_eq!(cluster.check_access(arguments), expected, "{arguments}");
+    }
+    cluster.run_script("set-parent moved other; audit");
+    assert_eq!(cluster.check_access("below user:kept"), "viewer");
+    let listing = cluster.run_successfully("credential list --dir .");
+    assert_eq!(listing["credentials"][3]["status"], "revoked");
+}
+
+#[test]
+fn backup_without_a_cut_reports_the_time_of_its_oldest_shard() {
+    let cluster = TestCluster::start();
+    let mut times = Vec::new();
+    for document in (0..SHARD_COUNT).map(|shard| find_document(ShardId(shard))) {
+        cluster.run_successfully(&format!("grant {document} user:bob viewer"));
+        std::thread::sleep(Duration::from_millis(500));
+        times.push(SystemTime::now());
+    }
+    cluster.run_successfully(BACKUP);
+    let report = cluster.run_command(PREVIEW).expect_json(2);
+    assert!(report["has_cut"] == true && parse_reported_time(&report) > times[0], "{report}");
+
+    let cut_path = find_cut_path(&cluster);
+    let mut bytes = fs::read(&cut_path).unwrap();
+    bytes[8] ^= 1;
+    fs::write(&cut_path, bytes).unwrap();
+    cluster.run_command(PREVIEW).expect_error(4, "the cut is truncated or altered");
+    fs::remove_file(cut_path).unwrap();
+    let report = cluster.run_command(PREVIEW).expect_json(2);
+    assert!(report["has_cut"] == false && parse_reported_time(&report) < times[0], "{report}");
+}

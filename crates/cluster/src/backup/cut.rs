@@ -1,0 +1,174 @@
+//! Bounds the state that the ledger had at one instant during a backup.
+//!
+//! Shards share no clock, so a backup's heads are from different instants: one may hold a grant, and
+//! another lack the revocation that preceded it. A backup therefore fetches *later heads* once it has
+//! all its heads. At any instant between the two fetches, each shard was at or after its head, and at
+//! or before its later head. The cut holds the leaves between them, from which a restore derives
+//! [narrowings](super::narrowings).
+
+use std::collections::BTreeMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use freshledger_audit::RangeReader;
+use freshledger_client::{Client, SavedHeads};
+use freshledger_proof::Hash;
+use freshledger_proof::log::{Frontier, hash_leaf};
+use freshledger_protocol::{Leaf, PublicKey, ShardId, ShardMask, decode, encode};
+
+use super::BackupStore;
+use super::narrowings::find_move;
+use super::store::{LogPrefix, OBJECT_BYTES_MAX};
+use crate::ClusterError;
+
+/// The last byte is the version of the format.
+const CUT_MAGIC: [u8; 8] = *b"FLDGCUT1";
+/// Where a backup without a cut has its mask of fenced shards.
+const FENCED_SHARDS_OBJECT: &str = "fenced-shards";
+const LEAF_BYTES_MAX: usize = OBJECT_BYTES_MAX as usize / 2;
+/// A restore must deny a document that moved during the cut, so a backup seeks a cut without a move.
+const ATTEMPT_COUNT_MAX: usize = 16;
+
+type EncodedLeaves = BTreeMap<ShardId, Vec<Vec<u8>>>;
+/// The magic, the start time, the fenced shards, the later heads as a cursor, and the leaves.
+type StoredCut = ([u8; 8], u64, ShardMask, String, EncodedLeaves);
+
+/// A backup's heads, and the leaves that were applied while it fetched them.
+#[derive(Debug)]
+pub(super) struct Cut {
+    pub(super) heads: SavedHeads,
+    /// The Unix time on the backup's machine before it fetched `heads`. It is `None` in a backup
+    /// that has no cut.
+    pub(super) start_ms: Option<u64>,
+    /// The shards that have an earlier head, because they are fenced.
+    pub(super) fenced_shards: ShardMask,
+    later_heads: SavedHeads,
+    leaves: EncodedLeaves,
+}
+
+impl Cut {
+    /// Returns a fresh cut whose heads extend `earlier`, which `client` has just fetched. The client
+    /// is thus connected to every cell, so few leaves lie between two of its fetches.
+    pub(super) async fn fetch_cut(
+        client: &Client,
+        earlier: &SavedHeads,
+    ) -> Result<Self, ClusterError> {
+        let mut best: Option<(usize, Self)> = None;
+        for _ in 0..ATTEMPT_COUNT_MAX {
+            let Some(cut) = Self::attempt_cut(client, earlier).await? else { continue };
+            let leaves = cut.leaves.values().flatten().filter_map(|leaf| decode(leaf).ok());
+            let move_count = leaves.filter(|leaf| find_move(leaf).is_some()).count();
+            if move_count == 0 {
+                return Ok(cut);
+            }
+            if best.as_ref().is_none_or(|(best_count, _)| move_count < *best_count) {
+                best = Some((move_count, cut));
+            }
+        }
+        best.map(|(_, cut)| cut).ok_or_else(|| ClusterError::Unavailable {
+            reason: format!(
+                "in each of {ATTEMPT_COUNT_MAX} attempts, over {LEAF_BYTES_MAX} bytes were written \
+                 between two fetches of the heads; repeat the command"
+            ),
+        })
+    }
+
+    /// Returns `None` if the leaves exceed [`LEAF_BYTES_MAX`].
+    async fn attempt_cut(
+        client: &Client,
+        earlier: &SavedHeads,
+    ) -> Result<Option<Self>, ClusterError> {
+        let start_time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        let (heads, fenced_shards) = client.fetch_unfenced_heads_since(earlier).await?;
+        let (later_heads, later_fenced_shards) = client.fetch_unfenced_heads_since(&heads).await?;
+        let mut reader = RangeReader::new(client);
+        for (head, later) in heads.heads().iter().zip(later_heads.heads()) {
+            reader.add_range(head.shard, head.size..later.size);
+        }
+        let (mut leaves, mut byte_count) = (EncodedLeaves::new(), 0);
+        while let Some((shard, page)) = reader.read_page().await? {
+            byte_count += page.iter().map(|leaf| leaf.bytes.len()).sum::<usize>();
+            if byte_count > LEAF_BYTES_MAX {
+                return Ok(None);
+            }
+            leaves.entry(shard).or_default().extend(page.into_iter().map(|leaf| leaf.bytes));
+        }
+        Ok(Some(Self {
+            heads,
+            start_ms: Some(start_time.as_millis() as u64),
+            fenced_shards: fenced_shards | later_fenced_shards,
+            later_heads,
+            leaves,
+        }))
+    }
+}
+
+impl BackupStore {
+    /// Stores `cut` under a name that its heads determine. Any cut with those heads is true of them,
+    /// so no delayed write can make the object wrong.
+    pub(super) fn save_cut(&self, cut: &Cut) -> Result<(), ClusterError> {
+        let later_heads = cut.later_heads.heads().iter();
+        let later_heads = later_heads.filter(|head| cut.leaves.contains_key(&head.shard)).cloned();
+        let later_heads = SavedHeads::new(cut.later_heads.manifest().clone(), later_heads);
+        let start_ms = cut.start_ms.unwrap_or_default();
+        let body = (CUT_MAGIC, start_ms, cut.fenced_shards, later_heads.to_json(), &cut.leaves);
+        let mut bytes = encode(&body);
+        bytes.extend(hash_leaf(&bytes));
+        Ok(self.archive.replace_object(&get_cut_name(&cut.heads), &bytes)?)
+    }
+
+    /// Returns the cut of `heads`. [`Self::verify_cut_leaves`] verifies its leaves.
+    pub(super) fn load_cut(
+        &self,
+        heads: SavedHeads,
+        root_key: &PublicKey,
+    ) -> Result<Cut, ClusterError> {
+        let Some(bytes) = self.archive.read_object(&get_cut_name(&heads), OBJECT_BYTES_MAX)? else {
+            let mask = self.archive.read_object(FENCED_SHARDS_OBJECT, OBJECT_BYTES_MAX)?;
+            // A damaged mask stands for every shard.
+            let fenced_shards = mask
+                .map_or(ShardMask::EMPTY, |bytes| decode(&bytes).unwrap_or(ShardMask(u64::MAX)));
+            let (later_heads, leaves) = (heads.clone(), EncodedLeaves::new());
+            return Ok(Cut { heads, start_ms: None, fenced_shards, later_heads, leaves });
+        };
+        let body = bytes.split_last_chunk::<{ size_of::<Hash>() }>();
+        let body = body.filter(|(body, checksum)| hash_leaf(body) == **checksum);
+        let Some((CUT_MAGIC, start_ms, fenced_shards, later_heads, leaves)) =
+            body.and_then(|(body, _)| decode::<StoredCut>(body).ok())
+        else {
+            return Err(self.build_cut_error(&heads, "the cut is truncated or altered"));
+        };
+        let later_heads = SavedHeads::from_json(&later_heads, root_key)
+            .map_err(|error| self.build_cut_error(&heads, error))?;
+        Ok(Cut { heads, start_ms: Some(start_ms), fenced_shards, later_heads, leaves })
+    }
+
+    /// Returns the leaves of `shard` in `cut`, given the `frontier` of its head.
+    pub(super) fn verify_cut_leaves(
+        &self,
+        cut: &Cut,
+        shard: ShardId,
+        mut frontier: Frontier,
+    ) -> Result<Vec<Leaf>, ClusterError> {
+        let leaves = cut.leaves.get(&shard).map_or(&[][..], Vec::as_slice);
+        leaves.iter().for_each(|leaf| frontier.append(hash_leaf(leaf)));
+        let head = cut.later_heads.get_head(shard).or(cut.heads.get_head(shard));
+        if head.map(|it| LogPrefix::from_head(it))
+            != Some(LogPrefix::from_frontier(shard, &frontier))
+        {
+            let reason = format!("the leaves of shard {shard} do not give the certified root");
+            return Err(self.build_cut_error(&cut.heads, reason));
+        }
+        let leaves: Result<Vec<Leaf>, _> = leaves.iter().map(|leaf| decode(leaf)).collect();
+        leaves.map_err(|error| self.build_cut_error(&cut.heads, error))
+    }
+
+    fn build_cut_error(&self, heads: &SavedHeads, reason: impl ToString) -> ClusterError {
+        let path = self.location().join(get_cut_name(heads));
+        ClusterError::InvalidBackup { path, reason: reason.to_string() }
+    }
+}
+
+fn get_cut_name(heads: &SavedHeads) -> String {
+    let roots = Vec::from_iter(heads.heads().iter().flat_map(|head| head.log_root));
+    format!("{}.cut", hex::encode(hash_leaf(&roots)))
+}
