@@ -12,6 +12,7 @@ use freshledger_protocol::{InputError, NodeId, Principal};
 use freshledger_transport::{FileAccess, write_file_atomically};
 use tokio::runtime::Builder;
 
+use crate::exit::LateFailure;
 use crate::output::print_diagnostic;
 use crate::values::{parse_duration, parse_node_id};
 
@@ -119,8 +120,8 @@ impl ClientArguments {
         let result = runtime.block_on(async {
             let client = Client::open(&config, options).await?;
             if self.no_fork_report {
- client.disable_fork_reports();
-}
+                client.disable_fork_reports();
+            }
             let result = operation(&client).await;
             if let Some(offset_ms) = client.find_clock_offset_ms() {
                 let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
@@ -131,7 +132,10 @@ impl ClientArguments {
             }
             let result = match (result, client.flush().await) {
                 (Ok(_), Err(error)) => Err(error)
-                    .context("the operation completed, but the trusted heads cannot be stored"),
+                    .context(LateFailure("the operation completed, but the trusted heads cannot be stored")),
+                (Err(error), Err(fork @ Error::Fork(_))) if has_unknown_outcome(&error) => {
+                    Err(Error::OutcomeUnknown(Box::new(fork)).into())
+                }
                 (_, Err(fork @ Error::Fork(_))) => Err(fork.into()),
                 (result, _) => result,
             };
@@ -157,6 +161,14 @@ fn resolve_path(path: &Path) -> Option<PathBuf> {
         let path = std::path::absolute(path).ok()?;
         Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?))
     })
+}
+
+fn has_unknown_outcome(error: &anyhow::Error) -> bool {
+    error.is::<LateFailure>()
+        || matches!(
+            error.downcast_ref(),
+            Some(Error::OutcomeUnknown(_) | Error::InheritedAccess(_))
+        )
 }
 
 fn find_fork_evidence(error: &Error) -> Option<&ForkEvidence> {

@@ -28,6 +28,9 @@ pub(crate) enum ExitStatus {
     Unavailable,
     OutcomeUnknown,
     VerificationFailed,
+    /// A verification failed, and a write may have applied.
+    #[serde(rename = "outcome_unknown")]
+    OutcomeUnverified,
 }
 
 impl From<ExitStatus> for ExitCode {
@@ -37,8 +40,28 @@ impl From<ExitStatus> for ExitCode {
             ExitStatus::NotAllowed | ExitStatus::Rejected | ExitStatus::InheritedAccess => 1,
             ExitStatus::BadInput | ExitStatus::Unauthorized => 2,
             ExitStatus::Unavailable | ExitStatus::OutcomeUnknown => 3,
-            ExitStatus::VerificationFailed => 4,
+            ExitStatus::VerificationFailed | ExitStatus::OutcomeUnverified => 4,
         })
+    }
+}
+
+impl ExitStatus {
+    /// Returns the status of the same failure after a write that may have applied.
+    fn with_unknown_outcome(self) -> Self {
+        match self {
+            Self::VerificationFailed | Self::OutcomeUnverified => Self::OutcomeUnverified,
+            _ => Self::OutcomeUnknown,
+        }
+    }
+}
+
+/// The context of an error that follows some or all of a command's work.
+#[derive(Debug)]
+pub(crate) struct LateFailure(pub(crate) &'static str);
+
+impl std::fmt::Display for LateFailure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.0)
     }
 }
 
@@ -52,7 +75,13 @@ impl std::fmt::Display for IncompleteAudit {
     }
 }
 
-pub(crate) fn classify_error(error: &anyhow::Error) -> ExitStatus {
+/// `may_write` states whether the command can change the ledger or the cluster.
+pub(crate) fn classify_error(error: &anyhow::Error, may_write: bool) -> ExitStatus {
+    let status = classify_cause(error);
+    if may_write && error.is::<LateFailure>() { status.with_unknown_outcome() } else { status }
+}
+
+fn classify_cause(error: &anyhow::Error) -> ExitStatus {
     if error.is::<IncompleteAudit>() {
         return ExitStatus::Unavailable;
     }
@@ -81,9 +110,27 @@ fn classify_client_error(error: &ClientError) -> ExitStatus {
         ClientError::InheritedAccess(_) => ExitStatus::InheritedAccess,
         ClientError::Unavailable(_) => ExitStatus::Unavailable,
         ClientError::InvalidProof(_) | ClientError::Fork(_) => ExitStatus::VerificationFailed,
-        ClientError::OutcomeUnknown(cause) => match classify_client_error(cause) {
-            ExitStatus::VerificationFailed => ExitStatus::VerificationFailed,
-            _ => ExitStatus::OutcomeUnknown,
-        },
+        ClientError::OutcomeUnknown(cause) => classify_client_error(cause).with_unknown_outcome(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_verifier::InvalidProof;
+
+    use super::*;
+
+    #[test]
+    fn failed_verification_after_a_possible_write_has_code_4_and_an_unknown_outcome() {
+        let build_cause = || ClientError::InvalidProof(InvalidProof::FieldMismatch("heads"));
+        for (error, expected_name) in [
+            (anyhow::anyhow!(build_cause()), "verification_failed"),
+            (anyhow::anyhow!(ClientError::OutcomeUnknown(build_cause().into())), "outcome_unknown"),
+            (anyhow::anyhow!(build_cause()).context(LateFailure("saved")), "outcome_unknown"),
+        ] {
+            let status = classify_error(&error, true);
+            assert_eq!(serde_json::json!(status), expected_name);
+            assert_eq!(ExitCode::from(status), ExitCode::from(4));
+        }
     }
 }

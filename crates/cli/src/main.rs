@@ -9,14 +9,14 @@ mod huge_pages;
 mod output;
 mod quoting;
 mod unknown_target;
+mod usage;
 mod values;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
-use crate::exit::ExitStatus;
 
 /// A replicated ledger of permissions and deletions whose every answer is proven fresh.
 #[derive(Debug, Parser)]
@@ -33,22 +33,14 @@ struct Arguments {
 static ALLOCATOR: freshledger_allocator::Allocator = freshledger_allocator::Allocator;
 
 fn main() -> ExitCode {
-    let arguments = match Arguments::try_parse() {
+    let matches = match Arguments::command().try_get_matches() {
+        Ok(matches) => matches,
+        Err(error) => return usage::report_usage(&error, Arguments::command()),
+    };
+    let may_write = commands::may_write(&matches);
+    let arguments = match Arguments::from_arg_matches(&matches) {
         Ok(arguments) => arguments,
-        Err(error) if error.use_stderr() => {
-            // The message may quote an argument that holds control characters.
-            let text = error.to_string();
-            output::print_diagnostic(text.trim_end());
-            if std::env::args_os().take_while(|it| it != "--").any(|it| it == "--json") {
-                let message = text.split("\n\n").next().unwrap_or_default();
-                output::print_json_error(
-                    ExitStatus::BadInput,
-                    message.trim_start_matches("error: "),
-                );
-            }
-            return ExitStatus::BadInput.into();
-        }
-        Err(help_or_version) => help_or_version.exit(),
+        Err(error) => return usage::report_usage(&error, Arguments::command()),
     };
     if !matches!(arguments.command, Command::Agent(_)) {
         huge_pages::resume_huge_pages();
@@ -56,6 +48,6 @@ fn main() -> ExitCode {
     let is_json = arguments.json;
     commands::run_command(arguments.command, is_json)
         .and_then(|report| output::print_report(&report, is_json))
-        .unwrap_or_else(|error| output::print_error(&error, is_json))
+        .unwrap_or_else(|error| output::print_error(&error, is_json, may_write))
         .into()
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde_json::{Value, json};
 use tabwriter::TabWriter;
 
-use crate::exit::{ExitStatus, classify_error};
+use crate::exit::{ExitStatus, LateFailure, classify_error};
 use crate::unknown_target::ReadTarget;
 
 /// Longer output that must be complete before it is printed waits in a temporary file.
@@ -61,16 +61,23 @@ impl Report {
 }
 
 pub(crate) fn print_report(report: &Report, is_json: bool) -> anyhow::Result<ExitStatus> {
-    if is_json && !report.json.is_null() {
-        print_line(&report.json.to_string())?;
+    let result = if is_json && !report.json.is_null() {
+        print_line(&report.json.to_string())
     } else if !is_json && !report.text.is_empty() {
-        print_line(&report.text)?;
+        print_line(&report.text)
+    } else {
+        Ok(true)
+    };
+    match result.context(LateFailure("the operation completed, but its result is not printed")) {
+        Err(error) if report.status != ExitStatus::VerificationFailed => return Err(error),
+        Err(error) => print_diagnostic(&format!("error: {error:#}")),
+        Ok(_) => {}
     }
     Ok(report.status)
 }
 
-pub(crate) fn print_error(error: &anyhow::Error, is_json: bool) -> ExitStatus {
-    let (status, message) = (classify_error(error), format!("{error:#}"));
+pub(crate) fn print_error(error: &anyhow::Error, is_json: bool, may_write: bool) -> ExitStatus {
+    let (status, message) = (classify_error(error, may_write), format!("{error:#}"));
     print_diagnostic(&format!("error: {}", message.trim_end()));
     if is_json {
         print_json_error(status, &message);

@@ -12,6 +12,7 @@ use serde_json::json;
 
 use crate::client_arguments::{ActorArgument, ClientArguments};
 use crate::cluster_arguments::DirectoryArgument;
+use crate::exit::LateFailure;
 use crate::output::{Report, format_table};
 use crate::values::{parse_duration, parse_keyword};
 
@@ -107,9 +108,12 @@ fn revoke_credential(
         "admin.toml uses credential {id}; first run `credential issue NAME --role admin --default`"
     );
     admin.run_operation(async |client| {
-        let receipts: Result<Vec<_>, _> =
-            actor.build_client(client)?.revoke_credential(id).await.into_iter().collect();
-        receipts.context("the credential is not revoked on every shard; repeat the command")
+        let results = actor.build_client(client)?.revoke_credential(id).await;
+        let has_effect =
+            results.iter().any(|it| matches!(it, Ok(_) | Err(Error::OutcomeUnknown(_))));
+        let receipts: Result<Vec<_>, _> = results.into_iter().collect();
+        let message = "the credential is not revoked on every shard; repeat the command";
+        if has_effect { receipts.context(LateFailure(message)) } else { receipts.context(message) }
     })?;
     let report = Report::new(
         format!("Credential {id} is revoked on every shard."),

@@ -20,10 +20,29 @@ mod revoke_all;
 mod verify;
 mod write;
 
-use clap::Subcommand;
+use clap::{ArgMatches, Subcommand};
 use freshledger_protocol::{DocumentChange, WriteBody};
 
 use crate::output::Report;
+
+/// The commands that change nothing, also below `cluster`, `credential` and `group`.
+const READ_COMMAND_NAMES: [&str; 15] = [
+    "account-history",
+    "account-status",
+    "acl",
+    "agent",
+    "audit",
+    "changes",
+    "check",
+    "demo",
+    "document-status",
+    "heads",
+    "history",
+    "list",
+    "reconcile",
+    "status",
+    "verify",
+];
 
 // Only the chosen command's arguments are built, which shortens every start.
 #[derive(Debug, Subcommand)]
@@ -91,6 +110,12 @@ pub(crate) enum Command {
     Audit(audit::AuditArguments),
     /// Serve verified reads and writes to local programs over HTTP/JSON and AuthZEN
     Agent(agent::AgentArguments),
+}
+
+/// Returns whether the command in `matches` can change the ledger or the cluster.
+pub(crate) fn may_write(matches: &ArgMatches) -> bool {
+    let subcommands = std::iter::successors(matches.subcommand(), |(_, it)| it.subcommand());
+    !subcommands.last().is_some_and(|(name, _)| READ_COMMAND_NAMES.contains(&name))
 }
 
 pub(crate) fn run_command(command: Command, is_json: bool) -> anyhow::Result<Report> {

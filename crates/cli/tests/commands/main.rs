@@ -16,6 +16,7 @@ mod copied_directory;
 mod credentials;
 mod deploy;
 mod disk_space;
+mod exit_codes;
 mod fencing;
 mod import;
 mod import_fences;
