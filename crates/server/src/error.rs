@@ -33,6 +33,16 @@ pub enum NodeError {
         /// The cause.
         reason: String,
     },
+    /// The process may open too few files.
+    #[error(
+        "the hard limit on open files is {limit}, but this node needs {required}; raise `ulimit -n` or LimitNOFILE"
+    )]
+    FileLimit {
+        /// The limit of the process.
+        limit: u64,
+        /// The least limit for the node's shards.
+        required: u64,
+    },
     /// The WAL or the runtime mark failed.
     #[error(transparent)]
     Storage(#[from] StorageError),
@@ -47,6 +57,12 @@ pub enum NodeError {
 impl NodeError {
     /// Returns whether a restart with the same configuration would fail in the same way.
     pub fn is_configuration_error(&self) -> bool {
-        matches!(self, Self::File(_) | Self::Listen { .. } | Self::DataDirectory { .. })
+        matches!(
+            self,
+            Self::File(_)
+                | Self::Listen { .. }
+                | Self::DataDirectory { .. }
+                | Self::FileLimit { .. }
+        )
     }
 }

@@ -1,11 +1,13 @@
-//! Listening sockets.
+//! Listening sockets, and the eviction of the connections that they accepted.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::collections::{HashMap, VecDeque};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use rustix::io::Errno;
 use socket2::{Domain, Socket, Type};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::oneshot;
 
 use crate::NodeError;
 
@@ -59,9 +61,70 @@ pub(crate) async fn accept_connection(listener: &TcpListener) -> TcpStream {
     }
 }
 
+/// The connections that may be closed in favor of a new one, oldest first.
+#[derive(Default)]
+pub(crate) struct EvictionQueue(VecDeque<(Option<IpAddr>, oneshot::Sender<()>)>);
+
+/// A connection's entry in an [`EvictionQueue`].
+pub(crate) struct EvictionEntry(oneshot::Receiver<()>);
+
+impl EvictionQueue {
+    pub(crate) fn add_connection(&mut self, address: Option<IpAddr>) -> EvictionEntry {
+        while self.0.pop_front_if(|(_, sender)| sender.is_closed()).is_some() {}
+        let (sender, receiver) = oneshot::channel();
+        self.0.push_back((address, sender));
+        EvictionEntry(receiver)
+    }
+
+    pub(crate) fn count_connections(&mut self) -> usize {
+        self.0.retain(|(_, sender)| !sender.is_closed());
+        self.0.len()
+    }
+
+    /// Returns whether a connection was evicted.
+    pub(crate) fn evict_oldest(&mut self) -> bool {
+        std::iter::from_fn(|| self.0.pop_front()).any(|(_, sender)| sender.send(()).is_ok())
+    }
+
+    /// Like [`Self::evict_oldest`], among the connections of the address that has the most. It
+    /// takes linear time.
+    pub(crate) fn evict_from_busiest_address(&mut self) -> bool {
+        let mut counts = HashMap::with_capacity(self.count_connections());
+        self.0.iter().for_each(|(address, _)| *counts.entry(*address).or_insert(0) += 1);
+        let count_max = counts.values().max();
+        let index = self.0.iter().position(|(address, _)| counts.get(address) == count_max);
+        index.and_then(|index| self.0.remove(index)).is_some_and(|(_, it)| it.send(()).is_ok())
+    }
+}
+
+impl EvictionEntry {
+    /// Runs `step`, after which the connection leaves the queue. If the queue has reported its
+    /// eviction, this returns `None`, and the caller must close it.
+    pub(crate) async fn run_step<T>(mut self, step: impl Future<Output = T>) -> Option<T> {
+        let output = tokio::select! {
+            output = step => output,
+            _ = &mut self.0 => return None,
+        };
+        self.0.close();
+        self.0.try_recv().is_err().then_some(output)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn flood_from_one_address_evicts_only_its_own_connections() {
+        let mut queue = EvictionQueue::default();
+        let [peer, first, second] =
+            [1, 2, 2].map(|host| queue.add_connection(Some([127, 0, 0, host].into())));
+        assert!(queue.evict_from_busiest_address());
+        for (entry, expected) in [(peer, Some(())), (first, None), (second, Some(()))] {
+            assert_eq!(entry.run_step(async {}).await, expected);
+        }
+        assert!(!queue.evict_oldest());
+    }
 
     #[test]
     fn unspecified_ipv6_address_accepts_every_ip_version_of_the_host() {

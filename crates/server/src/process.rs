@@ -41,8 +41,11 @@ const CLIENT_THREAD_COUNT_DEFAULT_MAX: usize = 16;
 const QUERY_THREAD_COUNT: usize = 8;
 /// Client threads yield to the core, WAL and apply threads, so a herd causes no election.
 const CLIENT_THREAD_NICENESS: i32 = 5;
-/// File descriptors that clients cannot take from storage and peers.
-const RESERVED_FILE_COUNT: u64 = 2_048;
+/// File descriptors that clients cannot take: those of peers, transfers, metrics and disk readers.
+const RESERVED_FILE_COUNT: u64 = 832;
+/// A shard's open files, its cache of 18 segment files, and a checkpoint's temporary file.
+const SHARD_FILE_COUNT: u64 = 22;
+const CLIENT_FILE_COUNT_MIN: u64 = 64;
 const TLS_IDENTITY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the node as the only work of this process, until SIGTERM or SIGINT has stopped it.
@@ -64,10 +67,11 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     let private_key = config.signing_key_file.as_deref().map(PrivateKey::load).transpose()?;
     let public_key = private_key.as_ref().map(PrivateKey::to_public_key);
     let dialer = build_dialer(&config)?;
+    let connections_max = compute_connections_max(&config, &dialer)?;
     let lock = lock_data_directory(&config)?;
     let RecoveredWal { wal, replay, mark_file, mark } = recover_wal(&config)?;
     let (core, events) = CoreHandle::new();
-    let (context, checkpoints) = open_context(&config, &dialer, &core, metrics)?;
+    let (context, checkpoints) = open_context(&config, &dialer, &core, metrics, connections_max)?;
     let clock = Clock::start();
     let startup = Startup {
         node: config.id,
@@ -100,7 +104,7 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
 
     // The ports open last: until now a client is better served by a refused connection.
     let peer_listener = bind_listener("peer_listen_address", config.peer_listen_address)?;
-    let client_runtime = start_client_runtime(&config, &context)?;
+    let client_runtime = start_client_runtime(&config, &context, connections_max)?;
     tracing::info!(node = %config.id, has_mark = mark.is_some(), is_vouched, "node started");
     let channels = PeerChannels::new(dialer.clone(), core);
     let core_loop = CoreLoop::new(node, clock, Arc::clone(&context), channels, wal);
@@ -182,6 +186,7 @@ fn open_context(
     dialer: &PeerDialer,
     core: &CoreHandle,
     metrics: Metrics,
+    connections_max: usize,
 ) -> Result<(Arc<NodeContext>, Vec<Arc<ShardVersion>>), NodeError> {
     let manifest = &dialer.manifests.get_newest().contents;
     let hosted_shards = manifest.get_hosted_shards(dialer.cell_index);
@@ -215,7 +220,7 @@ fn open_context(
             .clients
             .window_reads
             .map_or(WINDOW_MAX_DEFAULT, |reads| reads.get() as usize * ITEM_COST),
-        spare_count_max: compute_connections_max(config) / 2,
+        spare_count_max: connections_max / 2,
     });
     let context = NodeContext {
         service: Arc::new(service),
@@ -237,16 +242,23 @@ fn open_context(
     Ok((Arc::new(context), checkpoints))
 }
 
-fn compute_connections_max(config: &NodeConfig) -> usize {
-    let file_count_max = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
-    let free_file_count =
-        (file_count_max - RESERVED_FILE_COUNT.min(file_count_max * 3 / 4)) as usize;
-    config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count)
+/// Fails if the file limit is below what the node needs, because storage stops at a failed `open`.
+fn compute_connections_max(config: &NodeConfig, dialer: &PeerDialer) -> Result<usize, NodeError> {
+    let shards = dialer.manifests.get_newest().contents.get_hosted_shards(dialer.cell_index);
+    let reserved_count = RESERVED_FILE_COUNT + SHARD_FILE_COUNT * shards.iter().count() as u64;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u32::MAX.into());
+    let required = reserved_count + CLIENT_FILE_COUNT_MIN;
+    if limit < required {
+        return Err(NodeError::FileLimit { limit, required });
+    }
+    let free_file_count = (limit - reserved_count) as usize;
+    Ok(config.clients.connections_max.map_or(usize::MAX, NonZeroUsize::get).min(free_file_count))
 }
 
 fn start_client_runtime(
     config: &NodeConfig,
     context: &Arc<NodeContext>,
+    connections_max: usize,
 ) -> Result<Runtime, NodeError> {
     let client_listener = bind_listener("listen_address", config.listen_address)?;
     let metrics_listener = bind_listener("metrics_listen_address", config.metrics_listen_address)?;
@@ -265,7 +277,6 @@ fn start_client_runtime(
         .build()?;
     let _guard = runtime.enter();
     let listener = TcpListener::from_std(client_listener)?;
-    let connections_max = compute_connections_max(config);
     tokio::spawn(accept_clients(
         Arc::clone(context),
         config.root_public_key,

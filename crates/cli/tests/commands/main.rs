@@ -18,6 +18,7 @@ mod deploy;
 mod disk_space;
 mod exit_codes;
 mod fencing;
+mod idle_connections;
 mod import;
 mod import_fences;
 mod import_formats;

@@ -25,6 +25,7 @@ use super::backend::NodeBackend;
 use super::credentials::Credentials;
 use crate::context::NodeContext;
 use crate::events::{CompletionSender, Event};
+use crate::listener::EvictionEntry;
 use crate::shard_moves::replace_undecodable_redirect;
 
 /// Covers TLS and the hello, on a node that a herd keeps busy.
@@ -58,12 +59,17 @@ pub(super) async fn serve_connection(
     context: &Arc<NodeContext>,
     credentials: Arc<Credentials>,
     stream: TcpStream,
+    eviction_entry: EvictionEntry,
 ) -> io::Result<()> {
     let accepted_at = Instant::now();
-    let handshake = context.tls.accept_client_with_greeting(stream, || {
-        context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
-        context.greeting.lock().clone()
-    });
+    let handshake = async {
+        eviction_entry.run_step(stream.readable()).await.ok_or(io::ErrorKind::TimedOut)??;
+        let build_greeting = || {
+            context.metrics.accept_seconds.observe(accepted_at.elapsed().as_secs_f64());
+            context.greeting.lock().clone()
+        };
+        context.tls.accept_client_with_greeting(stream, build_greeting).await
+    };
     // Boxed, so that an established connection does not keep the memory of its handshake.
     let stream = timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)).await??;
     let (reader, writer) = tokio::io::split(stream);

@@ -23,7 +23,7 @@ pub(crate) use self::disk_readers::DiskReaders;
 pub(crate) use self::pauses::PauseDetector;
 use self::segment_counts::read_segment_counts;
 use crate::context::NodeContext;
-use crate::listener::accept_connection;
+use crate::listener::{EvictionQueue, accept_connection};
 
 /// Background reads slow down once a read for a client has waited this long for a thread.
 const DISK_CONTENTION_DELAY: Duration = Duration::from_millis(10);
@@ -37,17 +37,29 @@ pub(crate) async fn accept_clients(
     freshledger_transport::delay_acknowledgements(&listener);
     let free_connections = Arc::new(Semaphore::new(connections_max));
     let credentials = Arc::new(Credentials::new(root_key));
+    // A herd's handshakes take seconds, so only a connection that has sent nothing is evicted.
+    let mut silent_connections = EvictionQueue::default();
     loop {
         let stream = accept_connection(&listener).await;
-        // Closing at once sends the client to another node; the backlog would make it wait.
-        let Ok(permit) = Arc::clone(&free_connections).try_acquire_owned() else {
-            context.metrics.refused_connections.inc();
-            continue;
+        let permit = match Arc::clone(&free_connections).try_acquire_owned() {
+            Ok(permit) => Some(permit),
+            Err(_) if silent_connections.evict_oldest() => {
+                context.metrics.refused_connections.inc();
+                Arc::clone(&free_connections).acquire_owned().await.ok()
+            }
+            Err(_) => {
+                // Closing at once sends the client to another node; the backlog would make it wait.
+                context.metrics.refused_connections.inc();
+                continue;
+            }
         };
+        let entry = silent_connections.add_connection(None);
         let (context, credentials) = (Arc::clone(&context), Arc::clone(&credentials));
         tokio::spawn(async move {
             context.metrics.connections.inc();
-            if let Err(error) = connection::serve_connection(&context, credentials, stream).await {
+            if let Err(error) =
+                connection::serve_connection(&context, credentials, stream, entry).await
+            {
                 tracing::debug!(%error, "client connection ended");
             }
             context.metrics.connections.dec();

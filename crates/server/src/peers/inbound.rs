@@ -1,11 +1,13 @@
 //! Accepts peers' connections and passes their frames to the core.
 
+use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
 use freshledger_protocol::NodeId;
 use freshledger_replica::consensus::PEER_FRAME_BYTES_MAX;
 use freshledger_transport::{ConnectStep, FrameReader, TlsStream};
+use parking_lot::Mutex;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -13,46 +15,104 @@ use tokio::sync::Semaphore;
 use super::{PeerDialer, Purpose};
 use crate::context::NodeContext;
 use crate::events::Event;
-use crate::listener::accept_connection;
+use crate::listener::{EvictionEntry, EvictionQueue, accept_connection};
 
-/// Far above the connections of four peers and 64 learners, including those that a failure left half open.
-const CONNECTIONS_MAX: usize = 512;
+/// Connections that are not yet authenticated. A further one evicts one of them.
+const HANDSHAKES_MAX: usize = 128;
+/// Above the connections for frames of four peers and 64 learners, with [`NODE_CONNECTIONS_MAX`] each.
+const CONNECTIONS_MAX: usize = 320;
+/// A node uses one. The others are attempts that it overlapped, or that a failure left half open.
+const NODE_CONNECTIONS_MAX: usize = 4;
 /// Reading stops while this many bytes of one connection wait for the core.
 const QUEUE_BYTES_MAX: usize = 4 << 20;
+
+/// The authenticated connections that carry frames.
+struct FrameConnections {
+    free_connections: Semaphore,
+    by_node: Mutex<HashMap<NodeId, EvictionQueue>>,
+}
+
+impl FrameConnections {
+    /// No node can take the connections of others, even if it is retired.
+    fn add_connection(&self, peer: NodeId) -> EvictionEntry {
+        let mut by_node = self.by_node.lock();
+        let queue = by_node.entry(peer).or_default();
+        if queue.count_connections() >= NODE_CONNECTIONS_MAX {
+            queue.evict_oldest();
+        }
+        queue.add_connection(None)
+    }
+}
 
 pub(crate) async fn accept_peers(
     listener: TcpListener,
     dialer: PeerDialer,
     context: Arc<NodeContext>,
 ) {
-    let free_connections = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-    while let Ok(permit) = Arc::clone(&free_connections).acquire_owned().await {
+    let free_handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+    let connections = Arc::new(FrameConnections {
+        free_connections: Semaphore::new(CONNECTIONS_MAX),
+        by_node: Mutex::default(),
+    });
+    let [mut silent_connections, mut handshakes] = [(); 2].map(|()| EvictionQueue::default());
+    loop {
         let stream = accept_connection(&listener).await;
-        let (dialer, context) = (dialer.clone(), Arc::clone(&context));
+        if free_handshakes.available_permits() == 0
+            && !silent_connections.evict_from_busiest_address()
+        {
+            handshakes.evict_from_busiest_address();
+        }
+        let Ok(permit) = Arc::clone(&free_handshakes).acquire_owned().await else { return };
+        let address = stream.peer_addr().ok().map(|address| address.ip());
+        let silent_entry = silent_connections.add_connection(address);
+        let handshake_entry = handshakes.add_connection(address);
+        let (dialer, context, connections) =
+            (dialer.clone(), Arc::clone(&context), Arc::clone(&connections));
         tokio::spawn(async move {
-            if let Err(error) = serve_peer(stream, &dialer, &context).await {
+            let handshake = authenticate_peer(stream, silent_entry, &context);
+            let handshake = handshake_entry.run_step(handshake).await;
+            drop(permit);
+            let result = match handshake.unwrap_or(Err(io::ErrorKind::TimedOut.into())) {
+                Ok(connection) => serve_peer(connection, &connections, &dialer, &context).await,
+                Err(error) => Err(error),
+            };
+            if let Err(error) = result {
                 tracing::debug!(%error, "inbound peer connection ended");
             }
-            drop(permit);
         });
+        // The core shares this thread, and the new connection reads before further ones evict it.
+        tokio::task::yield_now().await;
     }
 }
 
-async fn serve_peer(
+/// The peer, its stream and its preamble.
+type PeerConnection = (NodeId, TlsStream, [u8; 2]);
+
+async fn authenticate_peer(
     stream: TcpStream,
+    silent_entry: EvictionEntry,
+    context: &NodeContext,
+) -> io::Result<PeerConnection> {
+    let accept = async {
+        silent_entry.run_step(stream.readable()).await.ok_or(io::ErrorKind::TimedOut)??;
+        let (peer, mut stream) = context.tls.accept_peer(stream).await?;
+        let mut preamble = [0; 2];
+        stream.read_exact(&mut preamble).await.map(|_| (peer, stream, preamble))
+    };
+    tokio::time::timeout(ConnectStep::Handshake.get_timeout(), accept).await?
+}
+
+async fn serve_peer(
+    (peer, stream, preamble): PeerConnection,
+    connections: &FrameConnections,
     dialer: &PeerDialer,
     context: &NodeContext,
 ) -> io::Result<()> {
-    let mut preamble = [0; 2];
-    let accept = async {
-        let (peer, mut stream) = context.tls.accept_peer(stream).await?;
-        stream.read_exact(&mut preamble).await.map(|_| (peer, stream))
-    };
-    let (peer, stream) =
-        tokio::time::timeout(ConnectStep::Handshake.get_timeout(), accept).await??;
     if preamble == Purpose::Frames.to_preamble() {
+        let _permit = connections.free_connections.try_acquire().map_err(io::Error::other)?;
         // The core decides whose frames count, because it knows the voters of every epoch.
-        return read_frames(peer, stream, context).await;
+        let frames = read_frames(peer, stream, context);
+        return connections.add_connection(peer).run_step(frames).await.unwrap_or(Ok(()));
     }
     if preamble == Purpose::Transfer.to_preamble()
         && let Some(role) = dialer.find_role(peer)
