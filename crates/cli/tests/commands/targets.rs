@@ -80,8 +80,10 @@ fn printed_id_shows_every_character_and_can_be_pasted_into_a_shell() {
 fn reconcile_quotes_only_an_ambiguous_id() {
     let cluster = TestCluster::start_one_shard();
     for document in ["Q3 plan", "plan "] {
-        collect_output(build_command(cluster.path(), "delete --timeout 2m").arg(document))
-            .expect_code(0);
+        collect_output(
+            build_command(cluster.path(), "delete --exact-ids --timeout 2m").arg(document),
+        )
+        .expect_code(0);
     }
     cluster.write_file("documents", "Q3 plan\n\"plan \"\n");
     assert_eq!(
@@ -133,7 +135,11 @@ fn revoke_all_refuses_a_timeout_that_cannot_cover_both_passes() {
 }
 
 /// Runs the words of `template`, with `stray` in place of each `#`.
-fn run_with_stray(cluster: &TestCluster, template: &str, stray: &str) -> crate::support::Output {
+pub(crate) fn run_with_stray(
+    cluster: &TestCluster,
+    template: &str,
+    stray: &str,
+) -> crate::support::Output {
     let words = template.split(' ').map(|word| word.replace('#', stray));
     collect_output(build_command(cluster.path(), "--json").args(words).args(["--timeout", "2m"]))
 }
@@ -175,13 +181,13 @@ fn id_with_stray_characters_remains_revocable() {
     let cluster = TestCluster::start_one_shard();
     cluster.run_script("grant plan user:3 owner; group add group:staff user:3");
     for template in [
-        "grant plan user:3# viewer",
+        "grant plan user:3# viewer --exact-ids",
         "revoke plan user:3#",
-        "grant plan link:0123456789abcdef# viewer",
+        "grant plan link:0123456789abcdef# viewer --exact-ids",
         "revoke plan link:0123456789abcdef#",
         "group add group:staff user:3#",
         "group remove group:staff user:3#",
-        "grant plan# user:3 viewer",
+        "grant plan# user:3 viewer --exact-ids",
         "delete plan#",
         "delete-account user:3# --exact-ids",
     ] {
