@@ -1,5 +1,7 @@
 # Narrowings whose id has stray characters
 
+[stray-grants-and-folders](stray-grants-and-folders.md) extends this to grants, and replaces it for a document's trash or deletion.
+
 ## Problem
 
 `delete-account 'user:3 '` printed the same as the command with the right id, exited with 0, and left `user:3` its access. Other

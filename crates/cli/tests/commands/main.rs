@@ -46,6 +46,7 @@ mod runtime_directory;
 mod slow_node;
 mod storage;
 mod stored_formats;
+mod stray_ids;
 mod support;
 mod targets;
 mod wire_memory;

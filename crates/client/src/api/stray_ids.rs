@@ -1,11 +1,12 @@
 //! Refuses a narrowing that would miss its target because an id has stray characters.
 //!
 //! Ids are exact, so `user:3 ` is not `user:3`. A narrowing of the first would succeed and leave the
-//! second's access. It is sent if the ledger holds the id as given, or does not hold the cleaned one.
+//! second's access. It is sent if the ledger holds the id as given, or is proven not to hold the
+//! cleaned one. A grant is a narrowing if the cleaned id has a higher role or a later expiry.
 
 use freshledger_protocol::{
-    DocumentChange, EntryPosition, GroupChange, Identifier, InputError, ObjectKey, Principal, Read,
-    WriteBody,
+    Access, Assignment, Entry, EntryPosition, Identifier, InputError, ObjectKey, ObjectStatus,
+    Principal, Read, Role, WriteBody,
 };
 use freshledger_verifier::ProvenRead;
 
@@ -13,6 +14,7 @@ use crate::Error;
 use crate::call::CallContext;
 
 /// An id with stray characters in a narrowing.
+#[derive(Clone)]
 pub(super) struct StrayId {
     field: &'static str,
     /// Names the id in the error. It never holds a link's token.
@@ -21,6 +23,17 @@ pub(super) struct StrayId {
     exact_read: Option<Read>,
     /// Finds the cleaned id. `None` if that cannot be looked up, and is assumed to exist.
     cleaned_read: Option<Read>,
+    change: ChangeKind,
+}
+
+#[derive(Clone, Copy)]
+enum ChangeKind {
+    /// It narrows only an id that has a record.
+    Record,
+    /// It also narrows a document without a record, because that may be a parent.
+    Status,
+    /// It narrows an entry that exceeds this access.
+    Grant(Access),
 }
 
 impl StrayId {
@@ -35,21 +48,22 @@ impl StrayId {
             cleaned_read: build_read(&id.remove_stray_characters()?),
             exact_read: build_read(id),
             description: format!("{:?}", id.as_str()),
+            change: ChangeKind::Record,
         })
     }
 
-    /// `object` holds the entry of `principal`, and is `None` if that is an account to delete.
-    fn for_principal(principal: &Principal, object: Option<ObjectKey>) -> Option<Self> {
+    /// `find_object` returns the object that holds the entry of `principal`, or `None` if that is an
+    /// account to delete. It is not called for an ordinary id, whose write thus hashes nothing again.
+    fn for_principal(
+        principal: &Principal,
+        find_object: impl FnOnce() -> Option<ObjectKey>,
+    ) -> Option<Self> {
         let cleaned = match principal {
-            Principal::User(id) => Some(Principal::User(id.remove_stray_characters()?)),
-            Principal::Service(id) => Some(Principal::Service(id.remove_stray_characters()?)),
-            Principal::Group(id) => Some(Principal::Group(id.remove_stray_characters()?)),
             Principal::Link(link) if link.has_stray_characters() => None,
-            Principal::Link(_) | Principal::Anyone => return None,
+            _ => Some(clean_principal(principal)?),
         };
-        let build_read = |principal: &Principal| {
-            Some(Read::Entry { object: object?, position: EntryPosition::for_principal(principal) })
-        };
+        let object = find_object();
+        let build_read = |principal: &Principal| Some(build_entry_read(object?, principal));
         Some(Self {
             field: "principal",
             description: match principal {
@@ -58,14 +72,34 @@ impl StrayId {
             },
             exact_read: build_read(principal),
             cleaned_read: cleaned.as_ref().and_then(build_read),
+            change: ChangeKind::Record,
         })
     }
 
-    fn build_error(&self) -> InputError {
-        // Any other id is proven to name nothing, and not every command takes the option.
-        let alternative = match self.exact_read {
-            None => ", or confirm it with --exact-ids, exact_ids or with_exact_ids",
-            Some(_) => "",
+    /// Turns the stray id of an object into one for a grant of `access` to `principal` on it.
+    fn to_grant(&self, principal: &Principal, access: Access) -> Self {
+        let cleaned_read = self.cleaned_read.map(|it| build_entry_read(*it.object(), principal));
+        Self { cleaned_read, change: ChangeKind::Grant(access), ..self.clone() }
+    }
+
+    /// For an id that the ledger does not hold as given, returns an error if the write would miss.
+    /// `cleaned` answers `cleaned_read`.
+    fn find_error(&self, cleaned: Option<&ProvenRead>) -> Option<InputError> {
+        // Not every command takes the option, so only an id that may be intended names it.
+        let may_be_intended = match (self.change, cleaned) {
+            (ChangeKind::Grant(_), None) => true,
+            (ChangeKind::Grant(access), Some(cleaned)) => {
+                let &Entry { role, expires_at, .. } = cleaned.entries().first()?;
+                Access { role, expires_at }.exceeds(access).then_some(true)?
+            }
+            (_, None) => self.exact_read.is_none(),
+            (_, Some(cleaned)) if is_found(cleaned) => false,
+            (ChangeKind::Status, Some(_)) => true,
+            (ChangeKind::Record, Some(_)) => return None,
+        };
+        let alternative = match may_be_intended {
+            true => ", or confirm it with --exact-ids, with_exact_ids, or exact_ids in /v1/writes",
+            false => "",
         };
         let reason = format!(
             "nothing was written: {} has outer whitespace, an invisible character or accents that \
@@ -73,77 +107,88 @@ impl StrayId {
              id{alternative}",
             self.description
         );
-        InputError::new(self.field, reason)
+        Some(InputError::new(self.field, reason))
     }
+}
+
+/// Returns `None` if `principal` has no id with stray characters.
+fn clean_principal(principal: &Principal) -> Option<Principal> {
+    match principal {
+        Principal::User(id) => id.remove_stray_characters().map(Principal::User),
+        Principal::Service(id) => id.remove_stray_characters().map(Principal::Service),
+        Principal::Group(id) => id.remove_stray_characters().map(Principal::Group),
+        Principal::Link(_) | Principal::Anyone => None,
+    }
+}
+
+fn build_entry_read(object: ObjectKey, principal: &Principal) -> Read {
+    Read::Entry { object, position: EntryPosition::for_principal(principal) }
 }
 
 /// Lists the ids with stray characters on which the narrowing changes of `body` depend.
 pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
-    let find_entry = |principal| {
-        // Checked first, so that an ordinary write does not hash its object's id again.
-        StrayId::for_principal(principal, None)?;
-        StrayId::for_principal(principal, Some(body.compute_object_key()))
-    };
-    match body {
-        WriteBody::Document { document, changes } => {
-            let mut narrowings = changes
-                .iter()
-                .filter(|change| {
-                    !matches!(
-                        change,
-                        DocumentChange::Grant(..)
-                            | DocumentChange::GrantUntil(..)
-                            | DocumentChange::Untrash
-                    )
-                })
-                .peekable();
-            let object = narrowings
-                .peek()
-                .and_then(|_| StrayId::for_object("document", document, ObjectKey::for_document));
-            let entries = narrowings.filter_map(|change| match change {
-                DocumentChange::Revoke(principal) => find_entry(principal),
-                DocumentChange::SetParent(parent) => {
-                    StrayId::for_object("parent", &parent.document, ObjectKey::for_document)
-                }
-                _ => None,
-            });
-            object.into_iter().chain(entries).collect()
+    let object = match body {
+        WriteBody::Document { document, .. } => {
+            StrayId::for_object("document", document, ObjectKey::for_document)
         }
-        WriteBody::Group { group, changes } => {
-            let mut members = changes
-                .iter()
-                .filter_map(|change| match change {
-                    GroupChange::Remove(member) => Some(member),
-                    GroupChange::Add(_) | GroupChange::AddUntil(..) => None,
-                })
-                .peekable();
-            let object = members
-                .peek()
-                .and_then(|_| StrayId::for_object("group", group, ObjectKey::for_group));
-            object.into_iter().chain(members.filter_map(find_entry)).collect()
-        }
+        WriteBody::Group { group, .. } => StrayId::for_object("group", group, ObjectKey::for_group),
         WriteBody::DeleteAccount(account) | WriteBody::SuspendAccount(account) => {
-            Vec::from_iter(StrayId::for_principal(account, None))
+            return Vec::from_iter(StrayId::for_principal(account, || None));
         }
-        WriteBody::RevokeCredential { .. } | WriteBody::ResumeAccount(_) => Vec::new(),
+        WriteBody::RevokeCredential { .. } | WriteBody::ResumeAccount(_) => return Vec::new(),
+    };
+    let find_entry =
+        |principal| StrayId::for_principal(principal, || Some(body.compute_object_key()));
+    let mut ids = Vec::new();
+    for assignment in body.list_assignments() {
+        match assignment {
+            Assignment::Entry(principal, Some(access)) if is_limited(access) => {
+                let change = ChangeKind::Grant(access);
+                if let Some(object) = &object {
+                    ids.push(object.to_grant(principal, access));
+                    ids.extend(clean_principal(principal).map(|it| object.to_grant(&it, access)));
+                }
+                ids.extend(find_entry(principal).map(|id| StrayId { change, ..id }));
+            }
+            Assignment::Entry(_, Some(_)) | Assignment::Status(ObjectStatus::Active) => {}
+            Assignment::Entry(principal, None) => {
+                ids.extend(object.clone());
+                ids.extend(find_entry(principal));
+            }
+            Assignment::Status(_) => {
+                ids.extend(object.clone().map(|id| StrayId { change: ChangeKind::Status, ..id }));
+            }
+            Assignment::Parent(parent) => {
+                ids.extend(object.clone());
+                ids.extend(parent.and_then(|parent| {
+                    StrayId::for_object("parent", &parent.document, ObjectKey::for_document)
+                }));
+            }
+        }
     }
+    ids
+}
+
+/// Returns whether any entry can exceed `access`.
+fn is_limited(access: Access) -> bool {
+    access.expires_at.is_some() || access.role.is_some_and(|role| role < Role::Owner)
 }
 
 impl CallContext<'_> {
     /// Fails if one of `stray_ids` is unknown as given, while its cleaned form may be in use.
-    pub(super) async fn check_stray_ids(self, stray_ids: Vec<StrayId>) -> Result<(), Error> {
-        let reads = stray_ids.iter().flat_map(|id| [id.exact_read, id.cleaned_read]).flatten();
-        let results = self.read_many(&Vec::from_iter(reads)).await;
-        let mut results = results.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter();
-        let mut take_result = |_| is_found(&results.next().expect("each read has a result"));
-        for id in stray_ids {
-            let has_exact = id.exact_read.is_some_and(&mut take_result);
-            let may_have_cleaned = id.cleaned_read.is_none_or(&mut take_result);
-            if may_have_cleaned && !has_exact {
-                return Err(id.build_error().into());
-            }
-        }
-        Ok(())
+    pub(super) async fn check_stray_ids(self, mut stray_ids: Vec<StrayId>) -> Result<(), Error> {
+        let exact = self.read_all(stray_ids.iter().filter_map(|id| id.exact_read)).await?;
+        let mut exact = exact.iter();
+        stray_ids.retain(|id| !id.exact_read.and_then(|_| exact.next()).is_some_and(is_found));
+        // A second step, so that an id which the ledger holds does not depend on another shard.
+        let cleaned = self.read_all(stray_ids.iter().filter_map(|id| id.cleaned_read)).await?;
+        let mut cleaned = cleaned.iter();
+        let find_error = |id: &StrayId| id.find_error(id.cleaned_read.and_then(|_| cleaned.next()));
+        stray_ids.iter().find_map(find_error).map_or(Ok(()), |error| Err(error.into()))
+    }
+
+    async fn read_all(self, reads: impl Iterator<Item = Read>) -> Result<Vec<ProvenRead>, Error> {
+        self.read_many(&Vec::from_iter(reads)).await.into_iter().collect()
     }
 }
 
