@@ -45,12 +45,18 @@ impl Client {
         let context = self.begin_call();
         let create_recorder =
             |manifest| CheckRecorder::new(manifest, document.clone(), principal.clone());
-        let started_at = context.runtime.get_unix_time();
-        let saved: SavedCheck = self.run_recorder(create_recorder, || context).await?;
-        // No signature covers the client's clock, so the file cannot decide by it.
-        match saved.result.grant.as_ref().and_then(|grant| grant.expires_at) {
-            Some(expires_at) if expires_at <= started_at => Err(Unavailable::DisputedExpiry.into()),
-            _ => Ok(saved),
+        loop {
+            let started_at = context.runtime.get_unix_time();
+            let saved: SavedCheck = self.run_recorder(create_recorder, || context).await?;
+            // No signature covers the client's clock, so the file cannot decide by it. If the grant
+            // has expired since `started_at`, the signers' clocks can prove that in a new recording.
+            match saved.result.grant.as_ref().and_then(|grant| grant.expires_at) {
+                Some(expires_at) if expires_at <= started_at => {
+                    return Err(Unavailable::DisputedExpiry.into());
+                }
+                Some(expires_at) if expires_at <= context.runtime.get_unix_time() => {}
+                _ => return Ok(saved),
+            }
         }
     }
 
