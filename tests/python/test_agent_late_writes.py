@@ -177,3 +177,32 @@ def test_every_write_takes_a_deadline(agent, document):
         assert result.get("results", [result])[0]["changed"], path
     item = write | {"deadline_ms": get_time_ms() + 600_000}
     assert "writes[0]" in agent.post("/v1/writes", 400, writes=[item])["message"]
+
+
+def test_grant_that_waited_through_a_pause_behind_a_proxy_is_refused(agent, config_path, document):
+    access = {"document": document, "principal": "user:ann"}
+    other_access = {"document": f"{document}-2", "principal": "user:ann"}
+    agent.post("/v1/grant", **other_access, role="owner")
+    with start_agent(config_path) as paused, open_accepted_socket(paused, False) as proxy:
+        with pause_agent(paused):
+            grant = encode_request(paused, "/v1/grant", **access, role="owner")
+            proxy.sendall(grant + encode_request(paused, "/v1/revoke", **other_access) + grant)
+            # The proxy's own caller gives up, and revokes through another agent.
+            time.sleep(1.5)
+            agent.post("/v1/revoke", **access)
+        assert read_statuses(proxy, 3) == [503, 200, 503]
+        assert agent.get_decision(**access) == agent.get_decision(**other_access) == "denied"
+        paused.post("/v1/grant", **access, role="viewer", deadline_ms=get_time_ms() + 600_000)
+        repeated_grant = access | {"role": "owner"}
+        wait_until(lambda: paused.send_request("POST", "/v1/grant", repeated_grant).status == 200)
+
+
+@pytest.mark.xfail(strict=True, reason="without deadline_ms, a late request equals a new one")
+def test_grant_that_a_proxy_delays_never_undoes_a_revocation(agent, document):
+    access = {"document": document, "principal": "user:ann"}
+    delayed_grant = encode_request(agent, "/v1/grant", **access, role="owner")
+    agent.post("/v1/revoke", **access)
+    with open_accepted_socket(agent, False) as proxy:
+        proxy.sendall(delayed_grant)
+        read_statuses(proxy, 1)
+    assert agent.get_decision(**access) == "denied"

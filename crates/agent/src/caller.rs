@@ -20,6 +20,7 @@ use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
 use crate::listener::Stream;
+use crate::pause_monitor::{PauseCount, PauseMonitor};
 
 /// Linux closes a receive window only when over half of the buffer is used. The buffer also holds
 /// the packets' metadata, so the limit on unread bytes is a smaller fraction.
@@ -29,13 +30,32 @@ const RECEIVE_BUFFER_DIVISOR: u64 = 8;
 #[derive(Clone)]
 pub(crate) struct Caller {
     stream: Arc<Mutex<Stream>>,
+    pause_monitor: Arc<PauseMonitor>,
+    pause_counts: Arc<Mutex<PauseCounts>>,
     /// The user that the kernel reports for the connection; TCP has none.
     pub(crate) peer_uid: Option<u32>,
 }
 
+struct PauseCounts {
+    last_read: PauseCount,
+    unread_input: PauseCount,
+}
+
 impl Caller {
-    pub(crate) fn new(stream: Stream, peer_uid: Option<u32>) -> Self {
-        Self { stream: Arc::new(Mutex::new(stream)), peer_uid }
+    /// `pause_count` is that of the listener which has accepted `stream`.
+    pub(crate) fn new(
+        (stream, peer_uid): (Stream, Option<u32>),
+        pause_monitor: Arc<PauseMonitor>,
+        pause_count: PauseCount,
+    ) -> Self {
+        let counts = PauseCounts { last_read: pause_count, unread_input: pause_count };
+        let (stream, pause_counts) = (Arc::new(Mutex::new(stream)), Arc::new(Mutex::new(counts)));
+        Self { stream, pause_monitor, pause_counts, peer_uid }
+    }
+
+    /// Returns the count of the input that was read last.
+    pub(crate) fn get_pause_count(&self) -> PauseCount {
+        self.pause_counts.lock().last_read
     }
 
     /// Returns `false` if the caller has closed the connection, or may have.
@@ -51,8 +71,12 @@ impl Caller {
 
 /// Unlike a read, this also detects an end of input that follows unread requests.
 fn has_hangup(socket: &impl AsFd) -> rustix::io::Result<bool> {
-    // The kernel also reports `HUP` and `ERR`, without being asked.
-    let mut descriptors = [PollFd::new(socket, PollFlags::RDHUP)];
+    has_event(socket, PollFlags::RDHUP)
+}
+
+/// The kernel also reports `HUP` and `ERR`, without being asked.
+pub(crate) fn has_event(socket: &impl AsFd, flags: PollFlags) -> rustix::io::Result<bool> {
+    let mut descriptors = [PollFd::new(socket, flags)];
     Ok(retry_on_intr(|| poll(&mut descriptors, Some(&Timespec::default())))? > 0)
 }
 
@@ -67,7 +91,18 @@ impl AsyncRead for Caller {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.stream.lock()).poll_read(context, buffer)
+        let (mut stream, mut counts) = (self.stream.lock(), self.pause_counts.lock());
+        let result = Pin::new(&mut *stream).poll_read(context, buffer);
+        let socket = match &*stream {
+            Either::Left(socket) => socket.as_fd(),
+            Either::Right(socket) => socket.as_fd(),
+        };
+        match result {
+            Poll::Ready(_) => counts.last_read = counts.unread_input,
+            // Tokio may not have learned yet of input that arrived during a pause.
+            Poll::Pending => self.pause_monitor.update_count(&mut counts.unread_input, &socket),
+        }
+        result
     }
 }
 

@@ -16,6 +16,7 @@ mod json_types;
 mod limits;
 mod listener;
 mod metrics;
+mod pause_monitor;
 mod readiness;
 mod request_body;
 mod request_head;

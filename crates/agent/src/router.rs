@@ -12,6 +12,7 @@ use crate::endpoints::writes::Writer;
 use crate::endpoints::{State, acls, authzen, changes, checks, reads, restore, revoke_all, writes};
 use crate::error::{ApiError, ErrorKind};
 use crate::metrics::METRICS_MEDIA_TYPE;
+use crate::pause_monitor::PauseCount;
 use crate::request_body::receive_json;
 use crate::request_head::{validate_get, validate_post};
 use crate::response::{
@@ -24,6 +25,7 @@ const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 pub(crate) async fn handle_request(
     state: &Arc<State>,
     caller: &Caller,
+    pause_count: PauseCount,
     request: Request<Incoming>,
 ) -> Response {
     let (start, uri) = (Instant::now(), request.uri().clone());
@@ -31,7 +33,7 @@ pub(crate) async fn handle_request(
     // AuthZEN defines the body of an error as a message string.
     let has_text_errors = request.uri().path().starts_with("/access/");
     let result = if state.access.is_authenticated(caller.peer_uid, request.headers()) {
-        route_request(state, caller, request).await
+        route_request(state, caller, pause_count, request).await
     } else {
         let message = "expected the header Authorization: Bearer TOKEN, with the agent's token";
         Err(ApiError::new(ErrorKind::Unauthenticated, message))
@@ -53,6 +55,7 @@ pub(crate) async fn handle_request(
 async fn route_request(
     state: &Arc<State>,
     caller: &Caller,
+    pause_count: PauseCount,
     request: Request<Incoming>,
 ) -> ApiResult {
     macro_rules! get {
@@ -80,7 +83,7 @@ async fn route_request(
             Ok(attach_permit($handler($context, input).await?, permit))
         }};
     }
-    let writer = Writer { state, caller, has_exact_ids: false };
+    let writer = Writer { state, caller, pause_count, has_exact_ids: false };
     match request.uri().path() {
         "/v1/check" => post!(checks::handle_check),
         "/v1/checks" => post!(checks::handle_checks),

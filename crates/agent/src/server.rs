@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ use crate::error::{ApiError, ErrorKind};
 use crate::limits::{CONNECTION_BUFFER_BYTES_MAX, IDLE_TIMEOUT, compute_connection_limit};
 use crate::listener::{Listener, StartError, Stream};
 use crate::metrics::Metrics;
+use crate::pause_monitor::{PauseCount, PauseMonitor};
 use crate::readiness::{ForkHandler, Readiness};
 use crate::request_body::BodyBudget;
 use crate::restore::Restore;
@@ -62,6 +64,7 @@ impl Agent {
     /// Begins to connect, and creates the token and the listeners. It needs a Tokio runtime, but no reachable cluster.
     pub fn bind(client: Client, options: AgentOptions) -> Result<Self, StartError> {
         client.open_connections();
+        let pause_monitor = PauseMonitor::start();
         let (tcp_listener, tcp_address) =
             options.tcp_address.map(Listener::bind_tcp).transpose()?.unzip();
         let mut listeners = vec![Listener::bind_unix(&options.socket_path)?];
@@ -76,6 +79,7 @@ impl Agent {
             public_url: options.public_url,
             body_budget: BodyBudget::default(),
             check_limiter: CheckLimiter::default(),
+            pause_monitor,
             shutdown: CancellationToken::new(),
         });
         Ok(Self { state, listeners, tcp_address, drain_timeout: options.drain_timeout })
@@ -112,16 +116,24 @@ async fn serve_listener(
     drain_timeout: Duration,
 ) {
     let (graceful, mut connections) = (GracefulShutdown::new(), JoinSet::new());
-    while let Some(accepted) = state.shutdown.run_until_cancelled(listener.accept()).await {
+    let (mut pauses, mut pause_count) = (state.pause_monitor.subscribe(), PauseCount::default());
+    loop {
+        state.pause_monitor.update_count(&mut pause_count, &listener);
+        let accepted = tokio::select! {
+            biased;
+            () = state.shutdown.cancelled() => break,
+            accepted = listener.accept() => accepted,
+            _ = pauses.changed() => continue,
+        };
         while connections.try_join_next().is_some() {}
         match accepted {
             Ok((stream, _)) if connections.len() >= connection_limit => {
                 state.metrics.record_error(ErrorKind::Overloaded);
                 refuse_connection(stream, connection_limit).await
             }
-            Ok((stream, peer_uid)) => {
-                let (state, caller) = (Arc::clone(&state), Caller::new(stream, peer_uid));
-                connections.spawn(serve_connection(state, caller, graceful.watcher()));
+            Ok(accepted) => {
+                let caller = Caller::new(accepted, Arc::clone(&state.pause_monitor), pause_count);
+                connections.spawn(serve_connection(Arc::clone(&state), caller, graceful.watcher()));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -138,16 +150,26 @@ async fn serve_listener(
 
 async fn serve_connection(state: Arc<State>, caller: Caller, watcher: Watcher) {
     let (state, caller) = (&state, &caller);
-    let service = service_fn(|request| async move {
-        Ok::<_, Infallible>(handle_request(state, caller, request).await)
+    let service = service_fn(|request| {
+        let pause_count = caller.get_pause_count();
+        async move { Ok::<_, Infallible>(handle_request(state, caller, pause_count, request).await) }
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .max_buf_size(CONNECTION_BUFFER_BYTES_MAX)
         .serve_connection(TokioIo::new(caller.clone()), service);
-    // A disconnect, an idle timeout or malformed HTTP concerns only that caller.
-    let _ = watcher.watch(connection).await;
+    let mut connection = pin!(watcher.watch(connection));
+    let mut pauses = state.pause_monitor.subscribe();
+    loop {
+        tokio::select! {
+            biased;
+            // A disconnect, an idle timeout or malformed HTTP concerns only that caller.
+            _ = &mut connection => break,
+            // The next poll makes an idle connection read, which updates its count of pauses.
+            _ = pauses.changed() => {}
+        }
+    }
 }
 
 /// Answers without reading a request, so it never waits for the peer: the response fits in the

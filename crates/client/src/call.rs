@@ -10,6 +10,7 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, ShardId};
 use parking_lot::Mutex;
 
+use crate::client::CallerCheck;
 use crate::job::{Inbox, Job, Reply, ShardResults, Step, Work};
 use crate::runtime::Runtime;
 use crate::state::ClientState;
@@ -48,6 +49,18 @@ impl CallContext<'_> {
         request: ShardRequest,
     ) -> Result<ShardResults, Error> {
         self.run_job(request.shard, |reply| Work::Certify(request, reply)).await
+    }
+
+    /// Like [`Self::certify_request`], but sends or retries `request` only if `caller_check` holds.
+    pub(crate) async fn certify_for_caller(
+        self,
+        request: ShardRequest,
+        caller_check: Option<&Arc<CallerCheck>>,
+    ) -> Result<ShardResults, Error> {
+        let mut call = Call::new(self);
+        call.inbox.lock().caller_check = caller_check.cloned();
+        call.add_job(request.shard, (), |reply| Work::Certify(request, reply));
+        call.receive_result().await.expect("one job was submitted").1
     }
 
     /// Returns `shard`, a caller's input, if the cluster has it.
@@ -189,6 +202,9 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
 
 impl<Tag, T> Drop for Call<'_, Tag, T> {
     fn drop(&mut self) {
-        self.inbox.lock().jobs.clear();
+        let mut inbox = self.inbox.lock();
+        inbox.jobs.clear();
+        // It may own the caller's connection, which a queued job must not keep open.
+        inbox.caller_check = None;
     }
 }

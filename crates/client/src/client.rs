@@ -162,10 +162,11 @@ impl Client {
 
     /// Returns a clone that writes for a remote caller, such as the peer of an HTTP connection.
     ///
-    /// The clone calls `is_caller_waiting` each time it has chosen a write's base, before it sends
-    /// the write. If that returns `false`, the write fails with [`Error::Unavailable`]. So every
-    /// base precedes the caller's departure, however long this process pauses. The function must
-    /// query the present state without blocking; a flag that another task sets may be outdated.
+    /// The clone calls `is_caller_waiting` each time it has chosen a write's base, and before each
+    /// send of the write. If that returns `false`, the write fails with [`Error::Unavailable`], or
+    /// with [`Error::OutcomeUnknown`] after an earlier send. So every base precedes the caller's
+    /// departure, however long this process pauses. The function runs on any thread, and must query
+    /// the present state without blocking; a flag that another task sets may be outdated.
     pub fn with_caller_check(
         &self,
         is_caller_waiting: impl Fn() -> bool + Send + Sync + 'static,
@@ -303,8 +304,8 @@ impl Client {
         self.has_exact_ids
     }
 
-    pub(crate) fn get_caller_check(&self) -> Option<&CallerCheck> {
-        self.caller_check.as_deref()
+    pub(crate) fn get_caller_check(&self) -> Option<&Arc<CallerCheck>> {
+        self.caller_check.as_ref()
     }
 
     pub(crate) fn begin_call(&self) -> CallContext<'_> {

@@ -14,7 +14,8 @@ use freshledger_verifier::{
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::{CallTrace, Error};
+use crate::client::CallerCheck;
+use crate::{CallTrace, Error, Unavailable};
 
 /// What a job asks for, and where its verified result goes.
 pub(crate) enum Work {
@@ -132,6 +133,8 @@ pub(crate) struct Inbox<T> {
     /// Each with its job's index.
     pub(crate) results: Vec<(usize, Result<T, Error>)>,
     pub(crate) waker: Option<Waker>,
+    /// Must hold before each send of a job. `None` once the call is dropped.
+    pub(crate) caller_check: Option<Arc<CallerCheck>>,
 }
 
 #[derive(Default)]
@@ -145,7 +148,7 @@ pub(crate) struct JobState {
 
 impl<T> Default for Inbox<T> {
     fn default() -> Self {
-        Self { jobs: Vec::new(), results: Vec::new(), waker: None }
+        Self { jobs: Vec::new(), results: Vec::new(), waker: None, caller_check: None }
     }
 }
 
@@ -189,7 +192,7 @@ impl<T> Reply<T> {
 /// The part of a [`Reply`] that does not depend on its result's type.
 pub(crate) trait Caller {
     fn is_waiting(&self) -> bool;
-    /// Returns `false`, and records nothing, if the job has finished.
+    /// Returns `false` if the job has finished, or now fails because its remote caller has left.
     fn record_send(&self, has_write: bool) -> bool;
     fn record_failure(&self, error: &Arc<Error>);
     #[must_use]
@@ -203,6 +206,12 @@ impl<T> Caller for Reply<T> {
 
     fn record_send(&self, has_write: bool) -> bool {
         let mut inbox = self.inbox.lock();
+        if inbox.caller_check.as_ref().is_some_and(|is_caller_waiting| !is_caller_waiting()) {
+            let waker = inbox.finish_job(self.index, Err(Unavailable::CallerLeft.into()));
+            drop(inbox);
+            waker.into_iter().for_each(Waker::wake);
+            return false;
+        }
         let Some(state) = inbox.find_unfinished(self.index) else { return false };
         (state.was_sent, state.has_sent_write) = (true, has_write);
         true

@@ -36,7 +36,7 @@ pub(crate) struct RemoveAllInput {
 
 pub(crate) async fn handle_revoke_all(writer: Writer<'_>, input: RevokeAllInput) -> ApiResult {
     let except = Vec::from_iter(input.except.into_iter().map(|grantee| grantee.0));
-    let client = writer.build_client(input.deadline_ms, input.actor)?;
+    let client = writer.build_client(input.deadline_ms, input.actor, true)?;
     Ok(build_success(&match input.keep_inherited {
         true => client.revoke_own_grants(&input.document.0, &except).await?,
         false => client.revoke_all(&input.document.0, &except).await?,
@@ -45,6 +45,6 @@ pub(crate) async fn handle_revoke_all(writer: Writer<'_>, input: RevokeAllInput)
 
 pub(crate) async fn handle_remove_all(writer: Writer<'_>, input: RemoveAllInput) -> ApiResult {
     let except = Vec::from_iter(input.except.into_iter().map(|account| account.0));
-    let client = writer.build_client(input.deadline_ms, input.actor)?;
+    let client = writer.build_client(input.deadline_ms, input.actor, true)?;
     Ok(build_success(&client.remove_all_members(&input.group.0, &except).await?))
 }

@@ -1,5 +1,7 @@
 //! The state of a running agent.
 
+use std::sync::Arc;
+
 use freshledger_client::{CheckResult, Client, Error};
 use freshledger_protocol::{Identifier, Principal, PublicKey};
 use tokio::time::Instant;
@@ -9,6 +11,7 @@ use crate::access::AccessControl;
 use crate::check_limiter::CheckLimiter;
 use crate::error::ApiError;
 use crate::metrics::Metrics;
+use crate::pause_monitor::PauseMonitor;
 use crate::readiness::Readiness;
 use crate::request_body::BodyBudget;
 use crate::restore::{Restore, Versions};
@@ -24,6 +27,7 @@ pub(crate) struct State {
     pub(crate) restore: Restore,
     pub(crate) body_budget: BodyBudget,
     pub(crate) check_limiter: CheckLimiter,
+    pub(crate) pause_monitor: Arc<PauseMonitor>,
     pub(crate) shutdown: CancellationToken,
 }
 

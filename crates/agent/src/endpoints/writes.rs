@@ -1,5 +1,7 @@
 //! The writes: one endpoint for each single change, `/v1/write` and `/v1/writes`.
 
+use std::sync::Arc;
+
 use freshledger_client::{Client, Receipt, TargetStatus, WriteRequest};
 use freshledger_protocol::{
     DocumentChange, GroupChange, InputError, Principal, ShardId, WriteBody,
@@ -17,6 +19,7 @@ use crate::deadline::Deadline;
 use crate::error::{ApiError, ErrorKind};
 use crate::input::{Document, Grantee, Group};
 use crate::json_types::Optional;
+use crate::pause_monitor::PauseCount;
 use crate::response::{ApiResult, build_success};
 
 #[derive(Serialize)]
@@ -100,7 +103,8 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
     for (index, write) in input.writes.0.into_iter().enumerate() {
         requests.push(build_batch_item(write).map_err(|error| build_item_error(index, error))?);
     }
-    let client = writer.build_client(input.deadline_ms, input.actor)?;
+    let is_narrowing = requests.iter().all(|request| request.body().is_only_narrowing());
+    let client = writer.build_client(input.deadline_ms, input.actor, is_narrowing)?;
     refuse_new_short_links(&client, &requests).await?;
     let receipts = client.write_many(requests).await;
     let outputs = receipts.into_iter().map(|receipt| Ok(WriteOutput::from(receipt?)));
@@ -112,6 +116,7 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
 pub(crate) struct Writer<'a> {
     pub(crate) state: &'a State,
     pub(crate) caller: &'a Caller,
+    pub(crate) pause_count: PauseCount,
     pub(crate) has_exact_ids: bool,
 }
 
@@ -143,7 +148,8 @@ impl Writer<'_> {
     }
 
     async fn send_write(self, body: WriteBody, options: WriteOptions) -> ApiResult {
-        let client = self.build_client(options.deadline_ms, Optional(None))?;
+        let client =
+            self.build_client(options.deadline_ms, Optional(None), body.is_only_narrowing())?;
         Ok(build_success(&WriteOutput::from(client.write(options.build_request(body)).await?)))
     }
 
@@ -151,9 +157,21 @@ impl Writer<'_> {
         self,
         deadline: Deadline,
         actor: Optional<Grantee>,
+        is_narrowing: bool,
     ) -> Result<Client, ApiError> {
-        let caller = self.caller.clone();
-        let is_caller_waiting = move || !deadline.has_passed() && caller.is_connected();
+        let (caller, pause_count) = (self.caller.clone(), self.pause_count);
+        // A late narrowing allows nothing, and a deadline says whether its caller still waits.
+        let monitor =
+            (!is_narrowing && deadline.0.is_none()).then(|| Arc::clone(&self.state.pause_monitor));
+        let is_delayed =
+            move || monitor.as_ref().is_some_and(|it| it.has_paused_since(pause_count));
+        if is_delayed() {
+            let message = "the request has no deadline_ms and may have waited while the agent was \
+                           paused; nothing was written";
+            return Err(ApiError::new(ErrorKind::Unavailable, message));
+        }
+        let is_caller_waiting =
+            move || !deadline.has_passed() && !is_delayed() && caller.is_connected();
         let client = self.state.client.with_caller_check(is_caller_waiting);
         let client = if self.has_exact_ids { client.with_exact_ids() } else { client };
         let client = actor.0.map(|actor| client.with_actor(actor.0)).unwrap_or(client);

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use freshledger_protocol::account_filter::FilterChange;
@@ -43,7 +44,7 @@ pub(super) type IndexedResult = (usize, Result<Receipt, Error>);
 #[derive(Clone, Copy)]
 pub(super) struct WritePipeline<'a> {
     pub(super) context: CallContext<'a>,
-    caller_check: Option<&'a CallerCheck>,
+    pub(super) caller_check: Option<&'a Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
     has_exact_ids: bool,
     actor: Option<&'a Principal>,
@@ -299,7 +300,7 @@ impl<'a> WritePipeline<'a> {
         };
         let context =
             CallContext { has_started: self.context.has_started || is_fetched, ..self.context };
-        let mut results = context.certify_request(build_request()).await?;
+        let mut results = context.certify_for_caller(build_request(), self.caller_check).await?;
         if let Some(retry) = self.retry_unlogged_deletions(chunk, &results, build_request) {
             results = retry.await?.unwrap_or(results);
         }

@@ -2,6 +2,7 @@
 
 mod ancestor_hints;
 mod batches;
+mod caller_checks;
 mod connections;
 mod credits;
 mod failover;
