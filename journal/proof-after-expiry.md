@@ -20,7 +20,7 @@ Returning that error at once would have been smaller, but reports an outage wher
 
 ## Test
 
-`test_check_with_a_proof_does_not_allow_after_the_expiry` pauses the agent. Release 0b3306c answered `allowed` in four of four runs.
+`test_check_with_a_proof_does_not_allow_after_the_expiry` pauses the agent. It failed with release 0b3306c in four of four runs.
 My first two versions passed on that release: a node's first check of an expiry takes a second step for the time, which then
 followed the pause. The test now checks once before.
 

@@ -16,7 +16,7 @@ use crate::frontier_file::load_frontiers;
 use crate::head_store::HeadStore;
 use crate::state::{ClientParts, ClientState};
 use crate::tokio_runtime::{TokioRuntime, discover_manifest, report_recorded_forks, resolve_names};
-use crate::{CallTrace, ClientConfig, ClientOptions, Error, Statistics};
+use crate::{CallTrace, ClientConfig, ClientOptions, Error, Statistics, Unavailable};
 
 /// Longer timeouts are equivalent to none, and could overflow an `Instant`.
 const TIMEOUT_MAX: Duration = Duration::from_secs(10 * 365 * 24 * 3600);
@@ -259,16 +259,18 @@ impl Client {
     /// Durably stores the trusted heads and the manifest; a client without files does nothing.
     ///
     /// The client also does this about once a second. Call it before the process exits. It contacts
-    /// the cluster only to link heads that another process stored in the same file. The timeout
-    /// begins anew if other processes have written the file while this one waited.
+    /// the cluster only to link heads that another process stored in the same file. If a shard
+    /// is unavailable for that, it stores the other shards' heads and fails. The timeout begins anew
+    /// if other processes have written the file while this one waited for its lock.
     ///
     /// It also makes one attempt to [report](Self::report_fork) each fork that is not yet reported.
     pub async fn flush(&self) -> Result<(), Error> {
         let Some((head_store, _)) = &self.head_store else { return Ok(()) };
         let result = loop {
             let progress = head_store.get_progress();
-            match head_store.flush(self.begin_call()).await {
-                Err(Error::Unavailable(_)) if head_store.get_progress() != progress => {}
+            match head_store.flush(self.begin_call(), false).await {
+                Err(Error::Unavailable(Unavailable::LockedHeadFile(_)))
+                    if head_store.get_progress() != progress => {}
                 result => break result,
             }
         };

@@ -1,8 +1,8 @@
 //! The head file, which several processes may share, and the manifest file.
 //!
-//! The verifier's [`UnlinkedHeads`] decides what a process writes. The process fetches its proofs
-//! without a lock. It then locks the file and reads it again, and replaces it only if that needs no
-//! further proof. It takes no lock if the file already holds its heads or larger ones.
+//! A [`HeadMerge`] decides what a process writes. The process fetches its proofs without a lock. It
+//! then locks the file and reads it again, and replaces it only if that needs no further proof. It
+//! takes no lock if the file already holds its heads or larger ones.
 
 use std::fs::{File, TryLockError};
 use std::path::{Path, PathBuf};
@@ -12,14 +12,15 @@ use std::time::Duration;
 
 use freshledger_protocol::compact::Frontiers;
 use freshledger_protocol::{PublicKey, SignedManifest};
-use freshledger_transport::{FileError, TextFile};
-use freshledger_verifier::{SavedHeads, TrustedManifest, UnlinkedHeads};
+use freshledger_transport::{FileError, TextFile, resolve_regular_file};
+use freshledger_verifier::{SavedHeads, TrustedManifest};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::call::CallContext;
+use crate::head_merge::HeadMerge;
 use crate::runtime::Runtime;
 use crate::state::ClientState;
 use crate::{ClientConfig, Error, Unavailable, save_cursor, save_frontiers};
@@ -46,6 +47,10 @@ pub(crate) struct HeadStore {
 struct Flushed {
     /// This client's heads when it last read or wrote the file. Its present heads extend them.
     heads: SavedHeads,
+    /// Prefixes and extensions of `heads`, which the file held then.
+    linked: SavedHeads,
+    /// Whether a head that the file held then still lacks its proof.
+    has_unlinked_head: bool,
     /// The newest version that this client has read from the manifest file, or tried to write to it.
     manifest_file_version: u64,
 }
@@ -71,10 +76,16 @@ impl HeadStore {
         let manifest = read_manifest(&manifest_file, &root_key)?;
         let manifest_file_version = manifest.version;
         let heads = match read_heads(&head_file, &root_key)? {
+            Some(stored) if stored.manifest().conflicts_with(&manifest) => {
+                return Err(describe_manifest_conflict(&head_file));
+            }
             Some(stored) => stored.with_newer_manifest(&manifest),
             None => SavedHeads::new(manifest, []),
         };
-        let flushed = Flushed { heads: heads.clone(), manifest_file_version }.into();
+        let (linked, has_unlinked_head) = (heads.clone(), false);
+        let flushed =
+            Flushed { heads: heads.clone(), linked, has_unlinked_head, manifest_file_version }
+                .into();
         let (pending_flush, stored_size_sum) = (None.into(), sum_sizes(&heads).into());
         Ok((
             Self { root_key, head_file, manifest_file, flushed, pending_flush, stored_size_sum },
@@ -120,82 +131,114 @@ impl HeadStore {
                 has_started: true,
                 trace: None,
             };
-            if let Err(error) = self.flush(context).await {
+            if let Err(error) = self.flush(context, true).await {
                 tracing::warn!(%error, "cannot store the trusted heads");
             }
         }
     }
 
-    pub(crate) async fn flush(self: &Arc<Self>, context: CallContext<'_>) -> Result<(), Error> {
+    /// Stores every head whose link to the file's head is proven, and fails if one is not. With
+    /// `is_periodic`, it does nothing unless there is a new head or an earlier flush has failed.
+    pub(crate) async fn flush(
+        self: &Arc<Self>,
+        context: CallContext<'_>,
+        is_periodic: bool,
+    ) -> Result<(), Error> {
         let flushed = timeout_at(context.deadline.into(), self.flushed.lock()).await;
         let mut flushed = flushed.map_err(|_| self.describe_lock_timeout())?;
         let current = context.state.trust.lock().tracker.to_saved();
         let is_new_manifest = current.manifest().version != flushed.manifest_file_version;
-        if !is_new_manifest
+        let is_flushed = !is_new_manifest
+            && !flushed.has_unlinked_head
             && list_sizes(&current).eq(list_sizes(&flushed.heads))
-            && self.pending_flush.lock().is_none()
-        {
+            && self.pending_flush.lock().is_none();
+        if is_flushed && (is_periodic || current.heads().is_empty()) {
             return Ok(());
         }
         let must_write =
             self.pending_flush.lock().get_or_insert_default().must_write || is_new_manifest;
-        let frontiers = context.state.dictionary.clone_frontiers();
-        let result =
-            self.merge_into_files(context, &current, frontiers, &flushed, must_write).await;
+        let mut merge = HeadMerge::new(context, &current, &flushed.heads, &flushed.linked);
+        let result = match self.merge_into_files(&mut merge, &flushed, must_write).await {
+            Ok(merged) => Ok(merge.link_larger_heads(&merged).await),
+            Err(error) => Err(error),
+        };
         let mut pending = self.pending_flush.lock();
-        if result.is_ok() {
-            *flushed =
-                Flushed { manifest_file_version: current.manifest().version, heads: current };
-            *pending = None;
-        } else if let Some(pending) = &mut *pending {
-            pending.must_write |= !matches!(result, Err(Error::Unavailable(_)));
-            pending.last_error = result.clone().err();
+        let error = match result {
+            Ok((linked, link_error)) => {
+                let (manifest_file_version, has_unlinked_head) =
+                    (current.manifest().version, link_error.is_some());
+                *flushed =
+                    Flushed { heads: current, linked, has_unlinked_head, manifest_file_version };
+                match link_error {
+                    // An outage of some shards is no failure of the file.
+                    None | Some(Error::Unavailable(_)) => {
+                        *pending = None;
+                        return link_error.map_or(Ok(()), Err);
+                    }
+                    Some(error) => error,
+                }
+            }
+            Err(error) => error,
+        };
+        if let Some(pending) = &mut *pending {
+            pending.must_write |= !matches!(error, Error::Unavailable(_));
+            pending.last_error = Some(error.clone());
         }
-        result
+        Err(error)
     }
 
+    /// Returns the heads that the file holds afterward.
     async fn merge_into_files(
         self: &Arc<Self>,
-        context: CallContext<'_>,
-        current: &SavedHeads,
-        frontiers: Frontiers,
+        merge: &mut HeadMerge<'_>,
         flushed: &Flushed,
         must_write: bool,
-    ) -> Result<(), Error> {
-        let (mut ancestor, mut lock, mut attempt_count) = (flushed.heads.clone(), None, 0);
+    ) -> Result<SavedHeads, Error> {
+        let (context, current) = (merge.context, merge.own);
+        let (deadline, frontiers) =
+            (Instant::from(context.deadline), context.state.dictionary.clone_frontiers());
+        let (mut lock, mut attempt_count) = (None, 0);
         loop {
             let stored =
                 self.run_blocking(|store| read_heads(&store.head_file, &store.root_key)).await?;
             let mut merged = current.clone();
-            if let Some(stored) = &stored {
-                self.stored_size_sum.store(sum_sizes(stored), Ordering::Relaxed);
+            if let Some(stored) = stored {
+                self.stored_size_sum.store(sum_sizes(&stored), Ordering::Relaxed);
+                if stored.manifest().conflicts_with(current.manifest()) {
+                    return Err(describe_manifest_conflict(&self.head_file).into());
+                }
                 if stored.manifest().version > current.manifest().version {
                     // Another process has learned of a retired node, which must get no credential.
                     drop(context.state.update_manifest(stored.manifest().signed().clone()));
                 }
-                let unlinked = UnlinkedHeads::for_merge(current, stored, &ancestor);
-                lock.take_if(|_| !unlinked.as_ref().is_ok_and(|it| it.pairs().is_empty()));
-                merged = context.link_heads(unlinked).await?;
-                ancestor = UnlinkedHeads::select_ancestor(current, stored, &ancestor);
+                // Other processes may keep replacing the file between a proof and the lock.
+                if lock.take_if(|_| merge.needs_proof_to_replace(&stored)).is_some()
+                    && Instant::now() >= deadline
+                {
+                    return Err(self.describe_lock_timeout());
+                }
+                merged = merge.replace_smaller_heads(&stored).await;
                 if !must_write
                     && stored.manifest().version == merged.manifest().version
-                    && list_sizes(stored).eq(list_sizes(&merged))
+                    && list_sizes(&stored).eq(list_sizes(&merged))
                 {
                     drop(lock);
-                    return Ok(self.run_blocking(Self::sync_directory).await?);
+                    if stored != flushed.linked {
+                        self.run_blocking(Self::sync_directory).await?;
+                    }
+                    return Ok(merged);
                 }
             }
             if let Some(lock) = lock {
                 let is_new_manifest = current.manifest().version > flushed.manifest_file_version;
                 // The lock moves into the task, which outlives this future if the caller cancels it.
                 let write_files = move |store: &Self| {
-                    store.write_files(&merged, &frontiers, is_new_manifest, lock)
+                    store.write_files(&merged, &frontiers, is_new_manifest, lock).map(|()| merged)
                 };
                 return Ok(self.run_blocking(write_files).await?);
             }
             lock = self.run_blocking(Self::try_lock).await?;
             if lock.is_none() {
-                let deadline = Instant::from(context.deadline);
                 if Instant::now() >= deadline {
                     return Err(self.describe_lock_timeout());
                 }
@@ -207,8 +250,11 @@ impl HeadStore {
     }
 
     /// Locks a file beside the head file, which itself is replaced and so cannot hold the lock.
+    /// It follows symbolic links, so that all names of one head file have one lock.
     fn try_lock(&self) -> Result<Option<File>, FileError> {
-        let path = self.head_file.with_added_extension("lock");
+        let head_file = resolve_regular_file(&self.head_file)
+            .map_err(|error| FileError::new(&self.head_file, error))?;
+        let path = head_file.with_added_extension("lock");
         let file = File::create(&path).map_err(|error| FileError::new(&path, error))?;
         match file.try_lock() {
             Ok(()) => Ok(Some(file)),
@@ -265,6 +311,12 @@ impl HeadStore {
             Err(_) => std::future::pending().await,
         }
     }
+}
+
+fn describe_manifest_conflict(head_file: &Path) -> FileError {
+    let reason = "its manifest and this client's have different histories of members; \
+                  rename the file only if the ledger was restored from a backup";
+    FileError::new(head_file, reason)
 }
 
 fn list_sizes(heads: &SavedHeads) -> impl Iterator<Item = u64> {

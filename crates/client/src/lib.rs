@@ -16,6 +16,7 @@ pub mod engine;
 mod error;
 mod fork_report_state;
 mod frontier_file;
+mod head_merge;
 mod head_store;
 mod job;
 mod parent_hints;

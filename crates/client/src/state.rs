@@ -155,6 +155,9 @@ impl ClientState {
             .map_err(|error| Error::InvalidProof(error.into()))?;
         if self.trust.lock().tracker.update_manifest(manifest.clone()) {
             self.manifest_version.fetch_max(manifest.version, Ordering::Relaxed);
+        } else if manifest.conflicts_with(&current) {
+            let version = manifest.version;
+            tracing::warn!(version, "ignoring a manifest with another history of members");
         }
         Ok(manifest)
     }

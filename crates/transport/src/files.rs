@@ -71,11 +71,17 @@ pub fn write_file_atomically(
     replace_file().map_err(|error| FileError::new(path, error))
 }
 
-/// A rename onto `path` itself would replace a symbolic link, or a device such as `/dev/null`.
-fn resolve_regular_file(path: &Path) -> io::Result<PathBuf> {
+/// Returns the file that `path` names, which need not exist yet, even behind a symbolic link.
+///
+/// A rename onto `path` itself would replace that link, or a device such as `/dev/null`.
+pub fn resolve_regular_file(path: &Path) -> io::Result<PathBuf> {
     match fs::metadata(path) {
         Ok(metadata) if metadata.is_file() => path.canonicalize(),
         Ok(_) => Err(io::Error::other("expected a regular file or a new path")),
+        // A cycle of links gives another error, so the recursion ends.
+        Err(error) if error.kind() == io::ErrorKind::NotFound && path.is_symlink() => {
+            resolve_regular_file(&path.with_file_name(path.read_link()?))
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(path.to_owned()),
         Err(error) => Err(error),
     }

@@ -16,7 +16,7 @@ pub use connect::ConnectStep;
 pub use file_limit::raise_file_limit;
 pub use files::{
     FileAccess, FileError, LEARNERS_FILE, PrivateKey, TextFile, read_text_file,
-    write_file_atomically,
+    resolve_regular_file, write_file_atomically,
 };
 pub use frame::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use identity::{CERTIFICATE_VALIDITY_DEFAULT, TlsIdentity};

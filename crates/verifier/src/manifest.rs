@@ -39,13 +39,26 @@ impl TrustedManifest {
         Some(self.cells[self.find_shard_cell(shard)?].epoch)
     }
 
-    /// Returns whether this is a higher version of `older` that has all its cells, and in which no
-    /// shard's epoch is lower.
+    /// Returns whether this is a higher version of `older` that has all its cells with their
+    /// histories of members, and in which no shard's epoch is lower.
     pub(crate) fn is_successor_of(&self, older: &Self) -> bool {
-        self.version > older.version
-            && (self.cluster_id, self.shard_count, self.window)
-                == (older.cluster_id, older.shard_count, older.window)
+        self.version > older.version && self.has_history_of(older)
+    }
+
+    /// Returns whether neither manifest continues the other's history. Trusting the higher version
+    /// could then make a retired member count again.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        match self.version < other.version {
+            true => !other.has_history_of(self),
+            false => !self.has_history_of(other),
+        }
+    }
+
+    fn has_history_of(&self, older: &Self) -> bool {
+        (self.cluster_id, self.shard_count, self.window)
+            == (older.cluster_id, older.shard_count, older.window)
             && self.cells.len() >= older.cells.len()
+            && self.cells.iter().zip(&older.cells).all(|(cell, older)| cell.extends(older))
             && self.shards().iter().all(|shard| self.get_epoch(shard) >= older.get_epoch(shard))
     }
 

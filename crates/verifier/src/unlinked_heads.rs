@@ -16,36 +16,22 @@ impl UnlinkedHeads {
     /// Selects the newer manifest, and the larger head of each shard, from a client's `own` heads
     /// and those `stored` in a file that other processes also write.
     ///
-    /// Both must extend `ancestor`, the client's heads when it last read or wrote that file.
+    /// A stored head needs no proof only if it is in `linked`, which must hold nothing but prefixes
+    /// and extensions of `own`. The file may have been replaced, so it is not trusted to grow.
     pub fn for_merge(
         own: &SavedHeads,
         stored: &SavedHeads,
-        ancestor: &SavedHeads,
+        linked: &SavedHeads,
     ) -> Result<Self, VerifyError> {
         let pairs = stored.heads().iter().filter_map(|stored| {
             let own = own.get_head(stored.shard)?;
-            let smaller = std::cmp::min_by_key(own, stored, |head| head.size);
             let is_linked = own.size != stored.size
-                && ancestor.get_head(own.shard).is_some_and(|head| head.head() == smaller.head());
+                && linked.get_head(own.shard).is_some_and(|head| head.head() == stored.head());
             (!is_linked).then(|| HeadPair::new(own.clone(), stored.clone()))
         });
         let heads = own.heads().iter().chain(stored.heads()).cloned();
         let heads = SavedHeads::new(stored.manifest().clone(), heads);
         Self::new(heads.with_newer_manifest(own.manifest()), pairs)
-    }
-
-    /// Returns the `ancestor` for another [`Self::for_merge`] of `own`, once the links of the one with
-    /// these arguments are verified: the smaller head of each shard, which every later file extends.
-    pub fn select_ancestor(
-        own: &SavedHeads,
-        stored: &SavedHeads,
-        ancestor: &SavedHeads,
-    ) -> SavedHeads {
-        let heads = own.heads().iter().filter_map(|own| match stored.get_head(own.shard) {
-            Some(stored) => Some(std::cmp::min_by_key(own, stored, |head| head.size)),
-            None => ancestor.get_head(own.shard),
-        });
-        SavedHeads::new(own.manifest().clone(), heads.cloned())
     }
 
     /// Selects `fresh`, whose nonces were sent after the heads of `cursor` were accepted.

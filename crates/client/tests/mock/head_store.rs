@@ -14,7 +14,7 @@ use futures_util::future::join_all;
 
 use crate::cluster::{Cluster, OPTIONS, build_grant, check_access};
 
-fn read_sizes(config: &ClientConfig) -> Vec<u64> {
+pub(crate) fn read_sizes(config: &ClientConfig) -> Vec<u64> {
     let heads = load_cursor(&config.head_file, &config.root_key).unwrap();
     heads.heads().iter().map(|head| head.size).collect()
 }

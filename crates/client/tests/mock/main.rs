@@ -7,6 +7,7 @@ mod head_store;
 mod ledger;
 mod races;
 mod scheduling;
+mod shared_head_file;
 mod targets;
 mod verification;
 mod writes;

@@ -32,7 +32,8 @@ fn merge_keeps_the_larger_head_and_skips_only_implied_links() {
     let (ledger, _) = build_ledger("d", 7);
     for (sizes, expected_pair_count) in [
         ([7, 3, 3], 0),
-        ([3, 7, 3], 0),
+        ([3, 7, 3], 1),
+        ([3, 7, 7], 0),
         ([7, 7, 3], 0),
         ([7, 0, 0], 0),
         ([7, 5, 3], 1),
