@@ -10,7 +10,7 @@ use freshledger_transport::{PrivateKey, TextFile};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{CLIENT_CONFIG_FILE, CLIENTS_DIRECTORY, MANIFEST_FILE};
-use crate::files::{create_private_directory, read_toml, write_toml};
+use crate::files::{create_private_directory, read_toml, sync_parent_directory, write_toml};
 use crate::{ClusterDirectory, ClusterError};
 
 const CREDENTIAL_FILE: &str = "credential";
@@ -100,6 +100,7 @@ impl ClusterDirectory {
     ) -> Result<(), ClusterError> {
         let directory = self.credential_directory(name);
         create_private_directory(&directory)?;
+        sync_parent_directory(&directory)?;
         SignedCredential::new(Credential { id: *id, role: *role }, &root.to_signing_key())
             .save(&directory.join(CREDENTIAL_FILE))?;
         self.load_manifest()?.signed().save(&directory.join(MANIFEST_FILE))?;

@@ -14,7 +14,7 @@ use freshledger_transport::{FileError, PrivateKey, TextFile};
 use serde::{Deserialize, Serialize};
 
 use crate::error::WithPath;
-use crate::files::{read_toml, write_toml};
+use crate::files::{is_present, read_toml, rename_durably, write_toml};
 use crate::{ClusterError, CredentialRecord};
 
 pub(crate) const ROOT_KEY_FILE: &str = "root.key";
@@ -125,10 +125,20 @@ impl ClusterDirectory {
         self.load_manifest_file(&self.path.join(MANIFEST_FILE))
     }
 
-    /// Reads the manifest that an unfinished command has signed, and may have installed.
+    /// Reads the manifest that an unfinished command has signed, and may have installed. One that
+    /// `manifest` has overtaken, after a restore or a copy from a node, is obsolete.
     pub(crate) fn load_next_manifest(&self) -> Result<Option<TrustedManifest>, ClusterError> {
         let path = self.path.join(NEXT_MANIFEST_FILE);
-        path.exists().then(|| self.load_manifest_file(&path)).transpose()
+        if !is_present(&path)? {
+            return Ok(None);
+        }
+        let next = self.load_manifest_file(&path)?;
+        Ok((next.version > self.load_manifest()?.version).then_some(next))
+    }
+
+    /// Makes `manifest.next` the directory's manifest.
+    pub(crate) fn rename_next_manifest(&self) -> Result<(), ClusterError> {
+        rename_durably(&self.path.join(NEXT_MANIFEST_FILE), &self.path.join(MANIFEST_FILE))
     }
 
     pub(crate) fn load_manifest_file(&self, path: &Path) -> Result<TrustedManifest, ClusterError> {

@@ -2,21 +2,22 @@
 //!
 //! The directory saves each list before any node sees it, so no two lists have one version.
 
-use std::fs;
 use std::path::Path;
+use std::slice;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::{FIRST_EPOCH, QUORUM};
 use freshledger_protocol::{
-    FormatVersion, InputError, LearnerList, Member, NodeId, NodeLocation, SignedLearnerList,
+    Cell, FormatVersion, InputError, LearnerList, Member, NodeId, NodeLocation, SignedLearnerList,
 };
-use freshledger_transport::{FileError, LEARNERS_FILE, TextFile};
+use freshledger_transport::{LEARNERS_FILE, TextFile};
 
-use crate::directory::NODES_DIRECTORY;
+use crate::directory::{NODES_DIRECTORY, get_member};
 use crate::error::WithPath;
+use crate::files::{is_present, rename_durably};
 use crate::node_files::{DATA_DIRECTORY, NewNode};
-use crate::wait::wait_until_resolved;
+use crate::replace::{describe_unfinished, get_cell};
 use crate::{Address, ClusterDirectory, ClusterError, Launcher, NodeReport, SuccessorOptions};
 
 /// Where a learner runs.
@@ -36,7 +37,7 @@ impl ClusterDirectory {
     /// Reads the newest list of learners that was signed in this directory.
     pub fn load_learners(&self) -> Result<LearnerList, ClusterError> {
         let path = self.path.join(LEARNERS_FILE);
-        if !path.exists() {
+        if !is_present(&path)? {
             return Ok(LearnerList::new(self.root_key.to_cluster_id()));
         }
         SignedLearnerList::load(&path)?.open(&self.root_key).cloned().with_path(&path)
@@ -52,6 +53,11 @@ impl ClusterDirectory {
         let (manifest, list) = (self.load_manifest()?, self.load_learners()?);
         let LearnerOptions { cell, address, peer_address, zone } = options.clone();
         let members = &manifest.get_cell(cell)?.members;
+        // The new members of an unfinished command have ids and ports that `manifest` lacks.
+        if let Some(next) = self.load_next_manifest()? {
+            let reason = describe_unfinished(&manifest, &next);
+            return Err(InputError::new("cluster state", reason).into());
+        }
         let count_learners =
             |zone| list.list_cell_learners(cell).filter(|it| it.zone == zone).count();
         let voter = members.iter().min_by_key(|member| count_learners(member.zone.as_str()));
@@ -65,6 +71,8 @@ impl ClusterDirectory {
         let node = NewNode::for_learner(list.compute_unused_node_id(&manifest), placement);
         let next = list.add_learner(node.to_location(), &manifest)?;
         self.require_learner_support(&manifest, members)?;
+        let cells = &manifest.cells[cell..=cell];
+        self.confirm_directory(&manifest, cells, timeout)?;
         let root = self.load_root_private_key()?;
         self.write_node_files(
             &node,
@@ -75,7 +83,7 @@ impl ClusterDirectory {
         let signed = SignedLearnerList::new(next, &root.to_signing_key());
         signed.save(&self.node_directory(node.id).join(LEARNERS_FILE))?;
         signed.save(&self.path.join(LEARNERS_FILE))?;
-        self.distribute_learners(&manifest, Some(cell), timeout)?;
+        self.distribute_learners(&manifest, cells, timeout)?;
         Ok(node.to_location())
     }
 
@@ -94,7 +102,11 @@ impl ClusterDirectory {
     /// key. Its data stays. Repeating the call resumes it.
     pub fn remove_learner(&self, node: NodeId, timeout: Duration) -> Result<(), ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
-        self.retire_learner(&self.load_manifest()?, node, timeout)
+        let manifest = self.load_manifest()?;
+        // After an interruption, the list no longer names the learner's cell.
+        let cell = self.load_learners()?.find_learner(node).map(|learner| learner.cell);
+        let cell = cell.map(|cell| manifest.get_cell(cell)).transpose()?;
+        self.retire_learner(&manifest, node, cell.map_or(&manifest.cells, slice::from_ref), timeout)
     }
 
     /// Gives `successor` the data of the learner that it promotes, if any, and removes that learner.
@@ -104,21 +116,33 @@ impl ClusterDirectory {
         successor: NodeId,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        let config = self.load_node_config(successor).ok();
-        let Some(learner) = config.and_then(|config| config.promoted_from) else { return Ok(()) };
-        self.retire_learner(manifest, learner, timeout)?;
+        let member = get_member(manifest, successor)?;
+        let Some(learner) = self.find_promoted_learner(member)? else { return Ok(()) };
+        let cells = slice::from_ref(get_cell(manifest, successor));
+        self.retire_learner(manifest, learner, cells, timeout)?;
         let [from, to] =
             [learner, successor].map(|node| self.node_directory(node).join(DATA_DIRECTORY));
-        if from.exists() && !to.exists() {
-            fs::rename(&from, to).with_path(&from)?;
+        if is_present(&from)? && !is_present(&to)? {
+            rename_durably(&from, &to)?;
         }
         Ok(())
     }
 
+    fn find_promoted_learner(&self, successor: &Member) -> Result<Option<NodeId>, ClusterError> {
+        if is_present(&self.node_config_path(successor.id))? {
+            return Ok(self.load_node_config(successor.id)?.promoted_from);
+        }
+        // The configuration was moved to its host. A promotion keeps the learner's address.
+        let learners = self.load_learners()?.learners;
+        Ok(learners.iter().find(|it| it.address == successor.address).map(|it| it.id))
+    }
+
+    /// `cells` includes the cell of `node`.
     fn retire_learner(
         &self,
         manifest: &TrustedManifest,
         node: NodeId,
+        cells: &[Cell],
         timeout: Duration,
     ) -> Result<(), ClusterError> {
         let list = self.load_learners()?;
@@ -128,13 +152,13 @@ impl ClusterDirectory {
         {
             return Err(InputError::new("node", format!("{node} is not a learner")).into());
         }
-        let cell = list.find_learner(node).map(|learner| learner.cell);
-        if cell.is_some() {
+        self.confirm_directory(manifest, cells, timeout)?;
+        if list.find_learner(node).is_some() {
             let key = self.load_root_private_key()?.to_signing_key();
             SignedLearnerList::new(list.remove_learner(node), &key)
                 .save(&self.path.join(LEARNERS_FILE))?;
         }
-        self.distribute_learners(manifest, cell, timeout)?;
+        self.distribute_learners(manifest, cells, timeout)?;
         self.decommission_node(node)
     }
 
@@ -168,47 +192,22 @@ impl ClusterDirectory {
         }
     }
 
-    /// Gives the directory's list to all voters and to its clients. It waits until a voter of `cell`,
-    /// or of each cell, holds it. The other nodes obtain it from that one.
-    fn distribute_learners(
+    /// Gives the directory's list to the voters, of which three of each of `cells` must save it, and
+    /// to the directory's clients.
+    pub(crate) fn distribute_learners(
         &self,
         manifest: &TrustedManifest,
-        cell: Option<usize>,
+        cells: &[Cell],
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        let path = self.path.join(LEARNERS_FILE);
-        let (signed, version) = (SignedLearnerList::load(&path)?, self.load_learners()?.version);
-        let voters = Vec::from_iter(manifest.members().map(|member| member.id));
-        wait_until_resolved(timeout, || {
-            let results = self.broadcast_request(manifest, &voters, async |client, node| {
-                client.install_learners(node, signed.clone()).await
-            })?;
-            let mut pending = Vec::from_iter(
-                (0..manifest.cells.len()).filter(|it| cell.is_none_or(|cell| cell == *it)),
-            );
-            let mut errors = Vec::new();
-            for (voter, result) in voters.iter().zip(results) {
-                match result {
-                    Ok(held_version) if held_version > version => {
-                        let reason =
-                            format!("node {voter} has a newer list; copy its learners file here");
-                        return Err(FileError::new(&path, reason).into());
-                    }
-                    Ok(_) => pending.retain(|cell| Some(*cell) != manifest.find_node_cell(*voter)),
-                    Err(error) => errors.push(error.to_string()),
-                }
-            }
-            Ok(pending.first().map(|cell| {
-                format!("no voter of cell {cell} accepted the list: {}", errors.join("; "))
-            }))
-        })?;
+        self.install_learners(manifest, cells, timeout)?;
         self.list_client_directories()?.iter().try_for_each(|it| self.copy_learners(it))
     }
 
     /// Copies the list, if there is one, into a client's `directory`.
     pub(crate) fn copy_learners(&self, directory: &Path) -> Result<(), ClusterError> {
         let path = self.path.join(LEARNERS_FILE);
-        if path.exists() {
+        if is_present(&path)? {
             SignedLearnerList::load(&path)?.save(&directory.join(LEARNERS_FILE))?;
         }
         Ok(())

@@ -21,6 +21,7 @@ mod node_files;
 mod ownership;
 mod ports;
 mod process;
+mod quorum;
 mod replace;
 mod restart;
 mod shard_move;

@@ -6,10 +6,14 @@ use std::time::Duration;
 
 use freshledger_protocol::{InputError, Member, NodeId, NodeLocation, SignedManifest};
 use freshledger_server::NodeConfig;
-use freshledger_transport::{CERTIFICATE_VALIDITY_DEFAULT, PrivateKey, TextFile, TlsIdentity};
+use freshledger_transport::{
+    CERTIFICATE_VALIDITY_DEFAULT, LEARNERS_FILE, PrivateKey, TextFile, TlsIdentity,
+};
 
 use crate::directory::{MANIFEST_FILE, get_node};
-use crate::files::{create_private_directory, write_toml};
+use crate::files::{
+    create_private_directory, remove_file_durably, sync_parent_directory, write_toml,
+};
 use crate::topology::Placement;
 use crate::{ClusterDirectory, ClusterError};
 
@@ -81,6 +85,7 @@ impl ClusterDirectory {
     ) -> Result<PathBuf, ClusterError> {
         let directory = self.node_directory(node);
         create_private_directory(&directory)?;
+        sync_parent_directory(&directory)?;
         let path = directory.join(TLS_IDENTITY_FILE);
         TlsIdentity::issue(root, node, validity).save(&path)?;
         Ok(path)
@@ -97,6 +102,10 @@ impl ClusterDirectory {
         let config = self.build_node_config(node, settings)?;
         self.write_tls_identity(node.id, root, CERTIFICATE_VALIDITY_DEFAULT)?;
         let directory = self.node_directory(node.id);
+        // A killed command may have left these for a node that it never added.
+        for name in [LEARNERS_FILE, SIGNING_KEY_FILE] {
+            remove_file_durably(&directory.join(name))?;
+        }
         node.key.iter().try_for_each(|key| key.save(&directory.join(SIGNING_KEY_FILE)))?;
         manifest.save(&directory.join(MANIFEST_FILE))?;
         write_toml(&self.node_config_path(node.id), &config)?;

@@ -3,23 +3,23 @@
 //! Each step is idempotent, and the files say which comes next, so repeating a call resumes it:
 //!
 //! 1. Write the successor's files, then `manifest.next`. No other manifest of that version is signed.
-//! 2. Install it on the cell, then rename it to `manifest`.
+//! 2. Wait until three members of the cell have saved it, then rename it to `manifest`.
 //! 3. Start the successor on an empty data directory or a learner's, and wait until it holds the whole log.
 //! 4. Stop the retired node and delete its keys.
 
-use std::fs;
 use std::path::PathBuf;
+use std::slice;
 use std::time::Duration;
 
-use freshledger_client::{Error as ClientError, TrustedManifest};
+use freshledger_client::TrustedManifest;
 use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::{Cell, InputError, Manifest, Member, NodeId, SignedManifest};
-use freshledger_transport::{FileError, TextFile};
+use freshledger_transport::TextFile;
 
 use crate::directory::{
     CLIENTS_DIRECTORY, MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY, get_member,
 };
-use crate::error::WithPath;
+use crate::files::remove_file_durably;
 use crate::hosts::validate_hosts;
 use crate::lifecycle::require_loopback;
 use crate::node_files::{NewNode, SIGNING_KEY_FILE, TLS_IDENTITY_FILE};
@@ -43,22 +43,17 @@ impl ClusterDirectory {
             return options.require_match(successor);
         }
         get_member(&current, retired)?;
-        let next_path = self.path.join(NEXT_MANIFEST_FILE);
-        if !next_path.exists() {
-            self.create_successor(&current, retired, options)?.save(&next_path)?;
+        if self.load_next_manifest()?.is_none() {
+            let next = self.create_successor(&current, retired, options, timeout)?;
+            next.save(&self.path.join(NEXT_MANIFEST_FILE))?;
         }
-        let next = self.load_manifest_file(&next_path)?;
+        let next = self.load_manifest_file(&self.path.join(NEXT_MANIFEST_FILE))?;
         let Some(successor) = find_successor(&next, retired) else {
-            let other = current.members().find(|member| next.find_node_cell(member.id).is_none());
-            let operation = other.map_or("`cluster add-cell`".to_owned(), |member| {
-                format!("the replacement of node {}", member.id)
-            });
-            let reason = format!("{operation} is unfinished; repeat it first");
-            return Err(InputError::new("node", reason).into());
+            return Err(InputError::new("node", describe_unfinished(&current, &next)).into());
         };
         let successor = options.require_match(successor)?;
-        self.install_on_any_node(&next, &list_peers(&current, retired), timeout)?;
-        fs::rename(&next_path, self.path.join(MANIFEST_FILE)).with_path(&next_path)?;
+        self.install_on_cell(&current, get_cell(&current, retired), &next, timeout)?;
+        self.rename_next_manifest()?;
         Ok(successor)
     }
 
@@ -109,13 +104,9 @@ impl ClusterDirectory {
     /// Stops `node` and deletes its keys.
     pub(crate) fn decommission_node(&self, node: NodeId) -> Result<(), ClusterError> {
         self.stop_node(node)?;
-        for name in [SIGNING_KEY_FILE, TLS_IDENTITY_FILE] {
-            let path = self.node_directory(node).join(name);
-            if path.exists() {
-                fs::remove_file(&path).with_path(&path)?;
-            }
-        }
-        Ok(())
+        let paths =
+            [SIGNING_KEY_FILE, TLS_IDENTITY_FILE].map(|it| self.node_directory(node).join(it));
+        paths.iter().try_for_each(|path| remove_file_durably(path))
     }
 
     fn wait_until_replaceable(
@@ -157,12 +148,8 @@ impl ClusterDirectory {
         manifest: &Manifest,
         reports: &[NodeReport],
     ) -> Result<(), ClusterError> {
-        if let Some(node) = reports.iter().find(|it| it.manifest_version > Some(manifest.version)) {
-            let reason =
-                format!("node {} has a newer manifest; copy its manifest file here", node.id);
-            return Err(FileError::new(&self.path.join(MANIFEST_FILE), reason).into());
-        }
-        Ok(())
+        let newer = reports.iter().find(|node| node.manifest_version > Some(manifest.version));
+        newer.map_or(Ok(()), |node| Err(self.build_outdated_error(node.id, MANIFEST_FILE)))
     }
 
     fn create_successor(
@@ -170,6 +157,7 @@ impl ClusterDirectory {
         manifest: &TrustedManifest,
         retired: NodeId,
         options: &SuccessorOptions,
+        timeout: Duration,
     ) -> Result<SignedManifest, ClusterError> {
         let root = self.load_root_private_key()?;
         let placement = self.compute_successor_placement(manifest, retired, options)?;
@@ -178,6 +166,7 @@ impl ClusterDirectory {
         let next = manifest.replace_member(retired, node.to_member())?;
         validate_hosts(&next.cells, |member| member == node.id)?;
         self.wait_until_replaceable(manifest, retired)?;
+        self.confirm_directory(manifest, slice::from_ref(get_cell(manifest, retired)), timeout)?;
         let next = SignedManifest::new(next, &root.to_signing_key());
         let mut settings = self.load_node_settings(options.learner.unwrap_or(retired))?;
         settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));
@@ -185,37 +174,10 @@ impl ClusterDirectory {
         Ok(next)
     }
 
-    /// Waits until one of `nodes` accepts `manifest`. The others of its cell obtain it from that one.
-    pub(crate) fn install_on_any_node(
-        &self,
-        manifest: &TrustedManifest,
-        nodes: &[NodeId],
-        timeout: Duration,
-    ) -> Result<(), ClusterError> {
-        wait_until_resolved(timeout, || {
-            let results = self.install_manifest(manifest, nodes)?;
-            let is_installed = results.iter().any(Result::is_ok);
-            let errors: Vec<_> =
-                results.into_iter().filter_map(Result::err).map(|e| e.to_string()).collect();
-            Ok((!is_installed)
-                .then(|| format!("no node accepted the manifest: {}", errors.join("; "))))
-        })
-    }
-
-    fn install_manifest(
-        &self,
-        manifest: &TrustedManifest,
-        nodes: &[NodeId],
-    ) -> Result<Vec<Result<(), ClientError>>, ClusterError> {
-        self.broadcast_request(manifest, nodes, async |client, node| {
-            client.install_manifest(node, manifest.signed().clone()).await.map(drop)
-        })
-    }
-
     /// Gives `manifest` to this directory's clients, and to the other cells so that they serve it.
     fn distribute_manifest(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
         // A node of another cell that misses this still answers correctly for its own shards.
-        self.install_manifest(manifest, &self.list_node_ids()?)?;
+        self.offer_manifest(manifest)?;
         self.copy_manifest_to_clients(manifest.signed())
     }
 
@@ -237,7 +199,16 @@ impl ClusterDirectory {
     }
 }
 
-fn get_cell(manifest: &Manifest, member: NodeId) -> &Cell {
+/// Names the command that has signed `next`, which follows `current`.
+pub(crate) fn describe_unfinished(current: &Manifest, next: &Manifest) -> String {
+    let retired = current.members().find(|member| next.find_node_cell(member.id).is_none());
+    let operation = retired.map_or("`cluster add-cell`".to_owned(), |member| {
+        format!("the replacement of node {}", member.id)
+    });
+    format!("{operation} is unfinished; repeat it first")
+}
+
+pub(crate) fn get_cell(manifest: &Manifest, member: NodeId) -> &Cell {
     &manifest.cells[manifest.find_node_cell(member).expect("a member has a cell")]
 }
 

@@ -1,13 +1,13 @@
 //! The move of an even share of the shards to a new cell.
 //!
 //! Each step signs one manifest, saves it as `manifest.next`, installs it and renames it to
-//! `manifest`. So no two manifests have one version, and repeating the calls resumes a move:
+//! `manifest`. So no two manifests have one version. Each step first installs the directory's
+//! manifest again, so repeating the calls resumes a move even if nodes have lost that manifest:
 //!
 //! 1. The new nodes get their files, and copy their shards once they are started.
 //! 2. When all five hold every log segment, the old cells hand the shards over.
 //! 3. When the new cell has been active for a write's lifetime, the old cells delete their copies.
 
-use std::fs;
 use std::time::Duration;
 
 use freshledger_client::TrustedManifest;
@@ -17,10 +17,10 @@ use freshledger_protocol::{
 };
 use freshledger_transport::TextFile;
 
-use crate::directory::{MANIFEST_FILE, NEXT_MANIFEST_FILE, NODES_DIRECTORY};
-use crate::error::WithPath;
+use crate::directory::{NEXT_MANIFEST_FILE, NODES_DIRECTORY};
 use crate::lifecycle::require_loopback;
 use crate::new_cell::describes_newest_cell;
+use crate::quorum::list_member_ids;
 use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, Topology};
 
@@ -53,6 +53,7 @@ impl ClusterDirectory {
             }
         } else if is_same_cell != Some(true) || current.moves.is_empty() {
             self.check_movable(&current)?;
+            self.confirm_directory(&current, &current.cells, timeout)?;
             self.create_cell(&current, topology)?.save(&self.path.join(NEXT_MANIFEST_FILE))?;
         }
         if let Some(next) = self.load_next_manifest()? {
@@ -89,18 +90,20 @@ impl ClusterDirectory {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let current = self.load_manifest()?;
         let MovePhase::Copying(cell) = &current.move_phase else { return Ok(()) };
+        self.install_on_all_cells(&current, timeout)?;
         let wait_until_copied = || {
             self.wait_until_nodes_active(&list_member_ids(cell), timeout)?;
-            require_unfenced(&self.query_members(&current)?)
+            self.wait_for_fence_reports(&current, timeout)
         };
         let next = self.sign_next_manifest(current.hand_over_shards()?, wait_until_copied)?;
         self.commit_next_manifest(&next, timeout)
     }
 
-    /// Performs step 3, if shards were handed over.
+    /// Performs step 3, if shards were handed over. In any phase, it installs the directory's manifest.
     pub fn finish_move(&self, timeout: Duration) -> Result<(), ClusterError> {
         let _lock = self.lock_subdirectory(NODES_DIRECTORY)?;
         let current = self.load_manifest()?;
+        self.install_on_all_cells(&current, timeout)?;
         if current.move_phase != MovePhase::HandingOver {
             return Ok(());
         }
@@ -140,13 +143,23 @@ impl ClusterDirectory {
             return Err(build_state_error("no cell is copying shards, and a handover is final"));
         };
         // An outdated copy of the directory must not cancel a move that was handed over.
-        let check_nodes = || {
-            let reports = self.query_nodes(&current, &self.list_node_ids()?)?;
-            self.require_newest_manifest(&current, &reports)
-        };
-        let next = self.sign_next_manifest(current.finish_move()?, check_nodes)?;
+        let confirm_directory = || self.confirm_directory(&current, &current.cells, timeout);
+        let next = self.sign_next_manifest(current.finish_move()?, confirm_directory)?;
+        // From here on, too few members of each source would accept a handover.
+        self.install_on_all_cells(&next, timeout)?;
         self.discard_cell(cell)?;
+        // The list holds the discarded ids, which the nodes thus keep even if this directory is lost.
+        self.distribute_learners(&next, &next.cells, timeout)?;
         self.commit_next_manifest(&next, timeout).map(|()| list_member_ids(cell))
+    }
+
+    /// Fails unless `cell`, which [`Self::begin_move`] returned with `index`, owns its shards. Another
+    /// command may have canceled its move between two steps.
+    pub fn require_added_cell(&self, index: usize, cell: &Cell) -> Result<(), ClusterError> {
+        match self.load_manifest()?.cells.get(index) {
+            Some(added) if added.extends(cell) => Ok(()),
+            _ => Err(build_state_error("another command has canceled the move")),
+        }
     }
 
     /// Stops the members of a `cell` that will not join, deletes their keys and retires their ids.
@@ -158,6 +171,23 @@ impl ClusterDirectory {
 
     fn query_members(&self, manifest: &TrustedManifest) -> Result<Vec<NodeReport>, ClusterError> {
         self.query_nodes(manifest, &Vec::from_iter(manifest.members().map(|member| member.id)))
+    }
+
+    /// Fails if a member reports a fence. At least three of each cell must answer.
+    fn wait_for_fence_reports(
+        &self,
+        manifest: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        wait_until_resolved(timeout, || {
+            let reports = self.query_members(manifest)?;
+            require_unfenced(&reports)?;
+            let count_answers = |cell: usize| {
+                reports.iter().filter(|it| it.cell == cell && !it.replicas.is_empty()).count()
+            };
+            let silent_cell = (0..manifest.cells.len()).find(|cell| count_answers(*cell) < QUORUM);
+            Ok(silent_cell.map(|cell| format!("fewer than {QUORUM} members of cell {cell} answer")))
+        })
     }
 
     fn check_movable(&self, manifest: &TrustedManifest) -> Result<(), ClusterError> {
@@ -188,7 +218,7 @@ impl ClusterDirectory {
         wait_until_ready: impl FnOnce() -> Result<(), ClusterError>,
     ) -> Result<TrustedManifest, ClusterError> {
         let path = self.path.join(NEXT_MANIFEST_FILE);
-        if !path.exists() {
+        if self.load_next_manifest()?.is_none() {
             let key = self.load_root_private_key()?.to_signing_key();
             wait_until_ready()?;
             SignedManifest::new(manifest.clone(), &key).save(&path)?;
@@ -198,18 +228,24 @@ impl ClusterDirectory {
         })
     }
 
-    /// Installs `next` on every cell, newest first, because only a new cell checks that it is ready.
+    /// Installs `manifest` on every cell, newest first, because only a new cell checks that it is ready.
+    fn install_on_all_cells(
+        &self,
+        manifest: &TrustedManifest,
+        timeout: Duration,
+    ) -> Result<(), ClusterError> {
+        let mut cells = manifest.cells.iter().rev();
+        cells.try_for_each(|cell| self.install_on_cell(manifest, cell, manifest, timeout))
+    }
+
     fn commit_next_manifest(
         &self,
         next: &TrustedManifest,
         timeout: Duration,
     ) -> Result<(), ClusterError> {
-        for cell in next.cells.iter().rev() {
-            self.install_on_any_node(next, &list_member_ids(cell), timeout)?;
-        }
+        self.install_on_all_cells(next, timeout)?;
         self.copy_manifest_to_clients(next.signed())?;
-        let path = self.path.join(NEXT_MANIFEST_FILE);
-        fs::rename(&path, self.path.join(MANIFEST_FILE)).with_path(&path)
+        self.rename_next_manifest()
     }
 }
 
@@ -221,10 +257,6 @@ fn require_unfenced(reports: &[NodeReport]) -> Result<(), ClusterError> {
         }
         None => Ok(()),
     }
-}
-
-fn list_member_ids(cell: &Cell) -> Vec<NodeId> {
-    cell.members.iter().map(|member| member.id).collect()
 }
 
 fn build_state_error(reason: &str) -> ClusterError {

@@ -284,6 +284,11 @@ impl ClusterDirectory {
         let queried = reports.iter_mut().filter(|report| report.state != NodeState::Paused);
         for (report, response) in queried.zip(responses) {
             match response {
+                // A member's incarnation is at least 1.
+                Ok(status) if status.incarnation == 0 && report.role == NodeRole::Voter => {
+                    report.state = NodeState::Unreachable;
+                    report.detail = Some("a learner answers with its id; replace it".to_owned());
+                }
                 Ok(status) => report.apply_status(status, manifest),
                 _ if report.state == NodeState::Stopped => {}
                 Err(error) => report.detail = Some(error.to_string()),

@@ -18,6 +18,7 @@ use crate::context::NodeContext;
 use crate::core_requests::CoreRequests;
 use crate::events::{CoreStatus, Event};
 use crate::evidence::EvidenceReplies;
+use crate::installation::InstallationReplies;
 use crate::peers::PeerChannels;
 use crate::shard_moves::get_released_shards;
 use crate::shards::ShardEvent;
@@ -57,6 +58,7 @@ pub(crate) struct CoreLoop {
     wal: std::sync::mpsc::Sender<WalCommand>,
     requests: CoreRequests,
     evidence: EvidenceReplies,
+    installations: InstallationReplies,
     /// As last reported to the service.
     silent_peers: Vec<NodeId>,
     /// As of the last heartbeat.
@@ -80,6 +82,7 @@ impl CoreLoop {
             wal,
             requests: CoreRequests::default(),
             evidence: EvidenceReplies::default(),
+            installations: InstallationReplies::default(),
             silent_peers: Vec::new(),
             run_queue_time: None,
             stop_deadline: None,
@@ -202,11 +205,19 @@ impl CoreLoop {
                 is_stopping: self.stop_deadline.is_some(),
             })),
             Event::InstallManifest(manifest, reply) => {
-                let result = self.node.handle_manifest(*manifest);
-                drop(reply.send(result.map(|()| self.node.manifest().clone())));
+                let (result, store) =
+                    (self.node.handle_manifest(*manifest), Arc::clone(&self.context.manifests));
+                let save_file = move || store.save_newest().map(|saved| saved.signed.clone());
+                self.installations.spawn_reply(result, save_file, reply);
             }
             Event::InstallLearners(list, reply) => {
-                drop(reply.send(self.node.handle_learner_list(*list)))
+                let (result, store) =
+                    (self.node.handle_learner_list(*list), Arc::clone(&self.context.learners));
+                self.installations.spawn_reply(
+                    result.map(drop),
+                    move || store.save_newest(),
+                    reply,
+                );
             }
             Event::Evidence(event) => self.evidence.handle_event(&mut self.node, *event),
             Event::Stop => {

@@ -4,7 +4,6 @@ use std::time::Instant;
 
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, NodeStatus, SignedLearnerList, SignedManifest};
-use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::{
     ClientRequest, HeadComparison, HeadConflict, NodeMetrics, RequestHandle, VerifiedHead,
 };
@@ -35,10 +34,10 @@ pub(crate) enum Event {
     Request(RequestHandle, ClientRequest, Option<Instant>, CompletionSender),
     Cancel(RequestHandle),
     GetStatus(oneshot::Sender<CoreStatus>),
-    /// The reply is the node's newest manifest afterward.
-    InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, MembershipError>>),
-    /// The reply is the version of the node's list afterward.
-    InstallLearners(Box<SignedLearnerList>, oneshot::Sender<Result<u64, MembershipError>>),
+    /// The reply is the node's newest manifest, once that is durable.
+    InstallManifest(Box<SignedManifest>, oneshot::Sender<Result<SignedManifest, Refusal>>),
+    /// The reply is the version of the node's list, once that is durable.
+    InstallLearners(Box<SignedLearnerList>, oneshot::Sender<Result<u64, Refusal>>),
     Evidence(Box<EvidenceEvent>),
     Stop,
     Failed(NodeError),

@@ -11,8 +11,10 @@ use parking_lot::{Mutex, RwLock};
 pub(crate) struct LearnerStore {
     /// With its verified contents.
     newest: RwLock<Option<(SignedLearnerList, LearnerList)>>,
-    /// Locked during a write, so that an older list never replaces a newer one.
-    path: Mutex<PathBuf>,
+    path: PathBuf,
+    /// The version that this process has synced. Locked during a write, so that an older list never
+    /// replaces a newer one.
+    saved_version: Mutex<u64>,
 }
 
 impl LearnerStore {
@@ -29,7 +31,7 @@ impl LearnerStore {
             Ok((signed, list))
         });
         let newest = if is_required { Some(result?) } else { result.ok() };
-        Ok(Self { newest: RwLock::new(newest), path: Mutex::new(path) })
+        Ok(Self { newest: RwLock::new(newest), path, saved_version: Mutex::default() })
     }
 
     /// Makes a list that the core has adopted the newest, and saves it in the background.
@@ -40,19 +42,29 @@ impl LearnerStore {
         }
         let store = Arc::clone(self);
         tokio::task::spawn_blocking(move || {
-            let path = store.path.lock();
-            if let Some(Err(error)) = store.get_signed().map(|signed| signed.save(&path)) {
+            if let Err(error) = store.save_newest() {
                 tracing::error!(%error, "cannot update the list of learners");
             }
         });
     }
 
+    /// Blocks until the newest list is durable in the file, and returns its version.
+    pub(crate) fn save_newest(&self) -> Result<u64, FileError> {
+        let mut saved_version = self.saved_version.lock();
+        let newest = self.newest.read().clone();
+        if let Some((signed, list)) = newest.filter(|(_, list)| list.version != *saved_version) {
+            signed.save(&self.path)?;
+            *saved_version = list.version;
+        }
+        Ok(*saved_version)
+    }
+
     /// Rewrites the file unless it holds the newest list, and returns whether it did.
     pub(crate) fn scrub_file(&self) -> Result<bool, FileError> {
-        let path = self.path.lock();
+        let (_lock, path) = (self.saved_version.lock(), &self.path);
         let newest =
-            self.get_signed().filter(|it| SignedLearnerList::load(&path).ok().as_ref() != Some(it));
-        newest.map_or(Ok(false), |signed| signed.save(&path).map(|()| true))
+            self.get_signed().filter(|it| SignedLearnerList::load(path).ok().as_ref() != Some(it));
+        newest.map_or(Ok(false), |signed| signed.save(path).map(|()| true))
     }
 
     pub(crate) fn get_signed(&self) -> Option<SignedLearnerList> {

@@ -1,6 +1,8 @@
 //! The node's newest manifest, in memory and in its file.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use freshledger_protocol::wire::Refusal;
@@ -15,20 +17,35 @@ pub(crate) struct VerifiedManifest {
     pub(crate) contents: Manifest,
 }
 
+impl VerifiedManifest {
+    fn load(path: &Path, root_key: &PublicKey) -> Result<Self, FileError> {
+        let signed = SignedManifest::load(path)?;
+        let contents = signed.open(root_key).map_err(|error| FileError::new(path, error))?.clone();
+        Ok(Self { signed, contents })
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct ManifestStore {
     newest: RwLock<Arc<VerifiedManifest>>,
     root_key: PublicKey,
-    /// Locked during a write, so that an older manifest never replaces a newer one.
-    path: Mutex<PathBuf>,
+    path: PathBuf,
+    /// The version that this process has synced. Locked during a write, so that an older manifest
+    /// never replaces a newer one.
+    saved_version: Mutex<Option<u64>>,
 }
 
 impl ManifestStore {
     pub(crate) fn load(path: PathBuf, root_key: &PublicKey) -> Result<Self, FileError> {
-        let signed = SignedManifest::load(&path)?;
-        let contents = signed.open(root_key).map_err(|error| FileError::new(&path, error))?.clone();
-        let newest = RwLock::new(Arc::new(VerifiedManifest { signed, contents }));
-        Ok(Self { newest, root_key: *root_key, path: Mutex::new(path) })
+        let manifest = VerifiedManifest::load(&path, root_key)?;
+        // The previous process may have been killed between a rename and its sync.
+        let saved_version = Mutex::new(sync_file(&path).ok().map(|()| manifest.contents.version));
+        Ok(Self {
+            newest: RwLock::new(Arc::new(manifest)),
+            root_key: *root_key,
+            path,
+            saved_version,
+        })
     }
 
     /// Makes a manifest that the core has adopted the newest, and saves it in the background.
@@ -41,25 +58,32 @@ impl ManifestStore {
         let contents = signed.open(&self.root_key).expect("the core verified the manifest").clone();
         *self.newest.write() = Arc::new(VerifiedManifest { signed, contents });
         let store = Arc::clone(self);
-        tokio::task::spawn_blocking(move || {
-            let path = store.path.lock();
-            let newest = store.get_newest();
-            match newest.signed.save(&path) {
-                Ok(()) => handle_saved(&newest.contents),
-                Err(error) => {
-                    tracing::error!(%error, "cannot update manifest_file; the WAL holds the manifest")
-                }
+        tokio::task::spawn_blocking(move || match store.save_newest() {
+            Ok(saved) => handle_saved(&saved.contents),
+            Err(error) => {
+                tracing::error!(%error, "cannot update manifest_file; the WAL holds the manifest")
             }
         });
     }
 
+    /// Blocks until the newest manifest is durable in the file, and returns it.
+    pub(crate) fn save_newest(&self) -> Result<Arc<VerifiedManifest>, FileError> {
+        let mut saved_version = self.saved_version.lock();
+        let newest = self.get_newest();
+        if *saved_version != Some(newest.contents.version) {
+            newest.signed.save(&self.path)?;
+            *saved_version = Some(newest.contents.version);
+        }
+        Ok(newest)
+    }
+
     /// Rewrites the file unless it holds a validly signed manifest, and returns whether it did.
     pub(crate) fn scrub_file(&self) -> Result<bool, FileError> {
-        let path = self.path.lock();
-        if Self::load(path.clone(), &self.root_key).is_ok() {
+        let _lock = self.saved_version.lock();
+        if VerifiedManifest::load(&self.path, &self.root_key).is_ok() {
             return Ok(false);
         }
-        self.get_newest().signed.save(&path).map(|()| true)
+        self.get_newest().signed.save(&self.path).map(|()| true)
     }
 
     /// Returns the refusal that gives a client the newest manifest.
@@ -70,4 +94,10 @@ impl ManifestStore {
     pub(crate) fn get_newest(&self) -> Arc<VerifiedManifest> {
         Arc::clone(&self.newest.read())
     }
+}
+
+/// Makes the file at `path` and its directory entry durable.
+fn sync_file(path: &Path) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    path.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
 }

@@ -12,7 +12,6 @@ use freshledger_protocol::{
     Credential, CredentialRole, FormatVersion, NodeStatus, ObjectKey, ShardId, ShardMask, Write,
 };
 use freshledger_replica::ShardVersion;
-use freshledger_replica::consensus::MembershipError;
 use freshledger_replica::prover::{ProveError, find_upgrade_refusal, prove_shard};
 use freshledger_service::{Answer, AnswerJob, Backend, BatchId, Completion, Query, StageTimes};
 use tokio::sync::oneshot;
@@ -237,19 +236,12 @@ impl NodeBackend {
             Query::InstallLearners(list) => {
                 let (reply, result) = oneshot::channel();
                 self.context.core.send(Event::InstallLearners(list, reply));
-                let result = result.await.map_err(|_| Refusal::NotActive)?;
-                result
-                    .map(Response::LearnerListVersion)
-                    .map_err(|error| Refusal::Invalid(error.to_string()))
+                result.await.map_err(|_| Refusal::NotActive)?.map(Response::LearnerListVersion)
             }
             Query::InstallManifest(manifest) => {
                 let (reply, result) = oneshot::channel();
                 self.context.core.send(Event::InstallManifest(manifest, reply));
-                match result.await.map_err(|_| Refusal::NotActive)? {
-                    Ok(newest) => Ok(Response::Manifest(newest)),
-                    Err(MembershipError::TooFewActiveMembers(_)) => Err(Refusal::NoQuorum),
-                    Err(error) => Err(Refusal::Invalid(error.to_string())),
-                }
+                result.await.map_err(|_| Refusal::NotActive)?.map(Response::Manifest)
             }
         }
     }

@@ -54,11 +54,12 @@ impl PeerDialer {
         self.learners.find_learner(peer).filter(|learner| learner.cell == self.cell_index)
     }
 
-    /// Finds retired members too, which vote until their successor's epoch is activated.
+    /// Finds retired members too, which vote until their successor's epoch is activated, and those
+    /// of other cells, which may have missed the end of a move.
     fn find_peer_address(&self, peer: NodeId) -> Option<String> {
         let manifest = &self.manifests.get_newest().contents;
-        let partner = manifest.list_move_partners(self.cell_index).find(|it| it.id == peer);
-        match self.find_cell(manifest)?.find_member_of_any_epoch(peer).or(partner) {
+        self.find_cell(manifest)?;
+        match manifest.list_cells().find_map(|cell| cell.find_member_of_any_epoch(peer)) {
             Some(member) => Some(member.peer_address.clone()),
             None => self.find_learner(peer).map(|learner| learner.peer_address),
         }

@@ -56,6 +56,7 @@ pub(super) fn add_cell(arguments: AddCellArguments) -> anyhow::Result<Report> {
         .and_then(|()| cluster.hand_over_shards(timeout))
         .and_then(|()| cluster.finish_move(timeout))
         .context("the move is unfinished; repeat the command to resume it")?;
+    cluster.require_added_cell(index, &cell)?;
     let nodes = cell.members.iter().map(|Member { id, zone, address, .. }| {
         json!({ "id": id, "zone": zone, "address": address, "config": cluster.node_config_path(*id) })
     });

@@ -127,6 +127,12 @@ impl Consensus {
                     roster.handle_version(outbox, from, version)
                 }
                 LearnerMessage::List(list) => drop(self.handle_learner_list(*list)?),
+                // The sender has missed the end of a move, and waits for this cell's reports.
+                LearnerMessage::ManifestVersion(version)
+                    if version < self.manifest_stamp.version =>
+                {
+                    self.context.learners.send_manifest(from, &self.context.manifest);
+                }
                 _ if roster.find_learner(from).is_none() => {}
                 LearnerMessage::Ping(ping) => self.answer_ping(from, ping),
                 LearnerMessage::Subscription(subscription) => {

@@ -1,0 +1,139 @@
+//! A change of members, cells or learners survives a crash of the nodes or of the operator's host.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use freshledger_protocol::{Manifest, NodeId, ShardId, SignedManifest};
+use freshledger_transport::{PrivateKey, TextFile};
+
+use crate::raw_connection::find_document;
+use crate::support::{
+    TIMEOUT, TestCluster, build_command, collect_output, compile_library, copy_directory,
+    list_field, wait_until,
+};
+
+const ADD_CELL: &str = "cluster add-cell --dir . --cells 2";
+
+/// Starts a cluster with learner 6, whose nodes 1 to 3 finish no sync while the file `hung` exists.
+fn start_with_hanging_majority() -> TestCluster {
+    let cluster = TestCluster::start();
+    let (library, nodes) = (compile_library(&cluster, "hung_sync"), [1, 2, 3].map(NodeId));
+    cluster.kill_nodes(&nodes).unwrap();
+    let preload_library = |command: &mut Command| {
+        command.env("LD_PRELOAD", &library).env("HUNG_SYNC_FILE", cluster.path().join("hung"));
+    };
+    cluster.start_nodes(&nodes, cluster.launcher(), preload_library).unwrap();
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    cluster.run_successfully("cluster add-learner --dir . --cell 0");
+    cluster.write_file("hung", "");
+    cluster
+}
+
+#[test]
+fn learner_is_removed_only_when_a_majority_has_saved_the_list() {
+    let (cluster, command) =
+        (start_with_hanging_majority(), "cluster remove-learner --dir . --node 6");
+    cluster.run_command(&format!("{command} --timeout 1s")).expect_code(3);
+    fs::remove_file(cluster.path().join("hung")).unwrap();
+    cluster.run_successfully(command);
+    let expected = cluster.read_file("learners");
+    let is_saved = |node: &u32| cluster.read_file(&format!("nodes/{node}/learners")) == expected;
+    assert!((1..=5).filter(is_saved).count() >= 3);
+}
+
+#[test]
+fn manifest_is_committed_only_when_a_majority_has_saved_it() {
+    let cluster = start_with_hanging_majority();
+    cluster.run_command(&format!("{ADD_CELL} --timeout 1s")).expect_code(3);
+    assert_eq!(cluster.load_manifest().unwrap().version, 1);
+    fs::remove_file(cluster.path().join("hung")).unwrap();
+    cluster.run_successfully(ADD_CELL);
+}
+
+fn save_manifest(cluster: &TestCluster, manifest: Manifest, path: &str) {
+    let key = PrivateKey::load(&cluster.path().join("root.key")).unwrap().to_signing_key();
+    SignedManifest::new(manifest, &key).save(&cluster.path().join(path)).unwrap();
+}
+
+#[test]
+fn move_resumes_after_the_source_has_lost_the_first_manifest() {
+    let cluster = TestCluster::start();
+    let copy_source_files = |from: &str, to: &str| {
+        cluster.simulate_power_loss();
+        for directory in (1..=5).map(|node| cluster.node_directory(NodeId(node))) {
+            let [from, to] = [from, to].map(|it| move |name| format!("{name}{it}"));
+            copy_directory(&directory.join(from("data")), &directory.join(to("data")));
+            fs::copy(directory.join(from("manifest")), directory.join(to("manifest"))).unwrap();
+        }
+        (1..=5).for_each(|node| cluster.start_node(NodeId(node)).unwrap());
+    };
+    copy_source_files("", ".old");
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    // The new nodes have not run, but a power loss removes their runtime directories too.
+    for node in (6..=10).map(NodeId) {
+        fs::create_dir(cluster.load_node_config(node).unwrap().runtime_directory).unwrap();
+    }
+    copy_source_files(".old", "");
+    assert_eq!(cluster.run_successfully(ADD_CELL)["cell"], 1);
+}
+
+#[test]
+fn move_resumes_after_both_cells_have_lost_the_handover() {
+    let cluster = TestCluster::start();
+    let access = format!("{} user:ann", find_document(ShardId(3)));
+    cluster.run_successfully(&format!("grant {access} editor"));
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    save_manifest(
+        &cluster,
+        cluster.load_manifest().unwrap().hand_over_shards().unwrap(),
+        "manifest",
+    );
+    cluster.run_successfully(ADD_CELL);
+    assert_eq!(cluster.check_access(&access), "editor");
+}
+
+#[test]
+fn new_cell_that_has_lost_the_last_manifest_obtains_it_from_its_source() {
+    let cluster = TestCluster::start();
+    cluster.begin_move(None, TIMEOUT).unwrap();
+    cluster.start_stopped_nodes().unwrap();
+    cluster.hand_over_shards(TIMEOUT).unwrap();
+    cluster.wait_until_active(TIMEOUT).unwrap();
+    cluster.kill_nodes(&cluster.list_node_ids().unwrap()).unwrap();
+    let complete = cluster.load_manifest().unwrap().finish_move().unwrap();
+    for path in (1..=5).map(|node| format!("nodes/{node}/manifest")).chain(["manifest".into()]) {
+        save_manifest(&cluster, complete.clone(), &path);
+    }
+    cluster.start_stopped_nodes().unwrap();
+    wait_until(|| list_field(&cluster.read_status()["nodes"], "manifest_version") == [4; 10]);
+    cluster.run_successfully("cluster replace --dir . --node 6");
+}
+
+#[test]
+fn commands_sync_each_rename_and_removal_in_the_directory() {
+    let cluster = TestCluster::start();
+    let (library, trace_path) =
+        (compile_library(&cluster, "traced_files"), cluster.path().join("trace"));
+    cluster.run_successfully("cluster add-learner --dir . --cell 0 --zone a");
+    for (arguments, expected_paths) in [
+        ("cluster replace --dir . --node 1 --learner 6", &["7/data", "1/signing.key"][..]),
+        (ADD_CELL, &["manifest"]),
+    ] {
+        let mut command = build_command(cluster.path(), arguments);
+        collect_output(command.env("LD_PRELOAD", &library).env("TRACE_FILE", &trace_path))
+            .expect_code(0);
+        let (trace, mut unsynced_paths) = (cluster.read_file("trace"), Vec::new());
+        for (call, path) in trace.lines().map(|line| line.split_once(' ').unwrap()) {
+            match call {
+                "fsync" => unsynced_paths.retain(|it: &&Path| it.parent() != Some(Path::new(path))),
+                _ => unsynced_paths.push(Path::new(path)),
+            }
+        }
+        assert_eq!(unsynced_paths, [] as [&Path; 0]);
+        assert!(expected_paths.iter().all(|path| trace.contains(&format!("/{path}\n"))), "{trace}");
+        fs::remove_file(&trace_path).unwrap();
+    }
+}
