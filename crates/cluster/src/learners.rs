@@ -78,7 +78,7 @@ impl ClusterDirectory {
             &node,
             &root,
             manifest.signed(),
-            &self.load_node_settings(voter.id)?,
+            &self.inherit_node_settings(&manifest, cell, voter.id)?,
         )?;
         let signed = SignedLearnerList::new(next, &root.to_signing_key());
         signed.save(&self.node_directory(node.id).join(LEARNERS_FILE))?;

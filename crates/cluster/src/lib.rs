@@ -16,6 +16,7 @@ mod launcher;
 mod learners;
 mod lifecycle;
 mod new_cell;
+mod new_settings;
 mod node;
 mod node_files;
 mod ownership;

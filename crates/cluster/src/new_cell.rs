@@ -36,8 +36,10 @@ impl ClusterDirectory {
         let grown = next.hand_over_shards()?;
         count_zone_nodes(grown.members().map(|member| member.zone.as_str()))?;
         validate_hosts(&grown.cells, |member| member >= first_id)?;
-        let (root, settings) =
-            (self.load_root_private_key()?, self.inherit_settings(manifest, topology.settings)?);
+        let (root, settings) = (
+            self.load_root_private_key()?,
+            self.inherit_cell_settings(manifest, topology.settings)?,
+        );
         let next = SignedManifest::new(next, &root.to_signing_key());
         for node in &nodes {
             self.write_node_files(node, &root, &next, &settings)?;
@@ -110,27 +112,6 @@ impl ClusterDirectory {
             Some(directory) => require_empty_directory(directory),
             None => require_empty_directory(&self.node_directory(node).join(DATA_DIRECTORY)),
         }
-    }
-
-    /// Adds the settings of the newest member whose configuration is here, unless `settings` has them.
-    fn inherit_settings(
-        &self,
-        manifest: &Manifest,
-        mut settings: toml::Table,
-    ) -> Result<toml::Table, ClusterError> {
-        let members = manifest.members().map(|member| member.id);
-        let Some(member) = members.filter(|id| self.node_config_path(*id).exists()).max() else {
-            return Ok(settings);
-        };
-        for (name, mut inherited) in self.load_node_settings(member)? {
-            match (inherited.as_table_mut(), settings.get(&name)) {
-                (Some(table), Some(toml::Value::Table(given))) => table.extend(given.clone()),
-                (_, Some(_)) => continue,
-                (_, None) => {}
-            }
-            settings.insert(name, inherited);
-        }
-        Ok(settings)
     }
 }
 

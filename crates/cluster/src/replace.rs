@@ -168,7 +168,8 @@ impl ClusterDirectory {
         self.wait_until_replaceable(manifest, retired)?;
         self.confirm_directory(manifest, slice::from_ref(get_cell(manifest, retired)), timeout)?;
         let next = SignedManifest::new(next, &root.to_signing_key());
-        let mut settings = self.load_node_settings(options.learner.unwrap_or(retired))?;
+        let (cell, predecessor) = (node.placement.cell, options.learner.unwrap_or(retired));
+        let mut settings = self.inherit_node_settings(manifest, cell, predecessor)?;
         settings.extend(options.learner.map(|learner| ("promoted_from".into(), learner.0.into())));
         self.write_node_files(&node, &root, &next, &settings)?;
         Ok(next)

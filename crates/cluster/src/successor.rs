@@ -7,7 +7,7 @@ use freshledger_protocol::{InputError, Manifest, Member, NodeId, NodeLocation};
 use freshledger_server::NodeConfig;
 
 use crate::directory::get_member;
-use crate::files::read_toml;
+use crate::files::{is_present, read_toml};
 use crate::ports::probe_address;
 use crate::topology::{Placement, count_zone_nodes};
 use crate::{Address, ClusterDirectory, ClusterError};
@@ -175,7 +175,7 @@ impl ClusterDirectory {
     pub(crate) fn load_node_settings(&self, node: NodeId) -> Result<toml::Table, ClusterError> {
         let path = self.node_config_path(node);
         let config: toml::Table =
-            if path.exists() { read_toml(&path)? } else { toml::Table::new() };
+            if is_present(&path)? { read_toml(&path)? } else { toml::Table::new() };
         Ok(config.into_iter().filter(|(_, value)| value.is_table()).collect())
     }
 }

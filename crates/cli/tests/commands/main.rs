@@ -3,6 +3,7 @@
 mod account_filter;
 mod add_cell;
 mod archive;
+mod archive_generation;
 mod audit;
 mod backup;
 mod backup_cut;

@@ -1,0 +1,58 @@
+//! Nodes that are added after a restore use the archive of the current generation.
+
+use std::fs;
+
+use freshledger_cluster::{InitOptions, PortReservation, Topology};
+use freshledger_protocol::NodeId;
+
+use crate::backup::{BACKUP, lose_all_disks, restore_and_start};
+use crate::support::{TIMEOUT, TestCluster};
+
+fn read_archive_location(cluster: &TestCluster, node: u32) -> String {
+    let config = cluster.read_file(&format!("nodes/{node}/node.toml"));
+    let location = config.lines().find_map(|line| line.strip_prefix("directory = "));
+    location.unwrap_or_default().trim_matches('"').to_owned()
+}
+
+#[test]
+fn new_nodes_do_not_use_the_archive_of_the_lost_history() {
+    let (archive, ports) = (tempfile::tempdir().unwrap(), PortReservation::new(30).unwrap());
+    let original = archive.path().to_str().unwrap();
+    let settings = format!("[storage.archive]\ndirectory = '{original}'").parse().unwrap();
+    let options = InitOptions { shard_count: 2, settings, ..InitOptions::default() };
+    let cluster = TestCluster::start_with_options(options);
+    cluster.run_successfully(BACKUP);
+    lose_all_disks(&cluster);
+    restore_and_start(&cluster);
+    let current = read_archive_location(&cluster, 6);
+    let suffix = current.strip_prefix(original).filter(|suffix| !suffix.is_empty()).unwrap();
+
+    let mut first_ports = (ports.base_port()..).step_by(3);
+    // A cell that was copying before the restore may have filled another location.
+    for (given, expected) in [
+        (format!("{original}/"), current.clone()),
+        (format!("{original}/other"), format!("{original}/other{suffix}")),
+    ] {
+        let nodes = "aabbc".chars().zip(&mut first_ports).map(|(zone, port)| {
+            format!("[[nodes]]\naddress = '127.0.0.1:{port}'\nzone = '{zone}'\n")
+        });
+        let settings = format!("[settings.storage.archive]\ndirectory = '{given}'");
+        cluster.write_file("cell.toml", String::from_iter(nodes) + &settings);
+        let topology = Topology::load(&cluster.path().join("cell.toml")).unwrap();
+        for member in cluster.begin_move(Some(&topology), TIMEOUT).unwrap().1.members {
+            assert_eq!(read_archive_location(&cluster, member.id.0), expected);
+        }
+        cluster.run_successfully("cluster add-cell --dir . --cancel");
+    }
+
+    // One configuration names the original location, and another is lost with its host.
+    let config = cluster.read_file("nodes/6/node.toml");
+    cluster.write_file("nodes/6/node.toml", config.replace(&current, original));
+    cluster.kill_node(NodeId(7)).unwrap();
+    fs::remove_dir_all(cluster.node_directory(NodeId(7))).unwrap();
+    for command in ["add-learner --cell 0", "replace --node 7", "replace --node 6"] {
+        let report = cluster.run_successfully(&format!("cluster {command} --dir ."));
+        let node = report["id"].as_u64().unwrap() as u32;
+        assert_eq!(read_archive_location(&cluster, node), current, "{command}");
+    }
+}
