@@ -312,17 +312,23 @@ fn forward_stop_signals(core: &CoreHandle) -> io::Result<()> {
 /// Reloads the certificate whenever the contents of its file change.
 fn watch_tls_identity(config: &NodeConfig, NodeContext { tls, metrics, .. }: &NodeContext) {
     let path = &config.tls_identity_file;
-    let mut loaded_contents = None;
+    let (mut attempted_contents, mut is_loaded) = (None, false);
     loop {
         let contents = std::fs::read(path).ok();
-        if contents != loaded_contents {
-            loaded_contents = contents;
+        let is_new = contents != attempted_contents;
+        // The error of an attempt may be transient, such as a lack of file descriptors.
+        if is_new || !is_loaded {
+            attempted_contents = contents;
             let result = load_tls_identity(config).and_then(|identity| {
                 tls.replace_identity(&identity).map_err(|error| FileError::new(path, error))
             });
+            is_loaded = result.is_ok();
             match result {
                 Ok(()) => tracing::info!(?path, "loaded the TLS certificate"),
-                Err(error) => tracing::error!(%error, "keeping the previous TLS certificate"),
+                Err(error) if is_new => {
+                    tracing::error!(%error, "keeping the previous TLS certificate")
+                }
+                Err(_) => {}
             }
             metrics.tls_expiry_unix_seconds.set(tls.get_expiry_unix_seconds() as i64);
         }
