@@ -70,15 +70,14 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def start_cluster(node_count=5):
+def start_cluster(node_count=5, shard_count=64):
     with (
         reserve_ports(node_count * PORTS_PER_NODE) as base_port,
         tempfile.TemporaryDirectory(prefix="freshledger-") as parent,
     ):
         directory = Path(parent) / "cluster"
-        run_program(
-            "cluster", "init", "--dir", directory, "--nodes", node_count, "--base-port", base_port
-        )
+        options = ("--nodes", node_count, "--shards", shard_count, "--base-port", base_port)
+        run_program("cluster", "init", "--dir", directory, *options)
         try:
             run_program("cluster", "up", "--dir", directory)
             yield Cluster(directory)

@@ -1,0 +1,167 @@
+"""Known issues for which no complete fix is known."""
+
+import base64
+import contextlib
+import itertools
+import json
+import os
+import re
+import socket
+import ssl
+import subprocess
+import threading
+import time
+import urllib.parse
+
+from cluster_operator import ANY_EXIT_CODE, FIRST_CELL, start_operator
+from independent_verifier import keys, records
+from independent_verifier.certificate import verify_manifest
+from independent_verifier.connection import read_hex_file
+from known_issue import expect_result, known_issue
+from local_agent import start_agent
+from local_cluster import REPOSITORY, Cluster, run_program
+from test_agent_late_writes import encode_request, read_statuses
+from test_wire_protocol import DocumentClient
+
+
+@contextlib.contextmanager
+def open_wire_client(cluster, document):
+    encoded = read_hex_file(cluster.directory / "manifest", "manifest")
+    client = DocumentClient(cluster, verify_manifest(encoded, cluster.root_key), document, None)
+    with contextlib.closing(client.connection):
+        yield client
+
+
+def send_write(client, body, request_id=None, base_size=None):
+    base_size = client.head.size if base_size is None else base_size
+    write = records.Write(request_id or os.urandom(16), base_size, None, None, body)
+    return client.fetch_answer(writes=[write]).writes[0]
+
+
+@known_issue
+def test_account_that_a_foreign_client_deletes_without_marks_is_denied():
+    with start_operator() as operator:
+        document, account = operator.find_document(1), operator.find_account(0)
+        operator.run_command("cluster", "activate-filter", "--timeout", "60s")
+        operator.cluster.run_client("grant", document, account, "editor")
+        principal = keys.parse_principal(account)
+        groups = (f"freshledger:account-filter:{index}" for index in itertools.count())
+        group = next(it for it in groups if keys.get_shard(keys.get_group_object(it), 2) == 0)
+        permit = records.Service(f"permit:{keys.get_account_object(principal).digest.hex()}")
+        with open_wire_client(operator.cluster, operator.find_document(0)) as client:
+            send_write(client, records.GroupBody(group, [records.RemoveMember(permit)]))
+            send_write(client, records.DeleteAccount(principal))
+        with start_agent(operator.cluster.config_path) as agent:
+            status = agent.post("/v1/account-status", principal=account)["status"]
+            decisions = [agent.get_decision(document, account) for _ in range(5)]
+        expect_result((status, decisions[-1]) == ("deleted", "allowed"), right=False, known=True)
+
+
+@known_issue
+def test_grant_that_a_proxy_delays_does_not_undo_a_revocation(agent, document):
+    access = {"document": document, "principal": "user:ann"}
+    caller, proxy = socket.socketpair()
+    with caller:
+        caller.sendall(encode_request(agent, "/v1/grant", **access, role="editor"))
+    agent.post("/v1/revoke", **access)
+    # The agent reuses a base for one second.
+    time.sleep(1.5)
+    with proxy, agent.open_connection().sock as upstream:
+        upstream.sendall(proxy.recv(65_536))
+        read_statuses(upstream, 1)
+    expect_result(agent.get_decision(**access), right="denied", known="allowed")
+
+
+@known_issue
+def test_reconcile_keeps_the_cursor_for_a_truncated_list(cluster, document, tmp_path):
+    cursor_path, list_path = tmp_path / "cursor.json", tmp_path / "documents.txt"
+    for name in (document, f"{document}-last"):
+        cluster.run_client("grant", name, "user:bob", "viewer")
+    cluster.run_client("heads", "--save", cursor_path)
+    cluster.run_client("revoke", f"{document}-last", "user:bob")
+    list_path.write_text(f"{document}\n")
+    arguments = ("reconcile", list_path, "--since", cursor_path)
+    cluster.run_client(*arguments, "--save", cursor_path, exit_codes=(0, 2))
+    list_path.write_text(f"{document}\n{document}-last\n")
+    expect_result(cluster.run_client(*arguments)["changed"], right=[f"{document}-last"], known=[])
+
+
+def convert_key_to_pkcs8_v1(pem):
+    """OpenSSL reads only version 1 of PKCS #8, which omits the public key."""
+    (encoded,) = re.findall(r"BEGIN PRIVATE KEY-----\n(.*?)\n-----", pem, re.DOTALL)
+    key = bytes.fromhex("302e020100300506032b657004220420") + base64.b64decode(encoded)[16:48]
+    return pem.replace(encoded, base64.b64encode(key).decode())
+
+
+def record_first_frames(listener, context, frames):
+    with contextlib.suppress(OSError):
+        while True:
+            connection, _ = listener.accept()
+            with contextlib.suppress(OSError), context.wrap_socket(connection, True) as stream:
+                frames.append(stream.recv(4096))
+
+
+@known_issue
+def test_client_with_an_old_manifest_sends_no_credential_to_a_retired_member(tmp_path):
+    with start_operator(shard_count=1) as operator:
+        client, identity_path = operator.create_client(), tmp_path / "identity.pem"
+        pem = operator.get_node_path(1, "tls.pem").read_text()
+        identity_path.write_text(convert_key_to_pkcs8_v1(pem))
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(identity_path)
+        host, port = operator.get_node(1)["address"].split(":")
+        operator.run_command("cluster", "replace", "--node", 1)
+        operator.run_command("cluster", "down")
+        frames: list[bytes] = []
+        with socket.create_server((host, int(port))) as listener:
+            arguments = (listener, context, frames)
+            threading.Thread(target=record_first_frames, args=arguments, daemon=True).start()
+            options = ("--config", client.config_path, "--timeout", "10s")
+            run_program("heads", *options, exit_codes=ANY_EXIT_CODE)
+            listener.shutdown(socket.SHUT_RDWR)
+        credential = read_hex_file(client.directory / "credential", "credential")
+        expect_result(any(credential in frame for frame in frames), right=False, known=True)
+
+
+@known_issue
+def test_expired_write_is_rejected_after_every_clock_is_set_back(tmp_path):
+    library_path = tmp_path / "shifted_clock.so"
+    source_path = REPOSITORY / "crates/cli/tests/commands/shifted_clock.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source_path, "-o", library_path], check=True)
+    with start_operator(shard_count=1) as operator:
+        operator.cluster.run_client("revoke", "plan", "user:bob")
+        operator.stop_nodes(FIRST_CELL)
+        operator.start_nodes(FIRST_CELL, LD_PRELOAD=str(library_path), CLOCK_SHIFT_SECONDS="-3600")
+        body = records.DocumentBody("plan", [records.Grant(records.Anyone(), records.Role.VIEWER)])
+        with open_wire_client(operator.cluster, "plan") as client:
+            # A leader accepts expiries only once it has compared the clocks.
+            for _ in range(20):
+                expiry_ms = time.time_ns() // 1_000_000 - 3_600_000 + 8_000
+                request_id = os.urandom(8) + expiry_ms.to_bytes(8, "little")
+                with contextlib.suppress(AssertionError):
+                    if send_write(client, body, request_id, 0).outcome == records.Changed():
+                        break
+                time.sleep(0.5)
+        expect_result(operator.get_decision("plan", "user:eve"), right="denied", known="allowed")
+
+
+@known_issue
+def test_proof_for_a_checker_reveals_no_other_grant(cluster, document, tmp_path):
+    neighbor, proof_path = f"neighbor-{document}", tmp_path / "proof.json"
+    cluster.run_client("grant", document, f"user:{neighbor}", "viewer")
+    arguments = ("credential", "issue", document, "--role", "checker", "--json")
+    assert json.loads(run_program(*arguments, "--dir", cluster.directory).stdout)["id"]
+    checker = Cluster(cluster.directory / "clients" / document)
+    checker.run_client("check", document, "user:eve", "--save-proof", proof_path, exit_codes=(1,))
+    expect_result(neighbor.encode().hex() in proof_path.read_text(), right=False, known=True)
+
+
+@known_issue
+def test_another_process_cannot_take_the_port_of_a_stopped_agent(config_path):
+    with start_agent(config_path, "--listen", "127.0.0.1:0") as agent:
+        port = urllib.parse.urlsplit(agent.url).port
+        agent.stop()
+    is_bound = False
+    with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+        is_bound = True
+    expect_result(is_bound, right=False, known=True)
