@@ -1,5 +1,6 @@
 # When a cursor may advance
 
+[A later fix](reconcile-omissions.md) refuses more lists: any changed unlisted document now counts.
 `--save` now also waits for the reader of a Unix socket, and refuses other sockets: see [the manual](../docs/guide/audit.md#changes).
 The log is now read only if an id is unknown: see [reconcile-cost](reconcile-cost.md).
 

@@ -46,8 +46,16 @@ SCHEMA = """
 """
 SUBTREES_QUERY = """
     WITH RECURSIVE subtrees (id) AS (
-        SELECT :root WHERE :root IS NOT NULL
-        UNION SELECT document FROM shares WHERE principal = :principal
+        SELECT document FROM shares WHERE principal = :principal
+        UNION SELECT document FROM parents JOIN subtrees ON parent = id
+    )
+    SELECT id FROM subtrees
+"""
+# A folder that was created after the restored backup has no row, so its own parent is unknown.
+DELETION_CANDIDATES_QUERY = """
+    WITH RECURSIVE subtrees (id) AS (
+        SELECT :root
+        UNION SELECT document FROM parents WHERE parent NOT IN (SELECT id FROM documents)
         UNION SELECT document FROM parents JOIN subtrees ON parent = id
     )
     SELECT id FROM subtrees
@@ -77,6 +85,7 @@ class DocumentStore:
         self.lock = threading.Lock()
         # The documents whose ACL a request has reloaded since the reconciliation took its cursor.
         self._reloaded_documents: set[str] = set()
+        self._is_reconciled = False
 
     def reconcile_documents(self, ledger: Ledger) -> int:
         """Apply what the database has missed, and return the count of purged documents.
@@ -113,6 +122,7 @@ class DocumentStore:
             self._reload_shares(ledger, missed["changed"] if row else batch)
         with self.lock, self._database:
             self._database.execute("REPLACE INTO ledger_cursor VALUES (1, ?)", [json.dumps(cursor)])
+            self._is_reconciled = True
         return purged_count
 
     def create_document(self, user: str, content: bytes) -> str:
@@ -133,7 +143,7 @@ class DocumentStore:
         return bytes(row[0]) if row else None
 
     def list_documents(self, user: str) -> list[str]:
-        rows = self._database.execute(SUBTREES_QUERY, {"root": None, "principal": user})
+        rows = self._database.execute(SUBTREES_QUERY, {"principal": user})
         documents = []
         while batch := rows.fetchmany(BATCH_SIZE):
             checks = [{"document": document, "principal": user} for (document,) in batch]
@@ -174,7 +184,11 @@ class DocumentStore:
         self._require_role(user, document, "owner")
         # The ledger comes first: after a crash between the two, the next start purges the content.
         self._ledger.post("/v1/delete", document=document, actor=user)
-        rows = self._database.execute(SUBTREES_QUERY, {"root": document, "principal": None})
+        if self._is_reconciled:
+            rows = self._database.execute(DELETION_CANDIDATES_QUERY, {"root": document})
+        else:
+            # `parents` may still lack any move.
+            rows = self._database.execute("SELECT id FROM documents")
         candidates = [row[0] for row in rows]
         # Only the ledger knows which of them are still in this folder.
         for start in range(0, len(candidates), RECONCILE_BATCH_SIZE):

@@ -258,3 +258,24 @@ def test_app_server_authorizes_moves_and_links(agent: Agent, tmp_path: Path) -> 
         agent.post("/v1/clear-parent", document=menu)
         assert app.send_request("alice", "DELETE", team) == (200, "")
         assert app.send_request("alice", "GET", menu) == (200, "menu")
+
+
+@pytest.mark.parametrize("is_reconciled", [True, False])
+def test_restored_app_server_purges_below_a_folder_that_its_backup_lacks(
+    agent: Agent, tmp_path: Path, is_reconciled: bool
+) -> None:
+    database_path, backup_path = tmp_path / "app.db", tmp_path / "backup.db"
+    with start_app_server(database_path, agent) as app:
+        salaries, outer, menu = map(app.create_shared_document, ["salaries", "outer", "menu"])
+        query_column(database_path, "VACUUM INTO ?", str(backup_path))
+        inner = app.create_shared_document("inner")
+        for document, parent in [(inner, outer), (salaries, inner)]:
+            assert app.send_request("alice", "PUT", f"{document}/parent/{parent}") == (200, "")
+    shutil.copy(backup_path, database_path)
+    if not is_reconciled:
+        # The agent refuses this cursor, so the reconciliation never ends.
+        with contextlib.closing(sqlite3.connect(database_path)) as database, database:
+            database.execute("UPDATE ledger_cursor SET json = '{}'")
+    with start_app_server(database_path, agent, waits_for_purge=is_reconciled) as app:
+        assert app.send_request("alice", "DELETE", outer) == (200, "")
+        assert query_column(database_path, "SELECT id FROM documents") == {menu}

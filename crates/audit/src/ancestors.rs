@@ -13,6 +13,9 @@ use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus};
 use crate::get_cursor_size;
 use crate::resumption::read_headers;
 
+/// The most ancestors that are read above a document whose chain exceeds [`ANCESTORS_MAX`].
+const READ_LEVELS_MAX: usize = 16 * ANCESTORS_MAX;
+
 pub(crate) struct Ancestors {
     headers: HashMap<Identifier, ProvenRead>,
 }
@@ -22,7 +25,7 @@ impl Ancestors {
     pub(crate) async fn read_all(client: &Client, documents: &[ProvenRead]) -> Result<Self, Error> {
         let mut headers = HashMap::new();
         let mut parents = collect_parents(documents);
-        for _ in 0..ANCESTORS_MAX {
+        for _ in 0..READ_LEVELS_MAX {
             let level = Vec::from_iter(parents.drain().filter(|id| !headers.contains_key(id)));
             if level.is_empty() {
                 break;
@@ -39,13 +42,17 @@ impl Ancestors {
         self.headers.values()
     }
 
-    /// Lists `document` and then up to [`ANCESTORS_MAX`] ancestors, which repeat in a cycle.
-    pub(crate) fn list_chain<'a>(
-        &'a self,
-        document: &'a ProvenRead,
-    ) -> impl Iterator<Item = &'a ProvenRead> + Clone {
-        std::iter::successors(Some(document), |read| self.headers.get(&read.parent()?.document))
-            .take(1 + ANCESTORS_MAX)
+    /// Lists `document` and then each of its first [`READ_LEVELS_MAX`] ancestors once.
+    pub(crate) fn list_chain<'a>(&'a self, document: &'a ProvenRead) -> Vec<&'a ProvenRead> {
+        let chain = std::iter::successors(Some(document), |read| {
+            self.headers.get(&read.parent()?.document)
+        });
+        let mut chain = Vec::from_iter(chain.take(1 + READ_LEVELS_MAX));
+        if is_truncated(&chain) {
+            let mut visited = HashSet::new();
+            chain.retain(|read| visited.insert(read.read().object()));
+        }
+        chain
     }
 
     /// Returns the own or inherited status of each of `documents`.
@@ -74,25 +81,27 @@ impl Ancestors {
         Ok(statuses)
     }
 
-    /// Returns `None` if the chain is invalid, or if an inherited status may never have applied: an
-    /// application erases a document that is reported as deleted.
+    /// Returns `None` if an inherited status may never have applied: an application erases a document
+    /// that is reported as deleted. A cycle or too long a chain passes on a status like any other.
     fn find_status(&self, document: &ProvenRead, target: &SavedHeads) -> Option<ObjectStatus> {
         let chain = self.list_chain(document);
-        if chain.clone().last()?.parent().is_some() {
-            return None;
-        }
-        let find_source = |status| chain.clone().enumerate().find(|(_, it)| it.status() == status);
+        let find_source = |status| chain.iter().enumerate().find(|(_, it)| it.status() == status);
         let source =
             find_source(ObjectStatus::Deleted).or_else(|| find_source(ObjectStatus::Trashed));
         let Some((depth @ 1.., source)) = source else { return Some(document.status()) };
         let precedes_target = |read: &ProvenRead, leaf_index: Option<u64>| {
             leaf_index < Some(get_cursor_size(target, read.shard()))
         };
-        let mut links = chain.take(depth);
+        let mut links = chain.iter().take(depth);
         let is_proven = precedes_target(source, source.version())
             && links.all(|read| precedes_target(read, read.parent().map(|it| it.added_index)));
         is_proven.then(|| source.status())
     }
+}
+
+/// Returns whether `chain` ends at [`READ_LEVELS_MAX`], below further ancestors.
+pub(crate) fn is_truncated(chain: &[&ProvenRead]) -> bool {
+    chain.get(READ_LEVELS_MAX).is_some_and(|last| last.parent().is_some())
 }
 
 fn collect_parents(reads: &[ProvenRead]) -> HashSet<Identifier> {

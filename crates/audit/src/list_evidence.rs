@@ -3,12 +3,13 @@
 //! The new cursor claims that the application has seen every change before it. A wrong list would
 //! make that false, so the cursor stays at its start unless the lists are plausible.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
+use std::ops::Range;
 
 use freshledger_client::{Client, Error, SavedHeads};
-use freshledger_protocol::{Identifier, LeafContent, ObjectKey, WriteBody};
+use freshledger_protocol::{Assignment, Identifier, ObjectKey, ObjectStatus, ShardId, WriteBody};
 
-use crate::{RangeReader, get_cursor_size, list_leaf_ranges};
+use crate::{Change, RangeReader, list_leaf_ranges};
 
 /// The most leaves that are searched for a document which an unknown id may stand for: a few seconds.
 const SEARCHED_LEAF_COUNT_MAX: u64 = 1 << 22;
@@ -35,7 +36,7 @@ pub enum IncompleteReconciliation {
     /// An unknown id may be a damaged form of an unlisted document, whose change would be skipped.
     #[error(
         "the ledger has no record of {unknown_count} of the ids, and the list lacks {:?}, \
-         which was written both before and after the cursor",
+         which has changed after the cursor, or whose ancestor has",
         document.as_str()
     )]
     UnlistedDocument {
@@ -53,15 +54,15 @@ pub enum IncompleteReconciliation {
         /// The number of listed ids that the ledger has never seen.
         unknown_count: u64,
     },
-    /// The cursor is too old to rule out [`Self::UnlistedDocument`].
+    /// The log is too long to rule out [`Self::UnlistedDocument`].
     #[error(
         "the ledger has no record of {unknown_count} of the ids, and the {leaf_count} writes \
-         after the cursor exceed the {SEARCHED_LEAF_COUNT_MAX} that are searched for their documents"
+         that may concern them exceed the {SEARCHED_LEAF_COUNT_MAX} that are searched"
     )]
     UnsearchedWrites {
         /// The number of listed ids that the ledger has never seen.
         unknown_count: u64,
-        /// The number of leaves after the cursor.
+        /// The number of leaves after the cursor, and before it if a listed document has changed.
         leaf_count: u64,
     },
 }
@@ -72,15 +73,14 @@ pub(crate) struct ListEvidence {
     pub(crate) has_empty_principal_list: bool,
     pub(crate) document_count: u64,
     pub(crate) unknown_count: u64,
-    /// The listed documents that have a leaf after the cursor.
-    pub(crate) written_documents: HashSet<ObjectKey>,
+    /// The listed documents that have changed after the cursor in any way, or whose ancestor has.
+    pub(crate) changed_documents: HashSet<ObjectKey>,
     /// The result of the search for an unlisted document, once it has ended.
     search_result: Option<Result<(), IncompleteReconciliation>>,
 }
 
 impl ListEvidence {
-    /// Looks between `cursor` and `target` for an unlisted document that also has an earlier leaf,
-    /// if nothing else decides [`Self::check_completeness`].
+    /// Stores the result of [`Self::check_unknown_ids`], if nothing else decides [`Self::check_completeness`].
     pub(crate) async fn search_unlisted_document(
         &mut self,
         client: &Client,
@@ -90,47 +90,92 @@ impl ListEvidence {
         if self.check_completeness() != Err(IncompleteReconciliation::UnreadChanges) {
             return Ok(());
         }
-        let leaf_count = list_leaf_ranges(cursor, target).map(|(_, it)| it.end - it.start).sum();
-        let mut result = match leaf_count == 0 || client.may_read_log() {
-            true => self.check_search_length(leaf_count),
-            false => {
-                Err(IncompleteReconciliation::UnreadableLog { unknown_count: self.unknown_count })
-            }
-        };
-        let mut reader = RangeReader::new(client);
-        list_leaf_ranges(cursor, target).for_each(|(shard, range)| reader.add_range(shard, range));
-        while result.is_ok()
-            && let Some((shard, changes)) = reader.read_changes().await?
-        {
-            let cursor_size = get_cursor_size(cursor, shard);
-            result = changes
-                .into_iter()
-                .try_for_each(|it| self.check_leaf(it.leaf.content, cursor_size));
-        }
-        self.search_result = Some(result);
+        self.search_result = Some(self.check_unknown_ids(client, cursor, target).await?);
         Ok(())
+    }
+
+    /// If an id is unknown, searches the log for an unlisted document that has changed.
+    ///
+    /// It has its own change after `cursor`, or an ancestor has. If no such ancestor is unlisted, the
+    /// path to it enters the list at one of `changed_documents`, by a move before `cursor`.
+    pub(crate) async fn check_unknown_ids(
+        &self,
+        client: &Client,
+        cursor: &SavedHeads,
+        target: &SavedHeads,
+    ) -> Result<Result<(), IncompleteReconciliation>, Error> {
+        let unknown_count = self.unknown_count;
+        let later = Vec::from_iter(list_leaf_ranges(cursor, target));
+        if self.is_assumed_complete || unknown_count == 0 || later.is_empty() {
+            return Ok(Ok(()));
+        }
+        if !client.may_read_log() {
+            return Ok(Err(IncompleteReconciliation::UnreadableLog { unknown_count }));
+        }
+        let heads = cursor.heads().iter().filter(|_| !self.changed_documents.is_empty());
+        let earlier = Vec::from_iter(heads.map(|head| (head.shard, 0..head.size)));
+        let leaf_count = later.iter().chain(&earlier).map(|(_, it)| it.end - it.start).sum();
+        if let Err(error) = self.check_search_length(leaf_count) {
+            return Ok(Err(error));
+        }
+        let document = match self.find_unlisted_change(build_reader(client, later)).await? {
+            None => self.find_unlisted_child(build_reader(client, earlier)).await?,
+            document => document,
+        };
+        Ok(document.map_or(Ok(()), |document| {
+            Err(IncompleteReconciliation::UnlistedDocument { unknown_count, document })
+        }))
+    }
+
+    fn is_changed(&self, document: &Identifier) -> bool {
+        self.changed_documents.contains(&ObjectKey::for_document(document))
+    }
+
+    /// Returns an unlisted document that a leaf of `reader`, after the cursor, has changed.
+    async fn find_unlisted_change(
+        &self,
+        mut reader: RangeReader,
+    ) -> Result<Option<Identifier>, Error> {
+        while let Some((_, changes)) = reader.read_changes().await? {
+            let changes = changes.iter().filter(|change| !is_first_deletion(change));
+            let mut writes = changes.filter_map(find_document_write);
+            if let Some((document, _)) = writes.find(|(it, _)| !self.is_changed(it)) {
+                return Ok(Some(document.clone()));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns an unlisted document whose parent is a changed one after the leaves of `reader`.
+    async fn find_unlisted_child(
+        &self,
+        mut reader: RangeReader,
+    ) -> Result<Option<Identifier>, Error> {
+        let mut children = BTreeSet::new();
+        while let Some((_, changes)) = reader.read_changes().await? {
+            for (document, body) in changes.iter().filter_map(find_document_write) {
+                for assignment in body.list_assignments() {
+                    match assignment {
+                        Assignment::Parent(Some(parent))
+                            if self.is_changed(&parent.document) && !self.is_changed(document) =>
+                        {
+                            children.insert(document.clone())
+                        }
+                        Assignment::Parent(_) | Assignment::Status(ObjectStatus::Deleted) => {
+                            children.remove(document)
+                        }
+                        _ => continue,
+                    };
+                }
+            }
+        }
+        Ok(children.pop_first())
     }
 
     fn check_search_length(&self, leaf_count: u64) -> Result<(), IncompleteReconciliation> {
         let unknown_count = self.unknown_count;
         if leaf_count > SEARCHED_LEAF_COUNT_MAX {
             return Err(IncompleteReconciliation::UnsearchedWrites { unknown_count, leaf_count });
-        }
-        Ok(())
-    }
-
-    fn check_leaf(
-        &self,
-        leaf: LeafContent,
-        cursor_size: u64,
-    ) -> Result<(), IncompleteReconciliation> {
-        if let LeafContent::Write { write, previous_leaf_index: Some(previous), .. } = leaf
-            && let WriteBody::Document { document, .. } = write.body
-            && previous < cursor_size
-            && !self.written_documents.contains(&ObjectKey::for_document(&document))
-        {
-            let unknown_count = self.unknown_count;
-            return Err(IncompleteReconciliation::UnlistedDocument { unknown_count, document });
         }
         Ok(())
     }
@@ -151,6 +196,28 @@ impl ListEvidence {
             Ok(())
         }
     }
+}
+
+fn build_reader(client: &Client, ranges: Vec<(ShardId, Range<u64>)>) -> RangeReader {
+    let mut reader = RangeReader::new(client);
+    ranges.into_iter().for_each(|(shard, range)| reader.add_range(shard, range));
+    reader
+}
+
+/// Returns whether `change` deletes an object that had no record. No cursor hides a deletion.
+fn is_first_deletion(change: &Change) -> bool {
+    let mut assignments =
+        change.get_effective_write().into_iter().flat_map(WriteBody::list_assignments);
+    change.leaf.previous_leaf_index().is_none()
+        && assignments.any(|it| matches!(it, Assignment::Status(ObjectStatus::Deleted)))
+}
+
+/// Returns the document that `change` has changed, and the write.
+fn find_document_write(change: &Change) -> Option<(&Identifier, &WriteBody)> {
+    let body @ WriteBody::Document { document, .. } = change.get_effective_write()? else {
+        return None;
+    };
+    Some((document, body))
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use freshledger_protocol::{
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 
-use crate::ancestors::Ancestors;
+use crate::ancestors::{Ancestors, is_truncated};
 use crate::list_evidence::{IncompleteReconciliation, ListEvidence};
 use crate::principals::{PrincipalChanges, PrincipalReader};
 use crate::resumption::{build_bulk_client, fetch_heads_with_resumption, read_headers};
@@ -110,6 +110,14 @@ impl Reconciliation {
         self.list.check_completeness()
     }
 
+    /// For documents that are a later part of a list whose first part has yielded the cursor. The inner
+    /// result fails if an unknown id among them may stand for a changed document.
+    pub async fn check_unknown_ids(
+        &mut self,
+    ) -> Result<Result<(), IncompleteReconciliation>, Error> {
+        self.list.check_unknown_ids(&self.client, &self.start, &self.target).await
+    }
+
     /// Reads the header of each of `objects` with this reconciliation's priority and retries.
     pub fn read_headers<'a>(
         &'a self,
@@ -156,15 +164,22 @@ impl Reconciliation {
         let mut changed = Vec::new();
         for ((document, read), status) in documents.iter().zip(&reads).zip(statuses) {
             changes.unknown_count += u64::from(read.header().is_none());
-            if self.is_after_cursor(read, read.header().map(|header| header.last_leaf_index)) {
-                self.list.written_documents.insert(*read.read().object());
+            let chain = ancestors.list_chain(read);
+            // An unread ancestor may have changed. And if a read has shown a trash or a deletion that
+            // no longer applies, `changed_objects` has wrongly ignored that ancestor's status.
+            let is_uncertain = is_truncated(&chain)
+                || status == ObjectStatus::Active && chain.iter().any(|it| it.status() != status);
+            if is_uncertain || chain.iter().any(|it| self.is_after_cursor(it, it.version())) {
+                self.list.changed_documents.insert(*read.read().object());
             }
             match status {
                 ObjectStatus::Deleted => changes.deleted.push(document.clone()),
                 ObjectStatus::Trashed => changes.trashed.push(document.clone()),
                 ObjectStatus::Active | ObjectStatus::Suspended => {}
             }
-            if status != ObjectStatus::Deleted && ancestors.list_chain(read).any(is_changed) {
+            if status != ObjectStatus::Deleted
+                && (is_uncertain || chain.into_iter().any(is_changed))
+            {
                 changed.push(document.clone());
             }
         }

@@ -1,6 +1,7 @@
 //! Reads where the file's documents are in the ledger. A folder is any document that is a parent.
 
-use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::collections::{HashMap, HashSet};
 
 use freshledger_client::{Client, ProvenRead};
 use freshledger_protocol::{Identifier, ObjectKey, ObjectStatus, Read};
@@ -64,15 +65,26 @@ pub(crate) async fn read_folders(
     for (parent, children) in parents.into_iter().flatten() {
         folders.entry(parent).or_default().children.merge(children);
     }
-    for batch in Vec::from_iter(folders.keys().cloned()).chunks(READ_BATCH_DOCUMENT_COUNT) {
+    let mut unread = Vec::from_iter(folders.keys().cloned());
+    while !unread.is_empty() {
+        let batch = unread.split_off(unread.len().saturating_sub(READ_BATCH_DOCUMENT_COUNT));
+        let mut parents = HashSet::new();
         let read_batch = || async {
-            let headers = client.read_ancestor_headers(batch).await.into_iter();
+            let headers = client.read_ancestor_headers(&batch).await.into_iter();
             headers.map(|(id, header)| Ok((id, header?))).collect::<Result<Vec<_>, _>>()
         };
         for (id, header) in retry_unavailable(read_batch).await? {
             let folder = folders.entry(id).or_default();
             folder.parent = find_ledger_parent(&header).cloned();
             folder.is_deleted = header.status() == ObjectStatus::Deleted;
+            parents.extend(folder.parent.clone());
+        }
+        // A chain that is too long continues beyond one read, and passes on a deletion all the same.
+        for parent in parents {
+            if let Entry::Vacant(entry) = folders.entry(parent) {
+                unread.push(entry.key().clone());
+                entry.insert(Folder::default());
+            }
         }
     }
     Ok((folders, rows))

@@ -41,6 +41,7 @@ mod proxy;
 mod raw_connection;
 mod read_errors;
 mod reconcile;
+mod reconcile_omissions;
 mod reconcile_principals;
 mod reconcile_records;
 mod records;
