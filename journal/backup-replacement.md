@@ -21,6 +21,9 @@ Each run probes that the store enforces both conditions, since one that ignores 
 I considered one immutable object for each backup, with the restore choosing the largest. That needs no condition, but it needs listings, and deleting `heads.json` would no longer start a backup afresh.
 
 A location whose first component has a colon is refused, and so is one whose parent does not exist, which also catches `s3//bucket` and most unmounted volumes.
+A later tester, also an independent model, backed up below an unmounted mount point. The mount then hid that backup, and a restore lacked its revocations. The parent rule misses a location directly below the mount point,
+so the cluster directory now has an empty file for each directory that has held a backup, and such a directory must not be missing or empty. A first backup to an unmounted volume still passes, but then the restore finds none and says so.
+
 Directory stores create nothing that others can access. That includes a node's archive, which had the same modes. The group keeps what the umask gives it, for auditors.
 
 ## Tests
@@ -29,4 +32,4 @@ Directory stores create nothing that others can access. That includes a node's a
 
 ## Cost
 
-Three or four more requests for each backup. A store without `If-Match` can no longer hold backups. Existing files keep their modes.
+Three or four more requests for each backup. A store without `If-Match` can no longer hold backups. A script that deletes its backup directory before each run must delete the marker too. Existing files keep their modes.

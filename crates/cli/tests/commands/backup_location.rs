@@ -83,3 +83,17 @@ fn other_users_cannot_read_a_backup() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o007, 0, "{path:?}");
     }
 }
+
+#[test]
+fn location_that_held_a_backup_is_refused_while_it_is_missing_or_empty() {
+    let cluster = TestCluster::start_one_shard();
+    cluster.run_successfully(BACKUP);
+    let [path, volume_path] = ["backup", "volume"].map(|name| cluster.path().join(name));
+    fs::rename(&path, &volume_path).unwrap();
+    cluster.run_json(BACKUP).expect_error(2, "mount its volume");
+    fs::create_dir(&path).unwrap();
+    cluster.run_json(&format!("{BACKUP}/")).expect_error(2, "mount its volume");
+    fs::rename(&volume_path, &path).unwrap();
+    fs::remove_file(path.join("heads.json")).unwrap();
+    cluster.run_successfully(BACKUP);
+}

@@ -8,6 +8,7 @@ mod narrowings;
 mod rehearsal;
 mod restore;
 mod store;
+mod used_locations;
 mod verification;
 
 use std::sync::atomic::{AtomicUsize, Ordering};
