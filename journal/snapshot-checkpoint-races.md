@@ -27,6 +27,10 @@ the state, so the old head's last segment then counted as sealed, although it wa
 Holding the store's lock from the advance to the installation was not built. It would not help after a failed snapshot, nor with
 a checkpoint that an earlier release has written.
 
+The first version shortened the log at a start, and left an earlier release's checkpoint as it was. By reading, that release would
+have reset the shard after a downgrade before the next checkpoint. A start now rewrites such a checkpoint first, which
+`checkpoint_of_an_earlier_release_with_a_longer_log_is_shortened_with_that_log` shows.
+
 ## Tests
 
 `page_packing_never_publishes_the_version_that_a_snapshot_replaced` and

@@ -72,7 +72,7 @@ impl CheckpointStore {
         location: &ShardLocation,
         empty: &ShardVersion,
     ) -> Result<(Self, ShardVersion), ShardError> {
-        let (state, tree, metadata) =
+        let (mut state, tree, metadata) =
             StateStore::open(&location.directory.join(STATE_DIRECTORY), location.cache)?;
         let make_error =
             || ShardError::ForeignCheckpoint { directory: location.directory.to_owned() };
@@ -84,6 +84,10 @@ impl CheckpointStore {
         let log_directory = location.directory.join(LOG_DIRECTORY);
         if log_size > head.size.next_multiple_of(SEGMENT_LEAF_COUNT) {
             move_to_previous_segments(&log_directory, head.size.div_ceil(SEGMENT_LEAF_COUNT))?;
+        }
+        if log_size != head.size {
+            // The earlier release would reset a shard whose log is shorter than its checkpoint says.
+            state.save_checkpoint(&tree, &encode_metadata(cluster_id, position, head))?;
         }
         let log = Log::open(&log_directory, head.size, &head.log_root, location.archive.clone())?;
         let store = Self {
@@ -113,8 +117,6 @@ impl CheckpointStore {
         empty: &ShardVersion,
     ) -> Result<(Self, ShardVersion), ShardError> {
         let (cluster_id, position, head) = (location.cluster_id, empty.position, empty.head);
-        let metadata =
-            Metadata::V1 { cluster_id, position, head, log_size: 0, log_root: EMPTY_ROOT };
         // The log comes first, because creating the state store syncs their common directory.
         let log_directory = location.directory.join(LOG_DIRECTORY);
         move_to_previous_segments(&log_directory, 0)?;
@@ -122,7 +124,7 @@ impl CheckpointStore {
         let (state, tree) = StateStore::create(
             &location.directory.join(STATE_DIRECTORY),
             location.cache,
-            &encode(&metadata),
+            &encode_metadata(cluster_id, position, head),
         )?;
         sync_parent_directory(location.directory)?;
         let store = Self {
@@ -145,11 +147,15 @@ impl CheckpointStore {
         let (cluster_id, position, head) = (self.cluster_id, version.position, version.head);
         assert!(self.log.size() >= head.size, "log size {} is below {head:?}", self.log.size());
         self.log.sync()?;
-        // Not the log's own size: a snapshot extends the log, across a gap, before it replaces the state.
-        let (log_size, log_root) = (head.size, head.log_root);
-        let metadata = Metadata::V1 { cluster_id, position, head, log_size, log_root };
-        self.state.save_checkpoint(&version.state, &encode(&metadata))?;
+        self.state.save_checkpoint(&version.state, &encode_metadata(cluster_id, position, head))?;
         (self.saved_position, self.saved_size, self.has_failed) = (position, head.size, false);
         Ok(())
     }
+}
+
+/// Names the log at `head`, and not at its own size: a snapshot extends the log, across a gap,
+/// before it replaces the state.
+fn encode_metadata(cluster_id: ClusterId, position: RaftPosition, head: Head) -> Vec<u8> {
+    let (log_size, log_root) = (head.size, head.log_root);
+    encode(&Metadata::V1 { cluster_id, position, head, log_size, log_root })
 }

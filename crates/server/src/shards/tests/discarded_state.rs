@@ -3,7 +3,9 @@
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
 
+use freshledger_protocol::{Head, encode};
 use freshledger_replica::RaftIndex;
+use freshledger_storage::state::{PageCache, StateStore};
 
 use super::harness::*;
 use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
@@ -64,4 +66,28 @@ fn leaves_of_a_lost_history_do_not_outlast_a_discarded_state() {
         node.shards.request_checkpoints();
         wait_until(|| !disk.get_path("log.previous/000000000000.leaves").exists());
     }
+}
+
+#[test]
+fn checkpoint_of_an_earlier_release_with_a_longer_log_is_shortened_with_that_log() {
+    let disk = Disk::new();
+    let mut node = disk.start_node(5);
+    let (position, head) = (node.version.position, node.version.head);
+    node.apply_until(6);
+    node.shards.find_log(SHARD).unwrap().sync().unwrap();
+    let encode_metadata = |log_head: Head| {
+        encode(&(0u8, disk.manifest.cluster_id, position, head, log_head.size, log_head.log_root))
+    };
+    let longer = encode_metadata(node.version.head);
+    drop(node);
+    let open_state =
+        || StateStore::open(&disk.get_path("state"), &PageCache::new(1 << 20)).unwrap();
+    let (mut store, tree, _) = open_state();
+    store.save_checkpoint(&tree, &longer).unwrap();
+
+    let node = disk.start_node(0);
+    assert!(node.version.head == head && node.is_log_complete());
+    drop(node);
+    // That release opens the log at the stored size, as it would after a downgrade.
+    assert_eq!(open_state().2, encode_metadata(head));
 }
