@@ -131,11 +131,11 @@ fn open_or_reset_wal(config: &NodeConfig) -> Result<(Wal, wal::WalReplay), NodeE
     Ok(Wal::open(&directory)?)
 }
 
-/// Updates the metrics of the data directory's file system. It has a thread of its own, because a
-/// stalled disk must not block a scrape.
+/// Updates the metrics of the data directory's fullest volume. It has a thread of its own, because
+/// a stalled disk must not block a scrape.
 pub(crate) fn watch_disk_space(config: &NodeConfig, context: &NodeContext) {
     loop {
-        if let Ok(space) = rustix::fs::statvfs(&config.data_directory) {
+        if let Some(space) = crate::shards::read_fullest_volume(&config.data_directory) {
             context.metrics.disk_free_bytes.set((space.f_bavail * space.f_frsize) as i64);
             context.metrics.disk_size_bytes.set((space.f_blocks * space.f_frsize) as i64);
         }

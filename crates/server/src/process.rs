@@ -89,8 +89,8 @@ fn run_threads(config: NodeConfig, is_vouched: bool, metrics: Metrics) -> Result
     };
     let node = create_node(startup, private_key, &context.learners)
         .map_err(|error| FileError::new(&config.manifest_file, error))?;
-    let wal = WalWriter { wal, mark_file, core: core.clone(), metrics: context.metrics.clone() }
-        .spawn()?;
+    let wal =
+        WalWriter { wal, mark_file, core: core.clone(), context: Arc::clone(&context) }.spawn()?;
     spawn_watcher("tls-reload", &config, &context, watch_tls_identity)?;
     spawn_watcher("disk-space", &config, &context, watch_disk_space)?;
     NodeScrub {

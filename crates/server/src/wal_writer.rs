@@ -1,5 +1,6 @@
 //! The thread that group-commits the WAL and keeps the runtime mark.
 
+use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::{Duration, Instant};
 use std::{io, iter, thread};
@@ -9,8 +10,8 @@ use freshledger_storage::StorageError;
 use freshledger_storage::mark::{self, MarkFile};
 use freshledger_storage::wal::{SEGMENT_BYTES, Wal, WalSegment};
 
+use crate::context::NodeContext;
 use crate::events::{CoreHandle, Event};
-use crate::metrics::Metrics;
 
 /// Each time the WAL grows by this much beyond the last truncation, checkpoints are requested.
 /// The regular checkpoint cycle is half as long, so this only happens when it falls behind.
@@ -28,7 +29,7 @@ pub(crate) struct WalWriter {
     pub(crate) wal: Wal,
     pub(crate) mark_file: MarkFile,
     pub(crate) core: CoreHandle,
-    pub(crate) metrics: Metrics,
+    pub(crate) context: Arc<NodeContext>,
 }
 
 impl WalWriter {
@@ -36,7 +37,7 @@ impl WalWriter {
     /// bytes are unsynced.
     pub(crate) fn spawn(mut self) -> io::Result<mpsc::Sender<WalCommand>> {
         let (sender, commands) = mpsc::channel();
-        self.metrics.runtime_mark_missing.set((!self.mark_file.is_enabled()).into());
+        self.context.metrics.runtime_mark_missing.set((!self.mark_file.is_enabled()).into());
         thread::Builder::new().name("wal".into()).spawn(move || {
             if let Err(error) = self.run_commands(&commands) {
                 self.core.send(Event::Failed(error.into()));
@@ -64,7 +65,7 @@ impl WalWriter {
     fn repair_mark(&mut self) {
         let result = self.mark_file.repair_file();
         let is_missing = !matches!(result, Ok(true));
-        let was_missing = self.metrics.runtime_mark_missing.set(is_missing.into()) == 1;
+        let was_missing = self.context.metrics.runtime_mark_missing.set(is_missing.into()) == 1;
         if is_missing && !was_missing {
             let error = result.err().map(|error| error.to_string());
             tracing::error!(error, "runtime_directory can no longer hold the runtime mark");
@@ -76,7 +77,7 @@ impl WalWriter {
         commands: impl Iterator<Item = WalCommand>,
     ) -> Result<(), StorageError> {
         let mut newest_mark = None;
-        let mut first_needed_sequence = 0;
+        let (mut first_needed_sequence, mut byte_count) = (0, 0);
         for command in commands {
             match command {
                 WalCommand::Append { sequence, record, mark } => {
@@ -86,6 +87,7 @@ impl WalWriter {
                         "WAL sequence diverged from the core"
                     );
                     newest_mark = Some(mark);
+                    byte_count += record.len() as u64;
                 }
                 WalCommand::Truncate { sequence } => first_needed_sequence = sequence,
                 WalCommand::ListSegments(reply) => drop(reply.send(self.wal.list_segments())),
@@ -94,9 +96,10 @@ impl WalWriter {
         }
         let previous_bytes = self.count_bytes();
         if let Some(Mark { incarnation, recovered_shards }) = newest_mark {
+            self.context.shards.wait_for_wal_space(byte_count);
             let start = Instant::now();
             let wal_position = self.wal.sync()?;
-            self.metrics.wal_fsync_seconds.observe(start.elapsed().as_secs_f64());
+            self.context.metrics.wal_fsync_seconds.observe(start.elapsed().as_secs_f64());
             // The mark precedes the event, because the event releases dependent messages.
             self.mark_file.write(&mark::Mark {
                 incarnation,
@@ -110,7 +113,7 @@ impl WalWriter {
             self.core.send(Event::WalLarge);
         }
         self.wal.remove_segments_below(first_needed_sequence);
-        self.metrics.wal_bytes.set(self.count_bytes() as i64);
+        self.context.metrics.wal_bytes.set(self.count_bytes() as i64);
         Ok(())
     }
 

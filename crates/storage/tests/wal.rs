@@ -198,6 +198,19 @@ fn recycled_segments_bound_disk_use_and_never_replay_old_records() {
 }
 
 #[test]
+fn release_of_a_missing_segment_does_not_fail_later_syncs() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut wal = create_wal(directory.path());
+    commit_record(&mut wal, b"in segment 1");
+    fs::remove_file(get_segment_path(directory.path(), 0)).unwrap();
+    wal.remove_segments_below(1);
+    // The allocator creates one of these segments after it has handled the release.
+    while wal.segment_count() < 4 {
+        commit_record(&mut wal, &vec![0; SEGMENT_BYTES / 4]);
+    }
+}
+
+#[test]
 fn sync_keeps_failing_after_an_error() {
     let directory = tempfile::tempdir().unwrap();
     let mut wal = create_wal(directory.path());

@@ -159,3 +159,49 @@ fn node_catches_up_with_less_free_space_than_a_second_copy_of_its_state() {
         assert!(log.contains("a snapshot waits for disk space"));
     });
 }
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn catch_up_that_does_not_fit_waits_for_space() {
+    run_in_mount_namespace(|| {
+        let disk = SmallDisk::start();
+        let cluster = &disk.cluster;
+        cluster.stop_node(NODE).unwrap();
+        let id_prefix = "x".repeat(240);
+        let rows: String = (0..100_000)
+            .map(|index| format!("{id_prefix}{index},user:{id_prefix},editor\n"))
+            .collect();
+        cluster.write_file("table.csv", format!("document,principal,role\n{rows}"));
+        cluster.run_successfully("import table.csv");
+        disk.fill_disk(0);
+        cluster.start_node(NODE).unwrap();
+        let pid = cluster.find_pid(NODE).unwrap();
+        let has_logged = |text| cluster.read_file("nodes/1/node.log").contains(text);
+        wait_until(|| has_logged("waits for disk space") || has_logged("No space left"));
+        assert!(!has_logged("No space left"));
+
+        fs::remove_file(disk.directory.join("filler")).unwrap();
+        let arguments = format!("{id_prefix}99999 user:{id_prefix} --node 1");
+        assert_eq!(cluster.check_access(&arguments), "editor");
+        assert_eq!(cluster.find_pid(NODE).unwrap(), pid);
+    });
+}
+
+#[test]
+#[ignore = "needs user namespaces, to mount a small file system"]
+fn nearly_full_volume_of_the_wal_refuses_growth() {
+    run_in_mount_namespace(|| {
+        let cluster = TestCluster::start_one_shard();
+        let directory = get_data_directory(&cluster, NODE).join("wal");
+        let copy = cluster.path().join("copy");
+        cluster.stop_node(NODE).unwrap();
+        copy_directory(&directory, &copy);
+        run_program("mount", &["-t", "tmpfs", "-o", "size=100m", "tmpfs"], &directory);
+        run_program("cp", &["-aT", copy.to_str().unwrap()], &directory);
+        let disk = SmallDisk { cluster, directory };
+        disk.cluster.start_stopped_nodes().unwrap();
+        wait_until_growth_is_refused(&disk.cluster, NODE, true);
+        let read_size = || fetch_node_metric(&disk.cluster, NODE, "disk_size_bytes");
+        wait_until(|| read_size() == Some(100 << 20));
+    });
+}

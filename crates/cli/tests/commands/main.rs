@@ -48,6 +48,7 @@ mod records;
 mod replace;
 mod rollback;
 mod runtime_directory;
+mod scrub;
 mod slow_node;
 mod storage;
 mod stored_formats;

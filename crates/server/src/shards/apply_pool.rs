@@ -106,7 +106,7 @@ impl ApplyPool {
 
     pub(super) fn run_worker(&self, context: &StorageContext) {
         let (mut batch, wakeup) = (ApplyBatch::new(), Arc::default());
-        while self.replace_batch(&mut batch, &wakeup) {
+        while self.replace_batch(&mut batch, &wakeup) && context.wait_for_entry_space(0).is_ok() {
             apply_batch(context, &mut batch);
         }
     }

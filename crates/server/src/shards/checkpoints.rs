@@ -101,13 +101,15 @@ fn compute_dirty_limit(context: &StorageContext, percent: u64) -> u64 {
 /// Returns whether a new checkpoint was saved.
 pub(super) fn save_checkpoint(context: &StorageContext, shard: &Shard) -> bool {
     // A checkpoint that fails stops the node, while one that waits only keeps the WAL longer.
-    if context.shutdown.is_cancelled() || !context.disk_space.can_write(shard.get_dirty_bytes()) {
-        return false;
-    }
-    let result = shard.save_checkpoint(|position| {
+    let (space, dirty_bytes) = (&context.disk_space, shard.get_dirty_bytes());
+    let required_bytes = space.checkpoint_bytes.fetch_add(dirty_bytes, Relaxed) + dirty_bytes;
+    let report = |position| {
         context.counters.checkpoint_count.fetch_add(1, Relaxed);
         context.send_event(ShardEvent::CheckpointSaved(shard.id, position));
-    });
+    };
+    let can_start = !context.shutdown.is_cancelled() && space.can_write(required_bytes);
+    let result = if can_start { shard.save_checkpoint(report) } else { Ok(false) };
+    space.checkpoint_bytes.fetch_sub(dirty_bytes, Relaxed);
     result.unwrap_or_else(|error| {
         context.report_failure(error);
         false

@@ -26,6 +26,7 @@ use super::{PeerConnector, ShardError, ShardEvent, StorageSettings};
 const SCRUB_SLOWDOWN_FACTOR: u64 = 4;
 /// Well below the receiver's timeout for one chunk of a transfer.
 const CHUNK_DELAY_MAX: Duration = Duration::from_secs(4);
+const SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Totals since the process started.
 #[derive(Debug, Default)]
@@ -98,6 +99,18 @@ impl StorageContext {
                 tokio::time::sleep(duration).await;
             }
         })
+    }
+
+    /// Blocks until `byte_count` bytes of entries fit on the disk. Meanwhile the replicas fall
+    /// behind, so they accept no entries and give up their leaderships.
+    pub(super) fn wait_for_entry_space(&self, byte_count: u64) -> Result<(), Cancelled> {
+        if !self.disk_space.can_write_entries(byte_count) {
+            tracing::warn!(byte_count, "the next entry waits for disk space");
+            while !self.disk_space.can_write_entries(byte_count) {
+                self.sleep(SPACE_POLL_INTERVAL)?;
+            }
+        }
+        Ok(())
     }
 
     /// Lets one read of the hashes of `segment` serve a proof. A failure only leaves that slower.

@@ -9,6 +9,7 @@
 //!   damaged one.
 //! - The signing key, `tls.pem`, `node.toml`: Only reported; the operator restores the file.
 //! - `window`: Ignored, and rebuilt from the log at the next start.
+//! - The archive's `identity`: Rewritten from the node's copy, if a part of it still matches.
 //! - A hashes file: Recomputed from the segment's leaves.
 //! - Local or archived leaves: From the other of the two, or else from a peer, unless there is a
 //!   conflict.

@@ -2,6 +2,7 @@
 //!
 //! As free space shrinks, the backfill stops first, then writes that can add records, and then
 //! snapshots. The rest is for revocations. A ballast file lets a node start on a disk that is full.
+//! Entries that no longer fit, as in a long catch-up, wait for space.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -9,13 +10,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::{Duration, Instant};
 
+use freshledger_storage::wal::SEGMENT_BYTES;
 use parking_lot::Mutex;
+use rustix::fs::StatVfs;
 
 const BALLAST_FILE: &str = "ballast";
 /// Holds what a start writes, two WAL segments and small files, and thousands of revocations.
 const BALLAST_BYTES: u64 = 32 << 20;
 /// Exceeds what a transfer or a checkpoint writes between two checks, other than its dirty pages.
 const STEP_BYTES: u64 = 12 << 20;
+/// Holds the next spare segment of the WAL, and the leaves of the entries that are being applied.
+const ENTRY_MARGIN_BYTES: u64 = 2 * SEGMENT_BYTES as u64;
+/// Exceeds what the node writes between two samples of the free space.
+const SAMPLE_ERROR_BYTES: u64 = 1 << 30;
+/// The parts of a data directory that grow, each of which may be on a volume of its own.
+const WATCHED_DIRECTORIES: [&str; 3] = ["", "wal", "shards"];
 /// How long the node saves space after a transfer has run out of it, or has run alone for that reason.
 const SHORTAGE_DURATION: Duration = Duration::from_secs(60);
 
@@ -34,6 +43,8 @@ pub(super) struct DiskSpace {
     pub(super) sampled_free_bytes: AtomicU64,
     /// The snapshots that are writing.
     pub(super) snapshot_count: AtomicU64,
+    /// The dirty bytes of the checkpoints that are writing.
+    pub(super) checkpoint_bytes: AtomicU64,
     shortage_end: Mutex<Instant>,
 }
 
@@ -45,6 +56,7 @@ impl DiskSpace {
             is_nearly_full: (read_free_bytes(directory) < reserve_bytes).into(),
             sampled_free_bytes: read_free_bytes(directory).into(),
             snapshot_count: AtomicU64::new(0),
+            checkpoint_bytes: AtomicU64::new(0),
             shortage_end: Mutex::new(Instant::now()),
         }
     }
@@ -68,6 +80,13 @@ impl DiskSpace {
 
     pub(super) fn can_write(&self, byte_count: u64) -> bool {
         read_free_bytes(&self.directory) >= byte_count + STEP_BYTES
+    }
+
+    /// Returns whether `byte_count` bytes of entries fit beside the checkpoints in progress.
+    pub(super) fn can_write_entries(&self, byte_count: u64) -> bool {
+        let required_bytes = byte_count + self.checkpoint_bytes.load(Relaxed) + ENTRY_MARGIN_BYTES;
+        self.sampled_free_bytes.load(Relaxed) >= required_bytes + SAMPLE_ERROR_BYTES
+            || read_free_bytes(&self.directory) >= required_bytes
     }
 
     /// Fails unless every transfer can write its next chunk, and leave an eighth of the reserve.
@@ -109,7 +128,7 @@ impl DiskSpace {
 
 /// Removes the ballast file of `data_directory` if hardly any other space is left.
 pub(crate) fn release_ballast_if_full(data_directory: &Path) {
-    if read_free_bytes(data_directory) < BALLAST_BYTES
+    if get_free_bytes(read_volume(data_directory)) < BALLAST_BYTES
         && fs::remove_file(data_directory.join(BALLAST_FILE)).is_ok()
     {
         tracing::warn!("the disk is full, so the ballast file was removed");
@@ -120,8 +139,21 @@ fn allocate_ballast(file: &File) -> std::io::Result<()> {
     Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, BALLAST_BYTES)?)
 }
 
+/// Returns the volume with the least free space among those that hold a part of `data_directory`.
+pub(crate) fn read_fullest_volume(data_directory: &Path) -> Option<StatVfs> {
+    let volumes = WATCHED_DIRECTORIES.iter().filter_map(|it| read_volume(&data_directory.join(it)));
+    volumes.min_by_key(|volume| volume.f_bavail.saturating_mul(volume.f_frsize))
+}
+
+fn read_free_bytes(data_directory: &Path) -> u64 {
+    get_free_bytes(read_fullest_volume(data_directory))
+}
+
+fn read_volume(directory: &Path) -> Option<StatVfs> {
+    rustix::fs::statvfs(directory).ok().filter(|volume| volume.f_blocks > 0)
+}
+
 /// A file system that does not report its space imposes no limit.
-fn read_free_bytes(directory: &Path) -> u64 {
-    let space = rustix::fs::statvfs(directory).ok().filter(|space| space.f_blocks > 0);
-    space.map_or(u64::MAX, |space| space.f_bavail.saturating_mul(space.f_frsize))
+fn get_free_bytes(volume: Option<StatVfs>) -> u64 {
+    volume.map_or(u64::MAX, |volume| volume.f_bavail.saturating_mul(volume.f_frsize))
 }

@@ -57,7 +57,7 @@ use self::context::StorageContext;
 pub(crate) use self::context::StorageCounters;
 use self::deletion::ReleasedShard;
 use self::disk_space::DiskSpace;
-pub(crate) use self::disk_space::release_ballast_if_full;
+pub(crate) use self::disk_space::{read_fullest_volume, release_ballast_if_full};
 pub(crate) use self::file_scrub::ScrubTarget;
 use self::inventory::Inventory;
 use self::node_archive::NodeArchive;
@@ -160,8 +160,8 @@ pub enum ShardError {
     Thread(io::Error),
 }
 
-/// All shards of a node. Only `open`, `drop` and the methods for the scrub block; they must run
-/// outside an async runtime.
+/// All shards of a node. Only `open`, `drop` and the methods for the scrub and the WAL block; they
+/// must run outside an async runtime.
 pub(crate) struct Shards {
     context: Arc<StorageContext>,
     pool: Arc<ApplyPool>,
@@ -292,6 +292,11 @@ impl Shards {
             ));
         }
         Ok(())
+    }
+
+    /// Blocks until a WAL frame of `byte_count` bytes fits on the disk, or the node stops.
+    pub(crate) fn wait_for_wal_space(&self, byte_count: u64) {
+        _ = self.context.wait_for_entry_space(byte_count);
     }
 
     /// Slows the warm-up, the scrubs and learners' transfers while requests wait for the window or the disk.

@@ -163,6 +163,10 @@ impl NodeArchive {
             {
                 self.initialize_archive(error)?
             }
+            Err(StorageError::WrongArchiveIdentity { .. }) => {
+                self.identity.repair_archived_copy()?;
+                self.identity.check_archive()?
+            }
             result => result?,
         }
         self.identity.check_conditional_writes()?;

@@ -31,6 +31,8 @@ pub(super) fn run_page_scrub(context: &StorageContext) -> Result<(), Cancelled> 
             continue;
         }
         for shard in context.shards.iter() {
+            // The kernel's cache would hide damage. The pass reads the pages into it again.
+            shard.store.lock().state.evict_stored_pages();
             let mut next_key = Some(KEY_MIN);
             while let Some(first) = next_key {
                 next_key = scrub_batch(context, &shard, &first)?;

@@ -1,8 +1,8 @@
 //! The identity of an archive, which tells it from an empty mount point or another store.
 //!
 //! The archive holds a random identifier, and each node keeps a copy of that file on its own disk.
-//! A node that has a copy never writes an identity to the archive, so no outage makes it accept
-//! another location.
+//! A node that has a copy never writes an identity to the archive, except over a damaged copy of
+//! its own, so no outage makes it accept another location.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use super::store::WriteMode;
 use super::watermarks::{Watermark, Watermarks};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{FileFormat, LEAVES_EXTENSION, format_file_name};
+use crate::file::{FileFormat, HEADER_BYTES, LEAVES_EXTENSION, format_file_name};
 
 const FORMAT: FileFormat = FileFormat { magic: *b"FLDGARCH", version: 2 };
 const OBJECT_NAME: &str = "identity";
@@ -91,6 +91,25 @@ impl ArchiveIdentity {
             }
         }
         Ok(())
+    }
+
+    /// Rewrites the archive's identity if it is a damaged copy of the node's, which still has either
+    /// the identifier or its checksum. Returns whether it was.
+    pub fn repair_archived_copy(&self) -> Result<bool, StorageError> {
+        let Some(id) = *self.expected_id.lock() else { return Ok(false) };
+        let Some(stored) = self.archive.read_small_object(OBJECT_NAME)? else { return Ok(false) };
+        let (expected, path) = (FORMAT.encode_record(&id), self.archive.get_location(OBJECT_NAME));
+        let checksum_offset = HEADER_BYTES + id.len();
+        let is_damaged = matches!(
+            FORMAT.decode_record::<ArchiveId>(&stored, &path),
+            Err(StorageError::Corrupt { .. })
+        ) && [HEADER_BYTES..checksum_offset, checksum_offset..expected.len()]
+            .into_iter()
+            .any(|range| stored.get(range.clone()) == expected.get(range));
+        if is_damaged {
+            self.archive.repair_object(OBJECT_NAME, &expected[..])?;
+        }
+        Ok(is_damaged)
     }
 
     /// Fails if the store replaces an existing object in a conditional write.

@@ -30,6 +30,7 @@ impl Log {
     ) -> Result<u64, StorageError> {
         // Otherwise a repair would create files to which the appender does not write.
         self.restore_unlinked_files()?;
+        FileKind::ALL.iter().for_each(|kind| evict_cached_pages(&self.get_path(*kind, segment)));
         if let Ok(Some(encoder)) = self.reuse_previous_segment(segment) {
             return self.store_hashes(&encoder).map(|()| encoder.leaves_bytes);
         }
@@ -41,7 +42,6 @@ impl Log {
             }
             return Ok(encoder.leaves_bytes);
         }
-        evict_cached_pages(&self.get_path(FileKind::Leaves, segment));
         let build_error =
             |cause: StorageError| StorageError::corrupt(&self.shared.directory, cause.to_string());
         match self.verify_local_leaves(segment) {
@@ -151,7 +151,10 @@ impl Log {
 
     pub(super) fn verify_archived_leaves(&self, segment: u64) -> Result<TileEncoder, StorageError> {
         let (archive, name) = (&self.shared.archive, FileKind::Leaves.get_name(segment));
-        self.verify_leaves(segment, archive.open_object(&name)?, &archive.get_location(&name))
+        // The location is a file only in a directory archive.
+        let location = archive.get_location(&name);
+        evict_cached_pages(&location);
+        self.verify_leaves(segment, archive.open_object(&name)?, &location)
     }
 
     pub(super) fn verify_leaves(

@@ -261,6 +261,11 @@ impl StateStore {
         )
     }
 
+    /// Makes the next read of each stored page come from the disk.
+    pub fn evict_stored_pages(&self) {
+        evict_cached_pages(&self.directory.join(PAGE_FILE_NAME));
+    }
+
     /// Returns the pages that failed a read or a verification, and await [`Self::repair_page`].
     pub fn list_damaged_pages(&self) -> Vec<Arc<PageHandle>> {
         self.page_file.damaged_pages.lock().iter().filter_map(Weak::upgrade).collect()

@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use super::{SEGMENT_BYTES, get_segment_path};
 use crate::StorageError;
 use crate::error::WithPath;
-use crate::file::{sync_path, write_blocks};
+use crate::file::{remove_file_if_present, sync_path, write_blocks};
 
 /// Zero-filled segments are created while fewer spares than this exist.
 const SPARE_COUNT_MIN: usize = 1;
@@ -116,10 +116,11 @@ impl Worker {
     /// Each removal is durable before the next, so that a crash leaves no gap in the chain.
     fn release_segment(&mut self, number: u64) -> Result<(), StorageError> {
         let path = get_segment_path(&self.directory, number);
-        if self.spare_count < SPARE_COUNT_MAX {
+        // The scrub repairs a missing segment by having it released.
+        if self.spare_count < SPARE_COUNT_MAX && path.try_exists().with_path(&path)? {
             return self.rename_to_spare(&path);
         }
-        fs::remove_file(&path).with_path(&path)?;
+        remove_file_if_present(&path)?;
         sync_path(&self.directory)
     }
 

@@ -3,6 +3,7 @@
 mod archive;
 mod archive_conflicts;
 mod archive_reads;
+mod device_reads;
 mod fixture;
 mod s3;
 mod segments;
