@@ -24,6 +24,9 @@ state had failed its check.
   removed only once the log has a verified copy of that segment. See [segments-by-hash](segments-by-hash.md).
 - A mark in a directory that the node cannot trust never proves a disk current. But if it shows a rollback, the start fails and
   keeps it. A forged one can therefore stop a start, which errs on the safe side.
+- A state page that cannot be read while an entry is applied makes the shard take a snapshot. If that happened to the same entry
+  on all five nodes, none had a version to offer, and the shard waited for a restart. Injected EIO showed that on real processes.
+  A shard now keeps those entries, and applies them again whenever no peer can provide a snapshot.
 - The same mistake was in the copy of a tail, in the checks whether an open file is still linked, in `statfs` on the runtime
   directory, and in reading the mount tables.
 
@@ -37,13 +40,9 @@ Each failed before the fix. A link to itself makes a file unreadable without pri
 - `read_errors.rs` in the command tests: the window's segment, and the mark.
 - `unreadable_tail_fails_the_open_and_repairs_the_torn_block_later`.
 - `corrupt_hashes_under_the_window_are_recomputed_and_the_state_is_kept` and `intact_segments_outlast_a_corrupt_state_and_are_reused`.
+- `shard_without_a_snapshot_source_resumes_once_its_pages_are_readable_again`.
 
 ## Cost
 
 A permanently unreadable sector under the duplicate window now stops each start, until an operator empties the disk. A reset
 frees no leaves before the shard is rebuilt.
-
-## Not changed
-
-A state page that cannot be read while an entry is applied still makes the shard wait for a snapshot. No file changes. By
-reading, if that happens to the same entry on all five nodes, the shard waits until one of them restarts.

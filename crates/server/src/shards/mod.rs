@@ -109,7 +109,7 @@ pub(crate) enum ShardEvent {
     CheckpointSaved(ShardId, RaftPosition),
     /// This version equals one that was reported before, and has packed pages.
     PagesPacked(Arc<ShardVersion>),
-    /// A state page is corrupt. The shard discards all entries until it installs a snapshot.
+    /// A state page is corrupt. The shard applies no entry until it installs a snapshot.
     SnapshotRequired(ShardId),
     /// This version is the shard's state and its durable checkpoint.
     SnapshotInstalled(Arc<ShardVersion>),

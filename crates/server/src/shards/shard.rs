@@ -14,7 +14,7 @@ use freshledger_protocol::{ShardId, ShardMask};
 use freshledger_replica::state_machine::{
     KEY_COST_BYTES, RestoreError, StateMachine, StateMachineConfig,
 };
-use freshledger_replica::{AppliedEntry, CommittedEntry, RaftPosition, ShardVersion};
+use freshledger_replica::{AppliedEntry, CommittedEntry, RaftIndex, RaftPosition, ShardVersion};
 use freshledger_storage::archive::Archive;
 use freshledger_storage::file::sync_parent_directory;
 use freshledger_storage::log::{Log, SEGMENT_LEAF_COUNT};
@@ -33,7 +33,7 @@ const SHARDS_DIRECTORY: &str = "shards";
 const OPEN_THREAD_NICENESS: i32 = 10;
 
 pub(super) enum ApplyError {
-    /// The state is unreadable, and only a snapshot can replace it.
+    /// The state is unreadable, so the shard applies nothing until it installs a snapshot.
     StateLost,
     Storage(ShardError),
 }
@@ -49,6 +49,8 @@ pub(super) struct Shard {
     window_file: WindowFile,
     /// `None` while the state is unreadable, or while a transfer replays leaves on it.
     machine: Mutex<Option<StateMachine>>,
+    /// The entries after `version` that arrived while the state was unreadable. The core bounds them.
+    failed_entries: Mutex<Vec<CommittedEntry>>,
     version: Mutex<Arc<ShardVersion>>,
     /// Replaced versions. Holding them until nobody else does keeps the work of freeing their pages
     /// and paths away from the core thread and from clients.
@@ -190,6 +192,7 @@ impl Shard {
             config,
             version: Mutex::new(machine.version().clone()),
             machine: Mutex::new(Some(machine)),
+            failed_entries: Mutex::default(),
             retired_versions: Mutex::default(),
             unsaved_bytes: AtomicU64::new(0),
         })
@@ -236,12 +239,19 @@ impl Shard {
         node_bytes: &AtomicU64,
     ) -> Result<(), ApplyError> {
         let mut slot = self.machine.lock();
-        for entry in entries {
-            let machine = slot.as_mut().ok_or(ApplyError::StateLost)?;
+        for (index, entry) in entries.iter().enumerate() {
+            let keep_entries = || self.failed_entries.lock().extend_from_slice(&entries[index..]);
+            let Some(machine) = slot.as_mut() else {
+                keep_entries();
+                return Err(ApplyError::StateLost);
+            };
             let previous_key_count = machine.get_key_count();
             let result = self.apply_entry(machine, entry);
             let key_bytes = (machine.get_key_count() - previous_key_count) * KEY_COST_BYTES;
-            let result = result.inspect_err(|_| *slot = None)?;
+            let result = result.inspect_err(|_| {
+                *slot = None;
+                keep_entries();
+            })?;
             self.publish_version(&result.version);
             for counter in [&self.unsaved_bytes, node_bytes] {
                 counter.fetch_add(key_bytes.max(entry.data.len() as u64), Relaxed);
@@ -252,6 +262,28 @@ impl Shard {
             *self.window_file.pending.lock() = Some(snapshot);
         }
         Ok(())
+    }
+
+    /// Returns a state machine that has applied the failed entries, if they reach `index_min` and
+    /// the state is readable now.
+    pub(super) fn retry_failed_entries(
+        &self,
+        index_min: RaftIndex,
+    ) -> Result<Option<StateMachine>, ShardError> {
+        let entries = self.failed_entries.lock().clone();
+        if entries.last().is_none_or(|entry| entry.position.index < index_min) {
+            return Ok(None);
+        }
+        let Ok(mut machine) = self.restore_machine(self.get_version()) else { return Ok(None) };
+        for entry in &entries {
+            match self.apply_entry(&mut machine, entry) {
+                Ok(_) => {}
+                Err(ApplyError::StateLost) => return Ok(None),
+                Err(ApplyError::Storage(error)) => return Err(error),
+            }
+        }
+        // A longer log may have a gap after this state.
+        Ok((self.log.size() == machine.version().head.size).then_some(machine))
     }
 
     fn apply_entry(
@@ -355,6 +387,7 @@ impl Shard {
     ) -> Result<Arc<ShardVersion>, ShardError> {
         // Otherwise the packer could publish the previous machine's version after this one.
         drop(self.take_machine());
+        self.failed_entries.lock().clear();
         let version = machine.version().clone();
         let mut store = self.store.lock();
         store.save_version(&version)?;

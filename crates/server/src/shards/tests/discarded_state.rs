@@ -1,4 +1,4 @@
-//! What a start keeps of a shard whose files are unreadable or corrupt.
+//! What a node keeps of a shard whose files are unreadable or corrupt.
 
 use std::fs;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +9,7 @@ use freshledger_storage::state::{PageCache, StateStore};
 
 use super::harness::*;
 use super::transfer::{FIRST_LEAVES_FILE, LARGE_INDEX};
+use crate::shards::ShardEvent;
 
 /// At this index the duplicate window reaches back into the sealed segment.
 const WINDOW_INDEX: u64 = 660;
@@ -90,4 +91,27 @@ fn checkpoint_of_an_earlier_release_with_a_longer_log_is_shortened_with_that_log
     drop(node);
     // That release opens the log at the stored size, as it would after a downgrade.
     assert_eq!(open_state().2, encode_metadata(head));
+}
+
+#[test]
+fn shard_without_a_snapshot_source_resumes_once_its_pages_are_readable_again() {
+    let mut disk = Disk::new();
+    disk.prevent_warmup();
+    let expected_disk = Disk::new();
+    let expected = expected_disk.start_node(32).version.head;
+    drop(disk.start_node(30));
+    disk.corrupt_file("state/pages");
+    let (mut node, peer_disk) = (disk.start_node(0), Disk::new());
+    let peer = peer_disk.start_node(30);
+    node.add_peer(&peer, Link::Intact);
+    for index in [31, 32] {
+        node.shards.apply(SHARD, vec![make_entry(index)]);
+        assert!(matches!(node.receive_event(), ShardEvent::SnapshotRequired(SHARD)));
+    }
+    assert!(!node.fetch_snapshot(RaftIndex(32)));
+    // The same flips restore the file.
+    disk.corrupt_file("state/pages");
+    assert!(!node.fetch_snapshot(RaftIndex(33)));
+    assert!(node.fetch_snapshot(RaftIndex(32)));
+    assert!(node.version.head == expected && node.is_log_complete());
 }

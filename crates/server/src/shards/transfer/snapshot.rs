@@ -61,7 +61,14 @@ pub(in crate::shards) fn fetch_snapshot(context: &StorageContext, request: &Snap
         let pinned = client.pin_version(request.index_min.max(current.position.index))?;
         Snapshot { context, shard, client, pinned }.build_machine(&current, false)
     });
-    let result = result.map(|machine| shard.install_machine(machine));
+    let result = match result {
+        // The same read error may have stopped every replica at the same entry.
+        Err(TransferError::NoSource) => {
+            shard.retry_failed_entries(request.index_min).transpose().ok_or(TransferError::NoSource)
+        }
+        result => result.map(Ok),
+    };
+    let result = result.map(|machine| shard.install_machine(machine?));
     space.snapshot_count.fetch_sub(1, Relaxed);
     if matches!(result, Err(TransferError::NoSpace(_)))
         && let Err(error) = discard_partial_copy(shard)
