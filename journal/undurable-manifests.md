@@ -39,3 +39,9 @@ The six tests of `crates/cli/tests/commands/durable_changes.rs` all failed befor
 No format or wire change. Each step waits for two syncs on three nodes, and for up to 2 s more if a node is silent. A repeated
 `add-cell --cells` needs three members of every cell. A voter whose manifest's directory is not writable, against the manual, no longer
 counts toward the three.
+
+## The same mistake at a start
+
+Another model noticed, by reading, that a voter took any error in reading its list for an absent list, and so could accept a list from
+before a removal. Only an absent or damaged file now counts as none; any other error ends the start. A unit test in `learner_store.rs`
+covers it, with a directory in the file's place.

@@ -1,5 +1,6 @@
 //! The node's newest list of learners, in memory and in its file.
 
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,18 +19,24 @@ pub(crate) struct LearnerStore {
 }
 
 impl LearnerStore {
-    /// Reads the file beside `manifest_file`. Unless it `is_required`, the node's peers replace an
-    /// unusable one.
+    /// Reads the file beside `manifest_file`. Unless it `is_required`, the node's peers replace one
+    /// that is absent or damaged. Any other error ends the start, or the node would forget a removal.
     pub(crate) fn load(
         manifest_file: &Path,
         root_key: &PublicKey,
         is_required: bool,
     ) -> Result<Self, FileError> {
         let path = manifest_file.with_file_name(LEARNERS_FILE);
-        let result = SignedLearnerList::load(&path).and_then(|signed| {
-            let list = signed.open(root_key).map_err(|error| FileError::new(&path, error))?.clone();
-            Ok((signed, list))
-        });
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound && !is_required => Vec::new(),
+            result => result.map_err(|error| FileError::new(&path, error))?,
+        };
+        let result =
+            SignedLearnerList::from_text(&String::from_utf8_lossy(&bytes)).and_then(|signed| {
+                let list = signed.open(root_key).map_err(|error| error.to_string())?.clone();
+                Ok((signed, list))
+            });
+        let result = result.map_err(|reason| FileError::new(&path, reason));
         let newest = if is_required { Some(result?) } else { result.ok() };
         Ok(Self { newest: RwLock::new(newest), path, saved_version: Mutex::default() })
     }
@@ -77,5 +84,25 @@ impl LearnerStore {
 
     pub(crate) fn find_learner(&self, node: NodeId) -> Option<NodeLocation> {
         self.newest.read().as_ref()?.1.find_learner(node).cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshledger_transport::PrivateKey;
+
+    use super::*;
+
+    #[test]
+    fn voter_starts_without_a_list_only_if_the_file_is_absent_or_damaged() {
+        let (directory, root_key) =
+            (tempfile::tempdir().unwrap(), PrivateKey::generate().to_public_key());
+        let path = directory.path().join(LEARNERS_FILE);
+        let load_store = || LearnerStore::load(&path.with_file_name("manifest"), &root_key, false);
+        assert_eq!(load_store().unwrap().get_signed(), None);
+        std::fs::write(&path, b"\xff").unwrap();
+        assert_eq!(load_store().unwrap().get_signed(), None);
+        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+        load_store().unwrap_err();
     }
 }
