@@ -53,6 +53,8 @@ pub enum NodeState {
     Paused,
     /// It did not answer.
     Unreachable,
+    /// Its replicas could sign, but it reaches no majority of its cell.
+    Isolated,
     /// See [`ReplicaState::Waiting`].
     Waiting,
     /// See [`ReplicaState::Recovering`].
@@ -124,7 +126,7 @@ pub struct CellReport {
     pub cell: usize,
     /// Its epoch in the directory's manifest.
     pub epoch: Epoch,
-    /// The lowest number of active replicas without a fence that any of its shards has.
+    /// The lowest number of active replicas, neither fenced nor isolated, that any of its shards has.
     pub active_replica_count: usize,
     /// Whether every shard has a majority of replicas that sign.
     pub available: bool,
@@ -171,11 +173,13 @@ impl NodeReport {
             None | Some(ReplicaState::Waiting) => NodeState::Waiting,
             Some(ReplicaState::Recovering) => NodeState::Recovering,
             Some(ReplicaState::CatchingUp) => NodeState::CatchingUp,
+            Some(_) if status.details.is_isolated => NodeState::Isolated,
             Some(ReplicaState::Backfilling) => NodeState::Backfilling,
             Some(ReplicaState::Active) => NodeState::Active,
         };
         let peers: Vec<_> = status.waiting_for.iter().map(NodeId::to_string).collect();
         self.detail = match self.state {
+            NodeState::Isolated => Some("it reaches no majority of its cell".to_owned()),
             NodeState::Active if status.missing_segment_count == 0 => None,
             NodeState::Backfilling if status.missing_segment_count == 0 => {
                 Some("it has not verified its files or its archive; see its log".to_owned())
@@ -352,6 +356,9 @@ fn build_shard_report(manifest: &Manifest, shard: ShardId, nodes: &[NodeReport])
         .filter(|node| manifest.find_shard_cell(shard) == Some(node.cell))
         .filter_map(|node| Some((node.id, node.replicas.iter().find(|r| r.shard == shard)?)))
         .unzip();
+    let is_connected = |id: &NodeId| nodes.iter().any(|it| it.id == *id && !it.details.is_isolated);
+    let connected = ids.iter().zip(&replicas).filter(|(id, _)| is_connected(id));
+    let active_replica_count = count_active(connected.map(|(_, replica)| *replica));
     let term = replicas.iter().map(|replica| replica.term).max();
     // Followers keep naming a dead leader until their election timeout.
     let leader = ids.into_iter().zip(&replicas).find_map(|(id, replica)| {
@@ -361,7 +368,7 @@ fn build_shard_report(manifest: &Manifest, shard: ShardId, nodes: &[NodeReport])
         shard,
         leader,
         size: replicas.iter().map(|replica| replica.size).max(),
-        active_replica_count: count_active(replicas),
+        active_replica_count,
     }
 }
 
@@ -369,7 +376,8 @@ fn build_cell_report(index: usize, cell: &Cell, nodes: &[NodeReport]) -> CellRep
     let count_weakest_shard = |is_counted: fn(&NodeReport, ReplicaState) -> bool| {
         let counts = cell.shards.iter().map(|shard| {
             let has_replica = |node: &&NodeReport| {
-                !node.details.fenced_shards.contains(&shard)
+                !node.details.is_isolated
+                    && !node.details.fenced_shards.contains(&shard)
                     && node
                         .replicas
                         .iter()

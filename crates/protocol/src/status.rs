@@ -106,6 +106,8 @@ pub struct StatusDetails {
     pub fenced_shards: Vec<ShardId>,
     /// Whether it cannot keep its runtime mark, so that a restart needs answers from three peers.
     pub lacks_runtime_mark: bool,
+    /// Whether it has reached no majority of its cell for some seconds, and so certifies nothing.
+    pub is_isolated: bool,
 }
 
 impl StatusDetails {

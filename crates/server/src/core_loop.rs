@@ -4,6 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use freshledger_protocol::limits::QUORUM;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{NodeId, NodeStatus, ReplicaState};
 use freshledger_replica::{Node, Output, Time};
@@ -28,6 +29,8 @@ use crate::wal_writer::WalCommand;
 const EVENT_BATCH_MAX: usize = 1_024;
 /// How long a stopping node waits for its requests to end and its leaderships to move.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// Far above a peer's silence timeout, so that a brief stall does not make a node unready.
+const ISOLATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The source of the [`Time`] that the node sees.
 #[derive(Clone, Copy)]
@@ -61,6 +64,8 @@ pub(crate) struct CoreLoop {
     installations: InstallationReplies,
     /// As last reported to the service.
     silent_peers: Vec<NodeId>,
+    /// Since when `silent_peers` has been a majority of the cell.
+    isolated_at: Option<Instant>,
     /// As of the last heartbeat.
     run_queue_time: Option<Duration>,
     stop_deadline: Option<Instant>,
@@ -84,6 +89,7 @@ impl CoreLoop {
             evidence: EvidenceReplies::default(),
             installations: InstallationReplies::default(),
             silent_peers: Vec::new(),
+            isolated_at: None,
             run_queue_time: None,
             stop_deadline: None,
         }
@@ -158,6 +164,8 @@ impl CoreLoop {
     fn report_silent_peers(&mut self) {
         if !self.node.list_silent_peers().eq(self.silent_peers.iter().copied()) {
             self.silent_peers = self.node.list_silent_peers().collect();
+            self.isolated_at = (self.silent_peers.len() >= QUORUM)
+                .then(|| self.isolated_at.unwrap_or_else(Instant::now));
             self.context.service.handle_silent_peers(Instant::now().into(), &self.silent_peers);
             self.context.deliver_notifications();
         }
@@ -250,6 +258,8 @@ impl CoreLoop {
         let (mut status, shards) = (self.node.status(), &self.context.shards);
         status.missing_segment_count = shards.count_missing_segments();
         status.details.lacks_runtime_mark = self.context.metrics.runtime_mark_missing.get() == 1;
+        status.details.is_isolated =
+            self.isolated_at.is_some_and(|start| start.elapsed() >= ISOLATION_TIMEOUT);
         for replica in
             status.replicas.iter_mut().filter(|replica| !shards.is_disk_good(replica.shard))
         {

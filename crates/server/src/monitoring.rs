@@ -96,6 +96,12 @@ async fn check_readiness(State(context): NodeState) -> Result<&'static str, Erro
     let CoreStatus { status, is_stopping, .. } = get_core_status(&context).await?;
     match status.replicas.iter().filter(|replica| replica.state != ReplicaState::Active).count() {
         _ if is_stopping => Err(build_unavailable("the node is stopping")),
+        0 if status.details.is_isolated => {
+            Err(build_unavailable("the node reaches no majority of its cell"))
+        }
+        0 if !status.details.fenced_shards.is_empty() => {
+            Err(build_unavailable("a shard is fenced"))
+        }
         0 => Ok("ready\n"),
         inactive_count => {
             Err(build_unavailable(&format!("{inactive_count} replicas are not active")))

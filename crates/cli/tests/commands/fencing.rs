@@ -56,6 +56,7 @@ fn a_command_fences_a_restored_cell_across_a_reboot_and_a_replacement() {
     wait_until_fenced(&cluster, shard);
     let status = cluster.run_command("cluster status --dir .").expect_code(3).stdout;
     assert!(status.contains(&format!("shard {shard}: FENCED on nodes ")), "{status}");
+    assert_eq!(fetch_endpoint(&cluster, NodeId(1), "/ready").unwrap().0, 503);
     let (_, metrics) = fetch_endpoint(&cluster, NodeId(1), "/metrics").unwrap();
     assert!(metrics.contains(&format!("freshledger_replica_fenced{{shard=\"{shard}\"}} 1")));
     let check_other = |index| cluster.run_json(&format!("acl other-{index} --config reader.toml"));

@@ -49,6 +49,7 @@ mod replace;
 mod rollback;
 mod runtime_directory;
 mod scrub;
+mod serving_members;
 mod slow_node;
 mod storage;
 mod stored_formats;
