@@ -3,6 +3,7 @@
 //! [`ClusterDirectory`] is the operator's handle. [`TemporaryCluster`] wraps one for tests and
 //! benchmarks.
 
+mod abandonment;
 mod address;
 mod admin;
 mod backup;

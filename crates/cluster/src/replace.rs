@@ -27,7 +27,7 @@ use crate::wait::wait_until_resolved;
 use crate::{ClusterDirectory, ClusterError, Launcher, NodeReport, NodeState, SuccessorOptions};
 
 /// Time for running peers to answer as active. One status request can fail during a brief stall.
-const PEER_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl ClusterDirectory {
     /// Performs steps 1 and 2 for the member `retired`, and returns its successor.
@@ -43,6 +43,7 @@ impl ClusterDirectory {
             return options.require_match(successor);
         }
         get_member(&current, retired)?;
+        let current = self.abandon_blocked_replacement(current, retired)?;
         if self.load_next_manifest()?.is_none() {
             let next = self.create_successor(&current, retired, options, timeout)?;
             next.save(&self.path.join(NEXT_MANIFEST_FILE))?;
@@ -200,10 +201,14 @@ impl ClusterDirectory {
     }
 }
 
+/// Returns the member of `current` that `next` replaces, if any.
+pub(crate) fn find_retired<'a>(current: &'a Manifest, next: &Manifest) -> Option<&'a Member> {
+    current.members().find(|member| next.find_node_cell(member.id).is_none())
+}
+
 /// Names the command that has signed `next`, which follows `current`.
 pub(crate) fn describe_unfinished(current: &Manifest, next: &Manifest) -> String {
-    let retired = current.members().find(|member| next.find_node_cell(member.id).is_none());
-    let operation = retired.map_or("`cluster add-cell`".to_owned(), |member| {
+    let operation = find_retired(current, next).map_or("`cluster add-cell`".to_owned(), |member| {
         format!("the replacement of node {}", member.id)
     });
     format!("{operation} is unfinished; repeat it first")
@@ -227,7 +232,7 @@ fn list_retired(cell: &Cell) -> impl Iterator<Item = &Member> {
 }
 
 /// Returns the current member, if any, that directly replaced `retired`.
-fn find_successor(manifest: &Manifest, retired: NodeId) -> Option<&Member> {
+pub(crate) fn find_successor(manifest: &Manifest, retired: NodeId) -> Option<&Member> {
     manifest.cells.iter().find_map(|cell| {
         cell.find_member(cell.replacements.iter().find(|it| it.retired.id == retired)?.successor)
     })

@@ -8,6 +8,7 @@ mod audit;
 mod backup;
 mod backup_cut;
 mod backup_location;
+mod blocked_replacements;
 mod certificate_reload;
 mod changes;
 mod checker_role;

@@ -106,6 +106,7 @@ impl Consensus {
         if self.context.cell.replacements.is_empty() {
             return;
         }
+        self.context.learners.offer_manifest(&self.context.manifest);
         for peer in self.peers.clone() {
             if !self.context.detector.is_up(peer, self.context.tick) {
                 self.send_manifest(peer);

@@ -70,6 +70,14 @@ impl LearnerPeers {
         }
     }
 
+    /// A learner that has missed five replacements knows no member, so it sends no ping.
+    pub(in crate::consensus) fn offer_manifest(&mut self, manifest: &SignedManifest) {
+        let learners = self.roster.list_learners().iter().map(|learner| learner.id);
+        for learner in Vec::from_iter(learners.filter(|id| !self.learners.contains_key(id))) {
+            self.send_manifest(learner, manifest);
+        }
+    }
+
     pub(in crate::consensus) fn handle_disconnected(&mut self, node: NodeId) {
         self.learners.remove(&node);
     }
