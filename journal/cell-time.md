@@ -1,5 +1,7 @@
 # Clock skew and the cell's time
 
+A sample no longer counts as recent by the leader's own clocks: see [stopped clocks](stopped-clocks.md).
+
 ## Problem
 
 An expiry is a leaf's timestamp plus a lifetime, and a later leader compares it with its own clock. Nothing measured the difference

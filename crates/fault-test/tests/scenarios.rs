@@ -114,6 +114,7 @@ define_scenario_tests! {
     no_kind_of_expired_widening_follows_a_narrowing: LateWidening,
     reissued_grant_expires_at_the_deadline_of_its_call: LateReissue,
     skewed_leader_extends_no_reissued_grant: SkewedReissue,
+    leader_whose_clocks_stopped_accepts_no_expired_grant: StoppedClocks,
     only_a_clock_beyond_the_bound_is_reported_and_loses_its_shards: SkewedClock,
     delayed_read_never_combines_a_folder_with_a_document_that_has_left_it: MoveDuringCheck,
     no_late_move_extension_or_resumption_follows_a_narrowing: LateMove,

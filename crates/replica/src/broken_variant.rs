@@ -71,6 +71,8 @@ define_variants! {
     UncheckedSendTimes,
     /// A leader takes its own clock as the cell's time.
     UncomparedClocks,
+    /// A leader lets its own clocks decide that its samples of the members' clocks are recent.
+    UnconfirmedTimestamps,
     /// A node that sees a higher incarnation of itself does not repeat log recovery.
     IgnoreHigherOwnIncarnation,
     /// A disk that is provably old does not count as damaged.

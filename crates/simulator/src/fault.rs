@@ -103,6 +103,8 @@ pub enum Fault {
     Start(u32),
     /// Suspends a process while its clock runs on.
     Pause(u32),
+    /// Suspends a process and stops both of its clocks, like a virtual machine. They then stay behind.
+    PauseWithClocks(u32),
     /// Resumes a paused process.
     Resume(u32),
     /// Suspends a running node's host and starts the node on an empty second host, with the same

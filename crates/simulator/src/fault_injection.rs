@@ -33,7 +33,8 @@ impl World {
             }
             Fault::Start(node) => hosts[node].start_process(environment)?,
             Fault::Pause(node) => hosts[node].pause_process(),
-            Fault::Resume(node) => hosts[node].resume_process(environment),
+            Fault::PauseWithClocks(node) => self.pause_with_clocks(node),
+            Fault::Resume(node) => self.resume_node(node),
             Fault::SwitchHost(node) => {
                 if may_damage_disk(hosts, node) && hosts[node].is_running() {
                     hosts[node].switch_host(environment)?;
@@ -89,6 +90,19 @@ impl World {
             Fault::RestoreClient(client) => clients[client].restore_backup(environment),
         }
         Ok(())
+    }
+
+    fn pause_with_clocks(&mut self, node: u32) {
+        self.hosts[node].pause_with_clocks(self.environment.now);
+        self.report_clocks();
+    }
+
+    fn resume_node(&mut self, node: u32) {
+        let was_stopped = self.hosts[node].machine.clock.is_stopped();
+        self.hosts[node].resume_process(&mut self.environment);
+        if was_stopped {
+            self.report_clocks();
+        }
     }
 
     fn jump_clock(&mut self, node: u32, jump: Duration, unix_ms: u64) {

@@ -60,6 +60,7 @@ mod world;
 mod write_races;
 
 pub use application::{Call, CallResult, Revocation};
+pub use clock_race::STOPPED_CLOCK_SEED_BIT;
 pub use config::Config;
 pub use event::CallId;
 pub use evidence::FIRST_EVIDENCE_SEED;

@@ -2,6 +2,7 @@
 
 use super::harness::Harness;
 use super::membership::{Interruption, replace_member};
+use super::proxy::tamper_with_responses;
 use super::slow_nodes::{Slowdown, slow_down_leader};
 use super::{
     account_filter, altered_frames, check_races, clocks, disk, duplicate, folders, freshness,
@@ -145,6 +146,8 @@ pub enum Scenario {
     StalledRead,
     /// Activate the account filter while accounts are deleted and nodes are killed
     AccountFilter,
+    /// Pause a leader with both of its clocks across a grant's expiry and a revocation
+    StoppedClocks,
 }
 
 impl Scenario {
@@ -179,10 +182,8 @@ impl Scenario {
             Self::OneWayPartition => network::partition_one_way(harness),
             Self::LaggingReplica => network::delay_replica(harness),
             Self::DelayedGrant => proxy::delay_grant(harness),
-            Self::TamperingProxy => proxy::tamper_with_responses(harness, Encoding::Borsh),
-            Self::ForgedCompactResponses => {
-                proxy::tamper_with_responses(harness, Encoding::Compact)
-            }
+            Self::TamperingProxy => tamper_with_responses(harness, Encoding::Borsh),
+            Self::ForgedCompactResponses => tamper_with_responses(harness, Encoding::Compact),
             Self::AlteredCompactFrames => altered_frames::tamper_with_compact_frames(harness),
             Self::AlteredRestores => altered_frames::tamper_with_restores(harness),
             Self::Herd => load::start_herd(harness),
@@ -207,6 +208,7 @@ impl Scenario {
             Self::LateWidening => late_writes::deliver_widenings_after_restart(harness),
             Self::LateReissue => late_writes::delay_reissued_grant(harness, [0, 0]),
             Self::SkewedReissue => clocks::skew_leader_of_late_grant(harness),
+            Self::StoppedClocks => clocks::stop_clocks_of_leader(harness),
             Self::SkewedClock => clocks::skew_one_clock(harness),
             Self::MoveDuringCheck => folders::move_during_check(harness),
             Self::ParentCycle => folders::form_cycle(harness),

@@ -184,6 +184,21 @@ impl Harness {
         Ok(nodes.try_for_each(|node| self.cluster.resume_node(*node))?)
     }
 
+    /// Pauses `node` during `action`, and stops both of its clocks, as in a paused virtual machine.
+    pub(super) fn pause_with_clocks<T>(
+        &self,
+        node: NodeId,
+        action: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        self.pause_nodes(&[node])?;
+        let paused_at = Instant::now();
+        let result = action();
+        let duration = paused_at.elapsed();
+        self.hosts[&node].clock.subtract_pause(duration)?;
+        self.log_action(&format!("clocks of {node:?} lose {duration:?}"))?;
+        self.resume_nodes(&[node]).and(result)
+    }
+
     /// Kills `nodes`, and undoes writes that they had not synced.
     pub(super) fn drop_unsynced_writes(&mut self, nodes: &[NodeId]) -> Result<()> {
         self.kill_nodes(nodes)?;

@@ -6,6 +6,9 @@
 //! the two leaves to within [`CLOCK_ERROR_MAX`], whatever the two leaders' own clocks read.
 //!
 //! Delay only widens the bounds. It can suspend expiries, and never makes a clock count as skewed.
+//!
+//! The node's own clocks extrapolate each sample, and may have stopped. So an upper bound holds only
+//! for the instant of its request, and an entry needs a [confirmation](super::clock_confirmation).
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -15,29 +18,43 @@ use freshledger_protocol::limits::{CELL_SIZE, CLOCK_ERROR_MAX, QUORUM, WRITE_LIF
 use freshledger_protocol::{Cell, ClockStatus, NodeId};
 
 use super::Tuning;
+use super::clock_confirmation::ClockRequestId;
 use super::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
 use crate::{BrokenVariant, Time};
 
 const SKEW_MS_MAX: u64 = CLOCK_ERROR_MAX.as_millis() as u64;
 const STAMP_ERROR_MS: u64 = SKEW_MS_MAX / 2;
 
-/// A reading of one node's two clocks.
+/// A reading of one node's two clocks. As a request for a peer's clock, it is opaque to that peer.
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(super) struct ClockReading {
-    monotonic_ms: u64,
+    /// In a request, it also serves as the id.
+    monotonic_ns: u64,
     unix_ms: u64,
 }
 
 impl From<Time> for ClockReading {
     fn from(time: Time) -> Self {
-        Self { monotonic_ms: time.monotonic.as_millis() as u64, unix_ms: time.unix_ms }
+        Self { monotonic_ns: time.monotonic.as_nanos() as u64, unix_ms: time.unix_ms }
     }
 }
 
 impl ClockReading {
+    pub(super) fn with_id_at_least(self, id: ClockRequestId) -> Self {
+        Self { monotonic_ns: self.monotonic_ns.max(id.0), ..self }
+    }
+
+    pub(super) fn to_request_id(self) -> ClockRequestId {
+        ClockRequestId(self.monotonic_ns)
+    }
+
+    fn to_monotonic_ms(self) -> u64 {
+        self.monotonic_ns / 1_000_000
+    }
+
     /// Bounds the time since `earlier`. The two clocks differ about it if either was stepped.
     fn bound_elapsed(self, earlier: Self) -> Bounds {
-        let monotonic_ms = self.monotonic_ms.saturating_sub(earlier.monotonic_ms);
+        let monotonic_ms = self.to_monotonic_ms().saturating_sub(earlier.to_monotonic_ms());
         let wall_ms = self.unix_ms.saturating_sub(earlier.unix_ms);
         Bounds { lower_ms: monotonic_ms.min(wall_ms), upper_ms: monotonic_ms.max(wall_ms) }
     }
@@ -72,7 +89,7 @@ impl Sample {
         let tick_ms = tuning.tick_interval().as_millis() as u64;
         let age_ms = now.bound_elapsed(self.received_at).lower_ms;
         let is_recent =
-            now.monotonic_ms - self.received_at.monotonic_ms <= ELECTION_TICKS * tick_ms;
+            now.to_monotonic_ms() - self.received_at.to_monotonic_ms() <= ELECTION_TICKS * tick_ms;
         let elapsed_ms = now.bound_elapsed(self.requested_at).upper_ms;
         Bounds {
             lower_ms: self.peer_unix_ms.saturating_add(age_ms.min(2 * HEARTBEAT_TICKS * tick_ms)),
@@ -94,6 +111,8 @@ pub(super) struct CellClock {
     /// After the cell's time was set back, the last expiry that may have been issued before that.
     suspended_until_ms: u64,
     median: Option<Bounds>,
+    /// The last reading of each member's clock, and the request that it follows.
+    readings: [Option<(u64, ClockRequestId)>; CELL_SIZE],
     timestamp_ms: Option<u64>,
     status: ClockStatus,
 }
@@ -108,9 +127,11 @@ impl CellClock {
         now: Time,
     ) {
         let received_at = ClockReading::from(now);
-        let previous_ms = self.samples.get(&peer).map_or(0, |it| it.requested_at.monotonic_ms);
+        let previous_id = self.samples.get(&peer).map(|it| it.requested_at.to_request_id());
         // Any other request was overtaken, or is from an earlier process.
-        if (previous_ms..=received_at.monotonic_ms).contains(&requested_at.monotonic_ms) {
+        if previous_id <= Some(requested_at.to_request_id())
+            && requested_at.to_monotonic_ms() <= received_at.to_monotonic_ms()
+        {
             self.samples.insert(peer, Sample { requested_at, received_at, peer_unix_ms });
         }
     }
@@ -124,13 +145,17 @@ impl CellClock {
         now: Time,
     ) {
         let own_ms = now.unix_ms;
-        let clocks: [Option<Bounds>; CELL_SIZE] = std::array::from_fn(|index| {
+        let own =
+            Sample { requested_at: now.into(), received_at: now.into(), peer_unix_ms: own_ms };
+        let samples: [Option<(Sample, ClockRequestId)>; CELL_SIZE] = std::array::from_fn(|index| {
             let member = cell.members[index].id;
             match member == node || BrokenVariant::UncomparedClocks.is_enabled() {
-                true => Some(Bounds { lower_ms: own_ms, upper_ms: own_ms }),
-                false => Some(self.samples.get(&member)?.bound_clock(now.into(), tuning)),
+                true => Some((own, ClockRequestId::MAX)),
+                false => self.samples.get(&member).map(|it| (*it, it.requested_at.to_request_id())),
             }
         });
+        let clocks = samples.map(|it| it.map(|(sample, _)| sample.bound_clock(now.into(), tuning)));
+        self.readings = samples.map(|it| it.map(|(sample, id)| (sample.peer_unix_ms, id)));
         self.median = bound_median(clocks);
         let Some(median @ Bounds { lower_ms, upper_ms }) = self.median else {
             (self.timestamp_ms, self.status) = (None, ClockStatus::default());
@@ -156,6 +181,20 @@ impl CellClock {
     /// Returns the timestamp for an entry, once a majority of the clocks has been read.
     pub(super) fn get_timestamp(&self) -> Option<u64> {
         self.timestamp_ms
+    }
+
+    /// Returns the newest request after which three clocks were at most [`STAMP_ERROR_MS`] above
+    /// `timestamp_ms`.
+    pub(super) fn find_confirmed_request(&self, timestamp_ms: u64) -> ClockRequestId {
+        let limit_ms = timestamp_ms.saturating_add(STAMP_ERROR_MS);
+        let mut ids = self.readings.map(|reading| {
+            reading
+                .filter(|(unix_ms, _)| *unix_ms <= limit_ms)
+                .map(|(_, id)| id)
+                .unwrap_or_default()
+        });
+        ids.sort_unstable();
+        ids[CELL_SIZE - QUORUM]
     }
 
     /// Returns whether a leader of this cell could check an expiry with the timestamp of `other`.

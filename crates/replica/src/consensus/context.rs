@@ -1,5 +1,6 @@
 //! The state that all replicas of a node share.
 
+use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     Cell, ClockStatus, Epoch, EpochStatement, FormatVersion, NodeId, PublicKey, ShardId,
@@ -9,6 +10,7 @@ use rand::rngs::StdRng;
 
 use super::Tuning;
 use super::clock::CellClock;
+use super::clock_confirmation::{ClockRequestId, ClockRequests};
 use super::delays::DelayMeter;
 use super::learners::LearnerPeers;
 use super::moves::Moves;
@@ -17,7 +19,7 @@ use super::pacing::Pacer;
 use super::placement::FailureDetector;
 use super::slow_members::SlowMembers;
 use super::wal_tracker::WalTracker;
-use crate::{HeadComparison, RequestHandle, Time};
+use crate::{BrokenVariant, HeadComparison, RequestHandle, Time};
 
 /// Totals for metrics.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -60,6 +62,7 @@ pub(super) struct Context {
     pub(super) pacer: Pacer,
     pub(super) detector: FailureDetector,
     pub(super) clock: CellClock,
+    pub(super) clock_requests: ClockRequests,
     pub(super) delays: DelayMeter,
     pub(super) slow_members: SlowMembers,
     pub(super) counters: ConsensusCounters,
@@ -82,11 +85,36 @@ impl Context {
         EpochStatement { cluster_id: self.root_key.to_cluster_id(), shard, epoch }
     }
 
+    /// Returns the timestamp for an entry, if that entry would honor expiries.
+    pub(super) fn find_checked_timestamp(&self) -> Option<u64> {
+        self.get_clock_status().filter(|status| status.accepts_expiries)?;
+        self.clock.get_timestamp()
+    }
+
+    /// Returns whether an event at `tick` may have followed the send of a write whose send time still counts.
+    pub(super) fn may_follow_valid_send(&self, tick: u64) -> bool {
+        // The first of these ticks may follow that event at once.
+        let tick_count = (self.tick - tick).saturating_sub(1);
+        u128::from(tick_count) * self.tuning.tick_interval().as_nanos()
+            < CANCELED_WRITE_VALIDITY_MAX.as_nanos()
+    }
+
+    /// Returns the newest request whose answers confirm `timestamp_ms`.
+    pub(super) fn find_confirmed_request(&self, timestamp_ms: u64) -> ClockRequestId {
+        if BrokenVariant::UnconfirmedTimestamps.is_enabled() {
+            return ClockRequestId::MAX;
+        }
+        let own_id = self.clock.find_confirmed_request(timestamp_ms);
+        own_id.min(self.moves.find_confirmed_request(timestamp_ms))
+    }
+
     /// Must follow each change of `now` and each new sample.
     pub(super) fn update_clock(&mut self) {
         let was_skewed = self.clock.get_status().is_skewed;
         self.clock.update_estimate(self.node, &self.cell, &self.tuning, self.now);
         self.moves.update_clocks(self.node, &self.tuning, self.now);
+        let confirmed_id = self.clock.get_timestamp().map(|it| self.find_confirmed_request(it));
+        self.clock_requests.set_confirmed_id(confirmed_id.unwrap_or_default());
         let ClockStatus { offset_ms, is_skewed, .. } = self.clock.get_status();
         match (was_skewed, is_skewed) {
             (false, true) => tracing::warn!(offset_ms, "the clock is skewed against its peers"),

@@ -44,7 +44,7 @@ pub(super) enum PeerMessage {
     EpochStatement(ShardId, Signature),
     /// Sent only once format version 2 is active.
     SizeReport(Box<SizeReport>),
-    /// Accompanies each ping once format version 3 is active.
+    /// Once format version 3 is active, it accompanies each ping, and precedes a write with an expiry.
     ReportRequest(ClockReading),
     Report(MemberReport),
 }
@@ -52,7 +52,10 @@ pub(super) enum PeerMessage {
 impl PeerMessage {
     /// Returns whether the message may wait briefly for a frame that is sent anyway.
     pub(super) fn is_deferrable(&self) -> bool {
-        matches!(self, Self::Forward(..) | Self::Commit(..))
+        matches!(
+            self,
+            Self::Forward(..) | Self::Commit(..) | Self::ReportRequest(_) | Self::Report(_)
+        )
     }
 }
 

@@ -1,4 +1,4 @@
-//! The report that each member sends to each peer once in a heartbeat interval, from version 3 on.
+//! The report that each member sends to each peer at least once in a heartbeat interval, from version 3 on.
 
 use freshledger_protocol::{FormatVersion, NodeId};
 
@@ -9,7 +9,8 @@ use super::frame::{MemberReport, PeerMessage};
 impl Consensus {
     pub(super) fn request_reports(&mut self) {
         if self.format_version() >= FormatVersion::V3 {
-            self.broadcast(&PeerMessage::ReportRequest(self.context.now.into()));
+            let request = self.context.clock_requests.create_request(self.context.now);
+            self.broadcast(&PeerMessage::ReportRequest(request));
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod assessment;
 mod clock;
+mod clock_confirmation;
 mod configuration;
 mod context;
 mod delays;
@@ -301,6 +302,7 @@ impl Consensus {
         }
         let now = self.context.now.monotonic;
         self.replicas.mark_dirty(self.context.pacer.take_due_shards(now));
+        self.replicas.mark_dirty(self.context.clock_requests.take_due_shards());
         let mut recovered_shards = self.recovered_shards;
         for replica in self.replicas.take_dirty(is_base) {
             record.updates.extend(replica.flush(&mut self.context, is_base, outputs));
@@ -312,6 +314,7 @@ impl Consensus {
                 self.vouched_shards.remove(replica.shard());
             }
         }
+        self.request_clock_confirmation();
         if recovered_shards != self.recovered_shards {
             self.recovered_shards = recovered_shards;
             self.unproven_shards = self.unproven_shards - recovered_shards;

@@ -165,6 +165,7 @@ impl Startup {
             delays: Default::default(),
             slow_members: Default::default(),
             clock: Default::default(),
+            clock_requests: Default::default(),
             counters: Default::default(),
             head_comparisons: Vec::new(),
             queued_bytes: 0,

@@ -11,11 +11,12 @@
 //!    time. So the write follows no narrowing that began after its deadline, or over 650 ms after
 //!    it was sent. The limit by the deadline treats the receipt's age as zero, so R7 holds even if
 //!    the client's clock has jumped.
-//! 2. Within those 650 ms, every entry since the send was stamped by this leader with a bounded
-//!    clock. The receipt's leaf is at least its age old at the send, and the time between two
-//!    leaves exceeds the difference of their timestamps by at most 250 ms. So a leaf after the send
-//!    is stamped later than 250 ms before the send time. Every earlier leaf therefore existed at
-//!    the send, when the caller still waited.
+//! 2. Within those 650 ms, every entry since the send was stamped by this leader, and three clocks
+//!    have confirmed its timestamp for the writes of this object. The receipt's leaf is at least its age
+//!    old at the send, and the time between two leaves exceeds the difference of their timestamps by at
+//!    most 250 ms. So a narrowing that began after the send, and each leaf after it, is stamped later
+//!    than 250 ms before the send time. Every earlier narrowing had therefore begun at the send, when
+//!    the caller still waited.
 //! 3. A write that follows any other narrowing has an earlier one within 1 s plus the clock error,
 //!    so its object was contended. **A canceled write follows no later narrowing of any other
 //!    object.**

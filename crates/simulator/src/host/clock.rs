@@ -1,4 +1,4 @@
-//! A host's clocks, which can jump and run fast.
+//! A host's clocks, which can jump, run fast and stop.
 
 use std::time::Duration;
 
@@ -9,15 +9,16 @@ pub(crate) struct Clock {
     adjusted_at: Duration,
     reading: Time,
     rate: u32,
+    is_stopped: bool,
 }
 
 impl Clock {
     pub(super) fn new() -> Self {
-        Self { adjusted_at: Duration::ZERO, reading: Time::default(), rate: 1 }
+        Self { adjusted_at: Duration::ZERO, reading: Time::default(), rate: 1, is_stopped: false }
     }
 
     pub(super) fn read_time(&self, now: Duration) -> Time {
-        let elapsed = (now - self.adjusted_at) * self.rate;
+        let elapsed = (now - self.adjusted_at) * if self.is_stopped { 0 } else { self.rate };
         Time {
             monotonic: self.reading.monotonic + elapsed,
             unix_ms: self.reading.unix_ms + elapsed.as_millis() as u64,
@@ -35,12 +36,23 @@ impl Clock {
         self.adjusted_at = now;
     }
 
-    /// Returns how far the wall clock is ahead of the true time `now`, unless it runs fast.
+    /// Returns how far the wall clock is ahead of the true time `now`, unless it runs fast or is stopped.
     pub(crate) fn compute_error_ms(&self, now: Duration) -> Option<i64> {
-        (self.rate == 1).then(|| self.read_time(now).unix_ms.cast_signed() - now.as_millis() as i64)
+        (self.rate == 1 && !self.is_stopped)
+            .then(|| self.read_time(now).unix_ms.cast_signed() - now.as_millis() as i64)
     }
 
     pub(crate) fn set_rate(&mut self, now: Duration, rate: u32) {
-        *self = Self { adjusted_at: now, reading: self.read_time(now), rate };
+        *self = Self { adjusted_at: now, reading: self.read_time(now), rate, ..*self };
+    }
+
+    pub(crate) fn is_stopped(&self) -> bool {
+        self.is_stopped
+    }
+
+    pub(super) fn set_stopped(&mut self, now: Duration, is_stopped: bool) {
+        if is_stopped != self.is_stopped {
+            *self = Self { adjusted_at: now, reading: self.read_time(now), is_stopped, ..*self };
+        }
     }
 }

@@ -4,7 +4,7 @@
 
 use freshledger_replica::BrokenVariant;
 use freshledger_simulator::records::{CheckRace, LateWrite, RECORD_SEED_BIT};
-use freshledger_simulator::{Property, Variant, run_seed};
+use freshledger_simulator::{Property, STOPPED_CLOCK_SEED_BIT, Variant, run_seed};
 use freshledger_verifier::BrokenVariant::{
     CopyBeforeRequired, IgnoredMark, IgnoredUntrash, IncompleteFilter, PermitWithoutMarks,
     SelfSignedSizes, SinglePassRevokeAll, StaleFilterCache, UnboundedAttemptLifetime,
@@ -22,6 +22,7 @@ use crate::recovery_traces::*;
 use crate::restores::*;
 use crate::script::ScriptResult;
 use crate::send_times::*;
+use crate::stopped_clocks::*;
 use crate::write_races::*;
 
 fn run_with_variant<T>(
@@ -155,6 +156,18 @@ fn uncompared_clocks_let_a_late_grant_follow_a_narrowing() {
     ] {
         assert_violation(variant, expected, script);
     }
+}
+
+#[test]
+fn unconfirmed_timestamps_let_a_paused_leader_accept_a_late_grant() {
+    let (variant, expected) = (BrokenVariant::UnconfirmedTimestamps, Property::WriteDeadline);
+    assert_violation(variant, expected, a_leader_whose_clocks_stopped_rejects_an_expired_grant);
+    let script = a_new_cells_leader_whose_clocks_stopped_rejects_an_expired_grant;
+    assert_violation(variant, expected, script);
+    let script = a_narrowing_that_is_stamped_by_stopped_clocks_still_counts;
+    assert_violation(variant, Property::QuietObject, script);
+    let is_found = |seed| run_with_variant(variant, || run_seed(seed, false)) == Some(expected);
+    assert!((STOPPED_CLOCK_SEED_BIT..STOPPED_CLOCK_SEED_BIT + 1_000).any(is_found));
 }
 
 #[test]

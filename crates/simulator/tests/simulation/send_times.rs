@@ -89,12 +89,15 @@ fn a_canceled_grant_to_a_contended_document_expires() -> ScriptResult {
 
 #[test]
 pub(crate) fn a_narrowing_that_is_stamped_early_by_the_bound_still_counts() -> ScriptResult {
-    let mut world = start_with_stable_leader()?;
-    world.inject_fault(Fault::SetClockOffset(1, 120))?;
-    take_sample(&mut world)?;
-    world.inject_fault(Fault::SetClockOffset(1, -120))?;
-    revoke_after_cancellation(&mut world, Duration::ZERO)?;
-    assert_delayed_grant_is_rejected(&mut world)
+    // The peers' next readings confirm only the second timestamp. After the first, the send time is ignored.
+    [-120, -100].into_iter().try_for_each(|offset_ms| {
+        let mut world = start_with_stable_leader()?;
+        world.inject_fault(Fault::SetClockOffset(1, 120))?;
+        take_sample(&mut world)?;
+        world.inject_fault(Fault::SetClockOffset(1, offset_ms))?;
+        revoke_after_cancellation(&mut world, Duration::ZERO)?;
+        assert_delayed_grant_is_rejected(&mut world)
+    })
 }
 
 /// With three members up, timestamps follow the slowest clock.

@@ -22,18 +22,20 @@ impl Consensus {
     pub(in crate::consensus) fn poll_sources(&mut self) {
         for index in 0..self.context.moves.incoming.len() {
             self.assess_progress(index);
-            let activated = Configuration::from_cell(&self.context.cell);
-            let unactivated = self.replicas.iter().filter(|it| it.configuration() < activated);
-            let unactivated_shards = unactivated.map(|replica| replica.shard()).collect();
-            let (outbox, requested_at) =
-                (&mut self.context.learners.outbox, self.context.now.into());
-            for member in &self.context.moves.incoming[index].source.members {
-                outbox
-                    .send(member.id, LearnerMessage::ManifestVersion(self.manifest_stamp.version));
-                outbox
-                    .send(member.id, LearnerMessage::MovePing { requested_at, unactivated_shards });
-            }
+            self.ping_source(index);
             self.send_subscriptions(index);
+        }
+    }
+
+    pub(in crate::consensus) fn ping_source(&mut self, index: usize) {
+        let activated = Configuration::from_cell(&self.context.cell);
+        let unactivated = self.replicas.iter().filter(|it| it.configuration() < activated);
+        let unactivated_shards = unactivated.map(|replica| replica.shard()).collect();
+        let requested_at = self.context.clock_requests.create_request(self.context.now);
+        let outbox = &mut self.context.learners.outbox;
+        for member in &self.context.moves.incoming[index].source.members {
+            outbox.send(member.id, LearnerMessage::ManifestVersion(self.manifest_stamp.version));
+            outbox.send(member.id, LearnerMessage::MovePing { requested_at, unactivated_shards });
         }
     }
 

@@ -8,6 +8,7 @@ use freshledger_protocol::{
 };
 
 use crate::consensus::clock::CellClock;
+use crate::consensus::clock_confirmation::ClockRequestId;
 use crate::consensus::learners::SourceReport;
 use crate::consensus::lease::ShardLease;
 use crate::consensus::tuning::Tuning;
@@ -92,6 +93,17 @@ impl Moves {
     pub(in crate::consensus) fn accepts_timestamp(&self, clock: &CellClock) -> bool {
         self.incoming.iter().all(|it| it.clock.accepts_timestamp_of(clock))
             || BrokenVariant::UncomparedSourceClocks.is_enabled()
+    }
+
+    /// Returns the newest request whose answers from every source confirm `timestamp_ms`.
+    pub(in crate::consensus) fn find_confirmed_request(&self, timestamp_ms: u64) -> ClockRequestId {
+        let ids = self.incoming.iter().map(|it| it.clock.find_confirmed_request(timestamp_ms));
+        let id = ids.min().filter(|_| !BrokenVariant::UncomparedSourceClocks.is_enabled());
+        id.unwrap_or(ClockRequestId::MAX)
+    }
+
+    pub(in crate::consensus) fn count_sources(&self) -> usize {
+        self.incoming.len()
     }
 }
 

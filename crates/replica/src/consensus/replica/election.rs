@@ -9,6 +9,7 @@ use raft::{ProgressState, StateRole};
 use rand::RngExt;
 
 use super::{Replica, to_node_id};
+use crate::consensus::clock_confirmation::Confirmations;
 use crate::consensus::context::Context;
 use crate::consensus::placement::list_succession;
 use crate::consensus::tuning::{ELECTION_TICKS, HEARTBEAT_TICKS};
@@ -50,13 +51,15 @@ pub(super) struct Timers {
     pub(super) backlog_ticks: u64,
     /// Entries after this tick were stamped by this leader, while it could bound the cell's time.
     pub(super) unchecked_clock_tick: u64,
+    pub(super) confirmations: Confirmations,
 }
 
 impl Timers {
-    pub(super) fn start_leadership(&mut self, tick: u64) {
+    pub(super) fn start_leadership(&mut self, context: &Context) {
         *self = Self {
-            check_quorum_tick: tick + CHECK_QUORUM_TICKS,
-            unchecked_clock_tick: tick,
+            check_quorum_tick: context.tick + CHECK_QUORUM_TICKS,
+            unchecked_clock_tick: context.tick,
+            confirmations: Confirmations::new(context),
             ..Self::default()
         };
     }

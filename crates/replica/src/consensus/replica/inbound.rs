@@ -41,7 +41,7 @@ impl Replica {
         self.step_raft(message.into_raft(from));
         if self.is_leader() && !was_leader {
             context.counters.election_count += 1;
-            self.timers.start_leadership(context.tick);
+            self.timers.start_leadership(context);
             tracing::debug!(shard = %self.shard(), term, "elected leader");
         }
     }

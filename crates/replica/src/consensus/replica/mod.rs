@@ -26,6 +26,7 @@ use self::election::{LEASE_TICKS, Timers};
 use self::epoch::EpochProgress;
 use self::evidence_reads::EvidenceReads;
 use self::flow_control::{AppendLimiter, CommitHistory};
+use self::proposals::QueuedCommand;
 use self::recovery_phase::RecoveryPhase;
 use self::snapshot::SnapshotFetch;
 use super::configuration::Configuration;
@@ -52,8 +53,8 @@ pub(super) struct Replica {
     epoch: EpochProgress,
     /// Whether the commit index must be written even without new entries.
     is_commit_dirty: bool,
-    /// Commands that wait to be appended or forwarded, each with the tick of its arrival.
-    commands: VecDeque<(u64, Vec<u8>)>,
+    /// Commands that wait to be appended or forwarded.
+    commands: VecDeque<QueuedCommand>,
     contention: Contention,
     commit_history: CommitHistory,
     limiter: AppendLimiter,

@@ -1,10 +1,10 @@
 //! Batches commands into entries on the leader, and forwards them from followers.
 
-use freshledger_protocol::limits::CANCELED_WRITE_VALIDITY_MAX;
 use freshledger_protocol::{Command, Epoch, FormatVersion, decode, encode};
 
 use super::Replica;
 use super::contention::{Contention, NextEntry};
+use crate::consensus::clock_confirmation::ClockRequestId;
 use crate::consensus::context::Context;
 use crate::consensus::frame::PeerMessage;
 use crate::consensus::log::LogEntry;
@@ -18,6 +18,13 @@ const UNCOMMITTED_ENTRIES_MAX: u64 = 8;
 /// A longer batch is decoded only after a recent narrowing, so an import alone costs the core nothing.
 const TRACKED_BATCH_LENGTH_MAX: usize = 64;
 
+pub(super) struct QueuedCommand {
+    bytes: Vec<u8>,
+    arrival_tick: u64,
+    /// The first request for clocks after its arrival.
+    clock_request_id: ClockRequestId,
+}
+
 impl Replica {
     pub(crate) fn queue_command(&mut self, context: &mut Context, command: Vec<u8>) {
         // A shard with a queue may use only half the limit, so that it cannot starve the others.
@@ -28,13 +35,17 @@ impl Replica {
         }
         context.queued_bytes += command.len() as u64;
         context.pacer.count_command();
-        self.commands.push_back((context.tick, command));
+        self.commands.push_back(QueuedCommand {
+            bytes: command,
+            arrival_tick: context.tick,
+            clock_request_id: context.clock_requests.get_next_id(),
+        });
     }
 
     /// Drops the commands that were queued before `tick`.
     pub(crate) fn drop_commands_before(&mut self, context: &mut Context, tick: u64) {
-        while let Some((_, command)) = self.commands.pop_front_if(|(queued, _)| *queued < tick) {
-            context.queued_bytes -= command.len() as u64;
+        while let Some(command) = self.commands.pop_front_if(|it| it.arrival_tick < tick) {
+            context.queued_bytes -= command.bytes.len() as u64;
             context.counters.dropped_command_count += 1;
         }
     }
@@ -43,11 +54,12 @@ impl Replica {
         if self.is_departing(&context.cell) {
             return self.drop_commands_before(context, u64::MAX);
         }
-        while !self.commands.is_empty()
+        self.timers.confirmations.check_answered_writes(context);
+        while self.has_ready_command(context)
             || (self.is_leader() && self.contention.may_have_due_commands())
         {
             if self.is_leader() && !self.admit_append(context) {
-                return;
+                break;
             }
             let commands = self.take_batch(context);
             match self.leader() {
@@ -58,6 +70,29 @@ impl Replica {
                 None => context.counters.dropped_command_count += commands.len() as u64,
             }
         }
+        self.request_confirmation(context);
+    }
+
+    fn request_confirmation(&self, context: &mut Context) {
+        let awaited_id =
+            self.commands.front().and_then(|it| self.find_awaited_request(context, &it.bytes));
+        if let Some(id) = awaited_id {
+            context.clock_requests.require_request(id);
+        }
+        if awaited_id.is_some() || self.timers.confirmations.has_unanswered_write() {
+            context.clock_requests.add_waiting_shard(self.shard());
+        }
+    }
+
+    fn find_awaited_request(&self, context: &Context, command: &[u8]) -> Option<ClockRequestId> {
+        self.is_leader()
+            .then(|| self.timers.confirmations.find_awaited_request(context, command))?
+    }
+
+    fn has_ready_command(&self, context: &Context) -> bool {
+        self.commands
+            .front()
+            .is_some_and(|it| self.find_awaited_request(context, &it.bytes).is_none())
     }
 
     fn append_batch(&mut self, context: &mut Context, mut commands: Vec<Vec<u8>>) {
@@ -77,7 +112,12 @@ impl Replica {
         if is_tracked {
             commands.retain(|command| self.contention.admit_command(command, entry));
         }
-        commands.extend(self.contention.take_due_commands(entry));
+        for command in self.contention.take_due_commands(entry) {
+            match self.find_awaited_request(context, &command) {
+                Some(_) => self.queue_command(context, command),
+                None => commands.push(command),
+            }
+        }
         if !commands.is_empty() {
             self.append_commands(context, commands, None);
         }
@@ -106,10 +146,14 @@ impl Replica {
             if self.is_leader() { self.limiter.get_credit_bytes() } else { u64::MAX };
         let (mut batch, mut byte_count) = (Vec::new(), 0);
         while byte_count < BATCH_BYTES_TARGET.min(credit_bytes)
-            && let Some((_, command)) = self.commands.pop_front()
+            && self.has_ready_command(context)
+            && let Some(QueuedCommand { bytes, clock_request_id, .. }) = self.commands.pop_front()
         {
-            byte_count += command.len() as u64;
-            batch.push(command);
+            if self.is_leader() {
+                self.timers.confirmations.record_command(context, &bytes, clock_request_id);
+            }
+            byte_count += bytes.len() as u64;
+            batch.push(bytes);
         }
         context.queued_bytes -= byte_count;
         batch
@@ -118,10 +162,7 @@ impl Replica {
     /// Returns whether an entry may have been stamped too early since a write was sent whose send
     /// time still counts. A narrowing in that entry would seem to precede the write.
     fn has_recent_unchecked_entry(&self, context: &Context) -> bool {
-        // The first of these ticks may follow that entry at once.
-        let tick_count = (context.tick - self.timers.unchecked_clock_tick).saturating_sub(1);
-        u128::from(tick_count) * context.tuning.tick_interval().as_nanos()
-            < CANCELED_WRITE_VALIDITY_MAX.as_nanos()
+        context.may_follow_valid_send(self.timers.unchecked_clock_tick)
             && !BrokenVariant::UncheckedSendTimes.is_enabled()
     }
 
@@ -134,7 +175,8 @@ impl Replica {
         let timestamp_ms = context.clock.get_timestamp().unwrap_or(context.now.unix_ms);
         // `None` below format version 3, which stamps with this node's own clock.
         let accepts_expiries = context.get_clock_status().map(|status| status.accepts_expiries);
-        if accepts_expiries != Some(true) {
+        let is_confirmed = self.timers.confirmations.record_entry(context, timestamp_ms);
+        if accepts_expiries != Some(true) || !is_confirmed {
             self.timers.unchecked_clock_tick = context.tick;
         }
         if accepts_expiries == Some(false) {
@@ -148,7 +190,10 @@ impl Replica {
         }
         context.pacer.record_append(commands.len());
         self.limiter.record_append(commands.iter().map(|command| command.len() as u64).sum());
-        if context.format_version >= FormatVersion::V3 && self.has_recent_unchecked_entry(context) {
+        if context.format_version >= FormatVersion::V3
+            && (self.has_recent_unchecked_entry(context)
+                || self.timers.confirmations.forbids_send_times(context, &commands, timestamp_ms))
+        {
             commands.insert(0, encode(&Command::IgnoreSendTimes));
         }
         if context.format_version > FormatVersion::V1 {
