@@ -1,5 +1,7 @@
 # Responses without a certificate
 
+The peers' ticks now measure the lease too: see [a lease that outlasted a pause](stopped-lease.md).
+
 ## Problem
 
 Hints come from a replica's applied state, and were refused only if that state revoked the credential. Two nodes that were cut off

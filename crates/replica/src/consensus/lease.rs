@@ -5,6 +5,10 @@
 //! A replica that has reached both positions holds every write that was acknowledged before the
 //! ping, and so every such revocation of a credential. Its lease runs from that ping.
 //!
+//! The node's clock may have stopped during a pause, so the ticks in each peer's pings measure the
+//! lease too. It ends by whichever count is first. A node that hears no peer cannot tell such a pause
+//! from none, and serves the rest of its lease from the state before the pause.
+//!
 //! No certified answer depends on a lease.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -21,11 +25,15 @@ pub(super) struct Leases {
     /// The tick of each recent ping, and the expiry of a lease that runs from it.
     pings: VecDeque<(u64, Duration)>,
     peers: BTreeMap<NodeId, PeerLease>,
+    /// What the monotonic clock has provably lost. All times here include it.
+    lost_time: Duration,
 }
 
 struct PeerLease {
     /// The expiry of the last ping that the peer has answered.
     pong_expiry: Duration,
+    /// The tick of its last own ping, and the earliest time at which it can have sent that.
+    last_ping: Option<(u64, Duration)>,
     /// The shards that the peer could lead at that time.
     eligible_shards: ShardMask,
     /// By shard index.
@@ -66,16 +74,30 @@ impl Consensus {
             };
         }
         expiries.sort_unstable();
-        expiries[CELL_SIZE - QUORUM]
+        expiries[CELL_SIZE - QUORUM].saturating_sub(self.leases.lost_time)
     }
 
     pub(super) fn record_lease_ping(&mut self) {
-        let (pings, context) = (&mut self.leases.pings, &self.context);
+        let (Leases { pings, lost_time, .. }, context) = (&mut self.leases, &self.context);
         if pings.len() as u64 == LEASE_TICKS / HEARTBEAT_TICKS {
             pings.pop_front();
         }
         let duration = context.tuning.tick_interval() * LEASE_TICKS as u32;
-        pings.push_back((context.tick, context.now.monotonic + duration));
+        pings.push_back((context.tick, context.now.monotonic + *lost_time + duration));
+    }
+
+    /// Takes the `tick` of a ping from `from`. Ticks are at least an interval apart, and this ping
+    /// follows the last one that `from` has answered, so neither delay nor loss overstates the time.
+    pub(super) fn record_peer_tick(&mut self, from: NodeId, tick: u64) {
+        let Some(peer) = self.leases.peers.get_mut(&from) else { return };
+        let interval = self.context.tuning.tick_interval();
+        let counted_time = peer.last_ping.map_or(Duration::ZERO, |(last_tick, time)| {
+            time + interval * tick.saturating_sub(last_tick).min(2 * LEASE_TICKS) as u32
+        });
+        let sent_at = counted_time.max(peer.pong_expiry - interval * LEASE_TICKS as u32);
+        peer.last_ping = Some((tick, sent_at));
+        let lost_time = sent_at.saturating_sub(self.context.now.monotonic);
+        self.leases.lost_time = self.leases.lost_time.max(lost_time);
     }
 
     pub(super) fn record_lease_pong(
@@ -90,6 +112,7 @@ impl Consensus {
         };
         let peer = self.leases.peers.entry(from).or_insert_with(|| PeerLease {
             pong_expiry,
+            last_ping: None,
             eligible_shards,
             shards: [ShardLease::default(); _],
         });

@@ -188,6 +188,7 @@ impl Consensus {
                     let eligible = self.replicas.iter().filter(|replica| replica.can_lead(context));
                     let eligible_shards = eligible.map(|replica| replica.shard()).collect();
                     context.outbox.send(from, PeerMessage::Pong { tick, eligible_shards });
+                    self.record_peer_tick(from, tick);
                 }
                 PeerMessage::Pong { tick, eligible_shards } => {
                     context.detector.record_pong(from, tick, eligible_shards, context.tick);

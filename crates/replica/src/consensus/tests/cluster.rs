@@ -36,6 +36,8 @@ pub(super) struct Cluster {
     pub(super) now_ms: u64,
     /// The error of each node's wall clock.
     pub(super) clock_offsets_ms: [i64; 5],
+    /// The time that both clocks of each node have lost.
+    pub(super) clock_lags_ms: [u64; 5],
     start_count: u8,
     router: Router,
     in_flight: Vec<(u32, u32, Frame)>,
@@ -92,6 +94,7 @@ impl Cluster {
             tuning,
             now_ms: 0,
             clock_offsets_ms: [0; 5],
+            clock_lags_ms: [0; 5],
             start_count: 0,
             router: Box::new(|_, _, _| Route::Deliver),
             in_flight: Vec::new(),
@@ -348,9 +351,10 @@ impl Cluster {
         START_UNIX_MS + self.now_ms
     }
 
-    fn get_time(&self, node: u32) -> Time {
+    pub(super) fn get_time(&self, node: u32) -> Time {
         let offset_ms = self.clock_offsets_ms[node as usize - 1];
-        let unix_ms = self.get_true_unix_ms().saturating_add_signed(offset_ms);
-        Time { monotonic: Duration::from_millis(self.now_ms), unix_ms }
+        let lag_ms = self.clock_lags_ms[node as usize - 1];
+        let unix_ms = self.get_true_unix_ms().saturating_add_signed(offset_ms) - lag_ms;
+        Time { monotonic: Duration::from_millis(self.now_ms - lag_ms), unix_ms }
     }
 }

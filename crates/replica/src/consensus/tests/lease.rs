@@ -1,7 +1,5 @@
 //! When a replica may disclose data without a certificate.
 
-use std::time::Duration;
-
 use freshledger_protocol::ShardId;
 
 use super::cluster::{Cluster, NODES, Route};
@@ -11,8 +9,8 @@ use crate::consensus::frame::PeerMessage;
 const LEASE_MS: u64 = 1_000;
 
 fn list_lease_holders(cluster: &Cluster) -> Vec<u32> {
-    let now = Duration::from_millis(cluster.now_ms);
     let has_lease = |node: &u32| {
+        let now = cluster.get_time(*node).monotonic;
         let driver = cluster.host(*node).driver.as_ref();
         driver.is_some_and(|driver| now < driver.get_lease_expiry(ShardId(0)))
     };
@@ -86,4 +84,43 @@ fn a_late_pong_does_not_renew_a_lease() {
     cluster.release_delayed();
     cluster.run_for_ms(LEASE_MS / 10);
     assert_eq!(list_lease_holders(&cluster), [1, 2, 3, 4]);
+}
+
+/// Pauses node 5 with its clocks across a revocation. Afterwards it has heard only the pings of `peer`.
+fn resume_with_stopped_clocks(peer: Option<u32>, is_heard_during_pause: bool) -> Cluster {
+    let mut cluster = wait_until_leased(Cluster::start());
+    cluster.run_for_ms(LEASE_MS);
+    let set_peer = |cluster: &mut Cluster, peer: Option<u32>| {
+        cluster.set_filter(move |from, to, message| {
+            to != 5 || Some(from) == peer && matches!(message, PeerMessage::Ping { .. })
+        });
+    };
+    set_peer(&mut cluster, peer.filter(|_| is_heard_during_pause));
+    let paused_ms = cluster.now_ms;
+    cluster.host_mut(5).is_paused = true;
+    cluster.commit_command(1, "revocation");
+    cluster.run_for_ms(LEASE_MS + 100);
+    cluster.clock_lags_ms[4] = cluster.now_ms - paused_ms;
+    cluster.host_mut(5).is_paused = false;
+    set_peer(&mut cluster, peer);
+    cluster.run_for_ms(if is_heard_during_pause { 5 } else { 60 });
+    cluster
+}
+
+#[test]
+fn a_lease_that_outlasted_stopped_clocks_ends_at_the_first_ping_of_any_peer() {
+    for is_heard_during_pause in [true, false] {
+        let mut cluster = resume_with_stopped_clocks(Some(2), is_heard_during_pause);
+        assert_eq!(list_lease_holders(&cluster), [1, 2, 3, 4]);
+        cluster.heal_network();
+        assert!(wait_until_leased(cluster).has_applied(5, "revocation"));
+    }
+}
+
+/// A known issue: the node's inputs are the same as without the pause.
+#[test]
+#[should_panic(expected = "node 5 holds a lease")]
+fn a_lease_that_outlasted_stopped_clocks_ends_without_any_peer() {
+    let cluster = resume_with_stopped_clocks(None, false);
+    assert!(!list_lease_holders(&cluster).contains(&5), "node 5 holds a lease");
 }
