@@ -360,8 +360,10 @@ impl Node {
             Role::Voter(voter) => (voter.consensus.counters(), voter.delegate.round_count),
             Role::Learner(..) => Default::default(),
         };
-        let (learners, certification) =
+        let (learners, mut certification) =
             dispatch!(&self.role, (log, rounds) => (log.get_learner_metrics(), rounds.metrics()));
+        certification.divergence_count =
+            certification.divergence_count.max(learners.diverged_shard_count);
         let format_version = self.get_format_version();
         NodeMetrics { consensus, certification, learners, delegated_round_count, format_version }
     }

@@ -31,6 +31,7 @@ mod import_ids;
 mod import_records;
 mod init;
 mod late_writes;
+mod learner_history;
 mod learners;
 mod listings;
 mod lost_disks;

@@ -345,6 +345,7 @@ impl Consensus {
             );
         }
         self.announce_seals();
+        self.send_log_roots();
         self.flush_learners(outputs);
     }
 

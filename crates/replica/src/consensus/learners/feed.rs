@@ -33,6 +33,7 @@ struct Subscriber {
     cursors: BTreeMap<ShardId, (Cursor, u64)>,
     /// Whether the next flush reports unacknowledged and compacted entries.
     is_probe_due: bool,
+    is_new: bool,
     tick: u64,
 }
 
@@ -53,8 +54,13 @@ impl Feed {
                 subscriber.cursors.get(&shard).filter(|_| subscriber.stream_id == stream_id);
             (shard, (cursor, known.map_or(0, |(_, sent_index)| *sent_index).max(cursor.last_index)))
         });
-        *subscriber =
-            Subscriber { stream_id, cursors: cursors.collect(), is_probe_due: true, tick };
+        *subscriber = Subscriber {
+            stream_id,
+            cursors: cursors.collect(),
+            is_probe_due: true,
+            is_new: true,
+            tick,
+        };
     }
 
     pub(super) fn handle_tick(&mut self, tick: u64, is_listed: impl Fn(NodeId) -> bool) {
@@ -68,6 +74,13 @@ impl Feed {
         for subscriber in self.subscribers.values_mut() {
             subscriber.cursors.retain(|shard, _| shards.contains(*shard));
         }
+    }
+
+    /// Lists the nodes that have subscribed since the last flush.
+    pub(super) fn take_new_subscribers(&mut self) -> impl Iterator<Item = NodeId> {
+        self.subscribers
+            .iter_mut()
+            .filter_map(|(&node, it)| std::mem::take(&mut it.is_new).then_some(node))
     }
 
     /// Returns the index up to which every subscriber has the entries of `shard`.

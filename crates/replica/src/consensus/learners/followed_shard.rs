@@ -2,6 +2,7 @@
 
 use freshledger_protocol::{Head, NodeId, ReplicaState, ReplicaStatus};
 
+use super::history_check::{HistoryCheck, truncate_root};
 use super::message::Cursor;
 use crate::consensus::log::{LogEntry, MemoryLog};
 use crate::consensus::tuning::RETRY_TICKS;
@@ -15,9 +16,11 @@ pub(super) struct FollowedShard {
     applied_index: u64,
     dispatched_index: u64,
     fetch: Fetch,
-    /// Whether the shard has had a lease since the start, and since its last snapshot.
+    /// Whether the shard has had a lease and a verified history since the start, since its last
+    /// snapshot, and since it was last ahead of its cell.
     pub(super) has_caught_up: bool,
     pub(super) has_diverged: bool,
+    pub(super) history: HistoryCheck,
     /// Its last index, if it lacked a committed entry at the last heartbeat and had applied all others.
     starved_index: Option<u64>,
 }
@@ -42,6 +45,10 @@ impl FollowedShard {
             fetch: Fetch::None,
             has_caught_up: false,
             has_diverged: false,
+            history: HistoryCheck::new(
+                checkpoint.position.index.0,
+                truncate_root(&checkpoint.head.log_root),
+            ),
             starved_index: None,
         }
     }
@@ -52,6 +59,20 @@ impl FollowedShard {
 
     pub(super) fn is_fetching(&self) -> bool {
         self.fetch != Fetch::None
+    }
+
+    /// Returns whether the log holds another entry at the index of one of `entries`.
+    pub(super) fn has_conflict(&self, previous_index: u64, entries: &[LogEntry]) -> bool {
+        let (base_index, last_index) = (self.log.base().index.0, self.get_cursor().last_index);
+        let mut known = (previous_index.saturating_add(1)..=last_index).zip(entries);
+        known.any(|(index, entry)| index > base_index && self.log.get_entry(index) != entry)
+    }
+
+    pub(super) fn record_divergence(&mut self) {
+        if !std::mem::replace(&mut self.has_diverged, true) {
+            let shard = self.head.shard;
+            tracing::error!(%shard, "the log differs from the cell's; restart this learner with an empty data directory");
+        }
     }
 
     /// Appends those of `entries` that are new. Returns `false` if earlier ones are missing.
@@ -73,6 +94,7 @@ impl FollowedShard {
     pub(super) fn handle_applied(&mut self, version: &ShardVersion) {
         if version.position.index.0 > self.applied_index {
             (self.applied_index, self.head) = (version.position.index.0, version.head);
+            self.history.record_own_root(self.applied_index, truncate_root(&self.head.log_root));
         }
     }
 

@@ -137,6 +137,9 @@ impl Follower {
 
     fn handle_heartbeat(&mut self) {
         for (&id, shard) in &mut self.shards {
+            shard
+                .history
+                .retain_voters(|voter| self.voters.find_report(voter, self.tick).is_some());
             if shard.detect_starvation(self.voters.find_commit_index(id, self.tick)) {
                 self.sources.handle_starvation(self.tick);
             }
@@ -207,7 +210,13 @@ impl Follower {
                 _ if !is_voter && from != self.sources.source => {}
                 LearnerMessage::Entries { stream_id, shard, previous_index, entries } => {
                     let Some(shard) = self.shards.get_mut(&shard) else { continue };
-                    if !shard.append_entries(previous_index, entries) && stream_id == self.stream_id
+                    if shard.has_conflict(previous_index, &entries) {
+                        match is_voter {
+                            true => shard.record_divergence(),
+                            false => self.report_failure(from),
+                        }
+                    } else if !shard.append_entries(previous_index, entries)
+                        && stream_id == self.stream_id
                     {
                         self.restart_stream();
                     }
@@ -217,12 +226,19 @@ impl Follower {
                     let Some(shard) = self.shards.get_mut(&shard) else { continue };
                     match shard.get_cursor().last_index < base_index {
                         true if is_voter => shard.request_snapshot(base_index),
-                        true => self.report_failure(from),
-                        false => {}
+                        // The snapshot may yet reach the relay's entries.
+                        true if !shard.is_fetching() => self.report_failure(from),
+                        _ => {}
                     }
                 }
                 _ if !is_voter => {}
                 LearnerMessage::Report(report) => self.handle_report(from, *report),
+                LearnerMessage::LogRoots(roots) => {
+                    for (shard, (index, log_root)) in roots {
+                        let Some(shard) = self.shards.get_mut(&shard) else { continue };
+                        shard.history.record_voter_root(from, index, log_root);
+                    }
+                }
                 LearnerMessage::Sizes(sizes) => self.sizes = sizes.remove_own_statement(from),
                 LearnerMessage::RoundReply(reply) => replies.push(*reply),
                 _ => return Err(FrameError::UnexpectedMessage(from)),
@@ -241,9 +257,25 @@ impl Follower {
         let duration = self.tuning.tick_interval() * LEASE_TICKS as u32;
         let get_size = |shard| self.shards.get(&shard).map_or(0, |shard| shard.head.size);
         self.voters.record_report(from, report, (self.now, self.tick), duration, get_size);
-        for (&id, shard) in self.shards.iter_mut().filter(|(_, shard)| !shard.has_caught_up) {
-            shard.has_caught_up =
-                !shard.is_fetching() && self.now < self.voters.get_lease_expiry(id);
+        let deadline = self.now + self.tuning.election_timeout;
+        for (&id, shard) in &mut self.shards {
+            let last_index = shard.get_cursor().last_index;
+            shard.history.compare_indexes(
+                self.voters.list_commits(id, self.tick),
+                last_index,
+                deadline,
+            );
+            if shard.history.has_diverged() {
+                shard.record_divergence();
+            }
+            shard.has_caught_up = match shard.has_caught_up {
+                true => !shard.history.is_ahead(),
+                false => {
+                    !shard.is_fetching()
+                        && shard.history.is_verified()
+                        && self.now < self.voters.get_lease_expiry(id)
+                }
+            };
         }
     }
 
@@ -398,7 +430,12 @@ impl Follower {
 
     pub(crate) fn get_learner_metrics(&self) -> LearnerMetrics {
         let metrics = LearnerMetrics::collect(&self.roster, &self.feed);
-        LearnerMetrics { source_change_count: self.sources.change_count, ..metrics }
+        let diverged_shard_count = self.shards.values().filter(|it| it.has_diverged).count() as u64;
+        LearnerMetrics {
+            source_change_count: self.sources.change_count,
+            diverged_shard_count,
+            ..metrics
+        }
     }
 }
 
@@ -426,7 +463,7 @@ impl DelegateAccess for Follower {
     }
 
     fn report_divergence(&mut self, shard: ShardId) {
-        self.get_shard_mut(shard).has_diverged = true;
+        self.get_shard_mut(shard).record_divergence();
     }
 
     fn report_failure(&mut self, node: NodeId) {

@@ -10,6 +10,7 @@ use freshledger_protocol::{
     SignedManifest, SignedSizes, decode, encode,
 };
 
+use super::history_check::RootPrefix;
 use crate::Output;
 use crate::certification::{DelegatedRound, DelegationReply};
 use crate::consensus::FrameError;
@@ -61,6 +62,9 @@ pub(in crate::consensus) enum LearnerMessage {
     SourceReport(SourceReport),
     /// A source member's signature of the statement for the new cell's first epoch.
     SealStatement(ShardId, Signature),
+    /// The applied index and the log root of each active replica of a voter. It has a frame of its own,
+    /// which a learner of release 0.2.0 drops.
+    LogRoots(BTreeMap<ShardId, (u64, RootPrefix)>),
 }
 
 /// Identifies a ping, and tells its sender when it was sent.
@@ -169,7 +173,11 @@ impl LearnerOutbox {
     }
 
     pub(super) fn emit_frames(&mut self, version: FormatVersion, outputs: &mut Vec<Output>) {
-        for (to, messages) in std::mem::take(&mut self.0) {
+        for (to, mut messages) in std::mem::take(&mut self.0) {
+            // The roots go first, so that the report which they accompany finds them compared.
+            let roots = messages.extract_if(.., |it| matches!(it, LearnerMessage::LogRoots(_)));
+            let frames = roots.map(|message| encode(&(FRAME_PREFIX, version, vec![message])));
+            outputs.extend(frames.map(|frame| Output::Send { to, frame }));
             let mut byte_count = 0;
             let frames = messages.split_inclusive(|message| {
                 byte_count += borsh::object_length(message).expect("lengths fit in a u32");

@@ -7,6 +7,7 @@
 mod feed;
 mod followed_shard;
 mod follower;
+mod history_check;
 mod message;
 mod roster;
 mod source;
@@ -29,6 +30,8 @@ pub struct LearnerMetrics {
     pub sent_entry_bytes: u64,
     /// Times that this learner has changed the source of its entries.
     pub source_change_count: u64,
+    /// This learner's shards whose history differs from the cell's.
+    pub diverged_shard_count: u64,
 }
 
 impl LearnerMetrics {
@@ -37,7 +40,7 @@ impl LearnerMetrics {
             listed_count: roster.list_learners().len() as u64,
             serving_count: roster.list_serving().len() as u64,
             sent_entry_bytes: feed.sent_bytes,
-            source_change_count: 0,
+            ..Self::default()
         }
     }
 }

@@ -102,6 +102,18 @@ impl Voters {
         self.list_replicas(shard, tick).map(|(_, replica)| replica.commit_index).max().unwrap_or(0)
     }
 
+    /// Lists the commit index of each active replica of `shard`, and when the ping for it was sent.
+    pub(super) fn list_commits(
+        &self,
+        shard: ShardId,
+        tick: u64,
+    ) -> impl Iterator<Item = (u64, Duration)> {
+        self.list_answering(tick).filter_map(move |(_, Voter { report, .. })| {
+            let sent_at = Duration::from_micros(report.ping_id.monotonic_micros);
+            Some((report.replicas.get(&shard)?.commit_index, sent_at))
+        })
+    }
+
     pub(super) fn find_shortest_round_trip(&self, tick: u64) -> Option<Duration> {
         self.list_answering(tick).map(|(_, voter)| voter.round_trip).min()
     }

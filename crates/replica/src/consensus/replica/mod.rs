@@ -17,7 +17,7 @@ mod snapshot;
 
 use std::collections::VecDeque;
 
-use freshledger_protocol::{Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
+use freshledger_protocol::{Hash, Head, NodeId, ReplicaState, ReplicaStatus, ShardId};
 
 use raft::{Config, INVALID_ID, Raft, StateRole};
 
@@ -169,6 +169,11 @@ impl Replica {
     /// Returns the commit position.
     pub(super) fn applied_size(&self) -> u64 {
         self.head.size
+    }
+
+    /// Returns the applied index, and the log root after that entry.
+    pub(super) fn get_applied_root(&self) -> (u64, Hash) {
+        (self.raft.raft_log.applied, self.head.log_root)
     }
 
     pub(super) fn handle_persisted(&mut self, position: RaftPosition) {
