@@ -112,7 +112,7 @@ async fn client_of_wire_version_1_gets_no_grant_or_membership_of_an_account_afte
     ));
     let mut connection = RawConnection::open(&cluster, NodeId(1), "reader").await;
     for (user, is_refused) in
-        [(&resumed, true), (&suspended, true), (&deleted, false), (&active, false)]
+        [(&resumed, true), (&suspended, true), (&deleted, true), (&active, false)]
     {
         let position = EntryPosition::for_principal(user);
         for read in [
