@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshledger_merkle::state::PageAccess;
 use freshledger_protocol::wire::Refusal;
 use freshledger_protocol::{
     AvoidedShares, FormatVersion, Greeting, NodeId, NodeStatus, ShardId, ShardMask,
@@ -370,5 +371,5 @@ impl Node {
 }
 
 fn is_filter_complete(version: &ShardVersion) -> bool {
-    crate::prover::has_complete_filter(&version.state).unwrap_or(false)
+    crate::prover::has_complete_filter(&version.state, PageAccess::CachedOnly).unwrap_or(false)
 }

@@ -22,6 +22,7 @@ mod disk_space;
 mod durable_changes;
 mod exit_codes;
 mod fencing;
+mod first_release_checks;
 mod idle_connections;
 mod import;
 mod import_fences;

@@ -2,7 +2,7 @@
 //! costs only time.
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
-use freshledger_protocol::account_filter::{Bucket, FilterStage};
+use freshledger_protocol::account_filter::{Bucket, FilterStage, Fingerprint};
 use freshledger_protocol::limits::GROUP_HINTS_MAX;
 use freshledger_protocol::{
     Entry, EntryPosition, Header, ObjectKey, ObjectKind, Parent, Principal, Read, Role, decode,
@@ -131,31 +131,36 @@ fn append_mark_hints(
     if !reads.iter().any(|read| matches!(read, Read::Mark { .. })) {
         return Ok(());
     }
-    if !has_complete_filter(state)? {
+    if !has_complete_filter(state, PageAccess::CachedOnly)? {
         hints.push(Read::Header { object: ObjectKey::for_account_filter() });
         return Ok(());
     }
     for read in reads {
         let Read::Mark { fingerprint, .. } = *read else { continue };
-        let Query { first, last, .. } = fingerprint.to_bucket_query();
-        state.visit_range(
-            &first,
-            &last,
-            1,
-            PageAccess::CachedOnly,
-            &mut |_: &Key, value: &[u8]| {
-                let bucket = Bucket::from_record(fingerprint, value);
-                hints.extend(
-                    bucket.is_ok_and(|bucket| bucket.contains_mark(fingerprint)).then_some(read),
-                );
-            },
-        )?;
+        hints.extend(is_marked(fingerprint, state, PageAccess::CachedOnly)?.then_some(read));
     }
     Ok(())
 }
 
-/// Returns whether the account filter in `state` is complete, without a disk read.
-pub(crate) fn has_complete_filter(state: &StateTree) -> Result<bool, PageError> {
-    let stage = state.get_with_access(&FilterStage::compute_key(), PageAccess::CachedOnly)?;
+/// Returns whether the account filter in `state` has a mark for `fingerprint`, or an unreadable bucket.
+pub(super) fn is_marked(
+    fingerprint: Fingerprint,
+    state: &StateTree,
+    access: PageAccess,
+) -> Result<bool, PageError> {
+    let (Query { first, last, .. }, mut is_marked) = (fingerprint.to_bucket_query(), false);
+    state.visit_range(&first, &last, 1, access, &mut |_: &Key, value: &[u8]| {
+        let bucket = Bucket::from_record(fingerprint, value);
+        is_marked = bucket.ok().is_none_or(|bucket| bucket.contains_mark(fingerprint));
+    })?;
+    Ok(is_marked)
+}
+
+/// Returns whether the account filter in `state` is complete.
+pub(crate) fn has_complete_filter(
+    state: &StateTree,
+    access: PageAccess,
+) -> Result<bool, PageError> {
+    let stage = state.get_with_access(&FilterStage::compute_key(), access)?;
     Ok(FilterStage::from_record(stage.as_deref()) == Ok(FilterStage::Complete))
 }

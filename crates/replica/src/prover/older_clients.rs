@@ -2,15 +2,21 @@
 //!
 //! Such a client rejects a newer record as malformed, so that refusal only explains the failure. But
 //! one of wire version 1 reads an account once, in parallel with the document, and could combine a grant
-//! with a status from before or after a suspension. Only the refusal prevents that.
+//! with a status from before a deletion or a suspension. Only the refusal prevents that.
+//!
+//! Its check is right if the account was active when each grant and membership was read. A complete
+//! [account filter](freshledger_protocol::account_filter) without a mark shows that, and nothing else in
+//! the shard does. Every check begins with a [`Read::Access`], whose complete filter implies that all
+//! shards store marks. A read does not tell a link from an account, so both are treated alike.
 
 use freshledger_merkle::state::{Key, PageAccess, PageError, Query, StateTree};
-use freshledger_protocol::account_filter::SuspensionNotice;
+use freshledger_protocol::account_filter::{Fingerprint, SuspensionNotice};
 use freshledger_protocol::wire::{Refusal, ShardAnswer, ShardRequest, WIRE_VERSION_MIN};
 use freshledger_protocol::{
-    Entry, FormatVersion, Header, Leaf, LeafContent, ObjectKey, Read, decode,
+    Entry, EntryPosition, FormatVersion, Header, Leaf, LeafContent, ObjectKey, Read, decode,
 };
 
+use super::hints::{has_complete_filter, is_marked};
 use crate::state_machine::lacks_permit;
 
 /// Returns the refusal that a client of `wire_version` gets instead of `answer`, which was built from `state`.
@@ -29,9 +35,10 @@ pub fn find_upgrade_refusal(
             return Ok(Some(Refusal::Invalid(reason.to_owned())));
         }
     }
-    if wire_version == WIRE_VERSION_MIN && has_suspension_notice(&request.reads, state, access)? {
-        let reason = "the account is or was suspended; upgrade the client to the nodes' release";
-        return Ok(Some(Refusal::Invalid(reason.to_owned())));
+    for read in request.reads.iter().filter(|_| wire_version == WIRE_VERSION_MIN) {
+        if let Some(reason) = find_account_hazard(read, state, access)? {
+            return Ok(Some(Refusal::Invalid(reason.to_owned())));
+        }
     }
     let is_unreadable = answer.leaves.iter().any(|(_, leaf)| is_newer_leaf(leaf))
         || has_newer_record(&request.reads, state, access)?;
@@ -40,21 +47,32 @@ pub fn find_upgrade_refusal(
     Ok(is_unreadable.then(|| Refusal::Invalid(reason.to_owned())))
 }
 
-/// Returns whether one of `reads` asks for the access or a membership of an account with a notice.
-fn has_suspension_notice(
-    reads: &[Read],
+/// Returns why a client of wire version 1 could misread the answer to `read`, if it could.
+fn find_account_hazard(
+    read: &Read,
     state: &StateTree,
     access: PageAccess,
-) -> Result<bool, PageError> {
-    for read in reads {
-        let (Read::Access { position, .. } | Read::Entry { position, .. }) = read else { continue };
-        let account = ObjectKey::for_principal_digest(&position.digest);
-        let key = SuspensionNotice::for_account(&account).to_key();
-        if state.get_with_access(&key, access)?.is_some() {
-            return Ok(true);
-        }
+) -> Result<Option<&'static str>, PageError> {
+    let (Read::Access { position, .. } | Read::Entry { position, .. }) = read else {
+        return Ok(None);
+    };
+    if *position <= EntryPosition::LAST_INDIRECT {
+        return Ok(None);
     }
-    Ok(false)
+    let account = ObjectKey::for_principal_digest(&position.digest);
+    let notice_key = SuspensionNotice::for_account(&account).to_key();
+    Ok(if state.get_with_access(&notice_key, access)?.is_some() {
+        Some("the account is or was suspended; upgrade the client to the nodes' release")
+    } else if is_marked(Fingerprint::for_account(&account), state, access)? {
+        Some("the account may be deleted; upgrade the client to the nodes' release")
+    } else if matches!(read, Read::Access { .. }) && !has_complete_filter(state, access)? {
+        Some(
+            "a check of this client could miss an account's deletion; \
+            upgrade the client to the nodes' release, or run `cluster activate-filter`",
+        )
+    } else {
+        None
+    })
 }
 
 fn is_newer_leaf(bytes: &[u8]) -> bool {
