@@ -43,6 +43,8 @@ define_variants! {
     KeepRoundsAcrossIncarnations,
     /// A replica is active as soon as it has completed log recovery.
     NoReadIndexCatchUp,
+    /// A leader confirms a peer's ReadIndex under that peer's context.
+    ReplayableReadContexts,
     /// A replica completes log recovery without reaching its recovery target.
     NoRecoveryTarget,
     /// Peers that have not completed log recovery count in case b.

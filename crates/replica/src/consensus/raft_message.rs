@@ -80,7 +80,9 @@ impl RaftMessage {
         let committed = RaftPosition { term: message.commit_term, index: RaftIndex(commit) };
         let context = ReadContext::try_from(&message.context[..]).ok();
         let get_entry_context = |message: &Message| {
-            ReadContext::try_from(&message.entries[0].data[..]).expect("a context has 16 bytes")
+            // The leader's own context precedes that of the request.
+            let entry = message.entries.last().expect("a read has a context");
+            ReadContext::try_from(&entry.data[..]).expect("a context has 16 bytes")
         };
         let body = match msg_type {
             MessageType::MsgAppend => {

@@ -2,7 +2,7 @@
 
 use freshledger_protocol::NodeId;
 use raft::StateRole;
-use raft::eraftpb::Message;
+use raft::eraftpb::{Entry, Message, MessageType};
 
 use super::{RecoveryPhase, Replica};
 use crate::consensus::context::Context;
@@ -38,11 +38,28 @@ impl Replica {
             _ => {}
         }
         let was_leader = self.is_leader();
-        self.step_raft(message.into_raft(from));
+        let mut message = message.into_raft(from);
+        if message.msg_type == MessageType::MsgReadIndex {
+            self.prepend_read_context(&mut message);
+        }
+        self.step_raft(message);
         if self.is_leader() && !was_leader {
             context.counters.election_count += 1;
             self.timers.start_leadership(context);
             tracing::debug!(shard = %self.shard(), term, "elected leader");
+        }
+    }
+
+    /// Has the heartbeats for a peer's ReadIndex carry a context that this leader has never used.
+    ///
+    /// raft-rs releases every earlier read with a confirmed one. With the peer's context, a replayed
+    /// request and its replayed heartbeat responses would confirm newer reads on a deposed leader.
+    /// raft-rs reads only the first entry, and returns all of them.
+    fn prepend_read_context(&mut self, message: &mut Message) {
+        if !BrokenVariant::ReplayableReadContexts.is_enabled() {
+            self.read_count += 1;
+            let data = self.read_count.to_le_bytes().to_vec().into();
+            message.entries.insert(0, Entry { data, ..Entry::default() });
         }
     }
 

@@ -45,6 +45,8 @@ pub(super) struct Replica {
     raft: Raft<MemoryLog>,
     phase: RecoveryPhase,
     evidence_reads: EvidenceReads,
+    /// The peers' ReadIndex requests so far. No other process leads in one of this process's terms.
+    read_count: u128,
     timers: Timers,
     fetch: SnapshotFetch,
     /// The newest applied head.
@@ -110,6 +112,7 @@ impl Replica {
             raft,
             phase: RecoveryPhase::Waiting,
             evidence_reads: EvidenceReads::default(),
+            read_count: 0,
             timers: Timers::default(),
             fetch: SnapshotFetch::default(),
             head: checkpoint.head,

@@ -13,6 +13,7 @@ mod learners;
 mod lease;
 mod membership;
 mod quorum_sizes;
+mod read_replays;
 mod recovery;
 mod replication;
 mod rollback;
