@@ -1,5 +1,7 @@
 //! Proves that the heads which different clients saved belong to one history.
 
+use std::sync::Arc;
+
 use freshledger_client::{Client, Error, SavedHeads};
 use freshledger_protocol::InputError;
 use freshledger_verifier::HeadPair;
@@ -10,10 +12,19 @@ use crate::get_cursor_size;
 ///
 /// Prefixes of one log are consistent with each other. A conflict is an [`Error::Fork`]. Evidence
 /// that a third party can check takes precedence over a rollback, which only this client observed.
+/// `client` [records](Client::record_fork) either.
 pub async fn verify_saved_heads(
     client: &Client,
     files: &[SavedHeads],
 ) -> Result<SavedHeads, Error> {
+    let result = compare_heads(client, files).await;
+    if let Err(Error::Fork(evidence)) = &result {
+        client.record_fork(Arc::clone(evidence))?;
+    }
+    result
+}
+
+async fn compare_heads(client: &Client, files: &[SavedHeads]) -> Result<SavedHeads, Error> {
     if files.iter().any(|file| file.manifest().cluster_id != client.manifest().cluster_id) {
         return Err(InputError::new("heads", "they belong to another cluster").into());
     }

@@ -1,9 +1,10 @@
 //! The calls that control the reports of forks.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use freshledger_protocol::InputError;
-use freshledger_verifier::ForkEvidence;
+use freshledger_verifier::{ForkEvidence, VerifyError};
 
 use crate::tokio_runtime::report_fork;
 use crate::{Client, Error, ForkReport};
@@ -13,11 +14,25 @@ impl Client {
     ///
     /// The client does this by itself for each fork in [`Self::list_background_errors`].
     pub async fn report_fork(&self, evidence: &ForkEvidence) -> Result<ForkReport, Error> {
-        let state = self.begin_call().state;
-        if *evidence.heads().larger().manifest().root_key() != state.root_key {
+        self.validate_evidence(evidence)?;
+        report_fork(self.begin_call().state, evidence, self.timeout()).await
+    }
+
+    /// Treats `evidence` like a fork that this client has detected: its calls for that shard fail
+    /// from now on, and it reports the fork.
+    pub fn record_fork(&self, evidence: Arc<ForkEvidence>) -> Result<(), Error> {
+        self.validate_evidence(&evidence)?;
+        let (state, shard) = (self.begin_call().state, evidence.heads().larger().shard);
+        _ = state.trust.lock().tracker.record_fork::<()>(Err(VerifyError::Fork(evidence)));
+        state.fork_reports.schedule_report(shard);
+        Ok(())
+    }
+
+    fn validate_evidence(&self, evidence: &ForkEvidence) -> Result<(), Error> {
+        if *evidence.heads().larger().manifest().root_key() != self.begin_call().state.root_key {
             return Err(InputError::new("evidence", "it belongs to another cluster").into());
         }
-        report_fork(state, evidence, self.timeout()).await
+        Ok(())
     }
 
     /// Keeps this client and its clones from reporting forks, so that an operator can examine a
