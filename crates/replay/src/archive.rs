@@ -3,6 +3,8 @@
 //! An archive is compared with roots that nodes prove for prefixes of the certified log, never with
 //! their leaves: nodes that share the archive have no other copy of those.
 
+use std::time::{Duration, Instant};
+
 use freshledger_merkle::Hash;
 use freshledger_merkle::log::Frontier;
 use freshledger_protocol::{Leaf, decode};
@@ -15,6 +17,17 @@ use crate::shard::ShardReplay;
 use crate::{AuditError, Finding, FindingKind};
 
 const BATCH_BYTES: usize = 2 << 20;
+/// Limits the wait for an upload in progress, if the client's timeout is longer.
+const UPLOAD_TIMEOUT_MAX: Duration = Duration::from_secs(30);
+const UPLOAD_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What an audit has found in one shard's archive.
+#[derive(Default)]
+pub(super) struct ArchiveCoverage {
+    pub(super) archived_leaf_count: u64,
+    pub(super) unverified_leaf_count: u64,
+    pub(super) missing_segment: Option<u64>,
+}
 
 /// The unverified contents of one archived segment.
 #[derive(Default)]
@@ -22,14 +35,18 @@ struct ScannedSegment {
     leaf_hashes: Vec<Hash>,
     /// Why the file cannot be read to its last leaf.
     corruption: Option<StorageError>,
+    /// What is wrong with the bytes beside the leaves.
+    defect: Option<&'static str>,
     /// Why the replay stopped. It is a finding of its own only if the leaves are the certified ones.
     replay_error: Option<ShardError>,
 }
 
 impl ShardReplay<'_> {
-    /// Continues at the first unverified segment, and returns the number of leaves that it read.
-    pub(super) fn replay_archive(&mut self) -> Result<u64, ShardError> {
-        let Some(root) = &self.context.options.archive else { return Ok(0) };
+    /// Continues at the first unverified segment, and ends before the first missing one.
+    pub(super) fn replay_archive(&mut self) -> Result<ArchiveCoverage, ShardError> {
+        let Some(root) = &self.context.options.archive else {
+            return Ok(ArchiveCoverage::default());
+        };
         let archive =
             root.join_cluster(&self.target.manifest().cluster_id.0).join_shard(self.target.shard.0);
         let location = archive.location().to_string_lossy().into_owned();
@@ -37,33 +54,79 @@ impl ShardReplay<'_> {
             self.archive_position.location = location;
             self.archive_position.frontier = Frontier::default();
         }
-        // Nodes archive in ascending order, so a segment below the newest one must exist.
         let segments = list_archived_segments(&archive).map_err(AuditError::Archive)?;
         let sealed_count = self.target.size / SEGMENT_LEAF_COUNT;
-        let end = segments.last().map_or(0, |newest| newest.saturating_add(1)).min(sealed_count);
         let start_size = self.archive_position.frontier.size();
         let verified_count = start_size / SEGMENT_LEAF_COUNT;
         if let Some(segment) = (0..verified_count).find(|segment| !segments.contains(segment)) {
-            return Err(ShardError::Finding(Finding {
-                shard: self.target.shard,
-                index: segment * SEGMENT_LEAF_COUNT,
-                kind: FindingKind::Dropped,
-                message: format!(
-                    "archived segment {segment} is missing; an earlier audit verified it"
-                ),
-            }));
+            let description = "is missing; an earlier audit verified it";
+            return Err(self.build_segment_finding(segment, FindingKind::Dropped, description));
         }
-        for segment in verified_count..end {
+        let mut missing_segment = None;
+        for segment in verified_count..sealed_count {
+            if !segments.contains(&segment) {
+                // A node keeps its newest segments, and a backfill archives older ones after newer ones.
+                // Only an index shows that an upload began, and a node finishes one before the next.
+                let has_index = |it| archive.has_segment_index(it).map_err(AuditError::Archive);
+                let has_later = segments.last() > Some(&segment) || has_index(segment + 1)?;
+                let is_begun = has_index(segment)?;
+                if !(is_begun && self.wait_for_leaves(&archive, segment)?) {
+                    if is_begun && has_later {
+                        let description =
+                            "is missing, although its index and a later segment exist";
+                        return Err(self.build_segment_finding(
+                            segment,
+                            FindingKind::Dropped,
+                            description,
+                        ));
+                    }
+                    missing_segment = (is_begun || has_later).then_some(segment);
+                    break;
+                }
+            }
             let scanned = self.replay_segment(&archive, segment)?;
             let frontier = self.extend_frontier(&scanned.leaf_hashes);
             if scanned.corruption.is_some() || !self.is_certified(&frontier)? {
                 return Err(ShardError::Finding(self.locate_defect(&archive, segment, scanned)?));
             }
             scanned.replay_error.map_or(Ok(()), Err)?;
+            if let Some(defect) = scanned.defect {
+                return Err(self.build_segment_finding(segment, FindingKind::Altered, defect));
+            }
             self.archive_position.frontier = frontier;
             self.save_checkpoint_if_due()?;
         }
-        Ok(self.archive_position.frontier.size() - start_size)
+        let verified_size = self.archive_position.frontier.size();
+        Ok(ArchiveCoverage {
+            archived_leaf_count: verified_size - start_size,
+            unverified_leaf_count: (sealed_count * SEGMENT_LEAF_COUNT)
+                .saturating_sub(verified_size),
+            missing_segment,
+        })
+    }
+
+    fn build_segment_finding(
+        &self,
+        segment: u64,
+        kind: FindingKind,
+        description: &str,
+    ) -> ShardError {
+        let (shard, index) = (self.target.shard, segment * SEGMENT_LEAF_COUNT);
+        let message = format!("archived segment {segment} {description}");
+        ShardError::Finding(Finding { shard, index, kind, message })
+    }
+
+    /// Returns whether the upload of `segment` finishes within the timeout.
+    fn wait_for_leaves(&self, archive: &Archive, segment: u64) -> Result<bool, AuditError> {
+        let deadline = Instant::now() + self.context.client.timeout().min(UPLOAD_TIMEOUT_MAX);
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            let has_leaves = archive.has_segment_leaves(segment).map_err(AuditError::Archive)?;
+            if has_leaves || is_last_attempt {
+                return Ok(has_leaves);
+            }
+            std::thread::sleep(UPLOAD_POLL_INTERVAL);
+        }
     }
 
     /// Replays leaves as they arrive, because a segment of large leaves may not fit in memory.
@@ -90,7 +153,7 @@ impl ShardReplay<'_> {
         });
         match result {
             Err(error @ StorageError::Corrupt { .. }) => scanned.corruption = Some(error),
-            result => result.map_err(AuditError::Archive)?,
+            result => scanned.defect = result.map_err(AuditError::Archive)?,
         }
         Ok(scanned)
     }

@@ -28,6 +28,12 @@ pub struct VerifiedShard {
     pub replayed_leaf_count: u64,
     /// The leaves that this audit read from the archive and verified.
     pub archived_leaf_count: u64,
+    /// The leaves of complete segments from the first one that the archive lacks. Nodes supplied them.
+    pub unverified_leaf_count: u64,
+    /// That segment, if the archive has its index or a later segment. It is lost, or its backfill or
+    /// upload is unfinished.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub missing_segment: Option<u64>,
 }
 
 /// A defect in a shard's log or archive.

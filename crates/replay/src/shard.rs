@@ -15,6 +15,7 @@ use freshledger_replica::{RaftPosition, ShardVersion};
 use freshledger_storage::StorageError;
 use freshledger_storage::state::StateStore;
 
+use crate::archive::ArchiveCoverage;
 use crate::checkpoint::{ArchivePosition, Checkpoint, StoredCheckpoint};
 use crate::report::ShardError;
 use crate::window::restore_machine;
@@ -65,8 +66,18 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
     let Checkpoint { head, window_frontier, archive } = checkpoint;
     context.progress.finished_leaf_count.fetch_add(head.size, Ordering::Relaxed);
     let replayed_leaf_count = target.size.saturating_sub(head.size);
+    let build_result =
+        |ArchiveCoverage { archived_leaf_count, unverified_leaf_count, missing_segment }| {
+            VerifiedShard {
+                head: *target.head(),
+                replayed_leaf_count,
+                archived_leaf_count,
+                unverified_leaf_count,
+                missing_segment,
+            }
+        };
     if head == *target.head() && context.options.archive.is_none() {
-        return Ok(VerifiedShard { head, replayed_leaf_count, archived_leaf_count: 0 });
+        return Ok(build_result(ArchiveCoverage::default()));
     }
     let version = ShardVersion::load(RaftPosition::default(), head, state)?;
     let mut replay = ShardReplay {
@@ -78,11 +89,11 @@ fn resume_shard(context: &Context, target: &CertifiedHead) -> Result<VerifiedSha
         frontiers: [window_frontier].into(),
         next_checkpoint_time: Instant::now() + CHECKPOINT_INTERVAL_MIN,
     };
-    let archived_leaf_count = replay.replay_archive()?;
+    let coverage = replay.replay_archive()?;
     replay.replay_from_nodes()?;
     compare_heads(&replay.machine.version().head, target)?;
     replay.save_checkpoint()?;
-    Ok(VerifiedShard { head: *target.head(), replayed_leaf_count, archived_leaf_count })
+    Ok(build_result(coverage))
 }
 
 fn open_store(

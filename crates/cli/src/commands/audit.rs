@@ -22,8 +22,7 @@ use serde_json::json;
 use tokio::runtime::Handle;
 
 use crate::client_arguments::ClientArguments;
-use crate::exit::ExitStatus;
-use crate::exit::IncompleteAudit;
+use crate::exit::{ExitStatus, IncompleteAudit, classify_error};
 use crate::output::{Report, format_value, print_diagnostic};
 
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
@@ -58,18 +57,30 @@ pub(crate) fn run_audit(arguments: &AuditArguments) -> anyhow::Result<Report> {
     let default_directory = config.head_file.with_added_extension("audit");
     let core_count = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
     let progress = Arc::new(AuditProgress::default());
-    let report = arguments.client.run_parallel_operation(async |client| {
+    let mut report = AuditReport::default();
+    let result = arguments.client.run_parallel_operation(async |client| {
         let options = AuditOptions {
             state_directory: arguments.state.as_ref().unwrap_or(&default_directory).clone(),
             archive: arguments.archive.as_deref().map(open_archive).transpose()?,
             thread_count: arguments.threads.unwrap_or(core_count.min(THREAD_COUNT_DEFAULT_MAX)),
             cache_bytes: u64::from(arguments.cache_mib.get()) << 20,
         };
-        tokio::select! {
-            result = audit_ledger(client, options, &progress) => result.map_err(convert_error),
+        report = tokio::select! {
+            result = audit_ledger(client, options, &progress) => result.map_err(convert_error)?,
             never = draw_progress(&progress) => match never {},
+        };
+        Ok(())
+    });
+    match result {
+        // Only the evidence of a fork outranks a finding.
+        Err(error)
+            if !report.findings.is_empty()
+                && classify_error(&error, false) != ExitStatus::VerificationFailed =>
+        {
+            print_diagnostic(&format!("warning: {error:#}"));
         }
-    })?;
+        result => result?,
+    }
     // Only an unfinished audit is resumed by default, so that the next one checks everything.
     if arguments.state.is_none()
         && let Err(error) = std::fs::remove_dir_all(&default_directory)
@@ -133,12 +144,21 @@ fn build_report(report: &AuditReport, has_archive: bool) -> Report {
     let leaf_count = sum_counts(|shard| shard.head.size);
     let replayed_count = sum_counts(|shard| shard.replayed_leaf_count);
     let archived_count = sum_counts(|shard| shard.archived_leaf_count);
+    let unverified_count = sum_counts(|shard| shard.unverified_leaf_count);
+    let gaps = Vec::from_iter(report.shards.iter().filter_map(|shard| {
+        Some(format!(
+            "unverified: shard {}: the archive lacks segment {}, which is lost unless a node is still \
+             backfilling or uploading it; repeat the audit later",
+            shard.head.shard, shard.missing_segment?
+        ))
+    }));
     let json = json!({
-        "valid": report.findings.is_empty(),
+        "valid": report.findings.is_empty() && gaps.is_empty(),
         "findings": report.findings,
         "leaf_count": leaf_count,
         "replayed_leaf_count": replayed_count,
         "archived_leaf_count": archived_count,
+        "unverified_leaf_count": unverified_count,
         "shards": report.shards,
     });
     if !report.findings.is_empty() {
@@ -148,13 +168,22 @@ fn build_report(report: &AuditReport, has_archive: bool) -> Report {
         let text = Vec::from_iter(lines).join("\n");
         return Report::new(text, json).with_status(ExitStatus::VerificationFailed);
     }
+    if !gaps.is_empty() {
+        return Report::new(gaps.join("\n"), json).with_status(ExitStatus::Unavailable);
+    }
     if has_archive && archived_count == 0 {
         print_diagnostic("warning: the archive holds no unverified segment of this cluster");
     }
-    let text = format!(
+    let mut text = format!(
         "valid: both roots of every shard match a certified head (shards: {}, leaves: \
          {leaf_count}, replayed: {replayed_count}, read from the archive: {archived_count})",
         report.shards.len()
     );
+    if unverified_count > 0 {
+        text += &format!(
+            "\nunverified: the archive lacks the newest {unverified_count} leaves of complete segments; \
+             nodes have not archived them yet, or they are lost"
+        );
+    }
     Report::new(text, json)
 }

@@ -5,6 +5,7 @@ mod add_cell;
 mod archive;
 mod archive_generation;
 mod audit;
+mod audit_archive;
 mod audit_forks;
 mod backup;
 mod backup_cut;

@@ -1,0 +1,85 @@
+//! `audit --archive` on damaged and incomplete copies of an archive.
+
+use std::fs;
+
+use freshledger_protocol::NodeId;
+use serde_json::{Value, json};
+
+use crate::storage::{get_archived_path, get_data_directory, import_documents, start_cluster};
+use crate::support::{TestCluster, copy_directory, wait_until};
+
+const LEAVES: [&str; 2] = ["000000000000.leaves", "000000000001.leaves"];
+const INDEXES: [&str; 2] = ["index/000000000000.index", "index/000000000001.index"];
+
+/// Returns the exit code and the report. The timeout is short, because it bounds the wait for an upload.
+fn audit_copy(cluster: &TestCluster, options: &str) -> (Option<i32>, Value) {
+    let mut result = (None, Value::Null);
+    wait_until(|| {
+        let output =
+            cluster.run_command(&format!("audit --archive copy --json --timeout 2s{options}"));
+        result = (output.code, serde_json::from_str(&output.stdout).unwrap());
+        result.1["error"] != "unavailable"
+    });
+    result
+}
+
+#[test]
+fn audit_tells_a_damaged_archive_from_an_incomplete_one() {
+    let cluster = start_cluster("local_leaves_mib = 0");
+    import_documents(&cluster, 136_000);
+    let data_directory = get_data_directory(&cluster, NodeId(1));
+    wait_until(|| !data_directory.join("shards/00/log/000000000001.leaves").exists());
+    cluster.stop_node(NodeId(1)).unwrap();
+    cluster.run_successfully("audit --state replayed");
+    let (archive, copy) = (data_directory.join("archive"), cluster.path().join("copy"));
+    let first_path = get_archived_path(&cluster, NodeId(1));
+    let shard_directory = copy.join(first_path.parent().unwrap().strip_prefix(&archive).unwrap());
+    let reset_copy = || {
+        copy_directory(&archive, &copy);
+        copy_directory(&cluster.path().join("replayed"), &cluster.path().join("state"));
+    };
+    let summarize_audit = || {
+        let (code, report) = audit_copy(&cluster, " --state state");
+        let finding = &report["findings"][0];
+        json!([code, finding["kind"], finding["index"], report["unverified_leaf_count"]])
+    };
+
+    for name in [LEAVES[1], INDEXES[1]] {
+        reset_copy();
+        let path = shard_directory.join(name);
+        fs::write(&path, [fs::read(&path).unwrap(), b"appended".to_vec()].concat()).unwrap();
+        assert_eq!(summarize_audit(), json!([4, "altered", 65_536, 0]), "{name}");
+    }
+    for (removed_names, expected) in [
+        // Archives of earlier releases have no indexes.
+        (&INDEXES[..], json!([0, null, null, 0])),
+        // A node keeps its newest segments, and a backfill archives the oldest last.
+        (&[LEAVES[1], INDEXES[1]], json!([0, null, null, 65_536])),
+        (&[LEAVES, INDEXES].concat(), json!([0, null, null, 131_072])),
+        (&[LEAVES[0], INDEXES[0]], json!([3, null, null, 131_072])),
+        // An upload begins with the index, and a node may have stopped during its last one.
+        (&[LEAVES[1]], json!([3, null, null, 65_536])),
+        (&[LEAVES[0]], json!([4, "dropped", 0, 0])),
+        (&LEAVES, json!([4, "dropped", 0, 0])),
+    ] {
+        reset_copy();
+        removed_names.iter().for_each(|name| fs::remove_file(shard_directory.join(name)).unwrap());
+        assert_eq!(summarize_audit(), expected, "{removed_names:?}");
+    }
+}
+
+#[test]
+fn findings_outrank_a_head_file_that_cannot_be_stored() {
+    let cluster = start_cluster("");
+    import_documents(&cluster, 65_536);
+    let path = get_archived_path(&cluster, NodeId(1));
+    let archive = get_data_directory(&cluster, NodeId(1)).join("archive");
+    let path = cluster.path().join("copy").join(path.strip_prefix(archive).unwrap());
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    fs::write(path, "damaged").unwrap();
+    let config = cluster.read_file("client.toml").replace("clients/writer/heads", "missing/heads");
+    cluster.write_file("missing.toml", config);
+    let output = cluster.run_json("audit --archive copy --state state --config missing.toml");
+    let report = output.expect_error(4, "heads cannot be stored").expect_json(4);
+    assert_eq!(report["findings"][0]["index"], 0);
+}
