@@ -21,6 +21,7 @@ I first tested that with a write to a rolled-back cell. That command fails befor
 ## Tests
 
 `saved_write_is_not_reported_as_without_effect` fails on 0b3306c. `failed_verification_after_a_possible_write_has_code_4_and_an_unknown_outcome` covers the classification.
+`findings_outrank_a_head_file_that_cannot_be_stored` and `import_that_loses_its_credential_after_a_write_has_an_unknown_outcome` got exit 2 before `audit` and `import` were changed too.
 
 ## Cost
 

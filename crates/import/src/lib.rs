@@ -6,6 +6,7 @@
 //! state is involved, so neither the machine nor the file's name or other rows matter.
 //! Memory holds only the parents: rows and log changes spill to temporary files under `TMPDIR`.
 
+mod account_throttle;
 mod error;
 mod folders;
 mod hierarchy;
@@ -82,6 +83,7 @@ pub async fn prepare_import(
             window: manifest.window,
             progress: Arc::clone(progress),
             hierarchy: Arc::default(),
+            account_throttle: Arc::default(),
             actor: None,
             is_dry_run: false,
         },

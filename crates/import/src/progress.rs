@@ -1,7 +1,7 @@
 //! The counters of a running import, and the summary of a finished one.
 
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use serde::Serialize;
 
@@ -16,6 +16,8 @@ pub struct Progress {
     pub total_row_count: OnceLock<u64>,
     /// Rows that are written or skipped.
     pub finished_row_count: AtomicU64,
+    /// Whether a write has applied, or has an unknown outcome.
+    pub may_have_written: AtomicBool,
 }
 
 /// What happened to the distinct rows of a file. A row with a parent and a status counts twice.

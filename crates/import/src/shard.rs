@@ -30,6 +30,7 @@ use freshledger_protocol::{
 };
 use sha2::{Digest, Sha256};
 
+use crate::account_throttle::AccountThrottle;
 use crate::folders::find_ledger_parent;
 use crate::hierarchy::Hierarchy;
 use crate::history::visit_histories;
@@ -109,6 +110,7 @@ pub(crate) struct ImportContext {
     pub(crate) progress: Arc<Progress>,
     /// The source of the moves' hints.
     pub(crate) hierarchy: Arc<Hierarchy>,
+    pub(crate) account_throttle: Arc<AccountThrottle>,
     pub(crate) actor: Option<Box<Principal>>,
     pub(crate) is_dry_run: bool,
 }
@@ -184,7 +186,7 @@ impl<C: ShardClient> ShardImport<C> {
         }
         let mut next_row = rows.read_record()?;
         let (mut attempt_count, mut stalled_at) = (1, None::<Instant>);
-        let timeout = self.client.get_reader().timeout();
+        let (timeout, mut permit) = (self.client.get_reader().timeout(), None);
         loop {
             self.fill_batch(&mut next_row, &mut rows)?;
             if self.batch.is_empty() {
@@ -193,13 +195,26 @@ impl<C: ShardClient> ShardImport<C> {
                     self.deferred_rows.map(RunWriter::into_run).transpose()?,
                 ));
             }
+            if permit.is_none()
+                && !self.context.is_dry_run
+                && self.batch.iter().any(disables_account)
+            {
+                permit = self.context.account_throttle.acquire_permit().await;
+            }
             let is_last_attempt = stalled_at.is_some_and(|it| it.elapsed() >= timeout);
             let row_count = self.batch.len();
             attempt_count = match self.attempt_batch().await {
                 Err(error) if error.is_unavailable() && attempt_count < ATTEMPT_COUNT_MAX => {
                     attempt_count + 1
                 }
-                result => result.map(|()| 1)?,
+                Err(error) => {
+                    self.context.account_throttle.stop_waiting();
+                    return Err(error);
+                }
+                Ok(()) => {
+                    permit = None;
+                    1
+                }
             };
             if self.batch.len() < row_count {
                 stalled_at = None;
@@ -421,9 +436,13 @@ impl<C: ShardClient> ShardImport<C> {
         Ok(())
     }
 
-    /// Returns the condition of each deletion in the batch: a version that the import has checked.
-    async fn read_deletion_versions(&self, reader: &Client) -> Result<Vec<Version>, ImportError> {
-        let deletions = self.batch.iter().filter(|pending| pending.row.is_deletion());
+    /// Returns the condition of each deletion among the first `row_count` rows: a version that the import has checked.
+    async fn read_deletion_versions(
+        &self,
+        reader: &Client,
+        row_count: usize,
+    ) -> Result<Vec<Version>, ImportError> {
+        let deletions = self.batch[..row_count].iter().filter(|pending| pending.row.is_deletion());
         let headers = reader.read_many(&Vec::from_iter(deletions.map(build_header_read))).await;
         // A newer version becomes `None`, which the ledger rejects.
         let get_version =
@@ -432,14 +451,22 @@ impl<C: ShardClient> ShardImport<C> {
     }
 
     async fn submit_batch(&mut self, reader: &Client) -> Result<(), ImportError> {
-        let mut versions = self.read_deletion_versions(reader).await?.into_iter();
+        let mut account_indexes =
+            (0..self.batch.len()).filter(|it| disables_account(&self.batch[*it]));
+        let account_count_max = self.context.account_throttle.get_account_count_max();
+        let account_count = account_indexes.by_ref().take(account_count_max).count();
+        let row_count = account_indexes.next().unwrap_or(self.batch.len());
+        let mut versions = self.read_deletion_versions(reader, row_count).await?.into_iter();
         let validity = reader.timeout().min(CANCELED_WRITE_VALIDITY_MAX);
         let expiry_ms = self.checked_timestamp_ms.and_then(|it| compute_expiry(it, validity));
-        let writes = split_writes(&mut self.batch).map(|rows| Write {
+        let writes = split_writes(&mut self.batch[..row_count]).map(|rows| Write {
             if_version: rows[0].row.is_deletion().then(|| versions.next()).flatten(),
             ..build_write(rows, self.checked_size, expiry_ms, &self.context)
         });
         let results = self.client.submit_writes(writes.collect()).await;
+        if results.iter().any(|it| matches!(it, Ok(_) | Err(ClientError::OutcomeUnknown(_)))) {
+            self.context.progress.may_have_written.store(true, Ordering::Relaxed);
+        }
 
         // If the log grew by exactly these writes, their receipts have shown every new leaf.
         let expected_size = self.checked_size + results.len() as u64;
@@ -449,7 +476,7 @@ impl<C: ShardClient> ShardImport<C> {
             self.checked_size = expected_size;
         }
         let mut batch_result = Ok(());
-        for (rows, result) in split_writes(&mut self.batch).zip(results) {
+        for (rows, result) in split_writes(&mut self.batch[..row_count]).zip(results) {
             let outcome = match result {
                 Ok(_) => Some(RowOutcome::Imported),
                 Err(ClientError::Rejected(Rejection::DocumentDeleted)) => {
@@ -483,6 +510,9 @@ impl<C: ShardClient> ShardImport<C> {
                 (pending.outcome, pending.is_sent) = (outcome, true);
             }
         }
+        if account_count > 0 {
+            self.context.account_throttle.record_batch(account_count, batch_result.is_ok());
+        }
         batch_result
     }
 
@@ -502,6 +532,10 @@ fn split_writes(batch: &mut [PendingRow]) -> impl Iterator<Item = &mut [PendingR
             left.row.key.has_same_object(&right.row.key) && !left.is_isolated && !right.is_isolated
         })
         .flat_map(|rows| rows.chunks_mut(WRITE_CHANGES_MAX))
+}
+
+fn disables_account(PendingRow { row, .. }: &PendingRow) -> bool {
+    matches!(row.value, Some(Value::Disabled | Value::Deleted)) && row.key.find_document().is_none()
 }
 
 fn build_header_read(pending: &PendingRow) -> Read {

@@ -14,7 +14,7 @@ use freshledger_import::{
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::client_arguments::{ActorArgument, ClientArguments};
-use crate::exit::ExitStatus;
+use crate::exit::{ExitStatus, LateFailure};
 use crate::output::Report;
 use crate::values::parse_keyword;
 
@@ -80,8 +80,11 @@ pub(crate) fn run_import(arguments: &ImportArguments) -> anyhow::Result<Report> 
         }
         let summary =
             import.with_actor(actor.clone()).write_rows(client).await.map_err(|error| {
-                convert_error(error)
-                    .context("the import is incomplete; repeat the command to resume it")
+                let message = "the import is incomplete; repeat the command to resume it";
+                match progress.may_have_written.load(Ordering::Relaxed) {
+                    true => convert_error(error).context(LateFailure(message)),
+                    false => convert_error(error).context(message),
+                }
             })?;
         Ok(build_report("imported", &summary))
     };

@@ -27,6 +27,7 @@ mod fencing;
 mod first_release_checks;
 mod idle_connections;
 mod import;
+mod import_failures;
 mod import_fences;
 mod import_formats;
 mod import_hierarchy;
