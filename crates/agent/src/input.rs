@@ -1,9 +1,8 @@
 //! Request fields that are validated while they are parsed.
 
 use std::fmt;
-use std::time::SystemTime;
 
-use freshledger_protocol::{Identifier, InputError, Principal, Role, UnixTime, Version};
+use freshledger_protocol::{Identifier, InputError, ParsedExpiry, Principal, Role, Version};
 use serde::{Deserialize, Deserializer, de};
 
 use crate::json_types::Object;
@@ -26,9 +25,7 @@ macro_rules! define_field {
 
 define_field!(Document(Identifier), |text| Identifier::parse("document", text));
 define_field!(Parent(Identifier), |text| Identifier::parse("parent", text));
-define_field!(Expiry(UnixTime), |text| {
-    UnixTime::parse_expiry("expires_at", &text, SystemTime::now().into())
-});
+define_field!(Expiry(ParsedExpiry), |text| ParsedExpiry::parse("expires_at", &text));
 define_field!(RoleName(Role), |text| text.parse());
 define_field!(
     /// A principal that asks for access. A link's listed hash is not accepted.

@@ -2,9 +2,9 @@
 //!
 //! Commands parse ids themselves, because clap's errors quote the value, and a link is a secret.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use freshledger_protocol::{Identifier, InputError, NodeId, UnixTime};
+use freshledger_protocol::{Identifier, InputError, NodeId, ParsedExpiry};
 
 pub(crate) fn parse_duration(text: &str) -> Result<Duration, String> {
     match freshledger_protocol::parse_duration(text) {
@@ -26,6 +26,6 @@ pub(crate) fn parse_document(text: &str) -> Result<Identifier, InputError> {
     Identifier::parse("document", text)
 }
 
-pub(crate) fn parse_expiry(text: &str) -> Result<UnixTime, String> {
-    UnixTime::parse_expiry("expires", text, SystemTime::now().into()).map_err(|error| error.reason)
+pub(crate) fn parse_expiry(text: &str) -> Result<ParsedExpiry, String> {
+    ParsedExpiry::parse("expires", text).map_err(|error| error.reason)
 }

@@ -10,8 +10,7 @@ use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{InputError, ShardId};
 use parking_lot::Mutex;
 
-use crate::client::CallerCheck;
-use crate::job::{Inbox, Job, Reply, ShardResults, Step, Work};
+use crate::job::{Inbox, Job, Reply, SendCheck, ShardResults, Step, Work};
 use crate::runtime::Runtime;
 use crate::state::ClientState;
 use crate::{CallTrace, Error};
@@ -51,14 +50,14 @@ impl CallContext<'_> {
         self.run_job(request.shard, |reply| Work::Certify(request, reply)).await
     }
 
-    /// Like [`Self::certify_request`], but sends or retries `request` only if `caller_check` holds.
-    pub(crate) async fn certify_for_caller(
+    /// Like [`Self::certify_request`], but sends or retries `request` only if `send_check` passes.
+    pub(crate) async fn certify_writes(
         self,
         request: ShardRequest,
-        caller_check: Option<&Arc<CallerCheck>>,
+        send_check: Box<SendCheck>,
     ) -> Result<ShardResults, Error> {
         let mut call = Call::new(self);
-        call.inbox.lock().caller_check = caller_check.cloned();
+        call.inbox.lock().send_check = Some(send_check);
         call.add_job(request.shard, (), |reply| Work::Certify(request, reply));
         call.receive_result().await.expect("one job was submitted").1
     }
@@ -205,6 +204,6 @@ impl<Tag, T> Drop for Call<'_, Tag, T> {
         let mut inbox = self.inbox.lock();
         inbox.jobs.clear();
         // It may own the caller's connection, which a queued job must not keep open.
-        inbox.caller_check = None;
+        inbox.send_check = None;
     }
 }

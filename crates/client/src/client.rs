@@ -1,7 +1,7 @@
 //! Creation, options and shutdown of a [`Client`]. Its calls are in [`crate::api`].
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::{InputError, NodeLocation, Principal, ShardId, SignedCredential};
@@ -10,6 +10,7 @@ use freshledger_verifier::{SavedHeads, TrustedManifest};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::call::CallContext;
+use crate::clock_reading::ClockReading;
 use crate::credential_reload::reload_periodically;
 use crate::engine::{Engine, Runtime, Step};
 use crate::frontier_file::load_frontiers;
@@ -39,6 +40,8 @@ pub struct Client {
     head_store: Option<(Arc<HeadStore>, Arc<AbortOnDropHandle<()>>)>,
     timeout: Duration,
     deadline: Option<Instant>,
+    /// `deadline` on the wall clock, as of the time when it was set.
+    wall_deadline: Option<SystemTime>,
     class: Class,
     caller_check: Option<Arc<CallerCheck>>,
     has_first_attempt_expiry: bool,
@@ -132,6 +135,7 @@ impl Client {
             head_store: None,
             timeout: options.timeout,
             deadline: None,
+            wall_deadline: None,
             class: Class::Read,
             caller_check: None,
             has_first_attempt_expiry: false,
@@ -156,8 +160,13 @@ impl Client {
     }
 
     /// Returns a clone whose calls end at `deadline`, or at their timeout if that is earlier.
+    ///
+    /// An `Instant` stands still while the machine is suspended, so its writes also end when the wall
+    /// clock, or the timestamp of a rejection, shows that the time from now to `deadline` has passed.
     pub fn with_deadline(&self, deadline: impl Into<Instant>) -> Self {
-        Self { deadline: Some(deadline.into()), ..self.clone() }
+        let deadline = deadline.into();
+        let wall_deadline = ClockReading::new(&*self.runtime).to_wall_deadline(deadline);
+        Self { deadline: Some(deadline), wall_deadline, ..self.clone() }
     }
 
     /// Returns a clone that writes for a remote caller, such as the peer of an HTTP connection.
@@ -308,6 +317,14 @@ impl Client {
 
     pub(crate) fn get_caller_check(&self) -> Option<&Arc<CallerCheck>> {
         self.caller_check.as_ref()
+    }
+
+    pub(crate) fn get_wall_deadline(&self) -> Option<SystemTime> {
+        self.wall_deadline
+    }
+
+    pub(crate) fn clone_runtime(&self) -> Arc<dyn Runtime> {
+        Arc::clone(&self.runtime)
     }
 
     pub(crate) fn begin_call(&self) -> CallContext<'_> {

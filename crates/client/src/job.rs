@@ -9,13 +9,16 @@ use freshledger_protocol::schedule::{Class, HEAD_COST};
 use freshledger_protocol::wire::{CertifiedResponse, ShardRequest};
 use freshledger_protocol::{Nonce, Read, ShardId};
 use freshledger_verifier::{
-    CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead, WriteReceipt,
+    CallEnded, CertifiedHead, CertifiedState, HeadPair, PendingRequest, ProvenLeaf, ProvenRead,
+    WriteReceipt,
 };
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 
-use crate::client::CallerCheck;
-use crate::{CallTrace, Error, Unavailable};
+use crate::{CallTrace, Error};
+
+/// Returns why a write must not be sent any more.
+pub(crate) type SendCheck = dyn Fn() -> Result<(), CallEnded> + Send;
 
 /// What a job asks for, and where its verified result goes.
 pub(crate) enum Work {
@@ -133,8 +136,8 @@ pub(crate) struct Inbox<T> {
     /// Each with its job's index.
     pub(crate) results: Vec<(usize, Result<T, Error>)>,
     pub(crate) waker: Option<Waker>,
-    /// Must hold before each send of a job. `None` once the call is dropped.
-    pub(crate) caller_check: Option<Arc<CallerCheck>>,
+    /// Must pass before each send of a job. `None` once the call is dropped.
+    pub(crate) send_check: Option<Box<SendCheck>>,
 }
 
 #[derive(Default)]
@@ -148,7 +151,7 @@ pub(crate) struct JobState {
 
 impl<T> Default for Inbox<T> {
     fn default() -> Self {
-        Self { jobs: Vec::new(), results: Vec::new(), waker: None, caller_check: None }
+        Self { jobs: Vec::new(), results: Vec::new(), waker: None, send_check: None }
     }
 }
 
@@ -192,7 +195,7 @@ impl<T> Reply<T> {
 /// The part of a [`Reply`] that does not depend on its result's type.
 pub(crate) trait Caller {
     fn is_waiting(&self) -> bool;
-    /// Returns `false` if the job has finished, or now fails because its remote caller has left.
+    /// Returns `false` if the job has finished, or now fails its [`SendCheck`].
     fn record_send(&self, has_write: bool) -> bool;
     fn record_failure(&self, error: &Arc<Error>);
     #[must_use]
@@ -206,8 +209,8 @@ impl<T> Caller for Reply<T> {
 
     fn record_send(&self, has_write: bool) -> bool {
         let mut inbox = self.inbox.lock();
-        if inbox.caller_check.as_ref().is_some_and(|is_caller_waiting| !is_caller_waiting()) {
-            let waker = inbox.finish_job(self.index, Err(Unavailable::CallerLeft.into()));
+        if let Some(Err(cause)) = inbox.send_check.as_ref().map(|check_send| check_send()) {
+            let waker = inbox.finish_job(self.index, Err(cause.into()));
             drop(inbox);
             waker.into_iter().for_each(Waker::wake);
             return false;

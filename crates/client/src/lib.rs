@@ -8,6 +8,7 @@ mod backoff;
 mod call;
 mod client;
 mod clock_alert;
+mod clock_reading;
 pub mod cluster_copy;
 mod config;
 mod credential;

@@ -17,6 +17,11 @@ pub trait Runtime: Send + Sync {
     fn get_unix_time(&self) -> UnixTime {
         SystemTime::now().into()
     }
+    /// Returns the wall clock, against which writes check [`Self::get_time`] for stops and jumps.
+    /// With `None`, they trust that clock alone.
+    fn get_wall_time(&self) -> Option<SystemTime> {
+        None
+    }
     /// Returns a future that ends at `deadline`.
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()>;
     /// Returns 32 unpredictable bytes. Freshness rests on them.

@@ -7,11 +7,10 @@ use freshledger_protocol::compact::Dictionary;
 use freshledger_protocol::{
     CredentialRole, NodeId, NodeLocation, PublicKey, ShardId, SignedCredential, SignedManifest,
 };
-use freshledger_verifier::{
-    FilterCache, HeadTracker, SavedHeads, SignatureCache, TimeSample, TrustedManifest,
-};
+use freshledger_verifier::{FilterCache, HeadTracker, SavedHeads, SignatureCache, TrustedManifest};
 use parking_lot::Mutex;
 
+use crate::api::ReceiptTime;
 use crate::clock_alert::ClockAlert;
 use crate::credential::CurrentCredential;
 use crate::fork_report_state::ForkReports;
@@ -69,9 +68,9 @@ pub(crate) struct Trust {
     pub(crate) tracker: HeadTracker,
     pub(crate) growth: LogGrowth,
     /// From the last receipt, on any shard.
-    pub(crate) time_sample: Option<TimeSample>,
+    pub(crate) time_sample: Option<ReceiptTime>,
     /// By cell index, from the last receipt with a leaf of version 3.
-    pub(crate) cell_samples: Vec<Option<TimeSample>>,
+    pub(crate) cell_samples: Vec<Option<ReceiptTime>>,
 }
 
 impl ClientState {

@@ -72,5 +72,5 @@ pub use slow_members::{AvoidedShares, SlowCause, SlowMember};
 pub use status::{
     ClockStatus, NodeStatus, RELEASE, ReplicaState, ReplicaStatus, StatusDetails, describe_release,
 };
-pub use unix_time::UnixTime;
+pub use unix_time::{ParsedExpiry, UnixTime};
 pub use write::{Write, WriteBody, WriteCondition};

@@ -65,6 +65,23 @@ impl UnixTime {
     }
 }
 
+/// The result of [`UnixTime::parse_expiry`], and how its text stated it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ParsedExpiry {
+    /// The expiry.
+    pub time: UnixTime,
+    /// Whether the text was a duration, so that `time` has the error of this host's clock.
+    pub is_relative: bool,
+}
+
+impl ParsedExpiry {
+    /// Parses `text` at the present time. An error names `field`.
+    pub fn parse(field: &'static str, text: &str) -> Result<Self, InputError> {
+        let time = UnixTime::parse_expiry(field, text, SystemTime::now().into())?;
+        Ok(Self { time, is_relative: parse_duration(text).is_ok() })
+    }
+}
+
 /// A time before 1970 becomes 0.
 impl From<SystemTime> for UnixTime {
     fn from(time: SystemTime) -> Self {

@@ -60,7 +60,9 @@ pub use file::{
 };
 pub use filter_cache::FilterCache;
 pub use fork::{ForkEvidence, ForkKind, HeadPair};
-pub use history_search::{HistorySearch, SearchError, WriteAbsent, WriteProof};
+pub use history_search::{
+    HistorySearch, RetrySearch, SearchError, SearchStep, WriteAbsent, WriteProof,
+};
 pub use leaves::{ProvenLeaf, WriteReceipt};
 pub use listing::{ListedEntry, Listing, ListingScan, ListingStep};
 pub use manifest::TrustedManifest;

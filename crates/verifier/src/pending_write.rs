@@ -27,7 +27,7 @@ use freshledger_protocol::{
 };
 
 use crate::write_conditions::ConditionProof;
-use crate::{BrokenVariant, ProvenRead, WriteProof, WriteReceipt, WriteRequest};
+use crate::{BrokenVariant, ProvenRead, RetrySearch, WriteProof, WriteReceipt, WriteRequest};
 
 /// An attempt with an expiry lives this long plus about two round trips, and at most
 /// [`ATTEMPT_LIFETIME_MAX`]. Its caller may be canceled or killed long before the deadline.
@@ -45,6 +45,12 @@ impl TimeSample {
     /// Takes the `timestamp_ms` of a leaf whose write was sent and proven within `attempt`.
     pub fn new(timestamp_ms: u64, attempt: Range<Instant>) -> Self {
         Self { timestamp_ms, attempt }
+    }
+
+    /// Makes this sample at most `age_max` old at `now`. An overstated age would prolong an attempt.
+    pub fn limit_age(&mut self, now: Instant, age_max: Duration) {
+        let excess = (now - self.attempt.end).saturating_sub(age_max);
+        self.attempt = self.attempt.start + excess..self.attempt.end + excess;
     }
 
     /// Returns a ledger time that has passed at `now`, and when an attempt with that send time has
@@ -133,6 +139,8 @@ pub struct PendingWrite {
     is_base_recent: bool,
     /// The leaf that rejected the previous attempt, if `is_base_recent` held for that.
     rejection: Option<TimeSample>,
+    /// The index of the leaf that rejected the previous attempt.
+    rejection_index: u64,
 }
 
 impl PendingWrite {
@@ -147,6 +155,7 @@ impl PendingWrite {
             has_expiry: false,
             is_base_recent: false,
             rejection: None,
+            rejection_index: 0,
         }
     }
 
@@ -190,6 +199,25 @@ impl PendingWrite {
     /// that begins after the call.
     pub fn expired_at(&self) -> Option<Instant> {
         self.expired_at
+    }
+
+    /// Applies [`TimeSample::limit_age`] to the rejection from which the next attempt gets its expiry.
+    pub fn limit_rejection_age(&mut self, now: Instant, age_max: Duration) {
+        self.rejection.iter_mut().for_each(|sample| sample.limit_age(now, age_max));
+    }
+
+    /// Returns whether the next attempt is the reissue of a write whose identity the caller chose.
+    pub fn is_fixed_reissue(&self) -> bool {
+        !self.needs_base() && self.rejection.is_some()
+    }
+
+    /// If [`Self::is_fixed_reissue`], starts a search for the reissue of an earlier call.
+    pub fn begin_retry_search(&self, shard_count: u8) -> Option<RetrySearch> {
+        let identity = self.request.identity.filter(|_| self.is_fixed_reissue())?;
+        let (write, reissue_id) = (self.request.to_write(identity), Some(identity.0));
+        Some(
+            RetrySearch::for_write(write, reissue_id, shard_count).after_leaf(self.rejection_index),
+        )
     }
 
     /// Returns whether the newest attempt has an expiry. If so, its rejection usually means that
@@ -300,10 +328,9 @@ impl PendingWrite {
     /// # Panics
     /// If no attempt has begun.
     pub fn build_write(&self) -> Write {
-        let (request_id, base_size) = self.identity.expect("an attempt has begun");
-        let WriteRequest { body, if_version, actor, .. } = self.request.clone();
-        let actor = actor.filter(|_| !BrokenVariant::OmittedActor.is_enabled());
-        Write { request_id, base_size, if_version, actor, body }
+        let mut write = self.request.to_write(self.identity.expect("an attempt has begun"));
+        write.actor.take_if(|_| BrokenVariant::OmittedActor.is_enabled());
+        write
     }
 
     /// Takes the `proof` for [`Self::build_write`], which was sent and proven within `attempt`.
@@ -320,6 +347,7 @@ impl PendingWrite {
             WriteProof::Absent(_) => return WriteDecision::Rejected(Rejection::StaleBase),
             WriteProof::Logged { receipt, size } => match receipt.outcome {
                 Outcome::Rejected(Rejection::StaleBase) if self.request.advance_identity() => {
+                    self.rejection_index = receipt.leaf_index;
                     self.rejection =
                         self.is_base_recent.then(|| TimeSample::new(receipt.timestamp_ms, attempt));
                 }

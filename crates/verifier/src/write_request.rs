@@ -1,7 +1,7 @@
 //! A write as its caller states it.
 
 use freshledger_protocol::{
-    DocumentChange, NewParent, Principal, RequestId, Version, Write, WriteBody,
+    DocumentChange, GroupChange, NewParent, Principal, RequestId, Version, Write, WriteBody,
 };
 
 /// One atomic write to one object.
@@ -13,7 +13,9 @@ pub struct WriteRequest {
     /// The `request_id` and `base_size`, if the caller chose them.
     pub(crate) identity: Option<(RequestId, u64)>,
     /// The `request_id` of the one reissue of a write with an `identity`.
-    reissue_id: Option<RequestId>,
+    pub(crate) reissue_id: Option<RequestId>,
+    /// The indexes of the changes whose expiries were counted from this host's clock.
+    relative_indexes: Vec<usize>,
 }
 
 impl WriteRequest {
@@ -55,10 +57,53 @@ impl WriteRequest {
     /// Lets a request made from a [`Write`] succeed on an object that others keep narrowing.
     ///
     /// If its leaf records a stale base, the client sends it once more, with the same base and with
-    /// `request_id`, whose last 8 bytes it may replace with an expiry.
+    /// `request_id`, whose last 8 bytes it may replace with an expiry. If the object's history
+    /// already has that reissue, its outcome is the result.
     #[must_use]
     pub fn with_reissue_id(self, request_id: RequestId) -> Self {
         Self { reissue_id: Some(request_id), ..self }
+    }
+
+    /// States that the changes at `indexes` expire a duration from now, by this host's clock. The
+    /// client then reads the nodes' clocks first, so that a fast clock does not prolong the access.
+    /// It has no effect on a request made from a [`Write`].
+    #[must_use]
+    pub fn with_relative_expiries(self, indexes: impl IntoIterator<Item = usize>) -> Self {
+        let indexes = indexes.into_iter().filter(|_| self.identity.is_none());
+        Self { relative_indexes: indexes.collect(), ..self }
+    }
+
+    /// Returns whether [`Self::advance_relative_expiries`] has anything to change.
+    pub fn has_relative_expiry(&self) -> bool {
+        !self.relative_indexes.is_empty()
+    }
+
+    /// Makes the expiries of [`Self::with_relative_expiries`] earlier by `duration_ms`, once.
+    pub fn advance_relative_expiries(&mut self, duration_ms: u64) {
+        for index in std::mem::take(&mut self.relative_indexes) {
+            let expires_at = match &mut self.body {
+                WriteBody::Document { changes, .. } => match changes.get_mut(index) {
+                    Some(DocumentChange::GrantUntil(.., time)) => time,
+                    _ => continue,
+                },
+                WriteBody::Group { changes, .. } => match changes.get_mut(index) {
+                    Some(GroupChange::AddUntil(_, time)) => time,
+                    _ => continue,
+                },
+                _ => continue,
+            };
+            expires_at.0 = expires_at.0.saturating_sub(duration_ms);
+        }
+    }
+
+    /// Returns whether the request was made from a [`Write`].
+    pub fn has_identity(&self) -> bool {
+        self.identity.is_some()
+    }
+
+    pub(crate) fn to_write(&self, (request_id, base_size): (RequestId, u64)) -> Write {
+        let Self { body, if_version, actor, .. } = self.clone();
+        Write { request_id, base_size, if_version, actor, body }
     }
 
     /// Prepares a reissue. Returns `false` if the caller chose the identity and has no further one.
@@ -71,7 +116,14 @@ impl WriteRequest {
 /// The client chooses the `request_id` and `base_size`, and reissues the write when that is safe.
 impl From<WriteBody> for WriteRequest {
     fn from(body: WriteBody) -> Self {
-        Self { body, if_version: None, actor: None, identity: None, reissue_id: None }
+        Self {
+            body,
+            if_version: None,
+            actor: None,
+            identity: None,
+            reissue_id: None,
+            relative_indexes: Vec::new(),
+        }
     }
 }
 
@@ -79,6 +131,6 @@ impl From<WriteBody> for WriteRequest {
 /// [`Rejection::StaleBase`](freshledger_protocol::Rejection::StaleBase).
 impl From<Write> for WriteRequest {
     fn from(Write { request_id, base_size, if_version, actor, body }: Write) -> Self {
-        Self { body, if_version, actor, identity: Some((request_id, base_size)), reissue_id: None }
+        Self { if_version, actor, identity: Some((request_id, base_size)), ..body.into() }
     }
 }

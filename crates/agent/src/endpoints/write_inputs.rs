@@ -13,11 +13,23 @@ pub(crate) struct WriteOptions {
     if_version: IfVersion,
     actor: Optional<Grantee>,
     pub(super) deadline_ms: Deadline,
+    /// The indexes of the changes whose `expires_at` is a duration.
+    relative_indexes: Vec<usize>,
 }
 
 impl WriteOptions {
+    /// Takes the `expires_at` of each of the write's changes, in order.
+    pub(super) fn record_expiries<'a>(
+        &mut self,
+        expiries: impl IntoIterator<Item = Option<&'a Expiry>>,
+    ) {
+        let expiries = expiries.into_iter().enumerate();
+        let relative = expiries.filter(|(_, expiry)| expiry.is_some_and(|it| it.0.is_relative));
+        self.relative_indexes = relative.map(|(index, _)| index).collect();
+    }
+
     pub(super) fn build_request(self, body: WriteBody) -> WriteRequest {
-        let mut request = WriteRequest::from(body);
+        let mut request = WriteRequest::from(body).with_relative_expiries(self.relative_indexes);
         if let Some(version) = self.if_version.0 {
             request = request.if_version(version);
         }
@@ -47,7 +59,8 @@ macro_rules! define_input {
         impl $name {
             pub(super) fn into_parts(self) -> ($($type,)* WriteOptions) {
                 let Self { $($field,)* if_version, actor, deadline_ms } = self;
-                ($($field,)* WriteOptions { if_version, actor, deadline_ms })
+                let relative_indexes = Vec::new();
+                ($($field,)* WriteOptions { if_version, actor, deadline_ms, relative_indexes })
             }
         }
     };
@@ -142,7 +155,7 @@ impl From<DocumentAction> for DocumentChange {
     fn from(action: DocumentAction) -> Self {
         match action {
             DocumentAction::Grant { principal, role, expires_at } => {
-                Self::for_grant(principal.0, role.0, expires_at.0.map(|time| time.0))
+                Self::for_grant(principal.0, role.0, expires_at.0.map(|expiry| expiry.0.time))
             }
             DocumentAction::Revoke { principal } => Self::Revoke(principal.0),
             DocumentAction::Trash {} => Self::Trash,
@@ -158,7 +171,7 @@ impl From<GroupAction> for GroupChange {
     fn from(action: GroupAction) -> Self {
         match action {
             GroupAction::Add { principal, expires_at } => {
-                Self::for_member(principal.0, expires_at.0.map(|time| time.0))
+                Self::for_member(principal.0, expires_at.0.map(|expiry| expiry.0.time))
             }
             GroupAction::Remove { principal } => Self::Remove(principal.0),
         }
@@ -169,12 +182,20 @@ impl WriteInput {
     pub(super) fn into_parts(self) -> (WriteBody, WriteOptions) {
         let (build_body, write): (fn(_) -> _, _) = match self {
             Self::Document(write) => {
-                let (Document(document), actions, options) = write.into_parts();
+                let (Document(document), actions, mut options) = write.into_parts();
+                options.record_expiries(actions.iter().map(|action| match &action.0 {
+                    DocumentAction::Grant { expires_at, .. } => expires_at.0.as_ref(),
+                    _ => None,
+                }));
                 let changes = actions.into_iter().map(|action| action.0.into()).collect();
                 return (WriteBody::Document { document, changes }, options);
             }
             Self::Group(write) => {
-                let (Group(group), actions, options) = write.into_parts();
+                let (Group(group), actions, mut options) = write.into_parts();
+                options.record_expiries(actions.iter().map(|action| match &action.0 {
+                    GroupAction::Add { expires_at, .. } => expires_at.0.as_ref(),
+                    _ => None,
+                }));
                 let changes = actions.into_iter().map(|action| action.0.into()).collect();
                 return (WriteBody::Group { group, changes }, options);
             }

@@ -38,7 +38,8 @@ impl From<Receipt> for WriteOutput {
 }
 
 pub(crate) async fn handle_grant(writer: Writer<'_>, input: GrantInput) -> ApiResult {
-    let (document, principal, role, expires_at, options) = input.into_parts();
+    let (document, principal, role, expires_at, mut options) = input.into_parts();
+    options.record_expiries([expires_at.0.as_ref()]);
     let action = DocumentAction::Grant { principal, role, expires_at };
     writer.change_document((document, options), action.into()).await
 }
@@ -82,7 +83,8 @@ pub(crate) async fn handle_resume_account(writer: Writer<'_>, input: AccountInpu
 }
 
 pub(crate) async fn handle_group_add(writer: Writer<'_>, input: AdditionInput) -> ApiResult {
-    let (group, principal, expires_at, options) = input.into_parts();
+    let (group, principal, expires_at, mut options) = input.into_parts();
+    options.record_expiries([expires_at.0.as_ref()]);
     writer.change_group(group, GroupAction::Add { principal, expires_at }.into(), options).await
 }
 

@@ -1,7 +1,7 @@
 //! The `group` commands.
 
 use clap::{Args, Subcommand};
-use freshledger_protocol::{GroupChange, Identifier, Principal, UnixTime, WriteBody};
+use freshledger_protocol::{GroupChange, Identifier, ParsedExpiry, Principal, WriteBody};
 use serde_json::json;
 
 use super::history::print_history;
@@ -30,7 +30,7 @@ enum GroupCommand {
         change: ChangeArguments,
         /// End the membership at an RFC 3339 time, or after a duration such as 30d; by default it has no end
         #[arg(long, value_name = "WHEN", value_parser = parse_expiry)]
-        expires: Option<UnixTime>,
+        expires: Option<ParsedExpiry>,
     },
     /// Remove a member
     Remove(ChangeArguments),
@@ -72,9 +72,12 @@ pub(crate) fn run_group_command(
 ) -> anyhow::Result<Report> {
     match command {
         GroupCommand::Add { change, expires } => {
-            change_group(&client, &change, |member| GroupChange::for_member(member, expires))
+            let time = expires.map(|expiry| expiry.time);
+            change_group(&client, &change, expires, |member| GroupChange::for_member(member, time))
         }
-        GroupCommand::Remove(arguments) => change_group(&client, &arguments, GroupChange::Remove),
+        GroupCommand::Remove(arguments) => {
+            change_group(&client, &arguments, None, GroupChange::Remove)
+        }
         GroupCommand::RemoveAll(arguments) => run_remove_all(&client, &arguments),
         GroupCommand::List { group } => {
             run_listing(&client, ReadTarget::Group(&Identifier::parse_group(&group)?), is_json)
@@ -91,11 +94,12 @@ pub(crate) fn run_group_command(
 fn change_group(
     client: &ClientArguments,
     ChangeArguments { member, condition }: &ChangeArguments,
+    expiry: Option<ParsedExpiry>,
     build_change: impl FnOnce(Principal) -> GroupChange,
 ) -> anyhow::Result<Report> {
     let group = Identifier::parse_group(&member.group)?;
     let changes = vec![build_change(Principal::parse_account(&member.principal)?)];
-    submit_write(client, condition, WriteBody::Group { group, changes })
+    submit_write(client, condition, WriteBody::Group { group, changes }, expiry)
 }
 
 fn check_membership(

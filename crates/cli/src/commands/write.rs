@@ -5,7 +5,8 @@ use std::str::FromStr;
 use clap::Args;
 use freshledger_client::{Client, Receipt, WriteRequest};
 use freshledger_protocol::{
-    DocumentChange, Identifier, ObjectKey, ObjectStatus, Principal, UnixTime, Version, WriteBody,
+    DocumentChange, Identifier, ObjectKey, ObjectStatus, ParsedExpiry, Principal, Version,
+    WriteBody,
 };
 use serde_json::json;
 
@@ -35,7 +36,7 @@ pub(crate) struct GrantArguments {
     role: String,
     /// End the grant at an RFC 3339 time, or after a duration such as 30d; by default it has no end
     #[arg(long, value_name = "WHEN", value_parser = parse_expiry)]
-    expires: Option<UnixTime>,
+    expires: Option<ParsedExpiry>,
 }
 
 #[derive(Debug, Args)]
@@ -93,8 +94,12 @@ impl FromStr for ExpectedVersion {
 
 pub(crate) fn run_grant(arguments: &GrantArguments) -> anyhow::Result<Report> {
     let principal = Principal::parse_listed(&arguments.principal)?;
-    let change = DocumentChange::for_grant(principal, arguments.role.parse()?, arguments.expires);
-    change_document(&arguments.write, change)
+    let (write, expiry) = (&arguments.write, arguments.expires);
+    let change =
+        DocumentChange::for_grant(principal, arguments.role.parse()?, expiry.map(|it| it.time));
+    let document = parse_document(&write.document)?;
+    let body = WriteBody::Document { document, changes: vec![change] };
+    submit_write(&write.client, &write.condition, body, expiry)
 }
 
 pub(crate) fn run_set_parent(arguments: &SetParentArguments) -> anyhow::Result<Report> {
@@ -112,7 +117,7 @@ pub(crate) fn change_account(
     build_body: fn(Principal) -> WriteBody,
 ) -> anyhow::Result<Report> {
     let body = build_body(Principal::parse_account(&arguments.principal)?);
-    submit_write(&arguments.client, &arguments.condition, body)
+    submit_write(&arguments.client, &arguments.condition, body, None)
 }
 
 pub(crate) fn change_document(
@@ -121,15 +126,18 @@ pub(crate) fn change_document(
 ) -> anyhow::Result<Report> {
     let document = parse_document(&arguments.document)?;
     let body = WriteBody::Document { document, changes: vec![change] };
-    submit_write(&arguments.client, &arguments.condition, body)
+    submit_write(&arguments.client, &arguments.condition, body, None)
 }
 
+/// `expiry` is that of the only change in `body`.
 pub(crate) fn submit_write(
     client: &ClientArguments,
     condition: &WriteCondition,
     body: WriteBody,
+    expiry: Option<ParsedExpiry>,
 ) -> anyhow::Result<Report> {
-    let mut request = WriteRequest::from(body.clone());
+    let relative_index = expiry.filter(|expiry| expiry.is_relative).map(|_| 0);
+    let mut request = WriteRequest::from(body.clone()).with_relative_expiries(relative_index);
     if let Some(ExpectedVersion(version)) = condition.if_version {
         request = request.if_version(version);
     }

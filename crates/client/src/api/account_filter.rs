@@ -88,7 +88,7 @@ impl<'a> WritePipeline<'a> {
                     return Ok(None);
                 }
                 self.obtain_permits(&accounts).await?;
-                self.context.certify_for_caller(request, self.caller_check).await.map(Some)
+                self.context.certify_writes(request, self.build_send_check()).await.map(Some)
             };
             retry.await.map_err(|error| Error::OutcomeUnknown(Box::new(extract_cause(error))))
         }))

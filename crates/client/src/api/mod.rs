@@ -20,6 +20,8 @@ mod target;
 mod write_base;
 mod write_conditions;
 mod write_pipeline;
+mod write_retries;
+mod write_times;
 mod writes;
 
 pub use account_filter::FilterActivation;
@@ -31,6 +33,7 @@ pub use restore::Restored;
 pub use revoke_all::{RevocationSummary, is_fence_principal};
 pub use summaries::ObjectSummary;
 pub use target::TargetStatus;
+pub(crate) use write_times::ReceiptTime;
 pub use writes::Receipt;
 
 /// Returns the results of a batch in which every item has finished.

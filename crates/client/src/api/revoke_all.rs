@@ -114,6 +114,9 @@ impl Client {
             return revocation.revoke_listed_entries(&mut summary).await.map(|()| summary);
         }
         let fence = revocation.commit_fence().await?;
+        // An import's write may expire this long after the last leaf before the fence.
+        let fenced_at = pipeline.read_clocks();
+        let expired_at = deadline.min(fenced_at.instant + CANCELED_WRITE_VALIDITY_MAX);
         if matches!(fence.target, TargetStatus::UnknownDocument | TargetStatus::UnknownGroup) {
             summary.target = fence.target;
         }
@@ -123,7 +126,8 @@ impl Client {
                 return Ok(());
             }
             revocation.check_format_version(fence).await?;
-            pipeline.context.runtime.sleep_until(expired_at).await;
+            let runtime = pipeline.context.runtime;
+            fenced_at.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
             revocation.commit_fence().await?;
             revocation.revoke_listed_entries(&mut summary).await
         };

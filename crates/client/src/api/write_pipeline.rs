@@ -2,20 +2,17 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_protocol::account_filter::FilterChange;
-use freshledger_protocol::limits::SHARD_WRITES_MAX;
+use freshledger_protocol::limits::{CANCELED_WRITE_VALIDITY_MAX, SHARD_WRITES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{
-    FormatVersion, Outcome, Principal, RequestId, ShardId, Write, WriteBody,
-};
+use freshledger_protocol::{Outcome, RequestId, ShardId, Write, WriteBody};
 use freshledger_verifier::{
-    AttemptBase, HistorySearch, PendingWrite, TimeSample, WriteDecision, WriteProof, WriteReceipt,
-    WriteRequest,
+    HistorySearch, PendingWrite, WriteDecision, WriteProof, WriteReceipt, WriteRequest,
 };
+use futures_util::FutureExt;
 use futures_util::future::{join, join_all};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -26,7 +23,7 @@ use super::write_conditions::ConditionResults;
 use super::{Receipt, TargetStatus, unwrap_results, unwrap_single};
 use crate::backoff::Backoff;
 use crate::call::CallContext;
-use crate::client::CallerCheck;
+use crate::clock_reading::ClockReading;
 use crate::shard_growth::RECENT_BASE_AGE;
 use crate::{Client, Error};
 
@@ -44,21 +41,18 @@ pub(super) type IndexedResult = (usize, Result<Receipt, Error>);
 #[derive(Clone, Copy)]
 pub(super) struct WritePipeline<'a> {
     pub(super) context: CallContext<'a>,
-    pub(super) caller_check: Option<&'a Arc<CallerCheck>>,
-    has_first_attempt_expiry: bool,
+    pub(super) client: &'a Client,
+    /// The deadline of `context` on the wall clock.
+    pub(super) wall_deadline: Option<SystemTime>,
     has_exact_ids: bool,
-    actor: Option<&'a Principal>,
 }
 
 impl<'a> WritePipeline<'a> {
     pub(super) fn new(client: &'a Client) -> Self {
-        Self {
-            context: client.begin_call(),
-            caller_check: client.get_caller_check(),
-            has_first_attempt_expiry: client.has_first_attempt_expiry(),
-            has_exact_ids: client.has_exact_ids(),
-            actor: client.get_actor(),
-        }
+        let context = client.begin_call();
+        let timeout_at = ClockReading::new(context.runtime).to_wall_deadline(context.deadline);
+        let wall_deadline = timeout_at.into_iter().chain(client.get_wall_deadline()).min();
+        Self { context, client, wall_deadline, has_exact_ids: client.has_exact_ids() }
     }
 
     /// Returns a pipeline for ids that come from the ledger, and so cannot be mistyped.
@@ -66,8 +60,32 @@ impl<'a> WritePipeline<'a> {
         Self { has_exact_ids: true, ..self }
     }
 
-    pub(super) async fn write_one(self, mut request: WriteRequest) -> Result<Receipt, Error> {
+    pub(super) async fn write_one(self, request: WriteRequest) -> Result<Receipt, Error> {
+        let search = self.prepare_retry_search(&request);
+        self.resolve_refusal(search, self.send_one(request).await).await
+    }
+
+    pub(super) async fn write_many(
+        self,
+        requests: Vec<WriteRequest>,
+    ) -> Vec<Result<Receipt, Error>> {
+        let searches = requests.iter().map(|request| self.prepare_retry_search(request));
+        let searches = Vec::from_iter(searches.enumerate().filter(|(_, search)| search.is_some()));
+        let mut results = self.send_many(requests).await;
+        let resolutions = searches.into_iter().map(|(index, search)| {
+            self.resolve_refusal(search, results[index].clone()).map(move |result| (index, result))
+        });
+        for (index, result) in join_all(Vec::from_iter(resolutions)).await {
+            results[index] = result;
+        }
+        results
+    }
+
+    async fn send_one(self, mut request: WriteRequest) -> Result<Receipt, Error> {
         let shard = self.validate_write(&request)?;
+        if request.has_relative_expiry() {
+            Box::pin(self.context.correct_relative_expiries(&mut request)).await?;
+        }
         if let Some(stray_ids) = self.find_stray_ids(&request) {
             // Boxed, so that this rare path does not enlarge the future of every write.
             Box::pin(self.context.check_stray_ids(stray_ids)).await?;
@@ -88,23 +106,25 @@ impl<'a> WritePipeline<'a> {
         unwrap_single(results).1
     }
 
-    pub(super) async fn write_many(
-        self,
-        mut requests: Vec<WriteRequest>,
-    ) -> Vec<Result<Receipt, Error>> {
+    async fn send_many(self, mut requests: Vec<WriteRequest>) -> Vec<Result<Receipt, Error>> {
         let mut results = vec![None; requests.len()];
         let (mut account_writes, mut writes) = (Vec::new(), Vec::with_capacity(requests.len()));
-        let checks = requests.iter().enumerate().filter_map(|(index, request)| {
-            let check = self.context.check_stray_ids(self.find_stray_ids(request)?);
-            Some(async move { Some((index, check.await.err()?)) })
+        let context = self.halve_timeout();
+        let reading_requests = requests.iter_mut().enumerate().filter(|(_, request)| {
+            request.has_relative_expiry() || self.find_stray_ids(request).is_some()
+        });
+        let preparations = reading_requests.map(|(index, request)| async move {
+            let preparation = async {
+                if request.has_relative_expiry() {
+                    context.correct_relative_expiries(request).await?;
+                }
+                context.check_stray_ids(self.find_stray_ids(request).unwrap_or_default()).await
+            };
+            Some((index, preparation.await.err()?))
         });
         let mut errors =
-            BTreeMap::from_iter(join_all(Vec::from_iter(checks)).await.into_iter().flatten());
-        // An unavailable parent must leave time for the writes that do not need it.
-        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
-        let context =
-            CallContext { deadline: self.context.deadline - half_timeout, ..self.context };
-        errors.extend(context.validate_moves(&mut requests).await);
+            BTreeMap::from_iter(join_all(Vec::from_iter(preparations)).await.into_iter().flatten());
+        errors.extend(self.halve_timeout().validate_moves(&mut requests).await);
         for (index, request) in requests.into_iter().enumerate() {
             match errors.remove(&index).map_or_else(|| self.validate_write(&request), Err) {
                 Ok(shard) if is_account_write(request.body()) => {
@@ -122,8 +142,15 @@ impl<'a> WritePipeline<'a> {
         unwrap_results(results)
     }
 
+    /// Returns the context for reads that precede a batch's writes. An unavailable shard must leave
+    /// time for the writes that do not need it.
+    fn halve_timeout(self) -> CallContext<'a> {
+        let half_timeout = (self.context.deadline - self.context.runtime.get_time()) / 2;
+        CallContext { deadline: self.context.deadline - half_timeout, ..self.context }
+    }
+
     pub(super) fn begin_write(self, index: usize, mut request: WriteRequest) -> PendingWrite {
-        self.actor.inspect(|actor| request.set_default_actor(actor));
+        self.client.get_actor().inspect(|actor| request.set_default_actor(actor));
         PendingWrite::new(index, request)
     }
 
@@ -143,7 +170,7 @@ impl<'a> WritePipeline<'a> {
         (!self.has_exact_ids).then(|| list_stray_ids(request.body())).filter(|ids| !ids.is_empty())
     }
 
-    fn validate_write(self, request: &WriteRequest) -> Result<ShardId, Error> {
+    pub(super) fn validate_write(self, request: &WriteRequest) -> Result<ShardId, Error> {
         let body = request.body();
         body.validate()?;
         FilterChange::validate_absence(body)?;
@@ -163,21 +190,30 @@ impl<'a> WritePipeline<'a> {
         let mut rejection_count = 0;
         let mut expired_at = None;
         let mut base_age_max = self.context.compute_first_base_age_max(shard, queue.len());
+        let ledger_deadline_ms = self.find_ledger_deadline(shard);
+        let [first_reading, mut received_at] = [self.read_clocks(); 2];
         while !queue.is_empty() {
             let mut chunk: Vec<_> = queue.drain(..count_chunk_writes(&queue, count_max)).collect();
             let (sender, result_count) = (self.with_class_of(&chunk), results.len());
-            let started_at = self.context.runtime.get_time();
+            let started_at = self.read_clocks();
+            if chunk.iter().any(PendingWrite::is_fixed_reissue) {
+                results.extend(Box::pin(sender.remove_repeated_reissues(&mut chunk)).await);
+            }
             let ConditionResults { errors, fresh_size } =
                 sender.context.prove_conditions(&mut chunk).await;
             results.extend(errors.into_iter().map(|(index, error)| (index, Err(error))));
             if chunk.is_empty() {
                 continue;
             }
-            let sent = sender.send_chunk(shard, &mut chunk, fresh_size, base_age_max).await;
+            let sent =
+                sender.send_chunk(shard, &mut chunk, fresh_size, base_age_max, received_at).await;
             let (proofs, is_base_recent) =
                 sent.unwrap_or_else(|error| (vec![Err(error); chunk.len()], false));
-            let attempt = started_at..self.context.runtime.get_time();
-            self.record_time_sample(shard, &proofs, attempt.clone());
+            received_at = self.read_clocks();
+            let attempt = started_at.instant..received_at.instant;
+            let last_receipt = proofs.last().and_then(find_receipt);
+            last_receipt
+                .inspect(|it| self.record_receipt_time(shard, *it, started_at..received_at));
             // Without an expiry, only attempts in quick succession get past an object's narrowings.
             let counts_rejection = match rejection_count < IMMEDIATE_REISSUE_COUNT {
                 true => is_base_recent,
@@ -189,17 +225,13 @@ impl<'a> WritePipeline<'a> {
                 if matches!(proof, Err(Error::OutcomeUnknown(_))) {
                     expired_at = expired_at.max(pending.expired_at());
                 }
-                let index = pending.index();
-                match proof.map(|proof| pending.handle_proof(proof, attempt.clone())) {
-                    Ok(WriteDecision::Applied { receipt, size }) => {
-                        results
-                            .push((index, Ok(build_receipt(shard, size, receipt, pending.body()))));
+                let receipt = find_receipt(&proof);
+                match decide_write(shard, &mut pending, proof, attempt.clone()) {
+                    Some(result) => results.push((pending.index(), result)),
+                    None => {
+                        self.limit_deadline(ledger_deadline_ms, receipt, attempt.end);
+                        queue.push_front(pending);
                     }
-                    Ok(WriteDecision::Rejected(cause)) => {
-                        results.push((index, Err(Error::Rejected(cause))))
-                    }
-                    Ok(WriteDecision::Reissue) => queue.push_front(pending),
-                    Err(error) => results.push((index, Err(error))),
                 }
             }
             let is_rejected = results.len() == result_count;
@@ -214,35 +246,16 @@ impl<'a> WritePipeline<'a> {
                 base_age_max = Duration::ZERO;
                 self.context
                     .runtime
-                    .sleep_until(self.compute_reissue_time(started_at, rejection_count))
+                    .sleep_until(self.compute_reissue_time(attempt.start, rejection_count))
                     .await;
             }
         }
         // No write of this call may follow a narrowing that begins after the call has returned.
         if let Some(expired_at) = expired_at {
-            self.context.runtime.sleep_until(expired_at).await;
+            let runtime = self.context.runtime;
+            first_reading.sleep_until(runtime, expired_at, CANCELED_WRITE_VALIDITY_MAX).await;
         }
         results
-    }
-
-    fn record_time_sample(self, shard: ShardId, proofs: &[ProofResult], attempt: Range<Instant>) {
-        let Some(Ok(WriteProof::Logged { receipt, .. })) = proofs.last() else { return };
-        let sample = Some(TimeSample::new(receipt.timestamp_ms, attempt));
-        let mut trust = self.context.state.trust.lock();
-        if receipt.format_version >= FormatVersion::V3 {
-            trust.cell_samples[self.context.state.get_cell_index(shard)].clone_from(&sample);
-        }
-        trust.time_sample = sample;
-    }
-
-    fn build_attempt_base(self, shard: ShardId, size: u64, is_recent: bool) -> AttemptBase {
-        let trust = self.context.state.trust.lock();
-        AttemptBase {
-            size,
-            is_recent,
-            time_sample: trust.time_sample.clone().filter(|_| self.has_first_attempt_expiry),
-            cell_sample: trust.cell_samples[self.context.state.get_cell_index(shard)].clone(),
-        }
     }
 
     /// The delay starts at the latency of the attempt since `started_at`, because conflicts grow with
@@ -268,13 +281,15 @@ impl<'a> WritePipeline<'a> {
     }
 
     /// Performs one attempt of each write of `chunk`. Returns their proofs, and whether the base
-    /// was recent. `fresh_size` is from a head that was certified for this attempt.
+    /// was recent. `fresh_size` is from a head that was certified for this attempt. No write of
+    /// `chunk` was rejected after `rejected_by`.
     async fn send_chunk(
         self,
         shard: ShardId,
         chunk: &mut [PendingWrite],
         fresh_size: Option<u64>,
         base_age_max: Duration,
+        rejected_by: ClockReading,
     ) -> Result<(Vec<ProofResult>, bool), Error> {
         let (size, cached_age) = match fresh_size {
             Some(size) => (size, None),
@@ -286,12 +301,17 @@ impl<'a> WritePipeline<'a> {
         let is_fetched = cached_age.is_none();
         let is_recent = cached_age.is_none_or(|age| age < RECENT_BASE_AGE);
         let mut generator = self.create_generator();
+        let (base, now) = self.build_attempt_base(shard, size, is_recent);
+        let age_max = now.compute_elapsed_min(rejected_by);
+        if age_max < now.instant - rejected_by.instant {
+            chunk.iter_mut().for_each(|pending| pending.limit_rejection_age(now.instant, age_max));
+        }
         PendingWrite::begin_attempts(
             chunk,
-            &self.build_attempt_base(shard, size, is_recent),
-            self.context.runtime.get_time(),
-            self.context.deadline,
-            || self.caller_check.is_none_or(|is_caller_waiting| is_caller_waiting()),
+            &base,
+            now.instant,
+            now.limit_deadline(self.context.deadline, self.wall_deadline),
+            || self.client.get_caller_check().is_none_or(|is_caller_waiting| is_caller_waiting()),
             move || RequestId(generator.random()),
         )?;
         let build_request = || ShardRequest {
@@ -300,7 +320,7 @@ impl<'a> WritePipeline<'a> {
         };
         let context =
             CallContext { has_started: self.context.has_started || is_fetched, ..self.context };
-        let mut results = context.certify_for_caller(build_request(), self.caller_check).await?;
+        let mut results = context.certify_writes(build_request(), self.build_send_check()).await?;
         if let Some(retry) = self.retry_unlogged_deletions(chunk, &results, build_request) {
             results = retry.await?.unwrap_or(results);
         }
@@ -338,6 +358,27 @@ impl<'a> WritePipeline<'a> {
     }
 }
 
+/// Returns the result of `pending`, or `None` if it is to be reissued.
+fn decide_write(
+    shard: ShardId,
+    pending: &mut PendingWrite,
+    proof: ProofResult,
+    attempt: Range<Instant>,
+) -> Option<Result<Receipt, Error>> {
+    match proof.map(|proof| pending.handle_proof(proof, attempt)) {
+        Ok(WriteDecision::Applied { receipt, size }) => {
+            Some(Ok(build_receipt(shard, size, receipt, pending.body())))
+        }
+        Ok(WriteDecision::Rejected(cause)) => Some(Err(Error::Rejected(cause))),
+        Ok(WriteDecision::Reissue) => None,
+        Err(error) => Some(Err(error)),
+    }
+}
+
+fn find_receipt(proof: &ProofResult) -> Option<WriteReceipt> {
+    if let Ok(WriteProof::Logged { receipt, .. }) = proof { Some(*receipt) } else { None }
+}
+
 /// Returns whether the write of `proof` was ordered without an expiry that counted.
 fn has_expired(proof: &ProofResult) -> bool {
     matches!(proof, Ok(WriteProof::Logged { receipt, .. })
@@ -348,7 +389,12 @@ fn is_account_write(body: &WriteBody) -> bool {
     matches!(body, WriteBody::ResumeAccount(_)) || body.find_disabled_account().is_some()
 }
 
-fn build_receipt(shard: ShardId, size: u64, receipt: WriteReceipt, body: &WriteBody) -> Receipt {
+pub(super) fn build_receipt(
+    shard: ShardId,
+    size: u64,
+    receipt: WriteReceipt,
+    body: &WriteBody,
+) -> Receipt {
     let WriteReceipt { leaf_index, outcome, is_first_write, .. } = receipt;
     let target = TargetStatus::new(body, outcome, is_first_write);
     Receipt { shard, leaf_index, size, is_changed: outcome == Outcome::Changed, target }

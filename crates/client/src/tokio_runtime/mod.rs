@@ -7,7 +7,7 @@ mod fork_reports;
 mod lookup;
 
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Instant, SystemTime};
 
 use futures_util::future::BoxFuture;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -45,6 +45,10 @@ fn generate_seed() -> [u8; 32] {
 impl Runtime for TokioRuntime {
     fn get_time(&self) -> Instant {
         tokio::time::Instant::now().into()
+    }
+
+    fn get_wall_time(&self) -> Option<SystemTime> {
+        Some(SystemTime::now())
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

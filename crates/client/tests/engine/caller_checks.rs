@@ -19,7 +19,8 @@ fn start_deletion(harness: &mut Harness) -> (CallResult<Result<Receipt, Error>>,
     (result, is_waiting)
 }
 
-fn build_harness() -> Harness {
+/// Returns a client that has a base and a receipt for document 0.
+pub(crate) fn build_harness() -> Harness {
     let mut harness = Harness::new(0);
     let _result =
         harness.start_call(async |client| client.revoke(&build_id(0), &build_user(0)).await);
@@ -28,7 +29,7 @@ fn build_harness() -> Harness {
 }
 
 /// Closes every connection, and refuses new ones.
-fn stop_nodes(harness: &mut Harness) {
+pub(crate) fn stop_nodes(harness: &mut Harness) {
     harness.states = [NodeState::RefusesConnections; _];
     for node in Vec::from_iter(harness.connections.keys().copied()) {
         harness.reset_connection(node);

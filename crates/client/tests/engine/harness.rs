@@ -139,7 +139,7 @@ pub(crate) struct Harness {
     pub(crate) handshake_count: usize,
     pub(crate) discovery_count: usize,
     pub(crate) engine: Engine,
-    runtime: Arc<VirtualRuntime>,
+    pub(crate) runtime: Arc<VirtualRuntime>,
     executor: Executor,
     /// Every socket, with its next event.
     sockets: BTreeMap<NodeId, Option<(Instant, SocketEvent)>>,

@@ -3,6 +3,7 @@
 mod ancestor_hints;
 mod batches;
 mod caller_checks;
+mod clock_faults;
 mod connections;
 mod credits;
 mod failover;
@@ -18,4 +19,5 @@ mod runtime;
 mod slow_nodes;
 mod suspensions;
 mod write_conditions;
+mod write_retries;
 mod writes;

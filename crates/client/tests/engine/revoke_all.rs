@@ -163,3 +163,25 @@ fn each_listing_follows_a_fence_and_no_listed_id_is_read_again() {
     assert_eq!(Vec::from_iter(requests.iter().map(count_writes)), [0, 1, 0, 1, 0, 1, 0]);
     assert_eq!(result.take().unwrap().unwrap().revoked_count, 1);
 }
+
+#[test]
+fn second_pass_waits_from_the_first_fence_however_slow_that_was() {
+    let mut harness = Harness::new(0);
+    let result = start_revoke_all(&mut harness);
+    harness.advance_ms(5);
+    answer_passes(&mut harness, |_| {});
+    assert!(result.take().unwrap().is_ok());
+}
+
+#[test]
+fn jump_of_the_monotonic_clock_does_not_shorten_the_wait_for_the_second_pass() {
+    let mut harness = Harness::new(0);
+    let result = start_revoke_all(&mut harness);
+    harness.answer_requests();
+    harness.runtime.shift_wall_time(-500);
+    harness.advance_ms(VALIDITY_MS + 499);
+    assert!(harness.requests.is_empty());
+    harness.advance_ms(1);
+    harness.answer_requests();
+    assert!(result.take().unwrap().is_ok());
+}

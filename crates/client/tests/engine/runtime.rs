@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant, SystemTime};
 
 use freshledger_client::engine::{Runtime, Step};
 use futures_util::StreamExt;
@@ -17,6 +17,7 @@ use rand::{RngExt, SeedableRng};
 
 struct Clock {
     now: Instant,
+    wall_time: SystemTime,
     timers: Vec<(Instant, Waker)>,
 }
 
@@ -29,7 +30,11 @@ pub(crate) struct VirtualRuntime {
 impl VirtualRuntime {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
-            clock: Arc::new(Mutex::new(Clock { now: Instant::now(), timers: Vec::new() })),
+            clock: Arc::new(Mutex::new(Clock {
+                now: Instant::now(),
+                wall_time: SystemTime::now(),
+                timers: Vec::new(),
+            })),
             rng: Mutex::new(SmallRng::seed_from_u64(seed)),
             steps: Mutex::default(),
         }
@@ -39,9 +44,16 @@ impl VirtualRuntime {
         self.clock.lock().timers.iter().map(|(deadline, _)| *deadline).min()
     }
 
+    pub(crate) fn shift_wall_time(&self, offset_ms: i64) {
+        let (time, offset) =
+            (&mut self.clock.lock().wall_time, Duration::from_millis(offset_ms.unsigned_abs()));
+        *time = if offset_ms < 0 { *time - offset } else { *time + offset };
+    }
+
     pub(crate) fn set_time(&self, now: Instant) {
         let mut clock = self.clock.lock();
-        clock.now = now;
+        let elapsed = now - std::mem::replace(&mut clock.now, now);
+        clock.wall_time += elapsed;
         let expired = clock.timers.extract_if(.., |(deadline, _)| *deadline <= now);
         expired.for_each(|(_, waker)| waker.wake());
     }
@@ -50,6 +62,10 @@ impl VirtualRuntime {
 impl Runtime for VirtualRuntime {
     fn get_time(&self) -> Instant {
         self.clock.lock().now
+    }
+
+    fn get_wall_time(&self) -> Option<SystemTime> {
+        Some(self.clock.lock().wall_time)
     }
 
     fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {

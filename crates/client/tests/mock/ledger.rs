@@ -42,7 +42,7 @@ pub(crate) struct Shard {
     log: MemoryLog,
     clock: Clock,
     /// The origin of the leaves' timestamps.
-    created_at: Instant,
+    pub(crate) created_at: Instant,
     pub(crate) format_version: FormatVersion,
 }
 

@@ -1,0 +1,134 @@
+//! The times that limit a write, each by more than one clock.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use freshledger_protocol::{FormatVersion, Read, ShardId, UnixTime};
+use freshledger_verifier::{AttemptBase, CallEnded, TimeSample, WriteReceipt, WriteRequest};
+
+use super::write_pipeline::WritePipeline;
+use crate::Error;
+use crate::call::CallContext;
+use crate::clock_reading::ClockReading;
+use crate::job::SendCheck;
+
+/// The timestamp of a leaf whose write was sent and proven within `attempt`.
+#[derive(Clone)]
+pub(crate) struct ReceiptTime {
+    timestamp_ms: u64,
+    attempt: Range<ClockReading>,
+}
+
+impl ReceiptTime {
+    fn to_sample(&self, now: ClockReading) -> TimeSample {
+        let Range { start, end } = self.attempt;
+        let mut sample = TimeSample::new(self.timestamp_ms, start.instant..end.instant);
+        sample.limit_age(now.instant, now.compute_elapsed_min(end));
+        sample
+    }
+
+    /// Returns the latest time that the ledger's clock can show when the wall clock shows `time`.
+    fn find_ledger_time(&self, time: SystemTime) -> Option<u64> {
+        let age = time.duration_since(self.attempt.start.wall_time?).unwrap_or_default();
+        self.timestamp_ms.checked_add(age.as_millis().try_into().ok()?)
+    }
+}
+
+impl WritePipeline<'_> {
+    pub(super) fn read_clocks(self) -> ClockReading {
+        ClockReading::new(self.context.runtime)
+    }
+
+    /// Returns the test before each send of an attempt.
+    pub(super) fn build_send_check(self) -> Box<SendCheck> {
+        let (runtime, wall_deadline) = (self.client.clone_runtime(), self.wall_deadline);
+        let caller_check = self.client.get_caller_check().map(Arc::clone);
+        Box::new(move || {
+            if caller_check.as_ref().is_some_and(|is_caller_waiting| !is_caller_waiting()) {
+                return Err(CallEnded::CallerLeft);
+            }
+            match runtime.get_wall_time().zip(wall_deadline) {
+                Some((now, deadline)) if now >= deadline => Err(CallEnded::DeadlinePassed),
+                _ => Ok(()),
+            }
+        })
+    }
+
+    /// Returns the deadline from [`Client::with_deadline`](crate::Client::with_deadline) as a leaf
+    /// timestamp. Without a receipt from the cell, it assumes that both clocks agree.
+    pub(super) fn find_ledger_deadline(self, shard: ShardId) -> Option<u64> {
+        let (state, deadline) = (self.context.state, self.client.get_wall_deadline()?);
+        match &state.trust.lock().cell_samples[state.get_cell_index(shard)] {
+            Some(sample) => sample.find_ledger_time(deadline),
+            None => Some(UnixTime::from(deadline).0),
+        }
+    }
+
+    /// Ends the call no later than `ledger_deadline_ms`, by the leaf of a `rejection` that has arrived
+    /// at `received_at`. Only that leaf shows a pause in which both of the host's clocks stood still.
+    pub(super) fn limit_deadline(
+        &mut self,
+        ledger_deadline_ms: Option<u64>,
+        rejection: Option<WriteReceipt>,
+        received_at: Instant,
+    ) {
+        let Some((deadline_ms, rejection)) = ledger_deadline_ms.zip(rejection) else { return };
+        let remaining_ms = deadline_ms.saturating_sub(rejection.timestamp_ms);
+        if let Some(deadline) = received_at.checked_add(Duration::from_millis(remaining_ms)) {
+            self.context.deadline = self.context.deadline.min(deadline);
+        }
+    }
+
+    pub(super) fn record_receipt_time(
+        self,
+        shard: ShardId,
+        receipt: WriteReceipt,
+        attempt: Range<ClockReading>,
+    ) {
+        let sample = Some(ReceiptTime { timestamp_ms: receipt.timestamp_ms, attempt });
+        let mut trust = self.context.state.trust.lock();
+        if receipt.format_version >= FormatVersion::V3 {
+            trust.cell_samples[self.context.state.get_cell_index(shard)].clone_from(&sample);
+        }
+        trust.time_sample = sample;
+    }
+
+    /// Returns the base with its samples, and the time at which they have their ages.
+    pub(super) fn build_attempt_base(
+        self,
+        shard: ShardId,
+        size: u64,
+        is_recent: bool,
+    ) -> (AttemptBase, ClockReading) {
+        let (time_sample, cell_sample) = {
+            let trust = self.context.state.trust.lock();
+            let cell_index = self.context.state.get_cell_index(shard);
+            (trust.time_sample.clone(), trust.cell_samples[cell_index].clone())
+        };
+        let time_sample = time_sample.filter(|_| self.client.has_first_attempt_expiry());
+        let now = self.read_clocks();
+        let [time_sample, cell_sample] =
+            [time_sample, cell_sample].map(|sample| sample.map(|it| it.to_sample(now)));
+        (AttemptBase { size, is_recent, time_sample, cell_sample }, now)
+    }
+}
+
+impl CallContext<'_> {
+    /// Moves the relative expiries of `request` back by as much as this host's clock is ahead of the
+    /// signers'. A clock that is behind only ends access early.
+    pub(super) async fn correct_relative_expiries(
+        self,
+        request: &mut WriteRequest,
+    ) -> Result<(), Error> {
+        let (started_at, host_time) = (self.runtime.get_time(), self.runtime.get_unix_time());
+        let read = Read::Time { object: request.body().compute_object_key() };
+        if let Some(signers_time) = self.read_one(read).await?.signers_time() {
+            let (now, duration) =
+                (self.runtime.get_unix_time(), self.runtime.get_time() - started_at);
+            self.state.clock_alert.compare_clocks(signers_time, now, duration);
+            request.advance_relative_expiries(host_time.0.saturating_sub(signers_time.0));
+        }
+        Ok(())
+    }
+}

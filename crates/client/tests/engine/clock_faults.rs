@@ -1,0 +1,99 @@
+//! Grants of a client whose monotonic clock stops or jumps.
+
+use std::time::Duration;
+
+use freshledger_client::engine::Runtime;
+use freshledger_client::{Error, Receipt, Unavailable};
+use freshledger_protocol::limits::ATTEMPT_LIFETIME_MAX;
+use freshledger_protocol::{DocumentChange, RequestId, WriteBody};
+
+use crate::caller_checks::{build_harness, stop_nodes};
+use crate::harness::{Harness, NodeState, Received};
+use crate::ledger::{build_grant, build_id, build_user};
+use crate::runtime::CallResult;
+
+const DEADLINE_MS: u64 = 3_000;
+
+fn start_grant(harness: &mut Harness) -> CallResult<Result<Receipt, Error>> {
+    let deadline = harness.runtime.get_time() + Duration::from_millis(DEADLINE_MS);
+    harness.start_call(async move |client| {
+        client.with_deadline(deadline).write(build_grant(0, 1)).await
+    })
+}
+
+fn revoke_user(harness: &mut Harness, user_index: usize) {
+    let changes = vec![DocumentChange::Revoke(build_user(user_index))];
+    harness.ledger.write(WriteBody::Document { document: build_id(0), changes });
+}
+
+fn get_request_id(request: &Received) -> RequestId {
+    request.list_shard_requests()[0].writes[0].request_id
+}
+
+/// Advances the ledger's clock, but not the client's monotonic one.
+fn shift_ledger_time(harness: &mut Harness, offset_ms: u64) {
+    for shard in &mut harness.ledger.shards {
+        shard.created_at -= Duration::from_millis(offset_ms);
+    }
+}
+
+#[test]
+fn grant_is_not_sent_after_a_suspend_beyond_its_deadline() {
+    let mut harness = build_harness();
+    stop_nodes(&mut harness);
+    let result = start_grant(&mut harness);
+    harness.runtime.shift_wall_time(DEADLINE_MS as i64);
+    harness.states = [NodeState::Live; _];
+    for _ in 0..DEADLINE_MS / 100 {
+        harness.advance_ms(50);
+        harness.answer_requests();
+    }
+    assert_eq!(result.take(), Some(Err(Unavailable::DeadlinePassed.into())));
+}
+
+#[test]
+fn rejection_that_is_stamped_after_the_deadline_is_not_reissued() {
+    let mut harness = build_harness();
+    let result = start_grant(&mut harness);
+    // Both of the client's clocks stand still.
+    shift_ledger_time(&mut harness, DEADLINE_MS + 1);
+    revoke_user(&mut harness, 1);
+    assert_eq!(harness.answer_requests().len(), 1);
+    assert_eq!(result.take(), Some(Err(Unavailable::DeadlinePassed.into())));
+}
+
+#[test]
+fn expiry_of_a_reissue_precedes_the_deadline_after_a_suspend() {
+    let mut harness = build_harness();
+    let (_result, request) = (start_grant(&mut harness), harness.take_request());
+    // Only the wall clock shows the suspend, because the rejection is stamped before it.
+    revoke_user(&mut harness, 1);
+    let rejection = harness.build_response(&request);
+    harness.runtime.shift_wall_time(DEADLINE_MS as i64 - 80);
+    harness.send_response(&request, rejection, None);
+    assert!(!get_request_id(&harness.take_request()).is_unexpired_at(0));
+}
+
+#[test]
+fn jump_of_the_monotonic_clock_prolongs_no_attempt() {
+    const JUMP_MS: u64 = 900;
+    let mut harness = build_harness();
+    harness.advance_ms(JUMP_MS);
+    harness.runtime.shift_wall_time(-(JUMP_MS as i64));
+    let (_result, request) = (start_grant(&mut harness), harness.take_request());
+    // The last receipt was stamped at 0, and no time has really passed since.
+    let lifetime_ms = ATTEMPT_LIFETIME_MAX.as_millis() as u64;
+    assert_eq!(get_request_id(&request).get_send_time_at(lifetime_ms - 1), Some(0));
+}
+
+/// A known failure: see `journal/client-clock-faults.md`.
+#[test]
+#[should_panic(expected = "the late grant was applied")]
+fn grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied() {
+    let mut harness = Harness::new(0);
+    let result = start_grant(&mut harness);
+    shift_ledger_time(&mut harness, DEADLINE_MS + 1);
+    revoke_user(&mut harness, 1);
+    harness.answer_requests();
+    assert!(result.take().unwrap().is_err(), "the late grant was applied");
+}

@@ -1,0 +1,48 @@
+# Late grants through a client's stopped or jumping clock
+
+Found by independent models, on real processes whose clocks a preloaded library shifted.
+
+## How it showed
+
+1. **The monotonic clock stops, as in a suspend.** The agent sent a grant and a deletion 4.8 s after `deadline_ms`. A reissue's expiry
+   lay beyond the deadline. A server with `with_deadline` and `with_caller_check` undid a revocation.
+2. **Both clocks stop, as in a paused virtual machine.** The agent held a `stale_base` receipt that was stamped 5 s after
+   `deadline_ms`, and reissued the grant over the revocation.
+3. **The monotonic clock jumps forward.** A killed agent's grant followed `revoke-all` by seconds, and made a document public.
+
+## Cause
+
+Every rule used `Instant` alone. A deadline was one, and a send time or an expiry added a receipt's monotonic age to its timestamp.
+The waits of `revoke-all` and of an unknown outcome ended on that clock too.
+
+## Fix
+
+Each rule takes the clock that errs on its safe side (`clock_reading.rs`, `api/write_times.rs`).
+
+1. A write's deadline is also kept on the wall clock. The earlier of the two limits each expiry, and is tested before each send.
+2. An explicit deadline is converted to ledger time by the cell's last receipt, or else by assuming that the clocks agree. A
+   rejection's timestamp then shortens or ends the call. A plain timeout is exempt, or a command on a host with a slow clock could
+   never reissue.
+3. A receipt's age is the smaller of its two ages. Both waits continue until the wall clock agrees, for at most 650 ms more.
+
+`revoke-all` also counts its wait from its first fence and not from its start, which an import's expiries need.
+
+A simulated runtime has no `get_wall_time`, so the simulators run as before, and do not exercise these rules.
+
+## What remains
+
+If both clocks stop before the base is fetched, and the caller's disconnect is lost as well, the first attempt succeeds on a base
+from after the deadline. Nothing that the client receives before that has a time. Closing it takes a deadline in the write that the
+leader enforces, which is a new format, or a read of the signers' time before every such write.
+`grant_whose_base_is_fetched_after_both_clocks_stood_still_is_not_applied` is expected to fail. Two clocks that jump forward together
+still overstate a send time.
+
+## Tests
+
+`crates/client/tests/engine/clock_faults.rs`, and the last two tests of `revoke_all.rs` beside it.
+
+## Cost
+
+A few more clock reads and one allocation for each attempt. A forward step of the wall clock can end the writes in progress. With an
+explicit deadline, the first rejection after a step of the ledger's clock, or on a slow host that has no receipt yet, ends that call
+as unavailable. `revoke-all` takes one write's latency longer.
