@@ -292,10 +292,9 @@ impl Engine {
         if Arc::ptr_eq(&previous, &self.credential) {
             return;
         }
-        for member in self.context.state.get_manifest().members() {
-            if self.cells.iter_mut().any(|cell| cell.pool.find_connection(member.id).is_some()) {
-                self.handle_failure(member.id, "the client has a new credential");
-            }
+        let nodes = self.cells.iter().flat_map(|cell| cell.pool.list_connected_nodes());
+        for node in Vec::from_iter(nodes) {
+            self.handle_failure(node, "the client has a new credential");
         }
     }
 

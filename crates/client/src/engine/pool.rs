@@ -82,8 +82,7 @@ impl Pool {
             &mut context.rng,
         );
         self.stop_connector(context);
-        let nodes = self.connections.iter().map(|connection| connection.node);
-        nodes.filter(|node| self.find_member(*node).is_none()).collect()
+        self.list_connected_nodes().filter(|node| self.find_member(*node).is_none()).collect()
     }
 
     pub(super) fn find_member(&self, node: NodeId) -> Option<&Endpoint> {
@@ -92,6 +91,11 @@ impl Pool {
 
     pub(super) fn find_connection(&mut self, node: NodeId) -> Option<&mut Connection> {
         self.connections.iter_mut().find(|connection| connection.node == node)
+    }
+
+    /// Lists the connected nodes, which may be learners.
+    pub(super) fn list_connected_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.connections.iter().map(|connection| connection.node)
     }
 
     pub(super) fn find_connector(&mut self) -> Option<&mut Connector> {
