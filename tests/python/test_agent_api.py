@@ -107,7 +107,12 @@ def test_narrowing_that_stray_characters_would_make_miss_is_refused(agent, docum
     ]:
         assert "nothing was written" in agent.post(path, 400, **fields)["message"]
     writes = [{"kind": "delete_account", "account": f"{user}{stray}"} for stray in ("\xa0", "-2")]
-    refused, saved = agent.post("/v1/writes", 400, writes=writes)["results"]
+    refusal = agent.post("/v1/writes", 400, writes=writes)
+    assert refusal["error"] == "bad_input"
+    assert refusal["message"].startswith("writes[0]")
+    assert agent.post("/v1/account-status", principal=f"{user}-2")["status"] == "active"
+    revocation = build_write(document, {"action": "revoke", "principal": f"{user} "})
+    refused, saved = agent.post("/v1/writes", 400, writes=[revocation, writes[1]])["results"]
     assert (refused["error"], saved["changed"]) == ("bad_input", True)
 
     assert agent.post("/v1/writes", writes=writes, exact_ids=True)["results"][0]["changed"]
@@ -289,6 +294,7 @@ def test_reconcile_reports_what_the_cursor_missed(agent, document):
         "deleted": [deleted],
         "trashed": [trashed],
         "changed": [changed],
+        "document_count": 5,
         "unknown_count": 1,
     }
     request = {"documents": [*documents, document], "since": cursor}
@@ -305,7 +311,7 @@ def test_reconcile_reports_what_the_cursor_missed(agent, document):
 def test_reconcile_without_a_cursor_returns_only_what_it_computed(agent, document, fields):
     agent.post("/v1/delete", document=document)
     result = agent.post("/v1/reconcile", documents=[document], **fields)
-    assert result == {"deleted": [document], "trashed": [], "unknown_count": 0}
+    assert result == {"deleted": [document], "trashed": [], "document_count": 1, "unknown_count": 0}
 
 
 def test_reconcile_of_a_wrong_list_keeps_the_cursor(agent, document):
