@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshledger_client::{Client, Error, ForkEvidence};
+use freshledger_client::{CheckResult, Client, Error, ForkEvidence};
 use freshledger_protocol::ShardId;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::error::ApiError;
+use crate::error::{ApiError, ErrorKind};
 use crate::restore::Restore;
 
 /// An unavailable shard fails only at the client's timeout, but a refused credential fails at once.
@@ -133,12 +133,24 @@ impl Readiness {
     }
 
     /// Makes the agent unready until it exits, if `error` proves a fork or rollback.
+    /// A refusal starts a probe, which tells a refused credential from a role that is too low.
     pub(crate) fn record_error(&self, error: &ApiError) {
+        if error.kind == ErrorKind::Unauthorized {
+            self.polled.notify_one();
+        }
         let Some(evidence) = &error.fork else { return };
         // The lock is held so that nobody learns of the fork before its evidence is stored.
         let mut forked_shards = self.forked_shards.lock();
         if forked_shards.insert(evidence.heads().larger().shard) {
             (self.fork_handler)(evidence);
+        }
+    }
+
+    /// Every role may check, so a refused check needs no probe.
+    pub(crate) fn record_checks(&self, results: &[Result<CheckResult, Error>]) {
+        let mut errors = results.iter().filter_map(|result| result.as_ref().err());
+        if let Some(error) = errors.find(|error| matches!(error, Error::Unauthorized(_))) {
+            self.progress.send_modify(|it| it.credential_error = Some(error.to_string()));
         }
     }
 

@@ -1,8 +1,8 @@
 //! Builds HTTP responses.
 
 use bytes::Bytes;
-use futures_util::FutureExt;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, Either, Full, StreamBody};
 use hyper::StatusCode;
 use hyper::body::Frame;
@@ -39,8 +39,11 @@ pub(crate) fn build_full_response(
     build_response(status, media_type, Either::Left(Full::new(bytes.into())))
 }
 
-pub(crate) fn build_stream_response(frames: FrameStream) -> Response {
-    build_response(StatusCode::OK, "application/x-ndjson", Either::Right(StreamBody::new(frames)))
+/// Waits for the first of `frames`, so that an error at the start still gets its status.
+pub(crate) async fn start_stream_response(mut frames: FrameStream) -> ApiResult {
+    let frames = stream::iter(frames.try_next().await?.map(Ok)).chain(frames).boxed();
+    let body = Either::Right(StreamBody::new(frames));
+    Ok(build_response(StatusCode::OK, "application/x-ndjson", body))
 }
 
 /// Bytes that hold a permit until the HTTP server has written them.

@@ -109,6 +109,20 @@ impl<'a, Tag, T> Call<'a, Tag, T> {
         self.pending_count += 1;
     }
 
+    /// Returns the index that the next job gets.
+    pub(crate) fn get_job_count(&self) -> usize {
+        self.tags.len()
+    }
+
+    /// Returns the shard of the job at `index`, unless its result was received.
+    pub(crate) fn find_pending_shard(&self, index: usize) -> Option<ShardId> {
+        self.tags[index].as_ref().map(|(shard, _)| *shard)
+    }
+
+    pub(crate) fn has_pending_job(&self) -> bool {
+        self.pending_count > 0
+    }
+
     /// Removes the jobs that have not started. The caller must submit them.
     pub(crate) fn take_step(&mut self) -> Step {
         let is_first = !std::mem::replace(&mut self.context.has_started, true);

@@ -31,6 +31,7 @@ mod trace;
 pub use api::{
     AncestorHeaders, FilterActivation, LeafPage, ListingStream, ObjectSummary, Receipt, Restored,
     RevocationSummary, TargetStatus, is_fence_principal, load_cursor, save_cursor,
+    validate_account_id,
 };
 pub use client::Client;
 pub use config::{ClientConfig, ClientOptions};

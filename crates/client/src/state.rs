@@ -128,6 +128,11 @@ impl ClientState {
         }
     }
 
+    /// Returns whether the cell of `shard` has no connection, and the last attempt has failed.
+    pub(crate) fn is_unreachable(&self, shard: ShardId) -> bool {
+        self.cells[self.get_cell_index(shard)].connect_failure.lock().is_some()
+    }
+
     pub(crate) fn describe_timeout(&self, shard: ShardId, was_sent: bool) -> Error {
         Error::Unavailable(match &*self.cells[self.get_cell_index(shard)].connect_failure.lock() {
             Some(failure) => Unavailable::NoConnection(shard, failure.clone()),

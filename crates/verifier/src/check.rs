@@ -138,6 +138,17 @@ impl Check {
         Some(account)
     }
 
+    /// Makes the first step read nothing of the account but its mark at the document's head.
+    ///
+    /// # Panics
+    /// Unless the first step of an account's check is next.
+    pub fn use_only_document_filter(&mut self) {
+        assert!(self.first_nonce.is_none() && self.principal.is_account(), "not a first step");
+        let fingerprint = Fingerprint::for_account(&ObjectKey::for_account(&self.principal));
+        self.reads =
+            vec![self.reads[0], Read::Mark { object: *self.reads[0].object(), fingerprint }];
+    }
+
     /// Returns the reads of the next step. They may run in parallel under different nonces, all
     /// created after the previous step's results were delivered by the same tracker.
     pub fn reads(&self) -> &[Read] {

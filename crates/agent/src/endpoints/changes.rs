@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use super::cursor::Cursor;
 use crate::error::{ApiError, ErrorKind};
-use crate::response::{ApiResult, append_line, build_stream_response};
+use crate::response::{ApiResult, append_line, start_stream_response};
 
 const FOLLOW_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A cursor is as large as about 100 changes, so this keeps cursors near 1% of a long stream.
@@ -78,7 +78,7 @@ pub(crate) async fn handle_changes(state: &Arc<State>, input: ChangesInput) -> A
         let lines = tokio::task::spawn_blocking(move || page.encode_lines()).await;
         Ok(Frame::data(lines.map_err(|error| ApiError::new(ErrorKind::Internal, error))?.into()))
     });
-    Ok(build_stream_response(frames.buffered(CONCURRENT_ENCODINGS_MAX).boxed()))
+    start_stream_response(frames.buffered(CONCURRENT_ENCODINGS_MAX).boxed()).await
 }
 
 impl ChangeStream {

@@ -34,6 +34,7 @@ pub(crate) struct ReconcileInput {
 struct ReconcileOutput {
     #[serde(flatten)]
     documents: DocumentChanges,
+    document_count: usize,
     #[serde(flatten)]
     principals: Option<PrincipalChanges>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -69,8 +70,13 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         reconciliation.limit_principals(principals.into_iter().map(|it| it.0).collect())?;
     }
     let documents = reconciliation.reconcile_documents(&identifiers).await?;
-    let mut output =
-        ReconcileOutput { documents, principals: None, cursor: None, cursor_not_advanced: None };
+    let mut output = ReconcileOutput {
+        documents,
+        document_count: identifiers.len(),
+        principals: None,
+        cursor: None,
+        cursor_not_advanced: None,
+    };
     // A later request gets no cursor, because it would skip changes to the earlier ones' documents.
     if since.is_some() && !input.documents_only {
         let principals = output.principals.insert(PrincipalChanges::default());

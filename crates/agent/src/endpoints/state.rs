@@ -41,7 +41,10 @@ impl State {
     ) -> Result<Vec<Result<CheckResult, Error>>, ApiError> {
         let deadline = Instant::now() + self.client.timeout();
         let _permit = self.check_limiter.acquire_permit(checks.len(), deadline).await?;
-        Ok(self.restore.check_many(&self.client.with_deadline(deadline), checks, versions).await)
+        let client = self.client.with_deadline(deadline);
+        let results = self.restore.check_many(&client, checks, versions).await;
+        self.readiness.record_checks(&results);
+        Ok(results)
     }
 
     pub(crate) async fn check_single(
@@ -52,6 +55,7 @@ impl State {
     ) -> Result<CheckResult, Error> {
         let mut results =
             self.restore.check_many(&self.client, &[(document, principal)], versions).await;
+        self.readiness.record_checks(&results);
         results.pop().expect("one check has one result")
     }
 }

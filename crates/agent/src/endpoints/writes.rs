@@ -1,8 +1,9 @@
 //! The writes: one endpoint for each single change, `/v1/write` and `/v1/writes`.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
-use freshledger_client::{Client, Receipt, TargetStatus, WriteRequest};
+use freshledger_client::{Client, Receipt, TargetStatus, WriteRequest, validate_account_id};
 use freshledger_protocol::{
     DocumentChange, GroupChange, InputError, Principal, ShardId, WriteBody,
 };
@@ -103,11 +104,12 @@ pub(crate) async fn handle_writes(writer: Writer<'_>, input: WritesInput) -> Api
     let writer = Writer { has_exact_ids: input.exact_ids, ..writer };
     let mut requests = Vec::with_capacity(input.writes.0.len());
     for (index, write) in input.writes.0.into_iter().enumerate() {
-        requests.push(build_batch_item(write).map_err(|error| build_item_error(index, error))?);
+        let request = build_batch_item(write, writer.has_exact_ids);
+        requests.push(request.map_err(|error| build_item_error(index, error))?);
     }
     let is_narrowing = requests.iter().all(|request| request.body().is_only_narrowing());
     let client = writer.build_client(input.deadline_ms, input.actor, is_narrowing)?;
-    refuse_new_short_links(&client, &requests).await?;
+    refuse_new_short_links(&client, input.deadline_ms, &requests).await?;
     let receipts = client.write_many(requests).await;
     let outputs = receipts.into_iter().map(|receipt| Ok(WriteOutput::from(receipt?)));
     Ok(build_batch_response(writer.state, &Vec::from_iter(outputs)))
@@ -184,19 +186,23 @@ impl Writer<'_> {
     }
 }
 
-fn build_batch_item(write: WriteInput) -> Result<WriteRequest, InputError> {
+fn build_batch_item(write: WriteInput, has_exact_ids: bool) -> Result<WriteRequest, InputError> {
     let (body, options) = write.into_parts();
     if options.deadline_ms.0.is_some() {
         return Err(InputError::new("deadline_ms", "a batch has one deadline, beside `writes`"));
     }
     body.validate()?;
+    if !has_exact_ids {
+        validate_account_id(&body)?;
+    }
     Ok(options.build_request(body))
 }
 
 /// A short token is invalid input unless its link has a grant, which takes a read to find out. The
-/// client proves that again for each attempt.
+/// client proves that again for each attempt, so a read that fails is left to its item.
 async fn refuse_new_short_links(
     client: &Client,
+    deadline: Deadline,
     requests: &[WriteRequest],
 ) -> Result<(), ApiError> {
     let (mut reads, mut errors_if_absent) = (Vec::new(), Vec::new());
@@ -206,8 +212,11 @@ async fn refuse_new_short_links(
             errors_if_absent.push(build_item_error(index, condition.error_if_absent));
         }
     }
-    for (result, error) in client.read_many(&reads).await.into_iter().zip(errors_if_absent) {
-        if result?.entries().is_empty() {
+    // An unavailable shard must leave time for the writes that do not need it.
+    let remaining = deadline.to_instant()?.map(|deadline| deadline - Instant::now());
+    let reader = client.with_timeout(remaining.unwrap_or(Duration::MAX).min(client.timeout()) / 2);
+    for (result, error) in reader.read_many(&reads).await.into_iter().zip(errors_if_absent) {
+        if result.is_ok_and(|read| read.entries().is_empty()) {
             return Err(error);
         }
     }

@@ -10,9 +10,11 @@ use freshledger_protocol::account_filter::{
 use freshledger_protocol::limits::{SHARD_LIST_ENTRIES_MAX, WRITE_CHANGES_MAX};
 use freshledger_protocol::schedule::Class;
 use freshledger_protocol::wire::ShardRequest;
-use freshledger_protocol::{CredentialRole, FormatVersion, ObjectKey, Read, ShardId, ShardMask};
+use freshledger_protocol::{
+    CredentialRole, FormatVersion, ObjectKey, Read, ShardId, ShardMask, WriteBody,
+};
 use freshledger_verifier::{BrokenVariant, PendingWrite, ProvenRead};
-use futures_util::future::{BoxFuture, try_join, try_join_all};
+use futures_util::future::{BoxFuture, join_all, try_join, try_join_all};
 use serde::Serialize;
 
 use super::write_pipeline::{IndexedResult, WritePipeline};
@@ -27,10 +29,45 @@ pub struct FilterActivation {
     pub deleted_account_count: u64,
 }
 
+/// What the writes of an account need before they are sent.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Dependency {
+    None,
+    /// The stage in the cell with this index, and all cells only if that requires permits.
+    FilterStage(usize),
+    AllCells,
+}
+
 impl<'a> WritePipeline<'a> {
-    /// Performs `writes`, each of which changes an account. If a mark, a permit or a notice fails, all of them
-    /// fail without an effect. A resumption needs neither, and leaves the marks.
+    /// Performs `writes`, each of which changes an account, in groups that need the same cells. The
+    /// writes of one account are in one group, which keeps their order.
     pub(super) async fn change_accounts(
+        self,
+        writes: Vec<(ShardId, PendingWrite)>,
+    ) -> Vec<IndexedResult> {
+        let mut dependencies = BTreeMap::new();
+        for (shard, write) in &writes {
+            let dependency = match write.body() {
+                WriteBody::SuspendAccount(_) => Dependency::AllCells,
+                WriteBody::DeleteAccount(_) => {
+                    Dependency::FilterStage(self.context.state.get_cell_index(*shard))
+                }
+                _ => Dependency::None,
+            };
+            let known = dependencies.entry(write.body().compute_object_key()).or_insert(dependency);
+            *known = dependency.max(*known);
+        }
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (shard, write) in writes {
+            let dependency = dependencies[&write.body().compute_object_key()];
+            groups.entry(dependency).or_default().push((shard, write));
+        }
+        join_all(groups.into_values().map(|group| self.change_account_group(group))).await.concat()
+    }
+
+    /// If a mark, a permit or a notice fails, all `writes` fail without an effect. A resumption needs
+    /// neither, and leaves the marks.
+    async fn change_account_group(
         self,
         writes: Vec<(ShardId, PendingWrite)>,
     ) -> Vec<IndexedResult> {

@@ -24,6 +24,8 @@ const FIRST_STEP_READS_MAX: usize = 2;
 const ROUND_READS_MAX: usize = 256 * (FIRST_STEP_READS_MAX + DOCUMENT_GROUPS_MAX);
 /// The checks of a round while no first step has finished.
 const INITIAL_CHECKS_MAX: usize = 1_024;
+/// A call looks for unreachable accounts at each but the last of this many parts of its timeout.
+const TIMEOUT_PART_COUNT: u32 = 4;
 /// The first round of a larger batch is an evenly spaced sample of about this many checks.
 const SAMPLE_CHECK_COUNT: usize = 32;
 
@@ -94,7 +96,7 @@ impl CheckState {
 }
 
 /// Checks whose steps run together. A stalled shard fails only the checks that need it, but delays
-/// each further round.
+/// the others.
 pub(super) struct CheckCall<'a> {
     pub(super) reads: ReadCall<'a, ReadTag>,
     checks: Vec<CheckState>,
@@ -312,18 +314,50 @@ impl<'a> CheckCall<'a> {
         }
     }
 
+    /// Repeats each first step that lacks only a read of its account from an unreachable cell, with
+    /// the filter of the document's shard instead.
+    fn avoid_unreachable_accounts(&mut self) {
+        let context = self.reads.call.context;
+        if context.state.is_filter_complete() == Some(false) {
+            return;
+        }
+        for (check_index, state) in self.checks.iter_mut().enumerate() {
+            if let CheckState::Running(running @ RunningCheck { step_index: 0, .. }) = state
+                && let [Some(_), None, ..] = running.reads[..]
+                && context.state.is_unreachable(context.compute_shard(&running.check.reads()[1]))
+            {
+                running.check.use_only_document_filter();
+                // The results of the abandoned step then belong to an earlier one.
+                running.step_index += 1;
+                self.waiting_indexes.push_back(check_index);
+            }
+        }
+    }
+
     fn has_unsent_step(&self) -> bool {
         !self.waiting_indexes.is_empty() || self.next_index < self.checks.len()
     }
 
     pub(super) async fn run_steps(mut self) -> Vec<Result<CheckResult, Error>> {
+        let CallContext { runtime, deadline, .. } = self.reads.call.context;
+        let started_at = self.started_at;
+        let timeout_part = (deadline - started_at) / TIMEOUT_PART_COUNT;
+        let mut part_ends =
+            (1..TIMEOUT_PART_COUNT).map(|index| started_at + timeout_part * index).peekable();
         while self.decided_count < self.checks.len() {
             while self.has_unsent_step() && !self.reads.wait_for_earlier_read().await {
-                let CallContext { runtime, deadline, .. } = self.reads.call.context;
                 match runtime.get_time() < deadline {
                     true => self.start_round(),
                     false => self.expire_unsent_steps(),
                 }
+            }
+            if let Some(&part_end) = part_ends.peek()
+                && !self.reads.call.wait_for_result(part_end).await
+                && self.reads.call.has_pending_job()
+            {
+                part_ends.next();
+                self.avoid_unreachable_accounts();
+                continue;
             }
             let Some((tags, reads)) = self.reads.receive_reads().await else { break };
             self.record_reads(tags, reads, |call, index, reads| call.finish_step(index, &reads));

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use freshledger_proof::Hash;
-use freshledger_proof::log::Frontier;
+use freshledger_proof::log::{EMPTY_ROOT, Frontier};
 use freshledger_protocol::wire::ShardRequest;
 use freshledger_protocol::{Head, InputError, PublicKey, ShardId, ShardMask};
 use freshledger_transport::{FileAccess, FileError, read_text_file, write_file_atomically};
@@ -100,8 +100,11 @@ impl Client {
             return Err(InputError::new("size", reason).into());
         }
         let context = self.begin_call();
-        let build_work = |reply| Work::FetchLogRoot(head.clone(), size, reply);
-        context.run_job(context.validate_shard(head.shard)?, build_work).await
+        let shard = context.validate_shard(head.shard)?;
+        if size == 0 {
+            return Ok(EMPTY_ROOT);
+        }
+        context.run_job(shard, |reply| Work::FetchLogRoot(head.clone(), size, reply)).await
     }
 
     /// Returns a fresh head of every shard.

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use freshledger_protocol::{Identifier, ObjectKey};
 use freshledger_transport::FileError;
@@ -25,8 +25,8 @@ pub struct ListingStream {
     sorted: SortedEntries,
     /// Entries whose accounts are unread.
     batch: Vec<ListedEntry>,
-    /// The deadline of the last page, which the first batch shares. So a short listing has one timeout.
-    first_deadline: Option<Instant>,
+    /// What the last page has left of its timeout, for the first batch. So a short listing has one.
+    first_timeout: Option<Duration>,
     /// A temporary file has failed, so entries may be lost.
     failure: Option<Error>,
 }
@@ -38,10 +38,10 @@ impl ListingStream {
         run_entry_count: usize,
     ) -> Result<Self, Error> {
         let (mut scan, mut sorter) = (ListingScan::new(object), EntrySorter::new(run_entry_count));
-        let mut first_deadline = None;
+        let mut last_deadline = None;
         while let Some(step) = scan.step() {
             let context = client.begin_call();
-            first_deadline = Some(context.deadline);
+            last_deadline = Some(context.deadline);
             match step {
                 ListingStep::Page(read) => {
                     let entries = scan.handle_page(context.read_one(read).await?);
@@ -53,11 +53,12 @@ impl ListingStream {
                 }
             }
         }
+        let first_timeout = last_deadline.map(|it| it - client.begin_call().runtime.get_time());
         let (mut summary, scan) = (scan.list_written_entries(), Arc::new(scan));
         let (written, filter) = (std::mem::take(&mut summary.entries), Arc::clone(&scan));
         let sorted = sorter.merge_entries(move |entry| filter.is_final(entry), written);
         let (client, batch) = (client.clone(), Vec::new());
-        Ok(Self { client, scan, summary, sorted, batch, first_deadline, failure: None })
+        Ok(Self { client, scan, summary, sorted, batch, first_timeout, failure: None })
     }
 
     /// Returns the listing without its entries.
@@ -77,7 +78,8 @@ impl ListingStream {
         }
         self.failure.clone().map_or(Ok(()), Err)?;
         let context = self.client.begin_call();
-        let deadline = self.first_deadline.take().unwrap_or(context.deadline);
+        let first_deadline = self.first_timeout.take().map(|it| context.runtime.get_time() + it);
+        let deadline = first_deadline.map_or(context.deadline, |it| it.min(context.deadline));
         let reads = self.scan.list_account_reads(&self.batch);
         let results = CallContext { deadline, ..context }.read_many(&reads).await;
         let results: Vec<_> = results.into_iter().collect::<Result<_, _>>()?;

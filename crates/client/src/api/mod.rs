@@ -31,6 +31,7 @@ pub use parents::AncestorHeaders;
 pub use reads::LeafPage;
 pub use restore::Restored;
 pub use revoke_all::{RevocationSummary, is_fence_principal};
+pub use stray_ids::validate_account_id;
 pub use summaries::ObjectSummary;
 pub use target::TargetStatus;
 pub(crate) use write_times::ReceiptTime;

@@ -3,7 +3,7 @@
 use freshledger_protocol::limits::{LEAF_READ_COUNT_MAX, SHARD_LIST_ENTRIES_MAX, SHARD_READS_MAX};
 use freshledger_protocol::{
     CredentialId, CredentialRole, FormatVersion, Identifier, InputError, LeafRead, ObjectKey,
-    ObjectStatus, Principal, Read, ShardId,
+    ObjectStatus, Principal, Read, ShardId, ShardMask,
 };
 use freshledger_verifier::{CertifiedHead, MembershipCheck, ProvenLeaf, ProvenRead};
 use std::time::Instant;
@@ -35,12 +35,17 @@ pub(super) struct ReadCall<'a, Tag> {
     unsent: Vec<(ShardId, Read, Tag)>,
     /// The latest time at which further reads are submitted.
     submit_at: Option<Instant>,
+    /// The indexes of the jobs for which further reads wait, and of those that have outlasted a wait.
+    awaited_jobs: Vec<usize>,
+    stalled_jobs: Vec<usize>,
 }
 
 impl<'a, Tag: Copy> ReadCall<'a, Tag> {
     pub(super) fn new(context: CallContext<'a>, read_count: usize) -> Self {
         let call = Call::new(context);
-        Self { call, unsent: Vec::with_capacity(read_count), submit_at: None }
+        let (unsent, awaited_jobs, stalled_jobs) =
+            (Vec::with_capacity(read_count), Vec::new(), Vec::new());
+        Self { call, unsent, submit_at: None, awaited_jobs, stalled_jobs }
     }
 
     pub(super) fn add_read(&mut self, shard: ShardId, read: Read, tag: Tag) {
@@ -57,19 +62,41 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
 
     /// Holds back further reads while earlier ones are in progress, so that they share one request
     /// for each cell, and are sent when the heads of all cells are known. The call waits for its
-    /// slowest read anyway. A stalled shard holds them for only a part of the remaining time.
+    /// slowest read anyway. A stalled shard holds them for only a part of the remaining time, and
+    /// only once if other shards set the pace.
     /// Returns `false` once they are due.
     pub(super) async fn wait_for_earlier_read(&mut self) -> bool {
         let submit_at =
-            self.submit_at.get_or_insert_with(|| self.call.context.compute_hold_deadline());
-        self.call.wait_for_result(*submit_at).await
+            *self.submit_at.get_or_insert_with(|| self.call.context.compute_hold_deadline());
+        while self.awaited_jobs.pop_if(|it| self.call.find_pending_shard(*it).is_none()).is_some() {
+        }
+        let has_result =
+            !self.awaited_jobs.is_empty() && self.call.wait_for_result(submit_at).await;
+        if !has_result {
+            self.stalled_jobs.append(&mut self.awaited_jobs);
+        }
+        has_result
+    }
+
+    /// Lets further reads wait for the jobs from `first_index` on, except on stalled shards. If they
+    /// are all on those, the wait is the only bound on the rate of rounds.
+    fn await_jobs(&mut self, first_index: usize) {
+        let call = &self.call;
+        self.stalled_jobs.retain(|index| call.find_pending_shard(*index).is_some());
+        let stalled_shards: ShardMask =
+            self.stalled_jobs.iter().filter_map(|index| call.find_pending_shard(*index)).collect();
+        let is_stalled =
+            |index| call.find_pending_shard(index).is_some_and(|it| stalled_shards.contains(it));
+        let indexes = first_index..call.get_job_count();
+        let are_all_stalled = indexes.clone().all(is_stalled);
+        self.awaited_jobs.extend(indexes.filter(|index| are_all_stalled || !is_stalled(*index)));
     }
 
     /// Turns the unsent reads into jobs of `call`.
     pub(super) fn submit_reads(&mut self) {
         self.submit_at = None;
         self.unsent.sort_unstable_by_key(|(shard, ..)| *shard);
-        let mut remaining = &self.unsent[..];
+        let (mut remaining, first_index) = (&self.unsent[..], self.call.get_job_count());
         while let Some(&(shard, ..)) = remaining.first() {
             let mut entry_count = 0;
             let fitting = remaining.iter().take(SHARD_READS_MAX).take_while(|(other, read, _)| {
@@ -83,6 +110,7 @@ impl<'a, Tag: Copy> ReadCall<'a, Tag> {
             remaining = rest;
         }
         self.unsent.clear();
+        self.await_jobs(first_index);
     }
 }
 

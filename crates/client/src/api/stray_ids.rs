@@ -169,6 +169,13 @@ pub(super) fn list_stray_ids(body: &WriteBody) -> Vec<StrayId> {
     ids
 }
 
+/// Fails if `body` deletes or suspends an account whose id has stray characters. That takes no read:
+/// only a client [with exact ids](crate::Client::with_exact_ids) sends such a write.
+pub fn validate_account_id(body: &WriteBody) -> Result<(), InputError> {
+    let id = body.find_disabled_account().and_then(|it| StrayId::for_principal(it, || None));
+    id.and_then(|id| id.find_error(None)).map_or(Ok(()), Err)
+}
+
 /// Returns whether any entry can exceed `access`.
 fn is_limited(access: Access) -> bool {
     access.expires_at.is_some() || access.role.is_some_and(|role| role < Role::Owner)

@@ -150,6 +150,19 @@ fn stall_second_cell(harness: &mut Harness, duration_ms: u64) {
 }
 
 #[test]
+fn one_stalled_check_delays_only_one_round_of_its_batch() {
+    let mut harness = build_harness(0);
+    let build_check = |shard| (list_documents(shard).nth(1).unwrap(), Principal::Anyone);
+    // The sample, and then four rounds.
+    let checks = [vec![build_check(2)], vec![build_check(0); 100_000]].concat();
+    let _result = harness.start_call(async move |client| client.check_many(&checks).await);
+    stall_second_cell(&mut harness, TIMEOUT_MS / 3);
+    harness.advance_ms(TIMEOUT_MS / 3);
+    let mut requests = harness.requests.iter().flat_map(Received::list_shard_requests);
+    assert!(requests.all(|request| request.shard != ShardId(0) || request.reads.is_empty()));
+}
+
+#[test]
 fn batch_whose_hinted_ancestor_is_stalled_starts_every_check_and_ends_at_its_timeout() {
     let mut harness = build_harness(1);
     let nested = (build_chain_with_remote_root(&mut harness), Principal::Anyone);

@@ -12,7 +12,7 @@ use freshledger_protocol::{ShardId, SignedManifest};
 use freshledger_transport::TextFile;
 use futures_util::future::join_all;
 
-use crate::cluster::{Cluster, OPTIONS, build_grant, check_access};
+use crate::cluster::{Cluster, OPTIONS, SHORT_TIMEOUT, build_grant, check_access};
 
 pub(crate) fn read_sizes(config: &ClientConfig) -> Vec<u64> {
     let heads = load_cursor(&config.head_file, &config.root_key).unwrap();
@@ -56,6 +56,18 @@ async fn cursor_is_linked_on_every_shard() {
     (40..80).for_each(|index| cluster.ledger.lock().write(build_grant(index, 0)));
     let heads = client.fetch_heads_since(&cursor).await.unwrap();
     assert_eq!(heads.heads().iter().map(|head| head.size).sum::<u64>(), 80);
+}
+
+#[tokio::test]
+async fn log_root_at_size_zero_is_that_of_an_unwritten_shard() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.create_client().with_timeout(SHORT_TIMEOUT);
+    let empty = cluster.create_client().fetch_head(ShardId(0)).await.unwrap();
+    cluster.ledger.lock().write(build_grant(0, 0));
+    let head = cluster.create_client().fetch_head(ShardId(0)).await.unwrap();
+    // A real node refuses this size.
+    cluster.set_handler(drop);
+    assert_eq!(client.fetch_log_root(&head, 0).await, Ok(empty.log_root));
 }
 
 #[tokio::test]

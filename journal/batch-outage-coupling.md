@@ -1,0 +1,24 @@
+# One stopped cell failed items that did not need it
+
+Found by an independent model. Each case had two cells, one of them down.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A revocation failed beside one on an id in NFD, or beside a short link's role change. | The reads that precede a batch waited for the whole timeout. | They get half of it, and a failed one fails only its item. |
+| A resumption failed beside a suspension. | All writes to accounts shared one preparation. | They are grouped by the cells that they need. One account's writes stay in one group. |
+| One check made 3,000 others of its batch time out. | Each round waited a quarter of the remaining time for the same dead read. | A job that has outlasted one wait, and newer ones on its shard, hold no further round. |
+| A new client failed checks of unmarked accounts, and a restore 87 of 200. | The first step reads the account's header, or its mark on any shard, and failed with that read. | At each quarter of the timeout, a first step that lacks only that read is repeated with the document's own filter. |
+
+The last fix applies only to a cell to which a connect has failed. In an overload every read is late, and repeating steps would add to it.
+A cell that accepts connections but certifies nothing therefore still fails those checks. So does a listing that needs the status of
+an account in the stopped cell, and it ends all of `/v1/acls`.
+
+## Tests
+
+`tests/python/test_agent_outages.py`, of which all but the test of a suspended account fail with release 0b3306c, and
+`one_stalled_check_delays_only_one_round_of_its_batch`.
+
+## Cost
+
+The checks of the last row are answered after a quarter of the timeout. A batch that deletes accounts of several cells writes its
+marks once for each. Each call that reads makes one more small allocation.

@@ -1,0 +1,76 @@
+"""One stopped cell fails only the items of a request that need it."""
+
+import os
+import signal
+
+import pytest
+
+from independent_verifier import keys
+from independent_verifier.certificate import verify_manifest
+from independent_verifier.connection import read_hex_file
+from local_agent import build_grant, build_write, start_agent
+from local_cluster import run_program, start_cluster
+from test_agent_deadlines import find_documents
+
+CHECK_COUNTS = (1, 200, 600)
+# It must also cover the healthy items on a saturated host.
+TIMEOUT = "12s"
+
+
+def find_accounts(cell, count):
+    accounts = (f"user:{index}" for index in range(4 * count + 100))
+    objects = ((it, keys.get_account_object(keys.parse_principal(it))) for it in accounts)
+    return [it for it, target in objects if cell.shards >> keys.get_shard(target, 64) & 1][:count]
+
+
+@pytest.fixture(scope="module")
+def outage():
+    """A cluster with a complete account filter, and its manifest. Its second cell is down."""
+    with start_cluster(node_count=10) as cluster:
+        run_program("cluster", "activate-filter", "--dir", cluster.directory)
+        encoded = read_hex_file(cluster.directory / cluster.config["manifest_file"], "manifest")
+        manifest = verify_manifest(encoded, cluster.root_key)
+        (public,) = find_documents(manifest.cells[0], "public", 1)
+        cluster.run_client("grant", public, "anyone", "viewer")
+        cluster.run_client("suspend-account", find_accounts(manifest.cells[1], 1)[0])
+        for node in cluster.list_nodes():
+            if node["cell"] == 1:
+                os.kill(node["pid"], signal.SIGKILL)
+        yield cluster, manifest
+
+
+@pytest.mark.parametrize("check_count", CHECK_COUNTS)
+def test_new_agent_checks_unmarked_accounts_of_the_stopped_cell(outage, check_count):
+    cluster, manifest = outage
+    (public,) = find_documents(manifest.cells[0], "public", 1)
+    accounts = find_accounts(manifest.cells[1], 1 + check_count)[1:]
+    checks = [{"document": public, "principal": account} for account in accounts]
+    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
+        results = agent.post("/v1/checks", checks=checks)["results"]
+    assert [result["decision"] for result in results] == ["allowed"] * check_count
+
+
+def test_suspended_account_of_the_stopped_cell_is_not_allowed(outage):
+    cluster, manifest = outage
+    check = find_documents(manifest.cells[0], "public", 1) + find_accounts(manifest.cells[1], 1)
+    arguments = ("check", *check, "--config", cluster.config_path, "--timeout", "2s")
+    run_program(*arguments, exit_codes=(3,))
+
+
+def test_items_for_the_stopped_cell_fail_no_other_write_of_their_batch(outage):
+    cluster, manifest = outage
+    (local,) = find_documents(manifest.cells[0], "local", 1)
+    (decomposed,) = find_documents(manifest.cells[1], "re\u0301sume\u0301", 1)
+    (remote,) = find_documents(manifest.cells[1], "remote", 1)
+    resumed, suspended = find_accounts(manifest.cells[0], 2)
+    revocation = {"action": "revoke", "principal": "user:ann"}
+    writes = [
+        build_write(local, revocation),
+        {"kind": "resume_account", "account": resumed},
+        build_write(decomposed, revocation),
+        build_write(remote, build_grant("link:short")),
+        {"kind": "suspend_account", "account": suspended},
+    ]
+    with start_agent(cluster.config_path, timeout=TIMEOUT) as agent:
+        results = agent.post("/v1/writes", 503, writes=writes)["results"]
+    assert [result.get("error") for result in results] == [None, None] + ["unavailable"] * 3
