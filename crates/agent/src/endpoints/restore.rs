@@ -86,6 +86,11 @@ pub(crate) async fn handle_reconcile(state: &State, input: ReconcileInput) -> Ap
         output.cursor = Some(reconciliation.cursor().into());
         output.cursor_not_advanced =
             reconciliation.check_completeness().err().map(|cause| cause.to_string());
+    } else if since.is_some() {
+        // The caller stores the first request's cursor unless this one fails.
+        reconciliation.check_unknown_ids().await?.map_err(|cause| {
+            InputError::new("documents", format!("{cause}; correct it, or set assume_complete"))
+        })?;
     }
     Ok(build_success(&output))
 }

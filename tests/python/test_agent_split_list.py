@@ -1,0 +1,19 @@
+"""A list of documents that spans several `/v1/reconcile` requests."""
+
+from local_agent import Agent
+
+
+def test_damaged_id_in_a_later_part_fails_its_request(agent: Agent, document: str) -> None:
+    first, second, changed = (f"{document}-{name}" for name in ("first", "second", "007"))
+    for name in (first, second, changed):
+        agent.post("/v1/grant", document=name, principal="user:ann", role="viewer")
+    since = agent.post("/v1/heads")["cursor"]
+    agent.post("/v1/revoke", document=changed, principal="user:ann")
+    assert "cursor_not_advanced" not in agent.post("/v1/reconcile", documents=[first], since=since)
+
+    later = {"since": since, "documents_only": True}
+    damaged = later | {"documents": [second, f"{document}-7"]}
+    assert agent.send_request("POST", "/v1/reconcile", damaged).status == 400
+    assert agent.post("/v1/reconcile", **damaged, assume_complete=True)["unknown_count"] == 1
+    for documents, expected in [([], []), ([second], []), (["id", second, changed], [changed])]:
+        assert agent.post("/v1/reconcile", **later, documents=documents)["changed"] == expected
